@@ -11,7 +11,7 @@
 //! dispatch  puts queued payments and ready coins (pool, choose) into an intent
 //! slots     has every slot decided for that intent, while the notes are posted (outbox)
 //! transfer  signs, and writes the spends
-//! claims    at the recipient: opens the note and settles
+//! claims    at the recipient: opens the note, and tries to settle it (settling)
 //! archive   at both ends: records what happened, so that notes can be cleared
 //! ```
 
@@ -32,6 +32,7 @@ mod payment;
 mod pool;
 mod proof;
 mod send;
+mod settling;
 mod slots;
 mod sync;
 mod tending;
