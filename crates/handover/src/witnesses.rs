@@ -54,8 +54,7 @@ impl Witnesses {
 /// away has no list, and knows the groups before its own only from these.
 pub(crate) fn past_views(roster: &Roster, view: &View) -> Vec<Arc<View>> {
     let mut stages: BTreeMap<_, _> = view.stages().iter().copied().collect();
-    let changes = roster.changes().filter(|before| view.scope().contains(before.position));
-    let views = changes.map(|before| {
+    let views = roster.changes_under(view.scope()).map(|before| {
         stages.insert(before.position, before.stage);
         View::new(view.scope(), stages.clone())
     });

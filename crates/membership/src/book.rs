@@ -16,6 +16,7 @@ const SUM_DEPTH: u8 = 8;
 /// well under a second, and at full scale this is over a minute.
 const REMEMBERED_CHANGES: usize = 64;
 
+#[derive(Clone)]
 pub struct Book {
     roster: Roster,
     /// Only for seats that have ever moved.
@@ -59,6 +60,10 @@ impl Book {
             changes: VecDeque::new(),
             adopted: Vec::new(),
         })
+    }
+
+    pub fn share(&mut self, pool: thistle_overlay::RosterPool) {
+        self.roster.share(pool);
     }
 
     pub fn roster(&self) -> &Roster {

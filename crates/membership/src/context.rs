@@ -11,9 +11,9 @@ use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_protocol::Time;
 
-use crate::Action;
 use crate::book::Book;
 use crate::message::Message;
+use crate::{Action, Commons};
 
 pub struct Context {
     pub network: NetworkId,
@@ -26,6 +26,7 @@ pub struct Context {
     /// The seeds and the operator's contacts. Each list is trusted as one group.
     pub contacts: [Vec<Peer>; 2],
     pub book: Book,
+    pub commons: Commons,
     pub now: Time,
     /// The time between two rounds of periodic work.
     pub tick: Duration,

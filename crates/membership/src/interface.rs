@@ -10,6 +10,8 @@ use thistle_overlay::{Peer, Position, Stage};
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
 
+use crate::Commons;
+
 /// What an operator may choose.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -19,11 +21,13 @@ pub struct Config {
     /// Nodes that are trusted as one group, like the network's seeds and beside them. A node with
     /// an empty disk needs them once the seeds have gone. See [`crate::Membership::neighbours`].
     pub contacts: Vec<Peer>,
+    /// Only a simulator sets this.
+    pub commons: Commons,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(45), contacts: Vec::new() }
+        Self { grace: Duration::from_secs(45), contacts: Vec::new(), commons: Commons::default() }
     }
 }
 

@@ -11,6 +11,7 @@
 mod book;
 mod bootstrap;
 mod budget;
+mod commons;
 mod context;
 mod equivocation;
 mod fact;
@@ -30,6 +31,7 @@ mod tests;
 mod votes;
 mod watch;
 
+pub use commons::Commons;
 pub use interface::{Action, Config, Setup, Standing, Wait};
 pub use membership::{Membership, found};
 
@@ -40,4 +42,5 @@ pub mod wire {
     pub use crate::message::{Message, Need, Span, Sums};
     pub use crate::spread::relays;
     pub use crate::stamps::Stamp;
+    pub use crate::tables::FACTS;
 }

@@ -61,7 +61,7 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     let digest = fact.digest(context.network);
     let items: Vec<_> =
         jury.iter().filter_map(|seat| Some((seat.key, digest, signature(seat)?.1))).collect();
-    if verify_batch(&items).contains(&false) { Verdict::Forged } else { Verdict::Valid }
+    if context.commons.verify(items) { Verdict::Valid } else { Verdict::Forged }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use thistle_crypto::{Hash, PublicKey};
+use thistle_crypto::PublicKey;
 
-use crate::{Cell, Group, Position, Prefix, Quorum, Seat, Stage, View, Zone};
+use crate::seats::{Seats, Share, under};
+use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Stage, View, Zone};
 
 /// How many changes a roster remembers, in order to know past groups. At 40,000 nodes and 3% churn
 /// an hour this is over an hour and a half.
@@ -17,41 +19,24 @@ const MAX_KNOWN_GROUPS: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Roster {
     quorum: Quorum,
-    /// Both in order of position. They are apart so that history does not slow a lookup.
-    live: Vec<Seat>,
-    idle: Vec<Seat>,
-    /// The first 8 bytes of each key with its seat's position, in order.
-    by_key: Vec<(Position, Position)>,
-    /// Oldest first: a seat as it was before a change.
-    changes: VecDeque<Seat>,
+    seats: Arc<Seats>,
+    share: Option<Share>,
+    /// Oldest first: a seat's position, and its stage before a change.
+    changes: VecDeque<(Position, Stage)>,
     version: u64,
-}
-
-fn key_order(key: &PublicKey) -> Position {
-    Position::of(&Hash(key.0))
-}
-
-fn under(seats: &[Seat], prefix: Prefix) -> &[Seat] {
-    let start = seats.partition_point(|seat| seat.position < prefix.first());
-    &seats[start..seats.partition_point(|seat| seat.position <= prefix.last())]
-}
-
-fn find(seats: &[Seat], position: Position) -> Result<usize, usize> {
-    seats.binary_search_by_key(&position, |seat| seat.position)
 }
 
 impl Roster {
     /// A roster of `seats`, with no past. Of two seats at one position the later stage counts.
     pub fn new(quorum: Quorum, seats: impl IntoIterator<Item = Seat>) -> Self {
-        let mut live: Vec<Seat> = seats.into_iter().collect();
-        live.sort_unstable_by_key(|seat| (seat.position, std::cmp::Reverse(seat.stage)));
-        live.dedup_by_key(|seat| seat.position);
-        let mut by_key: Vec<_> =
-            live.iter().map(|seat| (key_order(&seat.key), seat.position)).collect();
-        by_key.sort_unstable();
-        let idle = live.extract_if(.., |seat| !seat.stage.is_live()).collect();
-        live.shrink_to_fit();
-        Self { quorum, live, idle, by_key, changes: VecDeque::new(), version: 0 }
+        let seats = Arc::new(Seats::new(seats.into_iter().collect()));
+        Self { quorum, seats, share: None, changes: VecDeque::new(), version: 0 }
+    }
+
+    /// From now on this roster and its clones share memory with equal ones in `pool`. Nothing else
+    /// about them changes.
+    pub fn share(&mut self, pool: RosterPool) {
+        self.share = Some(Share::new(pool, &mut self.seats));
     }
 
     /// The thresholds that this roster's groups use.
@@ -76,75 +61,59 @@ impl Roster {
             return false;
         }
         seat.address = before.address;
-        for seats in [&mut self.live, &mut self.idle] {
-            if let Ok(index) = find(seats, seat.position) {
-                seats.remove(index);
-            }
-        }
-        let seats = if seat.stage.is_live() { &mut self.live } else { &mut self.idle };
-        seats.insert(seats.partition_point(|other| other.position < seat.position), seat);
-        let entry = (key_order(&seat.key), seat.position);
-        if let Err(index) = self.by_key.binary_search(&entry) {
-            self.by_key.insert(index, entry);
-        }
         if self.changes.len() == REMEMBERED_CHANGES {
             self.changes.pop_front();
         }
-        self.changes.push_back(before);
-        self.version += 1;
+        self.changes.push_back((before.position, before.stage));
+        self.put(seat);
         true
     }
 
     /// Changes where a seat is reached, and returns whether that was a change.
     pub fn set_address(&mut self, key: &PublicKey, address: SocketAddr) -> bool {
-        let Some(seat) = self.get(key).copied().filter(|seat| seat.address != address) else {
-            return false;
-        };
-        for seats in [&mut self.live, &mut self.idle] {
-            if let Ok(index) = find(seats, seat.position) {
-                seats[index].address = address;
-            }
+        let moved = self.get(key).copied().filter(|seat| seat.address != address);
+        moved.map(|seat| self.put(Seat { address, ..seat })).is_some()
+    }
+
+    fn put(&mut self, seat: Seat) {
+        match &mut self.share {
+            Some(share) => share.put(&mut self.seats, seat),
+            None => Arc::make_mut(&mut self.seats).put(seat),
         }
         self.version += 1;
-        true
     }
 
     /// The seat of `key`, live or not.
     pub fn get(&self, key: &PublicKey) -> Option<&Seat> {
-        let order = key_order(key);
-        let start = self.by_key.partition_point(|(other, _)| *other < order);
-        let candidates = self.by_key[start..].iter().take_while(|(other, _)| *other == order);
-        candidates.filter_map(|(_, position)| self.at(*position)).find(|seat| seat.key == *key)
+        self.seats.get(key)
     }
 
     /// The seat at `position`, live or not.
     pub fn at(&self, position: Position) -> Option<&Seat> {
-        [&self.live, &self.idle]
-            .into_iter()
-            .find_map(|seats| find(seats, position).ok().map(|index| &seats[index]))
+        self.seats.at(position)
     }
 
     /// The live members, in order of position.
     pub fn live(&self) -> &[Seat] {
-        &self.live
+        &self.seats.live
     }
 
     /// The live members under `prefix`, in order of position.
     pub fn live_under(&self, prefix: Prefix) -> &[Seat] {
-        under(&self.live, prefix)
+        under(&self.seats.live, prefix)
     }
 
     /// Every seat under `prefix`: the live ones in order of position, then the others likewise.
     pub fn seats_under(&self, prefix: Prefix) -> impl Iterator<Item = &Seat> {
-        under(&self.live, prefix).iter().chain(under(&self.idle, prefix))
+        under(&self.seats.live, prefix).iter().chain(under(&self.seats.idle, prefix))
     }
 
     /// The longest prefix of `position` that holds `count` live members, or the root.
     fn enclosing(&self, position: Position, count: usize) -> (Prefix, &[Seat]) {
         // The members under a prefix are a run, which touches the place where `position` would be.
-        let place = self.live.partition_point(|seat| seat.position < position);
-        let near = &self.live
-            [place.saturating_sub(count)..self.live.len().min(place.saturating_add(count))];
+        let place = self.seats.live.partition_point(|seat| seat.position < position);
+        let near = &self.seats.live
+            [place.saturating_sub(count)..self.seats.live.len().min(place.saturating_add(count))];
         let shared_bits =
             |seat: &Seat| seat.position.distance(position).leading_zeros().min(63) as u8;
         let depths = near
@@ -152,8 +121,12 @@ impl Roster {
             .map(|run| shared_bits(&run[0]).min(shared_bits(&run[run.len() - 1])));
         let prefix = Prefix::of(position, if count == 0 { 63 } else { depths.max().unwrap_or(0) });
         let is_inside = |seat: &&Seat| prefix.contains(seat.position);
-        let start = place - self.live[..place].iter().rev().take_while(is_inside).count();
-        (prefix, &self.live[start..place + self.live[place..].iter().take_while(is_inside).count()])
+        let start = place - self.seats.live[..place].iter().rev().take_while(is_inside).count();
+        (
+            prefix,
+            &self.seats.live
+                [start..place + self.seats.live[place..].iter().take_while(is_inside).count()],
+        )
     }
 
     /// Up to `count` live members, the closest to `position` first.
@@ -198,18 +171,27 @@ impl Roster {
         View::new(scope, self.seats_under(scope).map(|seat| (seat.position, seat.stage)))
     }
 
-    /// The seats that have lately changed, the newest change first, each as it stood before.
-    pub fn changes(&self) -> impl Iterator<Item = &Seat> {
-        self.changes.iter().rev()
+    /// The seats under `prefix` that have lately changed, the newest change first, each at the stage
+    /// that it had before.
+    pub fn changes_under(&self, prefix: Prefix) -> impl Iterator<Item = Seat> {
+        let near = self.changes.iter().rev().filter(move |(changed, _)| prefix.contains(*changed));
+        near.filter_map(|&(changed, stage)| Some(Seat { stage, ..*self.at(changed)? }))
     }
 
     /// The groups that this roster yields or lately yielded at `position`, newest first. Only
     /// these may be taken to hold at most `f` liars.
     pub fn known_groups(&self, position: Position) -> Vec<Group> {
+        // No group has reached outside a prefix that has held a whole one all along.
+        let mut scope = self.enclosing(position, self.quorum.size()).0;
+        while scope.depth() > 0
+            && self.live_under(scope).len() < self.quorum.size() + self.changes_under(scope).count()
+        {
+            scope = scope.widened(1);
+        }
         let mut groups = vec![self.group(position)];
         let mut undone = BTreeMap::new();
-        for before in self.changes.iter().rev() {
-            undone.insert(before.position, *before);
+        for before in self.changes_under(scope) {
+            undone.insert(before.position, before);
             let newest = &groups[groups.len() - 1];
             let distance = before.position.distance(position);
             let is_outside = newest.members().len() == self.quorum.size()
@@ -234,7 +216,7 @@ impl Roster {
         let mut candidates = loop {
             let mut seats = self.nearest(position, count);
             seats.retain(|seat| !undone.contains_key(&seat.position));
-            if seats.len() >= self.quorum.size() || count >= self.live.len() {
+            if seats.len() >= self.quorum.size() || count >= self.seats.live.len() {
                 break seats;
             }
             count *= 2;

@@ -3,7 +3,9 @@
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
 use thistle_crypto::{PublicKey, hash};
-use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, Seat, Stage, cells};
+use thistle_overlay::{
+    Cell, Group, Position, Prefix, Quorum, Roster, RosterPool, Seat, Stage, cells,
+};
 
 fn seat(position: u64) -> Seat {
     Seat {
@@ -137,6 +139,32 @@ proptest! {
         for pair in views.windows(2) {
             prop_assert!(pair[1].is_later_than(&pair[0]) && !pair[0].is_later_than(&pair[1]));
         }
+    }
+
+    #[test]
+    fn rosters_in_a_pool_hold_what_they_would_alone_and_equal_ones_hold_it_once(
+        nodes in positions(),
+        steps in prop::collection::vec((0..3usize, any::<prop::sample::Index>(), 0..3u8), 0..200),
+    ) {
+        let pool = RosterPool::default();
+        let mut pairs = [(); 3].map(|()| [(); 2].map(|()| Roster::new(Quorum::default(), [])));
+        pairs.iter_mut().for_each(|[shared, _]| shared.share(pool.clone()));
+        for (pair, node, change) in steps {
+            let node = *node.get(&nodes);
+            for roster in &mut pairs[pair] {
+                match change {
+                    0 => roster.merge(seat(node)),
+                    1 => roster.merge(left(node)),
+                    _ => roster.set_address(&seat(node).key, ([127, 0, 0, 2], 1).into()),
+                };
+            }
+            for [shared, alone] in &pairs {
+                prop_assert!(shared.seats_under(Prefix::ROOT).eq(alone.seats_under(Prefix::ROOT)));
+            }
+        }
+        let [shared, alone] = &mut pairs[0];
+        alone.share(pool);
+        prop_assert!(std::ptr::eq(shared.live(), alone.live()));
     }
 }
 

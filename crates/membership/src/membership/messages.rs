@@ -5,7 +5,7 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
-use crate::book::{Book, save_fact};
+use crate::book::save_fact;
 use crate::fact::Fact;
 use crate::gossip::FEW_FACTS;
 use crate::inquiry::Leeway;
@@ -66,7 +66,7 @@ impl Membership {
         store: &mut dyn Store,
     ) -> Result<(), StoreError> {
         facts.into_iter().for_each(|fact| save_fact(store, &fact));
-        self.context.book = Book::load(store, self.context.quorum())?;
+        self.context.book = self.context.commons.load(store, self.context.quorum())?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();

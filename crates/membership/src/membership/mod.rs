@@ -14,7 +14,7 @@ use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
-use crate::book::{Book, save_fact};
+use crate::book::save_fact;
 use crate::bootstrap::Bootstrap;
 use crate::budget::Budget;
 use crate::context::Context;
@@ -94,7 +94,8 @@ impl Membership {
             address: SocketAddr::new(address.ip(), address.port()),
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts].map(distinct),
-            book: Book::load(store, network.quorum())?,
+            book: config.commons.load(store, network.quorum())?,
+            commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
             random,

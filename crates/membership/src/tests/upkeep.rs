@@ -176,6 +176,7 @@ fn reach_of_the_tree() {
         run: 0,
         contacts: Default::default(),
         book: Book::load(&store, network.quorum()).unwrap(),
+        commons: Default::default(),
         now: Time(0),
         tick: seconds(5),
         random: ChaCha8Rng::seed_from_u64(4),

@@ -1,0 +1,122 @@
+//! A roster's seats, sorted for lookups, which equal rosters in one process may share.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use thistle_crypto::{Hash, PublicKey, hash};
+
+use crate::{Position, Prefix, Seat};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Seats {
+    /// Both in order of position. They are apart so that history does not slow a lookup.
+    pub live: Vec<Seat>,
+    pub idle: Vec<Seat>,
+    /// The first 8 bytes of each key with its seat's position, in order.
+    by_key: Vec<(Position, Position)>,
+}
+
+fn key_order(key: &PublicKey) -> Position {
+    Position::of(&Hash(key.0))
+}
+
+pub(crate) fn under(seats: &[Seat], prefix: Prefix) -> &[Seat] {
+    let start = seats.partition_point(|seat| seat.position < prefix.first());
+    &seats[start..seats.partition_point(|seat| seat.position <= prefix.last())]
+}
+
+fn find(seats: &[Seat], position: Position) -> Result<usize, usize> {
+    seats.binary_search_by_key(&position, |seat| seat.position)
+}
+
+impl Seats {
+    /// Of two seats at one position the later stage counts.
+    pub fn new(mut live: Vec<Seat>) -> Self {
+        live.sort_unstable_by_key(|seat| (seat.position, std::cmp::Reverse(seat.stage)));
+        live.dedup_by_key(|seat| seat.position);
+        let mut by_key: Vec<_> =
+            live.iter().map(|seat| (key_order(&seat.key), seat.position)).collect();
+        by_key.sort_unstable();
+        let idle = live.extract_if(.., |seat| !seat.stage.is_live()).collect();
+        live.shrink_to_fit();
+        Self { live, idle, by_key }
+    }
+
+    pub fn get(&self, key: &PublicKey) -> Option<&Seat> {
+        let order = key_order(key);
+        let start = self.by_key.partition_point(|(other, _)| *other < order);
+        let candidates = self.by_key[start..].iter().take_while(|(other, _)| *other == order);
+        candidates.filter_map(|(_, position)| self.at(*position)).find(|seat| seat.key == *key)
+    }
+
+    pub fn at(&self, position: Position) -> Option<&Seat> {
+        [&self.live, &self.idle]
+            .into_iter()
+            .find_map(|seats| find(seats, position).ok().map(|index| &seats[index]))
+    }
+
+    /// Adds `seat`, or replaces the one with its key and position.
+    pub fn put(&mut self, seat: Seat) {
+        let (home, other) = match seat.stage.is_live() {
+            true => (&mut self.live, &mut self.idle),
+            false => (&mut self.idle, &mut self.live),
+        };
+        if let Ok(index) = find(other, seat.position) {
+            other.remove(index);
+        }
+        match find(home, seat.position) {
+            Ok(index) => home[index] = seat,
+            Err(index) => home.insert(index, seat),
+        }
+        let entry = (key_order(&seat.key), seat.position);
+        if let Err(index) = self.by_key.binary_search(&entry) {
+            self.by_key.insert(index, entry);
+        }
+    }
+}
+
+/// Lets rosters with equal seats hold them once, in whatever order they learnt them. Without it a
+/// simulated fleet takes memory by the square of its size. See [`crate::Roster::share`].
+#[derive(Clone, Debug, Default)]
+pub struct RosterPool(Arc<Mutex<BTreeMap<u128, Weak<Seats>>>>);
+
+/// One roster's place in a pool.
+#[derive(Clone, Debug)]
+pub(crate) struct Share {
+    pool: RosterPool,
+    /// The sum of the seats' hashes, which names them. It would not withstand a search for
+    /// collisions, so pools are for simulations only.
+    sum: u128,
+}
+
+fn summand(seat: &Seat) -> u128 {
+    let digest = hash("thistle/pooled-seat", seat).0;
+    u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+}
+
+impl Share {
+    pub fn new(pool: RosterPool, seats: &mut Arc<Seats>) -> Self {
+        let sum = seats.live.iter().chain(&seats.idle).map(summand).fold(0, u128::wrapping_add);
+        let share = Self { pool, sum };
+        share.find_or_make(seats, |_| {});
+        share
+    }
+
+    /// Does what [`Seats::put`] does, without changing any other roster.
+    pub fn put(&mut self, seats: &mut Arc<Seats>, seat: Seat) {
+        let replaced = seats.at(seat.position).map_or(0, summand);
+        self.sum = self.sum.wrapping_sub(replaced).wrapping_add(summand(&seat));
+        self.find_or_make(seats, |seats| seats.put(seat));
+    }
+
+    fn find_or_make(&self, seats: &mut Arc<Seats>, make: impl FnOnce(&mut Seats)) {
+        let mut pooled = self.pool.0.lock().expect("nothing panics while it holds the pool");
+        if let Some(equal) = pooled.get(&self.sum).and_then(Weak::upgrade) {
+            *seats = equal;
+        } else {
+            make(Arc::make_mut(seats));
+            pooled.retain(|_, seats| seats.strong_count() > 0);
+            pooled.insert(self.sum, Arc::downgrade(seats));
+        }
+    }
+}
