@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
 use thistle_membership::{Action, Membership};
+use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Version};
 use thistle_protocol::{Fatal, Machine, Message, Network, Time};
@@ -92,10 +93,10 @@ impl Node {
             rng,
         };
         let mut node = Self {
+            spends: Spends::open(&shared)?,
             shared,
             duties: Duties::default(),
             requests: Requests::new(),
-            spends: Spends::new(),
             inboxes: Inboxes::default(),
             tick_at: now,
             aged_at: now,
@@ -146,6 +147,11 @@ impl Node {
     /// What it holds under `key`, whether or not it answers there.
     pub fn item(&self, key: &Key) -> Result<Option<Item>> {
         self.shared.records.get(key)
+    }
+
+    /// The spends of the key at `address` that it is working on, and for how long it has had each.
+    pub fn writes_at(&self, address: &Address) -> impl Iterator<Item = (TxId, Duration)> {
+        self.spends.arrivals(address).map(|(tx, arrived)| (tx, self.shared.now - arrived))
     }
 
     fn guarded(&mut self, now: Time, step: impl FnOnce(&mut Self) -> Result) {

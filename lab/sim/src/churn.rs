@@ -186,6 +186,7 @@ impl Trial {
 
     pub fn vanish(&mut self, id: Id) {
         self.churn.gone.insert(id);
+        self.oracle.absolve(id);
         self.world.crash(id);
     }
 

@@ -12,10 +12,13 @@ use thistle_money::{
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, position_of};
+use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
+use crate::failure::{Checked, require};
 use crate::journal::Journal;
 use crate::oracle::record;
+use crate::recovery::REPAIR_LIMIT;
 use crate::trial::Trial;
 use crate::weather::Kinds;
 
@@ -43,12 +46,6 @@ pub struct Duel {
     is_ambush: bool,
 }
 
-impl Duel {
-    pub fn transactions(&self) -> [TxId; 2] {
-        [self.halves[0].tx, self.halves[1].tx]
-    }
-}
-
 pub struct Duels {
     purses: Vec<Purse>,
     pub open: Vec<Duel>,
@@ -70,6 +67,47 @@ impl Trial {
     /// The address of the latest duel.
     pub fn contested(&self) -> Option<Address> {
         self.duels.open.last().map(|duel| duel.key.address())
+    }
+
+    /// Spends some of a storm's purses once. A genesis coin has no parents to be out of reach.
+    pub fn deepen_purses(&mut self) -> Checked {
+        let (client, mut writes) = (self.world.client(self.duels.honest_client), Vec::new());
+        for purse in self.duels.purses.iter_mut().filter(|_| !self.shape.is_siege) {
+            if self.random.random_ratio(1, 3) {
+                let ((spend, paid), client) = (purse.pay(self.random.random()), client.clone());
+                *purse = paid;
+                writes.push(client.clone().spawn(async move { client.write(&spend).await }));
+            }
+        }
+        self.wait_until("unavailable", REPAIR_LIMIT, |_| {
+            writes.iter().any(|write| !write.is_finished()).then(|| "a write goes on".to_owned())
+        })?;
+        for mut write in writes {
+            let outcome = write.try_take().expect("the write has finished");
+            require!("unavailable", outcome.is_ok(), "a calm network answered {outcome:?}");
+        }
+        Ok(())
+    }
+
+    /// Notes which halves an honest node holds at the end of a turn.
+    pub fn note_halves(&mut self, id: Id) {
+        let Some(node) = self.world.node(id).filter(|_| !self.premise.is_liar(id)) else { return };
+        if !self.world.disk(id).is_dirty() {
+            for duel in &self.duels.open {
+                self.oracle.halves.note(id, node, duel.key.address());
+            }
+        }
+    }
+
+    /// The keys that must burn: honest nodes hold both spends between them, or had to keep them.
+    pub fn conflicts(&self) -> Vec<OneTimeKey> {
+        let keepers = self.world.honest_nodes().filter(|(id, _)| !self.premise.is_liar(*id));
+        let keepers: Vec<_> = keepers.map(|(_, node)| node).collect();
+        let is_conflict = |duel: &&Duel| {
+            let address = duel.key.address();
+            duel.halves.iter().all(|half| self.oracle.halves.is_held(&keepers, address, half.tx))
+        };
+        self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
     }
 
     fn sign_half(&mut self, purses: &[Purse]) -> Half {

@@ -122,19 +122,6 @@ impl Trial {
         self.finish_payments()
     }
 
-    /// The keys of which honest nodes, between them, hold both spends.
-    fn conflicts(&self) -> Vec<OneTimeKey> {
-        let keepers = || self.world.honest_nodes().filter(|(id, _)| !self.premise.is_liar(*id));
-        let is_conflict = |duel: &&crate::duels::Duel| {
-            let records: Vec<_> =
-                keepers().filter_map(|(_, node)| record(node, duel.key.address())).collect();
-            let is_held =
-                |tx| records.iter().any(|record| record.tx == tx || record.rival.is_some());
-            duel.transactions().into_iter().all(is_held)
-        };
-        self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
-    }
-
     /// Someone who keeps the network from being settled, and how.
     pub fn unsettled(&mut self) -> Option<String> {
         let roster = self.world.roster();

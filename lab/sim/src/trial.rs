@@ -140,6 +140,7 @@ impl Trial {
         self.spread_plot();
         self.choose_anchors();
         self.wait_until("stuck", REPAIR_LIMIT, Self::unsettled)?;
+        self.deepen_purses()?;
         self.open_wallets();
         if self.shape.is_siege {
             self.lay_siege();
@@ -210,6 +211,7 @@ impl Trial {
             self.oracle.inspect(sight, id, node)?;
             self.ambush(id);
         }
+        self.note_halves(id);
         if let Some((id, error)) = self.world.failures().first() {
             require!("fatal", false, "{id:?} stopped: {error}");
         }

@@ -36,6 +36,7 @@ const INBOX_SIZES: Table = Table(4);
 pub(crate) const LINKS: Table = Table(5);
 pub(crate) const DOUBTS: Table = Table(6);
 pub(crate) const PAST_VIEWS: Table = Table(7);
+pub(crate) const KEPT_SPENDS: Table = Table(8);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Totals {

@@ -6,16 +6,23 @@ use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Message, Request, Statement, Time, Vote, position_of};
 
-use super::{ParentChecks, Purpose, Votes};
+use super::kept::{Kept, Row};
+use super::{ParentChecks, Purpose, Votes, parents};
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
 pub(super) const MAX_WAITERS: usize = 8;
 /// How long a write is pursued after a client last sent it. Its record stays, and can be revived.
 pub(super) const LIFETIME: Duration = Duration::from_secs(30);
-/// How long a spend is remembered while its parents are out of reach, or its cell is unsealed.
+/// A spend that still waits after this long is kept on disk. Every parent check has ended by then,
+/// so neither a payment nor refused junk costs that write.
+const KEEP_AFTER: Duration = parents::PATIENCE;
+/// How long a spend is kept while its parents are out of reach, or its cell is unsealed.
 /// Forgetting it sooner would lose a conflict that was sent into a partition.
-const POSTPONED_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const KEPT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// How long it is kept once its parents have been reached, and have failed. The node is just back,
+/// and has yet to copy the other half of a conflict, which needs no parents to burn.
+const REFUSED_LIFETIME: Duration = Duration::from_secs(60);
 pub(super) const POSTPONED_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a parent check can take, so that every member that is up has answered by then.
 const FORWARD_PAUSE: Duration = Duration::from_secs(4);
@@ -53,11 +60,26 @@ pub(super) struct Attempt {
     pub wait_for_parents: bool,
     pub waiters: Vec<Waiter>,
     pub step: Step,
+    pub arrived: Time,
     pub expires: Time,
-    pub was_postponed: bool,
+    /// Where it is kept on disk, if it is.
+    pub row: Option<Row>,
 }
 
 impl Attempt {
+    pub fn new(now: Time, spend: Box<Spend>, checked: Checked, row: Option<Row>) -> Self {
+        Self {
+            spend,
+            checked,
+            wait_for_parents: false,
+            waiters: Vec::with_capacity(1),
+            step: Step::Unchecked,
+            arrived: now,
+            expires: now + if row.is_some() { KEPT_LIFETIME } else { LIFETIME },
+            row,
+        }
+    }
+
     pub fn tx(&self) -> TxId {
         self.checked.signed.tx
     }
@@ -83,10 +105,47 @@ impl Attempt {
         }
     }
 
-    pub fn postpone(&mut self, now: Time) {
-        if !std::mem::replace(&mut self.was_postponed, true) {
-            self.expires = now + POSTPONED_LIFETIME;
+    /// When it goes to disk, unless it is there or this member is voting on it.
+    fn keep_at(&self, is_sealed: bool) -> Option<Time> {
+        let is_voting = is_sealed && self.voted_in().is_some();
+        (self.row.is_none() && !is_voting).then(|| self.arrived + KEEP_AFTER)
+    }
+
+    /// Keeps a spend that has waited long. Returns whether the attempt goes on.
+    pub fn persist(&mut self, shared: &mut Shared, kept: &mut Kept, is_sealed: bool) -> bool {
+        if self.keep_at(is_sealed).is_some_and(|keep_at| keep_at <= shared.now) {
+            self.row = kept.add(shared.records.store_mut(), &self.spend);
+            if self.row.is_some() {
+                self.expires = shared.now + KEPT_LIFETIME;
+            } else if matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. }) {
+                // Junk that waits for others must not take the places of new writes.
+                return false;
+            }
         }
+        self.expires > shared.now
+    }
+
+    /// When it next needs a look.
+    pub fn due(&self, now: Time, is_sealed: bool) -> Time {
+        let due = match self.step {
+            Step::Postponed { until } | Step::Forwarded { again_at: until, .. } => until,
+            Step::Voted { remind_at, .. } if is_sealed => remind_at,
+            _ => self.expires,
+        };
+        let keep_at = self.keep_at(is_sealed).filter(|keep_at| *keep_at > now);
+        keep_at.map_or(due, |keep_at| due.min(keep_at))
+    }
+
+    /// Whether it is kept, and has had no verdict on its parents since.
+    pub fn is_stranded(&self, now: Time) -> bool {
+        self.row.is_some() && self.expires > now + REFUSED_LIFETIME
+    }
+
+    /// Takes a lasting refusal, and returns whether the attempt goes on.
+    pub fn refuse(&mut self, now: Time) -> bool {
+        self.waiters.clear();
+        self.expires = self.expires.min(now + REFUSED_LIFETIME);
+        self.row.is_some()
     }
 
     /// A node that is no member passes a spend on until `f+1` members have it. Its client may have
@@ -120,7 +179,6 @@ impl Attempt {
             _ => {
                 let (id, again_at) = (shared.request_id(), now + POSTPONED_PAUSE);
                 self.step = Step::Forwarded { id, again_at, takers: 0 };
-                self.postpone(now);
                 true
             }
         }
@@ -153,7 +211,7 @@ impl Attempt {
         votes: &mut Votes,
         first_pause: Duration,
     ) {
-        if std::mem::take(&mut self.was_postponed) {
+        if self.row.take().is_some() {
             self.expires = shared.now + LIFETIME;
         }
         let pause = match self.step {

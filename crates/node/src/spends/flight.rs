@@ -7,6 +7,7 @@ use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Time};
 
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Waiter};
+use super::kept::{Kept, Row};
 use super::{ParentChecks, Votes};
 use crate::Result;
 use crate::outbox::Asker;
@@ -26,8 +27,17 @@ impl Flight {
         self.attempts.is_empty()
     }
 
-    pub fn is_postponed(&self) -> bool {
-        !self.is_over() && self.attempts.iter().all(|attempt| attempt.was_postponed)
+    pub fn is_stranded(&self, now: Time) -> bool {
+        self.attempts.iter().any(|attempt| attempt.is_stranded(now))
+    }
+
+    pub fn arrivals(&self) -> impl Iterator<Item = (TxId, Time)> {
+        self.attempts.iter().map(|attempt| (attempt.tx(), attempt.arrived))
+    }
+
+    /// Takes up a spend that was kept before a restart.
+    pub fn restore(&mut self, now: Time, spend: Box<Spend>, checked: Checked, row: Row) {
+        self.attempts.push(Attempt::new(now, spend, checked, Some(row)));
     }
 
     /// The request ids under which its spends are being passed on.
@@ -80,15 +90,8 @@ impl Flight {
                 .for_each(|asker| shared.refuse(asker, GroupId::NONE, Refusal::Busy));
         } else if index == self.attempts.len() {
             self.attempts.reserve_exact(1);
-            self.attempts.push(Attempt {
-                spend,
-                checked,
-                wait_for_parents,
-                waiters: Vec::with_capacity(1),
-                step: Step::Unchecked,
-                expires: shared.now,
-                was_postponed: false,
-            });
+            let attempt = Attempt::new(shared.now, spend, checked, None);
+            self.attempts.push(Attempt { wait_for_parents, ..attempt });
         }
         let attempt = &mut self.attempts[index];
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
@@ -120,14 +123,18 @@ impl Flight {
         };
         let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
         for waiter in &attempt.waiters {
-            shared.refuse(&waiter.asker, group, refusal.clone());
-        }
-        if refusal.is_lasting() {
-            self.attempts.remove(index);
-            return;
+            if refusal.is_lasting() {
+                shared.refuse(&waiter.asker, group, refusal.clone());
+            } else {
+                // It says that the spend is kept, and a node that passed it on relies on that.
+                shared.counters.refused += 1;
+                shared.reply(&waiter.asker, group, Reply::Refused(refusal.clone()));
+            }
         }
         attempt.step = Step::Postponed { until: shared.now + POSTPONED_PAUSE.max(pause) };
-        attempt.postpone(shared.now);
+        if refusal.is_lasting() && !attempt.refuse(shared.now) {
+            self.attempts.remove(index);
+        }
     }
 
     /// Does all that can be done now, and sets when to look again.
@@ -137,16 +144,9 @@ impl Flight {
         address: &Address,
         votes: &mut Votes,
         parents: &mut ParentChecks,
+        kept: &mut Kept,
     ) -> Result {
-        let now = shared.now;
-        let group = shared.sealed_group(address);
-        if group.is_none() {
-            self.attempts
-                .iter_mut()
-                .filter(|one| one.expires <= now)
-                .for_each(|one| one.postpone(now));
-        }
-        self.attempts.retain(|attempt| attempt.expires > now);
+        let (now, group) = (shared.now, shared.sealed_group(address));
         if let Some(group) = &group {
             self.decide(shared, address, group, votes, parents)?;
         }
@@ -157,11 +157,10 @@ impl Flight {
         } else {
             self.attempts.retain_mut(|attempt| attempt.forward(shared, address));
         }
-        let dues = self.attempts.iter().map(|attempt| match attempt.step {
-            Step::Postponed { until } | Step::Forwarded { again_at: until, .. } => until,
-            Step::Voted { remind_at, .. } if group.is_some() => remind_at,
-            _ => attempt.expires,
-        });
+        self.attempts.retain_mut(|attempt| attempt.persist(shared, kept, group.is_some()));
+        let is_wanted = |row| self.attempts.iter().any(|attempt| attempt.row == Some(row));
+        kept.retain(shared.records.store_mut(), *address, is_wanted);
+        let dues = self.attempts.iter().map(|attempt| attempt.due(now, group.is_some()));
         self.due = dues.min().unwrap_or(now);
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod attempt;
 mod flight;
 mod held_checks;
+mod kept;
 mod parents;
 mod read;
 
@@ -18,9 +19,11 @@ use thistle_protocol::{
     Certificate, CertificateError, Held, Message, Record, Refusal, Reply, SpendState, Time, Vote,
     position_of,
 };
+use thistle_store::StoreError;
 
 use self::flight::Flight;
 use self::held_checks::HeldChecks;
+use self::kept::Kept;
 pub(crate) use self::parents::{ParentChecks, Purpose};
 use crate::Result;
 use crate::outbox::Asker;
@@ -29,10 +32,8 @@ use crate::shared::Shared;
 
 /// The most keys with a write in progress. Beyond it a new write is refused as busy.
 const MAX_FLIGHTS: usize = 8192;
-/// The most of them whose parents are out of reach, and that are remembered for later.
-const MAX_POSTPONED: usize = 2048;
-/// The more of them there are, the rarer each one's check, so that a stalled group is not swamped.
-const PAUSE_PER_POSTPONED: Duration = Duration::from_millis(20);
+/// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
+const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 const HURRY_INTERVAL: Duration = Duration::from_secs(4);
 /// The most keys whose votes are remembered. A lost vote is asked for again.
 const REMEMBERED_VOTES: usize = 8192;
@@ -45,7 +46,7 @@ pub(crate) struct Spends {
     flights: HashMap<Address, Flight>,
     /// Each flight, by when it next needs a look.
     timers: BTreeSet<(Time, Address)>,
-    postponed: usize,
+    kept: Kept,
     may_hurry_at: Time,
     forwards: Recent<u64, Address>,
     votes: Recent<Address, Votes>,
@@ -55,18 +56,35 @@ pub(crate) struct Spends {
 }
 
 impl Spends {
-    pub fn new() -> Self {
-        Self {
+    /// Takes up the spends that were kept on disk.
+    pub fn open(shared: &Shared) -> Result<Self> {
+        let (kept, found) = Kept::open(shared.records.store())?;
+        let mut spends = Self {
             flights: HashMap::default(),
             timers: BTreeSet::new(),
-            postponed: 0,
+            kept,
             may_hurry_at: Time(0),
-            forwards: Recent::new(2 * MAX_POSTPONED),
+            forwards: Recent::new(MAX_FLIGHTS),
             votes: Recent::new(REMEMBERED_VOTES),
             saved_tickets: Recent::new(REMEMBERED_TICKETS),
             held_checks: HeldChecks::default(),
             parents: ParentChecks::default(),
+        };
+        for (row, spend) in found {
+            let address = spend.address();
+            let checked = spend.check(shared.network.genesis()).map_err(|error| {
+                StoreError::Damaged(format!("the spend that waits at {address} is bad: {error}"))
+            })?;
+            let flight = spends.flights.entry(address).or_default();
+            flight.restore(shared.now, Box::new(spend), checked, row);
+            spends.timers.insert((flight.due, address));
         }
+        Ok(spends)
+    }
+
+    /// The spends in flight at `address`, and when each arrived.
+    pub fn arrivals(&self, address: &Address) -> impl Iterator<Item = (TxId, Time)> {
+        self.flights.get(address).into_iter().flat_map(Flight::arrivals)
     }
 
     pub fn in_flight(&self) -> usize {
@@ -121,21 +139,19 @@ impl Spends {
     fn take_flight(&mut self, address: &Address) -> Flight {
         let flight = self.flights.remove(address).unwrap_or_default();
         self.timers.remove(&(flight.due, *address));
-        self.postponed -= usize::from(flight.is_postponed());
         flight
     }
 
     /// Moves a flight on as far as it can go, and puts it back unless it is over.
     fn fly(&mut self, shared: &mut Shared, address: Address, mut flight: Flight) -> Result {
         let mut votes = self.votes.remove(&address).unwrap_or_default();
-        flight.advance(shared, &address, &mut votes, &mut self.parents)?;
+        flight.advance(shared, &address, &mut votes, &mut self.parents, &mut self.kept)?;
         if !votes.is_empty() {
             self.votes.insert(address, votes);
         }
-        if flight.is_over() || (flight.is_postponed() && self.postponed >= MAX_POSTPONED) {
+        if flight.is_over() {
             return Ok(());
         }
-        self.postponed += usize::from(flight.is_postponed());
         flight.forward_ids().for_each(|id| self.forwards.insert(id, address));
         self.timers.insert((flight.due, address));
         self.flights.insert(address, flight);
@@ -342,14 +358,9 @@ impl Spends {
         verdict: std::result::Result<(), Refusal>,
     ) -> Result {
         let mut flight = self.take_flight(&address);
-        let has_healed = flight.is_postponed() && verdict != Err(Refusal::ParentUnreachable);
-        flight.checked(
-            shared,
-            &address,
-            check,
-            verdict,
-            PAUSE_PER_POSTPONED * self.postponed as u32,
-        );
+        let has_healed =
+            flight.is_stranded(shared.now) && verdict != Err(Refusal::ParentUnreachable);
+        flight.checked(shared, &address, check, verdict, PAUSE_PER_KEPT * self.kept.len() as u32);
         self.fly(shared, address, flight)?;
         // One parent within reach again suggests that the others are too.
         if has_healed && self.may_hurry_at <= shared.now {

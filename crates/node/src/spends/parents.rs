@@ -15,8 +15,8 @@ use thistle_protocol::{Refusal, Reply, Time};
 use super::read::{Finding, Read, Subject};
 use crate::shared::Shared;
 
-/// A read is given up this long after the last member would have stopped holding it.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A read is given up a second after the last member would have stopped holding it.
+pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1));
 const SHORTEST_RESEND: Duration = Duration::from_millis(200);
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
 
@@ -114,8 +114,7 @@ impl ParentChecks {
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             let Some(running) = self.running.get_mut(&id) else { continue };
-            let (held_until, deadline) =
-                (running.started + HOLD, running.started + HOLD + PATIENCE);
+            let (held_until, deadline) = (running.started + HOLD, running.started + PATIENCE);
             if deadline <= now {
                 self.conclude(shared, id, true);
                 continue;

@@ -2,6 +2,7 @@
 
 mod copying;
 mod inboxes;
+mod kept;
 mod leaving;
 mod long_cells;
 mod slots;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use thistle_client::Error;
 use thistle_money::{Address, Spend};
 use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_protocol::{Record, Reply, Request};
+use thistle_protocol::{Message, Record, Reply, Request, position_of};
 use thistle_world::{Id, Plan, Purse, World};
 
 const SOON: Duration = Duration::from_secs(10);
@@ -49,6 +50,19 @@ impl Scene {
         self.ask(node, Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false })
     }
 
+    /// Delivers one write, and leaves nobody to send it again.
+    fn send_write(&mut self, node: Id, spend: &Spend) {
+        let group = self.world.roster().group(position_of(&spend.address())).id();
+        let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
+        self.world.send(self.client, node, Message::Request { id: 1, group, body });
+        self.world.run_for(Duration::from_millis(10));
+    }
+
+    /// Cuts `node` off from all other nodes.
+    fn isolate(&mut self, node: Id) {
+        self.world.partition(&[node], &self.world.nodes());
+    }
+
     /// Runs until all of `nodes` hold a record at `address` that passes `test`.
     fn await_records(&mut self, nodes: &[Id], address: Address, test: fn(&Record) -> bool) {
         let passes = |world: &World| {
@@ -56,6 +70,10 @@ impl Scene {
         };
         assert!(self.world.run_until(SOON, passes));
     }
+}
+
+fn is_burnt(record: &Record) -> bool {
+    record.rival.is_some()
 }
 
 fn item(world: &World, node: Id, address: Address, kind: Kind) -> Option<Item> {

@@ -3,16 +3,11 @@
 use std::time::Duration;
 
 use thistle_client::Error;
-use thistle_money::{BurnProof, Spend};
-use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Record, Refusal, Reply, Request, position_of};
+use thistle_money::BurnProof;
+use thistle_protocol::{Message, Record, Refusal, Reply, Request};
 use thistle_world::{Id, Links, Verdict, World};
 
-use crate::{SOON, Scene, record};
-
-fn is_burnt(record: &Record) -> bool {
-    record.rival.is_some()
-}
+use crate::{SOON, Scene, is_burnt, record};
 
 #[test]
 fn a_spend_that_reaches_one_member_is_saved_without_its_client() {
@@ -69,8 +64,7 @@ fn a_conflict_sent_into_a_partition_burns_the_key_after_healing() {
     scene.write(&parent).unwrap();
     let (first, second) = (coin.pay(101).0, coin.pay(102).0);
     let group = scene.world.group(first.address());
-    let others: Vec<_> = scene.world.nodes().into_iter().filter(|node| *node != group[0]).collect();
-    scene.world.partition(&group[..1], &others);
+    scene.isolate(group[0]);
     assert_eq!(scene.offer(group[0], &second), Reply::Refused(Refusal::ParentUnreachable));
     scene.world.cut(&[scene.client], &group[..1]);
     scene.write(&first).unwrap();
@@ -155,7 +149,7 @@ fn a_conflict_sent_to_an_unsealed_cell_burns_the_key_once_it_seals() {
     scene.world.run_for(SOON);
     let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
     for (node, spend) in nodes.iter().zip(&spends) {
-        send_write(&mut scene, *node, spend);
+        scene.send_write(*node, spend);
     }
     scene.world.run_for(10 * SOON);
     scene.world.lift(silence);
@@ -168,10 +162,9 @@ fn a_conflict_that_only_an_evicted_member_heard_burns_the_key() {
     let (parent, coin) = scene.world.purse(0).pay(100);
     let (first, second) = (coin.pay(101).0, coin.pay(102).0);
     let loner = scene.world.group(first.address())[0];
-    let others: Vec<_> = scene.world.nodes().into_iter().filter(|node| *node != loner).collect();
     scene.write(&parent).unwrap();
-    scene.world.partition(&[loner], &others);
-    send_write(&mut scene, loner, &second);
+    scene.isolate(loner);
+    scene.send_write(loner, &second);
     scene.world.cut(&[scene.client], &[loner]);
     scene.write(&first).unwrap();
     assert!(
@@ -180,13 +173,6 @@ fn a_conflict_that_only_an_evicted_member_heard_burns_the_key() {
     let group = scene.world.group(first.address());
     scene.world.heal();
     scene.await_records(&group[..5], first.address(), is_burnt);
-}
-
-/// Delivers one write, and leaves nobody to send it again.
-fn send_write(scene: &mut Scene, node: Id, spend: &Spend) {
-    let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
-    scene.world.send(scene.client, node, Message::Request { id: 1, group: GroupId::NONE, body });
-    scene.world.run_for(Duration::from_millis(10));
 }
 
 #[test]
@@ -198,9 +184,7 @@ fn a_conflict_that_only_a_cut_off_non_member_heard_burns_the_key() {
     let loner = nodes.iter().copied().find(outside).unwrap();
     scene.write(&first).unwrap();
     scene.world.partition(&[loner], &group);
-    let body = Request::Write { spend: Box::new(second), wait_for_parents: false };
-    let believed = scene.world.roster().group(position_of(&first.address())).id();
-    scene.world.send(scene.client, loner, Message::Request { id: 1, group: believed, body });
+    scene.send_write(loner, &second);
     scene.world.run_for(3 * SOON);
     scene.world.heal();
     scene.await_records(&group, first.address(), is_burnt);
@@ -214,11 +198,10 @@ fn a_conflict_that_only_a_cut_off_leaver_heard_burns_the_key() {
     let (parent, coin) = scene.world.purse(0).pay(100);
     let (first, second) = (coin.pay(101).0, coin.pay(102).0);
     let leaver = scene.world.group(first.address())[0];
-    let others: Vec<_> = scene.world.nodes().into_iter().filter(|node| *node != leaver).collect();
     scene.write(&parent).unwrap();
-    scene.world.partition(&[leaver], &others);
+    scene.isolate(leaver);
     scene.world.retire(leaver);
-    send_write(&mut scene, leaver, &second);
+    scene.send_write(leaver, &second);
     scene.world.cut(&[scene.client], &[leaver]);
     scene.write(&first).unwrap();
     let is_evicted = |world: &World| !world.group(first.address()).contains(&leaver);

@@ -3,6 +3,7 @@
 //! Liars are taken to have signed everything, whatever they did send. So a spend counts as saved
 //! as soon as they could complete its certificate, and a schedule need not get that far to fail.
 
+mod halves;
 mod subject;
 mod tap;
 
@@ -17,6 +18,7 @@ use thistle_overlay::{Group, GroupId, View};
 use thistle_protocol::position_of;
 use thistle_world::{Id, Verdict, World};
 
+use halves::Halves;
 pub use subject::{Subject, record};
 use tap::{Tap, Word};
 
@@ -40,6 +42,7 @@ pub struct Oracle {
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
     /// The honest nodes that have called each spend saved.
     markers: BTreeMap<(Address, TxId), BTreeSet<Id>>,
+    pub halves: Halves,
 }
 
 /// What the oracle looks at.
@@ -57,8 +60,8 @@ impl Oracle {
             listener.borrow_mut().listen(envelope);
             Verdict::Pass
         });
-        let (groups, open, saved, choices, markers) = Default::default();
-        Self { tap, groups, open, saved, choices, markers }
+        let (groups, open, saved, choices, markers, halves) = Default::default();
+        Self { tap, groups, open, saved, choices, markers, halves }
     }
 
     /// The transaction that is saved at `address`.
@@ -90,6 +93,7 @@ impl Oracle {
     /// The node has another disk, and cannot be held to what it said before.
     pub fn absolve(&mut self, id: Id) {
         self.choices.remove(&id);
+        self.halves.absolve(id);
     }
 
     /// Takes in what was said in the last turn.
