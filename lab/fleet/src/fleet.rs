@@ -257,7 +257,7 @@ impl Fleet {
             })?;
         }
         if let Some(history) = self.0.plan.history.clone() {
-            let mut recorder = Recorder::new(self.network());
+            let mut recorder = Recorder::new(self.network()).on_far_side(side == Side::Far);
             host.observe(move |report| recorder.record(report, |event| _ = history.send(event)));
         }
         Ok((driver, host))

@@ -13,7 +13,7 @@ pub const VERSION: u32 = 1;
 #[allow(missing_docs, reason = "docs/history.md defines every field")]
 pub enum Event {
     /// What the history is of.
-    Network { version: u32, network: Hash, f: Quorum, supply: u64 },
+    Network { version: u32, network: Hash, f: Quorum, supply: u64, genesis: Option<Roots> },
     /// A node was first seen at this stage.
     Roster { at_us: u64, node: PublicKey, position: Position, stage: Stage },
     /// The members, in order of position, of a group that certificates name.
@@ -48,11 +48,26 @@ pub enum Event {
     End { at_us: u64 },
 }
 
+/// What the network's id is the hash of, besides the supply.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Roots {
+    /// A digest of the rules and the founders.
+    pub charter: Hash,
+    /// The hash at the root of the genesis outputs.
+    pub root: Hash,
+}
+
+/// A node of a Merkle sum tree.
+pub type Sum = (Hash, u64);
+
 /// One attempt to save a spend.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "docs/history.md defines every field")]
 pub struct Write {
     pub client: u64,
+    /// The client stands with the nodes that a partition cuts off.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub far: bool,
     pub start_us: u64,
     pub end_us: u64,
     pub key: PublicKey,
@@ -63,6 +78,15 @@ pub struct Write {
     pub coin: Coin,
     /// The keys and amounts of all the transaction's inputs.
     pub inputs: Vec<(PublicKey, u64)>,
+    /// For each input, the first key of the transaction that paid it (none for genesis), and its index.
+    #[serde(default)]
+    pub sources: Vec<(Option<PublicKey>, u32)>,
+    /// The root of the outputs, in the spends that do not carry them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub root: Option<Sum>,
+    /// The digest of the seat that a ticket buys.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ticket: Option<Hash>,
     /// Only the spend of the first input carries them. A ticket's are empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outputs: Option<Vec<(PublicKey, u64)>>,
@@ -86,6 +110,9 @@ pub struct Coin {
     pub index: u32,
     /// Base units.
     pub amount: u64,
+    /// For a genesis coin, the siblings on the way to the root, lowest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub path: Vec<Sum>,
 }
 
 /// Signed acknowledgements, as the client held them at `at_us`.
@@ -131,10 +158,15 @@ pub enum WriteResult {
 #[allow(missing_docs, reason = "docs/history.md defines every field")]
 pub struct Read {
     pub client: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub far: bool,
     pub start_us: u64,
     pub end_us: u64,
     pub key: PublicKey,
     pub result: ReadResult,
+    /// The group whose quorum answered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub group: Option<GroupId>,
     /// The spend that is valid, pending, or was saved before the burn.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx: Option<Hash>,

@@ -44,8 +44,8 @@ pub fn check_lines(mut input: impl BufRead) -> Result<Verdict, HistoryError> {
         for event in events {
             match (&mut checker, event?) {
                 (Some(checker), event) => Checker::observe(checker, event),
-                (None, Event::Network { version: VERSION, network, f, supply }) => {
-                    checker = Some(Checker::new(network, f, supply));
+                (None, header @ Event::Network { version: VERSION, network, f, supply, .. }) => {
+                    checker.insert(Checker::new(network, f, supply)).observe(header);
                 }
                 (None, _) => return Err(HistoryError::Header),
             }

@@ -3,17 +3,20 @@
 use std::collections::HashSet;
 
 use thistle_client::{Error, Operation, Reading, Report};
-use thistle_money::{Body, BurnProof, NetworkId, Spend, TxId};
+use thistle_money::{Body, BurnProof, Effect, Input, NetworkId, Source, Spend, Subtree, TxId};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Network, Time};
 
 use crate::{
-    Acknowledgement, Certificate, Coin, Event, Read, ReadResult, VERSION, Write, WriteResult,
+    Acknowledgement, Certificate, Coin, Event, Read, ReadResult, Roots, Sum, VERSION, Write,
+    WriteResult,
 };
 
 /// Records what one host's clients do.
 pub struct Recorder {
     network: NetworkId,
+    group_size: usize,
+    is_far: bool,
     listed_groups: HashSet<GroupId>,
 }
 
@@ -23,7 +26,17 @@ impl Recorder {
 
     /// A recorder for a host whose clock is the history's.
     pub fn new(network: &Network) -> Self {
-        Self { network: network.id(), listed_groups: HashSet::new() }
+        Self {
+            network: network.id(),
+            group_size: network.quorum().size(),
+            is_far: false,
+            listed_groups: HashSet::new(),
+        }
+    }
+
+    /// Says whether the host stands with the nodes that a partition cuts off.
+    pub fn on_far_side(self, is_far: bool) -> Self {
+        Self { is_far, ..self }
     }
 
     /// The first line of a history of `network`.
@@ -33,6 +46,10 @@ impl Recorder {
             network: network.id().0,
             f: network.quorum(),
             supply: network.genesis().supply.0,
+            genesis: Some(Roots {
+                charter: network.genesis().charter,
+                root: network.genesis().root,
+            }),
         }
     }
 
@@ -42,19 +59,23 @@ impl Recorder {
             Operation::Write { spend, tx, saved, result } => {
                 let mut write = self.write(report, spend, *tx, result.as_ref().err());
                 if let Some((at, certificate)) = saved {
-                    if let Some(group) =
-                        report.group.filter(|group| self.listed_groups.insert(group.id()))
-                    {
-                        sink(listing(group));
-                    }
+                    self.list(report.group, &mut sink);
                     write.certificate = Some(Self::certificate(*at, certificate));
                 }
                 sink(Event::Write(Box::new(write)));
             }
             Operation::Read { result } => {
-                sink(Event::Read(Box::new(self.read(report, result.as_ref().ok()))))
+                // A fleet that has shrunk below a whole group can still answer reads.
+                let group = report.group.filter(|group| group.members().len() == self.group_size);
+                self.list(group, &mut sink);
+                sink(Event::Read(Box::new(self.read(report, group, result.as_ref().ok()))))
             }
         }
+    }
+
+    fn list(&mut self, group: Option<&Group>, sink: impl FnMut(Event)) {
+        let new = group.filter(|group| self.listed_groups.insert(group.id()));
+        new.map(listing).into_iter().for_each(sink);
     }
 
     fn write(&self, report: &Report<'_>, spend: &Spend, tx: TxId, error: Option<&Error>) -> Write {
@@ -69,8 +90,22 @@ impl Recorder {
             Some(Error::Unavailable) => (WriteResult::Unavailable, None, None),
             Some(Error::Unknown) => (WriteResult::Unknown, None, None),
         };
+        let (outputs, root, ticket) = match &spend.body {
+            Body::Lead(transaction) => match &transaction.effect {
+                Effect::Pay(outputs) => {
+                    (Some(outputs.iter().map(|it| (it.key.0, it.amount.0)).collect()), None, None)
+                }
+                Effect::Ticket(seat) => (Some(Vec::new()), None, Some(*seat)),
+            },
+            Body::Other { root, .. } => (None, Some(sum(root)), None),
+        };
+        let paid_by = |input: &Input| match input.source {
+            Source::Genesis => (None, input.index),
+            Source::Lead(lead) => (Some(lead.0), input.index),
+        };
         Write {
             client: report.label & !Self::CHEAT,
+            far: self.is_far,
             start_us: report.start.0,
             end_us: report.end.0,
             key: spend.key.0,
@@ -82,18 +117,13 @@ impl Recorder {
                 parents: source.iter().flat_map(|summary| &summary.keys).map(|key| key.0).collect(),
                 index: input.map_or(0, |input| input.index),
                 amount: input.map_or(0, |input| input.amount.0),
+                path: spend.origin.proof.0.iter().filter(|_| source.is_none()).map(sum).collect(),
             },
             inputs: spend.inputs().iter().map(|input| (input.key.0, input.amount.0)).collect(),
-            outputs: match &spend.body {
-                Body::Lead(transaction) => Some(
-                    transaction
-                        .outputs()
-                        .iter()
-                        .map(|output| (output.key.0, output.amount.0))
-                        .collect(),
-                ),
-                Body::Other { .. } => None,
-            },
+            sources: spend.inputs().iter().map(paid_by).collect(),
+            root,
+            ticket,
+            outputs,
             result,
             cause,
             certificate: None,
@@ -115,7 +145,7 @@ impl Recorder {
         }
     }
 
-    fn read(&self, report: &Report<'_>, reading: Option<&Reading>) -> Read {
+    fn read(&self, report: &Report<'_>, group: Option<&Group>, reading: Option<&Reading>) -> Read {
         let (result, spend, proof) = match reading {
             None => (ReadResult::Unavailable, None, None),
             Some(Reading::Absent) => (ReadResult::Absent, None, None),
@@ -127,6 +157,8 @@ impl Recorder {
         };
         Read {
             client: report.label & !Self::CHEAT,
+            far: self.is_far,
+            group: group.map(Group::id),
             start_us: report.start.0,
             end_us: report.end.0,
             key: report.key.0,
@@ -142,6 +174,10 @@ fn listing(group: &Group) -> Event {
         id: group.id(),
         members: group.members().iter().map(|seat| (seat.key, seat.stage)).collect(),
     }
+}
+
+fn sum(subtree: &Subtree) -> Sum {
+    (subtree.hash, subtree.sum.0)
 }
 
 fn pair(proof: &BurnProof) -> crate::Proof {

@@ -51,6 +51,7 @@ impl History {
             network: NETWORK.0,
             f: Quorum::default(),
             supply: 100,
+            genesis: None,
         }];
         events.extend(nodes().map(|(seat, _)| Event::Roster {
             at_us: 0,
@@ -98,6 +99,10 @@ impl History {
         let (start_us, end_us) = (second * SECOND, second * SECOND + 1000);
         self.0.push(Event::Write(Box::new(Write {
             client: 0,
+            far: false,
+            sources: Vec::new(),
+            root: None,
+            ticket: None,
             start_us,
             end_us,
             key: key(name),
@@ -134,6 +139,8 @@ impl History {
         let proof = (result == ReadResult::Burnt).then(|| proof(name, ["pay", "cheat"]));
         self.0.push(Event::Read(Box::new(Read {
             client: 0,
+            far: false,
+            group: None,
             start_us,
             end_us,
             key: key(name),
@@ -169,11 +176,17 @@ impl History {
 }
 
 fn genesis(index: u32, amount: u64) -> Coin {
-    Coin { source: None, parents: Vec::new(), index, amount }
+    Coin { source: None, parents: Vec::new(), index, amount, path: Vec::new() }
 }
 
 fn paid_by(transaction: &str, parent: &str, index: u32, amount: u64) -> Coin {
-    Coin { source: Some(tx(transaction)), parents: vec![key(parent)], index, amount }
+    Coin {
+        source: Some(tx(transaction)),
+        parents: vec![key(parent)],
+        index,
+        amount,
+        path: Vec::new(),
+    }
 }
 
 /// Signs it in a batch, so that the path is not empty.
@@ -230,6 +243,21 @@ fn a_true_history_with_a_late_burn_and_faults_passes() {
         (verdict.spends_saved, verdict.signatures_checked, verdict.burn_s_max),
         (4, 26, Some(2.0))
     );
+}
+
+#[test]
+fn a_group_that_outlives_a_change_of_the_roster_shows_as_lag() {
+    let change = |node, position, stage| Event::Roster { at_us: 7 * SECOND, node, position, stage };
+    let (member, address) = (nearest("change", 7)[6], position_of(&Address::of(&key("change"))));
+    let left = change(member.key, member.position, Stage(Stage::FOUNDER.0 + 1));
+    for event in [left, change(key("newcomer"), address, Stage(2))] {
+        let mut history = History::good();
+        history.spend_change();
+        assert_eq!(history.verdict().roster_lag_s_max, None);
+        history.0.push(event);
+        let verdict = history.verdict();
+        assert_eq!((verdict.violations, verdict.roster_lag_s_max), (0, Some(3.0)));
+    }
 }
 
 #[test]

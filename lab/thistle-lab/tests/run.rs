@@ -110,6 +110,21 @@ fn every_field_of_a_trace_is_played_and_its_history_checks() {
         (spoilt.status.code(), &report(&spoilt)["violations_by_rule"]["burn"].is_u64()),
         (Some(1), &true)
     );
+    for (field, words) in [
+        ("/sources/0/1", "does not hash"),
+        ("/coin/index", "no input"),
+        ("/coin/path/0/1", "not in genesis"),
+    ] {
+        let mut events: Vec<Value> =
+            history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+        let is_from_genesis = |event: &&mut Value| {
+            event["certificate"].is_object() && event["coin"]["path"].is_array()
+        };
+        *events.iter_mut().find(is_from_genesis).unwrap().pointer_mut(field).unwrap() = 77.into();
+        let text: String = events.iter().map(|event| format!("{event}\n")).collect();
+        let spoilt = report(&lab("check -", text.as_bytes()));
+        assert!(spoilt["examples"].to_string().contains(words), "{spoilt}");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use thistle_overlay::{Group, GroupId, Position, Quorum, Roster, Seat, Stage};
 use super::{
     Verdict,
     keys::{Keys, NEVER},
-    require,
+    lasted, require,
 };
 use crate::{FaultKind, Read, ReadResult, Write};
 
@@ -17,7 +17,9 @@ pub struct Fleet {
     quorum: Quorum,
     /// Each node's position and newest stage.
     seats: BTreeMap<PublicKey, (Position, Stage)>,
-    groups: HashMap<GroupId, Vec<PublicKey>>,
+    /// When each node was first heard to be at each stage.
+    stages: HashMap<PublicKey, Vec<(Stage, u64)>>,
+    groups: HashMap<GroupId, Vec<(PublicKey, Stage)>>,
     faults: Vec<(u64, FaultKind, Vec<PublicKey>)>,
     certificates: Vec<Certified>,
     /// Key, start and end of each read that got an answer.
@@ -59,6 +61,7 @@ impl Fleet {
         Self {
             quorum,
             seats: BTreeMap::new(),
+            stages: HashMap::new(),
             groups: HashMap::new(),
             faults: Vec::new(),
             certificates: Vec::new(),
@@ -68,7 +71,10 @@ impl Fleet {
         }
     }
 
-    pub fn seat(&mut self, node: PublicKey, position: Position, stage: Stage) {
+    pub fn seat(&mut self, at_us: u64, node: PublicKey, position: Position, stage: Stage) {
+        if stage != Stage::FOUNDER {
+            self.stages.entry(node).or_default().push((stage, at_us));
+        }
         let known = self.seats.entry(node).or_insert((position, stage));
         known.1 = known.1.max(stage);
     }
@@ -89,7 +95,7 @@ impl Fleet {
             id.0,
             self.quorum.size()
         );
-        self.groups.insert(id, keys);
+        self.groups.insert(id, members.to_vec());
     }
 
     pub fn fault(&mut self, at_us: u64, kind: FaultKind, nodes: Vec<PublicKey>) {
@@ -161,12 +167,20 @@ impl Fleet {
             self.quorum,
             lasting.map(|(key, (position, stage))| seat(*key, *position, *stage)),
         );
+        let newcomers = self.seats.iter().filter(|(node, _)| self.stages.contains_key(node));
+        let newcomers = Roster::new(
+            self.quorum,
+            newcomers.map(|(key, (position, stage))| seat(*key, *position, *stage)),
+        );
         for certified in &self.certificates {
             let Certified { key, tx, at_us, group, signers } = certified;
             if let Some(flaw) = self.flaw(certified, &lasting) {
                 require!(verdict, Certificate, false, "key {key}, group {}: {flaw}", group.0);
             }
             let offered_us = keys.accepted(key, tx).map_or(0, |spend| spend.offered_us);
+            if let Some(since_us) = self.outdated_since(certified, &newcomers) {
+                lasted(since_us, offered_us, NEVER, &mut verdict.roster_lag_s_max);
+            }
             let ran = |signer: &u32| {
                 outages.ran_during(&self.signers[*signer as usize], offered_us, *at_us)
             };
@@ -193,6 +207,30 @@ impl Fleet {
         }
     }
 
+    /// When the lab first heard of a change that the certificate's group does not show: a later stage
+    /// of a member, or a closer node of `newcomers`, which are those that stayed until the end.
+    fn outdated_since(&self, certified: &Certified, newcomers: &Roster) -> Option<u64> {
+        let (members, position) = (self.groups.get(&certified.group)?, position_of(&certified.key));
+        let heard_us = |node: &PublicKey, least: Stage| {
+            let stages = self.stages.get(node)?.iter().filter(|(stage, _)| *stage >= least);
+            stages.map(|(_, at_us)| *at_us).min()
+        };
+        let ended = members
+            .iter()
+            .filter_map(|(node, stage)| heard_us(node, Stage(stage.0.saturating_add(1))));
+        let reach = self.reach(members, position)?;
+        let closer = newcomers.nearest(position, self.quorum.size());
+        let missed = closer.iter().filter(|seat| is_left_out(seat, members, position, reach));
+        ended.chain(missed.filter_map(|seat| heard_us(&seat.key, seat.stage))).min()
+    }
+
+    /// The distance of the farthest member. None if one was never in the roster.
+    fn reach(&self, members: &[(PublicKey, Stage)], position: Position) -> Option<u64> {
+        members.iter().try_fold(0, |farthest: u64, (node, _)| {
+            Some(farthest.max(self.seats.get(node)?.0.distance(position)))
+        })
+    }
+
     fn flaw(&self, certified: &Certified, lasting: &Roster) -> Option<&'static str> {
         let Some(members) = self.groups.get(&certified.group) else {
             return Some("the history does not list the group");
@@ -200,26 +238,34 @@ impl Fleet {
         if certified.signers.len() < self.quorum.majority() {
             return Some("too few distinct nodes signed");
         }
-        if !certified.signers.iter().all(|signer| members.contains(&self.signers[*signer as usize]))
+        if !certified
+            .signers
+            .iter()
+            .all(|signer| is_member(&self.signers[*signer as usize], members))
         {
             return Some("a signer is not in the group");
         }
         let position = position_of(&certified.key);
-        let distances = members
-            .iter()
-            .map(|member| self.seats.get(member).map(|(place, _)| place.distance(position)));
-        let Some(farthest) =
-            distances.collect::<Option<Vec<u64>>>().and_then(|all| all.into_iter().max())
-        else {
+        let Some(reach) = self.reach(members, position) else {
             return Some("a member was never in the roster");
-        };
-        let is_left_out = |seat: &Seat| {
-            seat.position.distance(position) < farthest && !members.contains(&seat.key)
         };
         lasting
             .nearest(position, self.quorum.size())
             .iter()
-            .any(is_left_out)
+            .any(|seat| is_left_out(seat, members, position, reach))
             .then_some("the group leaves out a closer node")
     }
+}
+
+fn is_member(node: &PublicKey, members: &[(PublicKey, Stage)]) -> bool {
+    members.iter().any(|(member, _)| member == node)
+}
+
+fn is_left_out(
+    seat: &Seat,
+    members: &[(PublicKey, Stage)],
+    position: Position,
+    reach: u64,
+) -> bool {
+    seat.position.distance(position) < reach && !is_member(&seat.key, members)
 }

@@ -4,17 +4,19 @@
 //! signatures, and `finish` applies the rules.
 
 mod fleet;
+mod ids;
 mod keys;
 mod signatures;
 mod value;
 mod verdict;
 
 use thistle_crypto::Hash;
+use thistle_money::{Amount, Genesis};
 use thistle_overlay::Quorum;
 use verdict::require;
 pub use verdict::{Rule, Verdict, Violation};
 
-use crate::Event;
+use crate::{Event, Roots};
 
 /// A conflict must show as burnt this soon after the network heals.
 pub const BURN_LIMIT_US: u64 = 60_000_000;
@@ -24,6 +26,8 @@ pub const REPAIR_LIMIT_US: u64 = 600_000_000;
 /// Takes the events of one history, and gives a verdict.
 pub struct Checker {
     network: Hash,
+    /// Without it, ids are taken as given.
+    genesis: Option<Genesis>,
     keys: keys::Keys,
     value: value::Value,
     fleet: fleet::Fleet,
@@ -36,11 +40,12 @@ impl Checker {
     pub fn new(network: Hash, quorum: Quorum, supply: u64) -> Self {
         Self {
             network,
+            genesis: None,
             keys: keys::Keys::default(),
             value: value::Value::new(supply),
             fleet: fleet::Fleet::new(quorum),
             signatures: signatures::Signatures::new(network),
-            verdict: Verdict { events: 1, ..Verdict::default() },
+            verdict: Verdict::default(),
         }
     }
 
@@ -49,18 +54,16 @@ impl Checker {
         let verdict = &mut self.verdict;
         verdict.events += 1;
         match event {
-            Event::Network { network, .. } => {
-                require!(
-                    verdict,
-                    Certificate,
-                    network == self.network,
-                    "a second network, {network}"
-                );
+            Event::Network { network, supply, genesis, .. } => {
+                self.begin(network, Amount(supply), genesis)
             }
-            Event::Roster { node, position, stage, .. } => self.fleet.seat(node, position, stage),
+            Event::Roster { at_us, node, position, stage } => {
+                self.fleet.seat(at_us, node, position, stage)
+            }
             Event::Group { id, members } => self.fleet.group(id, &members, verdict),
             Event::Fault { at_us, kind, nodes } => self.fleet.fault(at_us, kind, nodes),
             Event::Write(write) => {
+                self.genesis.iter().for_each(|genesis| ids::check(&write, genesis, verdict));
                 self.signatures.write(&write, verdict);
                 self.fleet.write(&write);
                 self.keys.write(&write);
@@ -137,6 +140,15 @@ impl Checker {
                     "copies were missing {seconds} s after {cause:?} at {from_us}"
                 );
             }
+        }
+    }
+
+    fn begin(&mut self, network: Hash, supply: Amount, roots: Option<Roots>) {
+        let verdict = &mut self.verdict;
+        require!(verdict, Certificate, network == self.network, "a second network, {network}");
+        if let Some(Roots { charter, root }) = roots {
+            let is_named = self.genesis.insert(Genesis { charter, root, supply }).id().0 == network;
+            require!(verdict, Supply, is_named, "genesis does not hash to the network's id");
         }
     }
 

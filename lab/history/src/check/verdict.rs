@@ -79,6 +79,8 @@ pub struct Verdict {
     pub burn_s_max: Option<f64>,
     /// The longest time for full replication to return.
     pub repair_s_max: Option<f64>,
+    /// The longest time after a change of the roster at which a write began that an outdated group saved.
+    pub roster_lag_s_max: Option<f64>,
 }
 
 impl Verdict {

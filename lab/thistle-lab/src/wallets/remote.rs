@@ -216,6 +216,8 @@ mod tests {
         let read = |start_us, end_us| {
             Event::Read(Box::new(Read {
                 client: 0,
+                far: false,
+                group: None,
                 start_us,
                 end_us,
                 key,
