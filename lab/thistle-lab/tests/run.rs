@@ -205,6 +205,8 @@ fn floods_at_one_cell_stop_no_payment() {
     assert_eq!(report["payments_final"], 50);
     assert_eq!(report["notes"].to_string().matches("a flood of").count(), 4, "{report}");
     assert!(!report["notes"].to_string().contains("made 0 "), "{report}");
+    let count = |class| report["floods"][0][class]["payments"].as_u64().unwrap();
+    assert_eq!(count("aimed") + count("sharing_a_node"), 30, "two groups of 7 in 12 overlap");
 }
 
 #[test]

@@ -205,6 +205,9 @@ impl Conductor<'_> {
             Tidings::Funded { wallet, index, coin } => self.funded(wallet, index, *coin.0),
             Tidings::Credit { wallet, at_us, latest_us, label, key, amount } => {
                 game.fleet.record(Event::Credit { at_us: latest_us, wallet, key: key.0, amount });
+                if let Label::Payment(index) = label {
+                    game.score().payments[index].coins.push(key);
+                }
                 self.credit(label, (wallet, amount), Time(at_us));
             }
             Tidings::Balance { wallet, spendable, pending } => {

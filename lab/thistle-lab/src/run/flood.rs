@@ -4,6 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use thistle_client::Client;
 use thistle_crypto::{Hash, SecretKey, hash, puzzle};
 use thistle_fleet::Side;
@@ -23,6 +24,8 @@ use thistle_runtime::now;
 use super::game::{Game, POLL_PERIOD};
 use thistle_lab::trace::{Flood, FloodKind};
 
+/// Every flood is aimed at the cell of this position.
+pub const AIM: Position = Position(0);
 /// Chains of self-payments that run side by side.
 const LANES: u64 = 256;
 /// Junk spends reuse this many keys, each time with a new made-up parent.
@@ -30,6 +33,8 @@ const JUNK_KEYS: usize = 256;
 const INBOXES: usize = 8;
 /// The most requests made in one turn, so that a flood that cannot keep up still ends on time.
 const BURST: u64 = 64;
+/// One core in so many is kept for floods.
+const CORES_PER_RESERVED: usize = 8;
 
 fn funds_secret(index: usize) -> SecretKey {
     SecretKey::from_seed(&hash("thistle-lab/flood", &(index as u64)).0)
@@ -40,7 +45,7 @@ pub fn funds(index: usize) -> Output {
     Output { key: OneTimeKey(funds_secret(index).public()), amount: Amount(LANES) }
 }
 
-/// The cell of position 0.
+/// The flooded cell.
 struct Target {
     group: Group,
     cell: thistle_overlay::Cell,
@@ -51,8 +56,8 @@ impl Target {
         let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
         let cells =
             thistle_overlay::cells(&positions, roster.quorum().size(), thistle_overlay::Cell::ALL);
-        let cell = cells.into_iter().map(|(cell, _)| cell).find(|cell| cell.contains(Position(0)));
-        Self { group: roster.group(Position(0)), cell: cell.expect("cells cover every position") }
+        let cell = cells.into_iter().map(|(cell, _)| cell).find(|cell| cell.contains(AIM));
+        Self { group: roster.group(AIM), cell: cell.expect("cells cover every position") }
     }
 
     fn find<T>(&self, draw: impl Fn([u8; 32]) -> T, address: impl Fn(&T) -> Address) -> T {
@@ -69,11 +74,25 @@ impl Target {
     }
 }
 
+/// An abuser has a machine of its own. So this sets some cores apart, which the threads and nodes
+/// that the caller starts from now on will not use. A small machine has none to spare.
+pub fn reserve_cores() -> Result<Option<CpuSet>> {
+    let (mut others, mut reserved) = (sched_getaffinity(None)?, CpuSet::new());
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|core| others.is_set(*core)).collect();
+    for &core in cores.iter().rev().take(cores.len() / CORES_PER_RESERVED) {
+        others.unset(core);
+        reserved.set(core);
+    }
+    sched_setaffinity(None, &others)?;
+    Ok((reserved.count() > 0).then_some(reserved))
+}
+
 /// Runs one flood of the trace, and notes how much it really sent.
-pub fn pour(game: &Game, index: usize) -> Result<()> {
+pub fn pour(game: &Game, index: usize, cores: Option<CpuSet>) -> Result<()> {
     let flood = game.trace.floods[index];
     let start = game.start + flood.at;
     let (mut driver, mut host) = game.fleet.connect(Side::Main)?;
+    cores.map_or(Ok(()), |cores| sched_setaffinity(None, &cores))?;
     std::thread::sleep(start - now());
     let (target, end) = (Target::of(&game.fleet.roster()), start + flood.length);
     let count = if flood.kind == FloodKind::SelfPayments {

@@ -1,6 +1,7 @@
 //! The `run` command: plays a trace through real wallets against real nodes, and checks the result.
 
 mod audit;
+mod bystanders;
 mod cast;
 mod cheat;
 mod conductor;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::value_parser;
 use futures_channel::mpsc::unbounded;
 use rand::seq::SliceRandom;
+use rustix::thread::CpuSet;
 use thistle_fleet::{Fleet, Plan, Side};
 use thistle_history::{FaultKind, check_lines};
 use thistle_overlay::Quorum;
@@ -142,6 +144,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let (cast, mut outputs) =
         cast::cast(&trace, args.seed, threads * args.wallet_sites.concat().len().max(1))?;
     outputs.extend((0..trace.floods.len()).map(flood::funds));
+    let flood_cores = if trace.floods.is_empty() { None } else { flood::reserve_cores()? };
     let nodes = args.nodes as usize;
     let joins = trace.faults.iter().filter(|action| action.kind == FaultKind::Join);
     let mut plan = Plan {
@@ -167,12 +170,12 @@ pub fn run(args: &Args) -> Result<Report> {
         None => tempfile::tempfile_in(&plan.directory)
             .with_context(|| format!("cannot write in {}", plan.directory.display()))?,
     };
-    let scribe = Scribe::start(history.try_clone()?);
+    let scribe = Scribe::start(history.try_clone()?, !trace.floods.is_empty());
     plan.history = Some(scribe.events.clone());
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
     eprintln!("{nodes} nodes are sealed; playing {} payments", trace.payments.len());
-    let figures = play(args, trace, cast, &fleet, &scribe, threads);
+    let figures = play(args, trace, cast, &fleet, &scribe, threads, flood_cores);
     fleet.stop();
     scribe.finish()?;
     let figures = figures?;
@@ -189,6 +192,7 @@ fn play(
     fleet: &Fleet,
     scribe: &Scribe,
     threads: usize,
+    flood_cores: Option<CpuSet>,
 ) -> Result<Figures> {
     let (sender, tidings) = mpsc::channel();
     let troupe = Troupe::start(fleet, &args.wallet_sites.concat(), threads, &sender)?;
@@ -221,7 +225,7 @@ fn play(
     let witnesses = [(Side::Main, near_errands), (Side::Far, far_errands)]
         .map(|(side, errands)| spawn(&game, move |game| witness::serve(game, side, errands)));
     let floods: Vec<_> = (0..game.trace.floods.len())
-        .map(|index| spawn(&game, move |game| flood::pour(&game, index)))
+        .map(|index| spawn(&game, move |game| flood::pour(&game, index, flood_cores)))
         .collect();
 
     let mut director = Director::new(&game, args.beyond_premise);

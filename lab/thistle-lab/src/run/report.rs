@@ -7,7 +7,7 @@ use thistle_fleet::{Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
 use thistle_protocol::Time;
 
-use super::game::Game;
+use super::{bystanders::Floods, game::Game};
 
 /// Payments that fall due this soon after a fault are also reported apart.
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -28,8 +28,11 @@ pub struct Figures {
     saved_ms: Option<Percentiles>,
     final_ms_after_faults: Option<Percentiles>,
     final_ms_during_floods: Option<Percentiles>,
+    #[serde(flatten)]
+    floods: Option<Floods>,
     cold_verify_ms: Option<Percentiles>,
     backlog_max: usize,
+    final_by_second: Vec<usize>,
     node_cpu_us_per_spend: Option<f64>,
     wallet_cpu_us_per_payment: Option<f64>,
     node_rss_mib_max: f64,
@@ -114,6 +117,11 @@ impl Figures {
         let saved_wait = |it: &super::score::Progress| {
             it.saved.zip(it.due).map_or(never, |(saved, due)| saved - due)
         };
+        let mut final_by_second = vec![0; length.as_secs() as usize + 1];
+        for finished in score.payments.iter().filter_map(|progress| progress.finished) {
+            let second = (finished.min(costs.end) - game.start).as_secs();
+            final_by_second[second as usize] += 1;
+        }
         let notes = game.notes.lock().expect("no holder panics");
         Self {
             spends_per_s: ratio(costs.spends as f64, length.as_secs_f64()),
@@ -125,8 +133,10 @@ impl Figures {
             final_ms_during_floods: Percentiles::of(
                 all().filter(is_in_flood).map(final_wait).collect(),
             ),
+            floods: Floods::of(game, &score, final_wait),
             cold_verify_ms: Percentiles::of(score.cold_verifications.clone()),
             backlog_max: score.backlog_max,
+            final_by_second,
             node_cpu_us_per_spend: ratio(costs.node_cpu.as_micros() as f64, costs.spends as f64),
             wallet_cpu_us_per_payment: ratio(
                 costs.wallet_cpu.as_micros() as f64,

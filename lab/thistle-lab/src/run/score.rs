@@ -9,6 +9,7 @@ use std::{
 use crate::wallets::Label;
 
 use thistle_history::Event;
+use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
 
 use thistle_lab::trace::{Trace, Transfer};
@@ -20,6 +21,8 @@ pub struct Progress {
     /// When the payer held certificates for all its spends.
     pub saved: Option<Time>,
     pub finished: Option<Time>,
+    /// The coins that its recipients have settled.
+    pub coins: Vec<OneTimeKey>,
     /// The transfers that are not yet final.
     awaited: Vec<Transfer>,
     /// How much the payer has not yet been seen to pay.

@@ -15,13 +15,20 @@ use anyhow::{Context, Result};
 use thistle_history::Event;
 use thistle_money::OneTimeKey;
 
+use super::bystanders::Parents;
+
 /// The keys whose spends a client has seen saved, oldest first.
 #[derive(Default)]
-pub struct Saved(RwLock<Vec<OneTimeKey>>);
+pub struct Saved(RwLock<Vec<OneTimeKey>>, RwLock<Parents>);
 
 impl Saved {
     pub fn keys(&self) -> RwLockReadGuard<'_, Vec<OneTimeKey>> {
         self.0.read().expect("no holder panics")
+    }
+
+    /// Empty unless the scribe was told to keep them.
+    pub fn parents(&self) -> RwLockReadGuard<'_, Parents> {
+        self.1.read().expect("no holder panics")
     }
 }
 
@@ -32,7 +39,7 @@ pub struct Scribe {
 }
 
 impl Scribe {
-    pub fn start(file: File) -> Self {
+    pub fn start(file: File, keeps_parents: bool) -> Self {
         let (events, queue) = mpsc::channel();
         let saved = Arc::new(Saved::default());
         let list = Arc::clone(&saved);
@@ -47,6 +54,10 @@ impl Scribe {
                         if write.certificate.is_some() && listed.insert(write.key) =>
                     {
                         list.0.write().expect("no holder panics").push(OneTimeKey(write.key));
+                        if keeps_parents {
+                            let mut parents = list.1.write().expect("no holder panics");
+                            parents.insert(write.key, write.coin.parents);
+                        }
                     }
                     Event::End { .. } => break,
                     _ => {}
