@@ -5,6 +5,7 @@ use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_history::{Event, FaultKind};
+use thistle_overlay::Position;
 
 use crate::{
     Condition, Fleet,
@@ -21,8 +22,8 @@ pub struct Struck {
     pub nodes: Vec<PublicKey>,
     /// The fault's share of the starting fleet, rounded up.
     pub wanted: usize,
-    /// How many groups now have more than `f` faulty members.
-    pub broken_groups: usize,
+    /// An address of each group that now has more than `f` faulty members.
+    pub broken_groups: Vec<Position>,
 }
 
 /// The faults that can still be undone.
@@ -77,7 +78,29 @@ impl Fleet {
                 nodes
             }
         };
-        Ok(Struck { nodes, wanted, broken_groups: self.count_broken_groups() })
+        Ok(Struck { nodes, wanted, broken_groups: self.find_broken_groups() })
+    }
+
+    /// Strikes every running node of `count` random sites, whatever that does to their groups.
+    pub fn strike_machines(&self, kind: FaultKind, count: usize) -> Result<Struck> {
+        let sites = self.0.plan.sites.len();
+        let mut ranks = Vec::from_iter(0..sites);
+        ranks.shuffle(&mut lock(&self.0.standing).random);
+        let nodes: Vec<PublicKey> = {
+            let state = self.state();
+            let is_running = |number: &Number| {
+                use Condition::{Gone, Killed, Paused};
+                state.members[*number].is_started
+                    && !matches!(state.condition(*number), Gone | Killed | Paused)
+            };
+            let numbers = ranks
+                .iter()
+                .take(count)
+                .flat_map(|rank| (*rank..state.members.len()).step_by(sites));
+            numbers.filter(is_running).map(|number| state.members[number].peer.key).collect()
+        };
+        self.strike(kind, &nodes)?;
+        Ok(Struck { wanted: nodes.len(), nodes, broken_groups: self.find_broken_groups() })
     }
 
     /// Strikes exactly these nodes, whatever that does to their groups. A heal ends the last partition.

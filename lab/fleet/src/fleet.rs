@@ -36,6 +36,7 @@ use crate::{
 const TICKET_PRICE: Amount = Amount::TOKEN;
 /// Founders seal within a few round trips of starting. The rest is for a busy machine.
 const START_LIMIT: Duration = Duration::from_secs(300);
+const UNSETTLED_NAMED: usize = 20;
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// What to start.
@@ -281,23 +282,15 @@ impl Fleet {
 
     /// Whether no node is joining, recovering or retiring, and all that work are sealed members.
     pub fn is_settled(&self) -> bool {
-        self.unsettled().is_empty()
+        let state = self.state();
+        (0..state.members.len()).all(|number| state.is_settled(number))
     }
 
     /// Describes the nodes that keep [`Self::is_settled`] from holding.
     pub fn unsettled(&self) -> Vec<String> {
         let state = self.state();
-        let describe = |(number, member): (Number, &Member)| {
-            let is_settled = match state.condition(number) {
-                Condition::Working => {
-                    member.is_sealed && state.seat(number).is_some_and(|seat| seat.stage.is_live())
-                }
-                Condition::Joining | Condition::Recovering | Condition::Retiring => false,
-                _ => true,
-            };
-            (!is_settled).then(|| format!("node {number} is {}", member.trouble))
-        };
-        state.members.iter().enumerate().filter_map(describe).collect()
+        let numbers = (0..state.members.len()).filter(|number| !state.is_settled(*number));
+        numbers.map(|node| format!("node {node} is {}", state.members[node].trouble)).collect()
     }
 
     /// Blocks until `done`. Fails after `limit`, or if a node crashes.
@@ -318,7 +311,7 @@ impl Fleet {
             ensure!(
                 start.elapsed() < limit,
                 "waited {limit:?} in vain until {what}: {:?}",
-                self.unsettled()
+                Vec::from_iter(self.unsettled().into_iter().take(UNSETTLED_NAMED))
             );
             thread::sleep(POLL_PERIOD);
         }

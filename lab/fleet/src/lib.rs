@@ -17,6 +17,7 @@ mod remote;
 mod site;
 mod sites;
 mod state;
+mod traffic;
 
 pub use conditions::{Conditions, Links};
 pub use copies::Holding;
@@ -27,3 +28,4 @@ pub use measure::{Percentiles, Usage, thread_cpu};
 pub use node_process::run_node_process;
 pub use remote::NodeSite;
 pub use state::Condition;
+pub use traffic::Traffic;

@@ -5,11 +5,15 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-/// What node processes have used.
+use crate::Traffic;
+
+/// What node processes, or threads of wallets, have used.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time, summed over all their threads.
     pub cpu: Duration,
+    /// What they have sent.
+    pub sent: Traffic,
     /// The largest resident size that any one of them has reached.
     pub rss_mib_max: f64,
     /// The size of the largest store.
@@ -34,7 +38,7 @@ impl Usage {
                 ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
             ),
             rss_mib_max: (peak_kib * 10 / 1024) as f64 / 10.0,
-            disk_mib_max: 0.0,
+            ..Self::default()
         }
     }
 
@@ -45,9 +49,25 @@ impl Usage {
         }
     }
 
-    pub(crate) fn plus(self, other: Self) -> Self {
+    /// The calling thread's time, with what `driver` has sent, and the size of its whole process.
+    pub fn of_thread(driver: &thistle_runtime::Driver) -> Self {
+        Self { cpu: thread_cpu(), sent: Traffic::of(driver), ..Self::of(std::process::id()) }
+    }
+
+    /// What was used after the `earlier` reading.
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu: self.cpu.saturating_sub(earlier.cpu),
+            sent: self.sent.combine(earlier.sent, u64::saturating_sub),
+            ..self
+        }
+    }
+
+    /// Of two sets of processes together.
+    pub fn plus(self, other: Self) -> Self {
         Self {
             cpu: self.cpu + other.cpu,
+            sent: self.sent.combine(other.sent, u64::saturating_add),
             rss_mib_max: self.rss_mib_max.max(other.rss_mib_max),
             disk_mib_max: self.disk_mib_max.max(other.disk_mib_max),
         }

@@ -20,7 +20,10 @@ use thistle_overlay::{Seat, Stage};
 use thistle_protocol::Network;
 use thistle_runtime::Driver;
 
-use crate::conditions::{Conditions, Links};
+use crate::{
+    conditions::{Conditions, Links},
+    traffic::{Dial, Traffic},
+};
 
 /// How often a node looks whether it has news for the lab.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
@@ -52,8 +55,8 @@ pub struct Status {
     pub neighbours: Vec<Seat>,
 }
 
-/// Runs the node in `path` until it retires or its parent is gone.
-pub fn run_node_process(path: &Path) -> Result<()> {
+/// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`.
+pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
     // A paused node cannot notice that its input has closed.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let directory = match NodeDirectory::open(path) {
@@ -78,10 +81,8 @@ pub fn run_node_process(path: &Path) -> Result<()> {
         std::process::exit(1);
     });
     let (network, secret) = (directory.network()?, directory.secret().clone());
-    thistle_daemon::run(
-        &directory,
-        Lab { network, secret, links, roles, told: Status::default(), looked: Instant::now() },
-    )?;
+    let (dial, told, looked) = (Dial::open(dial)?, Status::default(), Instant::now());
+    thistle_daemon::run(&directory, Lab { network, secret, links, roles, dial, told, looked })?;
     Ok(())
 }
 
@@ -90,6 +91,7 @@ struct Lab {
     secret: SecretKey,
     links: Links,
     roles: Receiver<Role>,
+    dial: Dial,
     told: Status,
     looked: Instant,
 }
@@ -112,7 +114,7 @@ impl Hooks for Lab {
         machine.node_mut()
     }
 
-    fn after_turn(&mut self, machine: &mut Liar, _: &mut Driver) -> ControlFlow<()> {
+    fn after_turn(&mut self, machine: &mut Liar, driver: &mut Driver) -> ControlFlow<()> {
         for role in self.roles.try_iter() {
             match role {
                 Role::Honest => {}
@@ -125,6 +127,7 @@ impl Hooks for Lab {
         }
         if self.looked.elapsed() >= LOOK_PERIOD {
             self.looked = Instant::now();
+            self.dial.set(Traffic::of(driver));
             let status = self.status(Self::node(machine));
             if status != self.told {
                 println!("{}", serde_json::to_string(&status).expect("a status is valid JSON"));

@@ -53,16 +53,18 @@ impl Fleet {
         })
     }
 
-    /// How many groups have more than `f` faulty members now.
-    pub(crate) fn count_broken_groups(&self) -> usize {
+    /// An address of each group that has more than `f` faulty members now.
+    pub(crate) fn find_broken_groups(&self) -> Vec<Position> {
         let mut state = self.state();
         state.forget_sealed_changes();
-        let (count, roster) = (state.premise(&[], &[]).broken_groups(), Arc::clone(&state.roster));
-        if count > 0 && !state.broken_rosters.iter().any(|kept| Arc::ptr_eq(kept, &roster)) {
+        let (broken, roster) =
+            (state.premise(&[], &[]).broken_addresses(), Arc::clone(&state.roster));
+        if !broken.is_empty() && !state.broken_rosters.iter().any(|kept| Arc::ptr_eq(kept, &roster))
+        {
             state.broken_rosters.truncate(MAX_BROKEN_ROSTERS - 1);
             state.broken_rosters.push(roster);
         }
-        count
+        broken
     }
 
     /// The sites that were lost (as a `Kill`) or came back (as a `Restart`) since this was last called.
@@ -88,7 +90,7 @@ impl Fleet {
         };
         self.record(Event::Fault { at_us: self.now_us(), kind: told, nodes: keys.clone() });
         let struck =
-            Struck { wanted: keys.len(), nodes: keys, broken_groups: self.count_broken_groups() };
+            Struck { wanted: keys.len(), nodes: keys, broken_groups: self.find_broken_groups() };
         if !is_lost && let Err(error) = self.put_right(&nodes) {
             self.state().crashes.push(format!("a site came back without its nodes: {error:#}"));
         }

@@ -16,6 +16,8 @@ pub struct Premise {
     quorum: Quorum,
     members: BTreeSet<Position>,
     groups: Vec<Vec<Position>>,
+    /// An address of each group but the seeds.
+    addresses: Vec<Position>,
     faults: Vec<usize>,
     groups_of: BTreeMap<Position, Vec<usize>>,
 }
@@ -29,9 +31,11 @@ impl Premise {
         faulty: &BTreeSet<Position>,
     ) -> Self {
         let sorted: Vec<Position> = members.iter().copied().collect();
-        let mut groups: BTreeSet<Vec<Position>> =
-            cells(&sorted, quorum.size(), Cell::ALL).into_iter().map(|(_, group)| group).collect();
-        groups.insert(seeds.to_vec());
+        let cells = cells(&sorted, quorum.size(), Cell::ALL).into_iter();
+        let found: BTreeMap<_, _> = cells.map(|(cell, group)| (group, cell.first())).collect();
+        let more = (!found.contains_key(seeds)).then(|| seeds.to_vec());
+        let (mut groups, addresses): (Vec<Vec<Position>>, _) = found.into_iter().unzip();
+        groups.extend(more);
         let mut groups_of: BTreeMap<Position, Vec<usize>> = BTreeMap::new();
         for (index, group) in groups.iter().enumerate() {
             group.iter().for_each(|member| groups_of.entry(*member).or_default().push(index));
@@ -40,18 +44,18 @@ impl Premise {
             .iter()
             .map(|group| group.iter().filter(|member| faulty.contains(member)).count())
             .collect();
-        Self {
-            quorum,
-            members: members.clone(),
-            groups: groups.into_iter().collect(),
-            faults,
-            groups_of,
-        }
+        Self { quorum, members: members.clone(), groups, addresses, faults, groups_of }
     }
 
     /// How many groups have more than `f` faulty members.
     pub fn broken_groups(&self) -> usize {
         self.faults.iter().filter(|faults| **faults > self.quorum.faults()).count()
+    }
+
+    /// An address of each such group.
+    pub fn broken_addresses(&self) -> Vec<Position> {
+        let groups = self.addresses.iter().zip(&self.faults);
+        groups.filter(|(_, faults)| **faults > self.quorum.faults()).map(|(at, _)| *at).collect()
     }
 
     /// Takes up to `wanted` of the sound `candidates` that are in the roster, each time one that brings a group nearest to

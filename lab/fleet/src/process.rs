@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Usage,
     node_process::{Instructions, Status},
+    traffic::Dial,
 };
 
 /// The two threads for each node only move lines.
@@ -43,6 +44,7 @@ pub enum News {
 
 pub struct Process {
     child: Child,
+    dial: Dial,
     /// A thread writes these, since a paused node's pipe can fill.
     instructions: Sender<String>,
     listener: Option<JoinHandle<()>>,
@@ -56,10 +58,11 @@ impl Process {
         directory: &Path,
         tell: impl Fn(News) + Send + 'static,
     ) -> Result<Self> {
-        let log = directory.join("log");
+        let (log, dial) = (directory.join("log"), Dial::new()?);
         let mut child = Command::new(program)
             .arg("node-process")
             .arg(directory)
+            .arg(dial.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(&log)?)
@@ -82,7 +85,7 @@ impl Process {
                 tell(ending(id, log));
             }
         })?;
-        Ok(Self { child, instructions, listener: Some(listener), is_doomed })
+        Ok(Self { child, dial, instructions, listener: Some(listener), is_doomed })
     }
 
     pub fn instruct(&self, instructions: &Instructions) {
@@ -108,7 +111,7 @@ impl Process {
     }
 
     pub fn usage(&self) -> Usage {
-        Usage::of(self.child.id())
+        Usage { sent: self.dial.read(), ..Usage::of(self.child.id()) }
     }
 
     /// Sends SIGKILL and does not wait, so that many can die at once. Dropping waits.

@@ -128,6 +128,18 @@ impl State {
             .unwrap_or(Working)
     }
 
+    /// Whether it is not joining, recovering or retiring, and is a sealed member if it works.
+    pub fn is_settled(&self, number: Number) -> bool {
+        match self.condition(number) {
+            Condition::Working => {
+                self.members[number].is_sealed
+                    && self.seat(number).is_some_and(|seat| seat.stage.is_live())
+            }
+            Condition::Joining | Condition::Recovering | Condition::Retiring => false,
+            _ => true,
+        }
+    }
+
     /// The liars, and the seeds of their keys.
     pub fn liars(&self) -> (Vec<Number>, Vec<[u8; 32]>) {
         let liars =

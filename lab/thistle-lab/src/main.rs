@@ -54,6 +54,7 @@ enum Command {
     #[command(hide = true)]
     NodeProcess {
         directory: PathBuf,
+        dial: PathBuf,
     },
 }
 
@@ -91,8 +92,8 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Sim(args) => print(thistle_sim::run(args)?),
         Command::Walk(args) => print(thistle_walk::run(args)?),
         Command::Site(args) => print(site::run(&args)?),
-        Command::NodeProcess { directory } => {
-            thistle_fleet::run_node_process(&directory).map(|()| ExitCode::SUCCESS)
+        Command::NodeProcess { directory, dial } => {
+            thistle_fleet::run_node_process(&directory, &dial).map(|()| ExitCode::SUCCESS)
         }
     }
 }
@@ -108,7 +109,13 @@ fn open(path: &Path) -> Result<Box<dyn BufRead>> {
     if path == Path::new("-") {
         return Ok(Box::new(io::stdin().lock()));
     }
-    Ok(Box::new(BufReader::new(
-        File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
-    )))
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    if is_compressed(path) {
+        return Ok(Box::new(BufReader::new(zstd::Decoder::new(file)?)));
+    }
+    Ok(Box::new(BufReader::new(file)))
+}
+
+fn is_compressed(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "zst")
 }

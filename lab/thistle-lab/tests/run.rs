@@ -317,3 +317,33 @@ fn a_site_that_dies_and_is_started_again_keeps_its_records() {
     );
     assert!(report["faults"][0]["groups_beyond_premise"].as_u64().unwrap() > 0, "{report}");
 }
+
+#[test]
+fn groups_that_lose_a_machine_only_stall_and_the_backlog_cuts_the_trace_short() {
+    let folder = tempfile::tempdir().unwrap();
+    let sites = [7, 8].map(|number| Site::start(number, folder.path()));
+    let pay =
+        |id: u64, at_ms| json!({"op": "pay", "id": id, "at_ms": at_ms, "from": id, "to": [[0, 1]]});
+    let mut lines = vec![json!({"op": "setup", "wallets": 100, "balance": 10})];
+    lines.push(json!({"op": "stage", "at_ms": 0, "name": "calm"}));
+    lines.extend((1..=20).map(|id| pay(id, 0)));
+    lines.push(json!({"op": "stage", "at_ms": 4000, "name": "outage"}));
+    lines.push(json!({"op": "fault", "at_ms": 4000, "kind": "kill", "machines": 1}));
+    lines.extend((21..=80).map(|id| pay(id, 9000)));
+    lines.push(pay(81, 600_000));
+    let trace: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    let history = folder.path().join("history.zst").display().to_string();
+    let [one, two] = sites.each_ref().map(|site| &site.address);
+    let options = format!("--nodes 8 --site {one},{two} --backlog-limit 40 --history {history}");
+    let played = run(trace.as_bytes(), &options);
+
+    assert_eq!([&played["payments_offered"], &played["payments_final"]], [80, 80], "{played}");
+    assert_eq!([&played["faults"][0]["nodes"], &played["faults"][1]["nodes"]], [4, 4]);
+    let stall = &played["stalls"][0];
+    assert!(stall["spends_probed"].as_u64().unwrap() > 0, "{played}");
+    assert_eq!([&stall["spends_stalled"], &stall["spends_resumed"]], [&stall["spends_probed"]; 2]);
+    assert_eq!(played["stages"][1]["name"], "outage");
+    // Each of a payment's two spends goes to 7 members, who each answer.
+    assert!(played["per_payment"]["messages"].as_f64().unwrap() > 28.0, "{played}");
+    assert_eq!(report(&lab(&format!("check {history}"), b""))["events"], played["events"]);
+}

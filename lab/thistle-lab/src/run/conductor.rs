@@ -2,11 +2,12 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    sync::mpsc::Receiver,
+    sync::{atomic::Ordering, mpsc::Receiver},
     time::Duration,
 };
 
 use anyhow::{Result, bail};
+use thistle_fleet::Usage;
 use thistle_history::Event;
 use thistle_money::{Input, OneTimeKey, Origin};
 use thistle_protocol::{Time, position_of};
@@ -39,8 +40,8 @@ struct Conductor<'a> {
     funding: BTreeMap<usize, Time>,
 }
 
-/// Runs until every thread of wallets has ended. Returns the CPU time that their payments took.
-pub fn conduct(game: &Game, tidings: &Receiver<Tidings>) -> Result<Duration> {
+/// Runs until every thread of wallets has ended.
+pub fn conduct(game: &Game, tidings: &Receiver<Tidings>) -> Result<()> {
     let mut followers: HashMap<usize, Vec<usize>> = HashMap::new();
     for (index, payment) in game.trace.payments.iter().enumerate() {
         payment.after.into_iter().for_each(|first| followers.entry(first).or_default().push(index));
@@ -54,17 +55,17 @@ pub fn conduct(game: &Game, tidings: &Receiver<Tidings>) -> Result<Duration> {
         unfunded: Vec::new(),
         funding: BTreeMap::new(),
     };
-    let (mut running, mut cpu) = (game.troupe.threads(), Duration::ZERO);
+    let mut running = game.troupe.threads();
     while running > 0 {
         conductor.look_ahead();
         match tidings.recv_timeout(TICK) {
-            Ok(Tidings::Ended(Ok(used))) => (running, cpu) = (running - 1, cpu + used),
+            Ok(Tidings::Ended(Ok(()))) => running -= 1,
             Ok(Tidings::Ended(Err(cause))) => bail!(cause),
             Ok(news) => conductor.hear(news),
             Err(_) => {}
         }
     }
-    Ok(cpu)
+    Ok(())
 }
 
 impl Conductor<'_> {
@@ -94,6 +95,27 @@ impl Conductor<'_> {
     }
 
     fn look_ahead(&mut self) {
+        let game = self.game;
+        if !game.is_cut_short() {
+            self.prepare();
+        }
+        self.fund_double_spends();
+        let mut score = game.score();
+        score.count_due(now());
+        let has_more = self.payments < score.payments.len();
+        if has_more && score.due.saturating_sub(score.finished) > game.backlog_limit {
+            let (dropped, at) = (score.payments.len() - self.payments, now() - game.start);
+            score.payments.truncate(self.payments);
+            game.is_cut_short.store(true, Ordering::SeqCst);
+            (self.double_spends..game.trace.double_spends.len()).for_each(|_| game.end_probe());
+            game.note(format!(
+                "the backlog passed its limit at {at:.1?}, so the last {dropped} payments were not offered"
+            ));
+        }
+    }
+
+    /// Sends the cues for all that falls due soon.
+    fn prepare(&mut self) {
         let (game, horizon) = (self.game, now() + LEAD);
         while let Some(payment) =
             game.trace.payments.get(self.payments).filter(|it| game.start + it.at <= horizon)
@@ -125,8 +147,6 @@ impl Conductor<'_> {
             self.unfunded.push(self.double_spends);
             self.double_spends += 1;
         }
-        self.fund_double_spends();
-        game.score().count_due(now());
     }
 
     fn release(&mut self, index: usize, released: Time) {
@@ -224,6 +244,12 @@ impl Conductor<'_> {
                 let mut score = game.score();
                 score.wallets_synced += wallets_synced;
                 score.spends_reread += spends_reread;
+            }
+            Tidings::Used(mark, usage) => {
+                let mut marks = game.wallet_usage();
+                let count = marks.len().max(mark + 1);
+                marks.resize(count, Usage::default());
+                marks[mark] = marks[mark].plus(usage);
             }
             Tidings::Remark(text) => game.note(text),
             Tidings::Ended(_) => {}

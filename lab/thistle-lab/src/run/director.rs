@@ -1,18 +1,25 @@
 //! The main thread of a run: it strikes the faults, and decides when the run is over.
 
-use std::{sync::atomic::Ordering, thread, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
-use thistle_fleet::Percentiles;
+use thistle_fleet::{Struck, Usage};
 use thistle_history::FaultKind;
+use thistle_overlay::Roster;
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
 use super::{
+    course::{Flow, Mark, Tally},
     game::{Game, POLL_PERIOD},
     report::Blow,
     witness::{Change, Errand},
 };
+use crate::wallets::Cue;
 use thistle_lab::trace::Action;
 
 /// A rollback restores a copy that is this old, or half as old as the run if that is less.
@@ -28,21 +35,29 @@ pub struct Director<'a> {
     game: &'a Game,
     beyond_premise: bool,
     next_progress: Time,
+    last_tally: Tally,
     pub blows: Vec<Blow>,
+    pub marks: Vec<Mark>,
+    pub series: Vec<Flow>,
 }
 
-enum Step {
-    CopyDisks,
-    Strike,
+enum Step<'a> {
+    CopyDisks(&'a Action),
+    Strike(&'a Action),
+    BeginStage,
 }
 
 impl<'a> Director<'a> {
-    pub fn new(game: &'a Game, beyond_premise: bool) -> Self {
+    /// `nodes` is what they had used before the first wallet opened.
+    pub fn new(game: &'a Game, beyond_premise: bool, nodes: Usage) -> Self {
         Self {
             game,
             beyond_premise,
             next_progress: game.start + PROGRESS_PERIOD,
+            last_tally: Tally::take(game),
             blows: Vec::new(),
+            marks: vec![Mark { tally: Tally::take(game), nodes }],
+            series: Vec::new(),
         }
     }
 
@@ -50,16 +65,19 @@ impl<'a> Director<'a> {
     pub fn play(&mut self) -> Result<()> {
         let (game, trace) = (self.game, &self.game.trace);
         let rollbacks = trace.faults.iter().filter(|action| action.kind == FaultKind::Rollback);
-        let mut steps: Vec<(Duration, Step, &Action)> = rollbacks
-            .map(|action| (action.at - OLD_DISK_AGE.min(action.at / 2), Step::CopyDisks, action))
+        let mut steps: Vec<(Duration, Step)> = rollbacks
+            .map(|action| (action.at - OLD_DISK_AGE.min(action.at / 2), Step::CopyDisks(action)))
             .collect();
-        steps.extend(trace.faults.iter().map(|action| (action.at, Step::Strike, action)));
-        steps.sort_by_key(|(at, ..)| *at);
-        for (at, step, action) in steps {
+        steps.extend(trace.stages.iter().map(|(at, _)| (*at, Step::BeginStage)));
+        steps.extend(trace.faults.iter().map(|action| (action.at, Step::Strike(action))));
+        steps.sort_by_key(|(at, _)| *at);
+        for (at, step) in steps {
             self.wait_until(game.start + at);
             match step {
-                Step::CopyDisks => game.fleet.copy_disks(action.fraction)?,
-                Step::Strike => self.strike(action.kind, action.fraction)?,
+                _ if game.is_cut_short() => break,
+                Step::CopyDisks(action) => game.fleet.copy_disks(action.fraction)?,
+                Step::Strike(action) => self.strike(action)?,
+                Step::BeginStage => self.mark()?,
             }
         }
         let ends = [
@@ -69,7 +87,7 @@ impl<'a> Director<'a> {
         let ends =
             ends.into_iter().flatten().chain(trace.floods.iter().map(|it| it.at + it.length));
         self.wait_until(game.start + ends.max().unwrap_or_default());
-        if self.beyond_premise {
+        if self.beyond_premise || game.is_cut_short() {
             self.undo(|_| true)?;
         }
         let (ended, limit) = (now(), STALL_LIMIT.min(game.patience));
@@ -80,6 +98,14 @@ impl<'a> Director<'a> {
             let is_flowing = score.finished < score.payments.len() && quiet < POLL_PERIOD * 25;
             is_flowing || (quiet < limit && score.is_waiting(trace))
         });
+        self.mark()
+    }
+
+    /// Notes the counts, and what nodes and wallets have used.
+    fn mark(&mut self) -> Result<()> {
+        let game = self.game;
+        game.troupe.cue_all(|| Cue::Measure);
+        self.marks.push(Mark { tally: Tally::take(game), nodes: game.fleet.usage()? });
         Ok(())
     }
 
@@ -103,33 +129,31 @@ impl<'a> Director<'a> {
         for kind in self.game.fleet.undoings().into_iter().filter(|kind| is_wanted(*kind)) {
             self.game
                 .note(format!("the trace left a fault standing, so the run ended with a {kind:?}"));
-            self.strike(kind, 0.0)?;
+            self.strike(&Action { at: Duration::ZERO, kind, fraction: 0.0, machines: 0 })?;
         }
         Ok(())
     }
 
-    fn strike(&mut self, kind: FaultKind, fraction: f64) -> Result<()> {
-        let (game, at, roster_before) = (self.game, now(), self.game.fleet.roster());
-        let struck = game.fleet.fault(kind, fraction)?;
+    fn strike(&mut self, &Action { kind, fraction, machines, .. }: &Action) -> Result<()> {
+        let (game, before) = (self.game, (now(), self.game.fleet.roster()));
+        let struck = match machines {
+            0 => game.fleet.fault(kind, fraction)?,
+            count => game.fleet.strike_machines(kind, count)?,
+        };
         game.troupe.set_conditions(&game.fleet.conditions());
-        self.follow_up(
-            Change { kind, nodes: struck.nodes, at, roster_before },
-            struck.wanted,
-            struck.broken_groups,
-            false,
-        );
+        self.follow_up(kind, struck, before, machines > 0);
         Ok(())
     }
 
     fn follow_up(
         &mut self,
-        change: Change,
-        wanted: usize,
-        groups_beyond_premise: usize,
+        kind: FaultKind,
+        Struck { nodes, wanted, broken_groups }: Struck,
+        (at, roster_before): (Time, Arc<Roster>),
         is_site: bool,
     ) {
-        let (game, kind, at) = (self.game, change.kind, change.at);
-        let (count, seconds) = (change.nodes.len(), (at - game.start).as_millis() as f64 / 1000.0);
+        let (game, groups_beyond_premise) = (self.game, broken_groups.len());
+        let (count, seconds) = (nodes.len(), (at - game.start).as_millis() as f64 / 1000.0);
         let place = if is_site { " of a whole site" } else { "" };
         eprintln!(
             "{seconds:6.1} s  {kind:?}{place}: {count} nodes, {groups_beyond_premise} groups beyond the premise"
@@ -146,12 +170,23 @@ impl<'a> Director<'a> {
         *healed = if is_cut { None } else { healed.or(Some(at)) };
         if count > 0 && kind != FaultKind::Lie {
             game.begin_probe();
-            game.send_errand(Errand::TimeRepair(change));
+            game.send_errand(Errand::TimeRepair(Change {
+                kind,
+                nodes,
+                is_site,
+                at,
+                roster_before,
+            }));
+        }
+        if is_site && kind.undone_by().is_some() {
+            game.begin_probe();
+            game.send_errand(Errand::TimeStalls(at, broken_groups));
         }
     }
 
     fn wait_until(&mut self, time: Time) {
-        self.wait_while(|| now() + POLL_PERIOD < time);
+        let game = self.game;
+        self.wait_while(|| now() + POLL_PERIOD < time && !game.is_cut_short());
         thread::sleep(POLL_PERIOD.min(time - now()));
     }
 
@@ -161,40 +196,42 @@ impl<'a> Director<'a> {
         while is_waiting() && !game.witnesses.iter().any(|it| it.is_closed()) {
             thread::sleep(POLL_PERIOD);
             for (kind, struck) in game.fleet.take_outages() {
-                let change = Change {
-                    kind,
-                    nodes: struck.nodes,
-                    at: now(),
-                    roster_before: game.fleet.roster(),
-                };
-                self.follow_up(change, 0, struck.broken_groups, true);
+                self.follow_up(kind, struck, (now(), game.fleet.roster()), true);
             }
             if now() >= self.next_progress {
-                self.next_progress = self.next_progress + PROGRESS_PERIOD;
+                self.next_progress = now() + PROGRESS_PERIOD;
                 self.show_progress();
             }
         }
     }
 
-    fn show_progress(&self) {
-        let (game, mut score) = (self.game, self.game.score());
-        let (due, finished, recent) =
-            (score.due, score.finished, std::mem::take(&mut score.recent));
-        drop(score);
+    fn show_progress(&mut self) {
+        let (game, tally) = (self.game, Tally::take(self.game));
+        let (finished, recent) = {
+            let mut score = game.score();
+            (score.finished, std::mem::take(&mut score.recent))
+        };
+        let flow =
+            tally.flow_since(&std::mem::replace(&mut self.last_tally, tally), game.start, recent);
         let unsettled = game.fleet.unsettled();
-        if recent.is_empty() {
+        if flow.final_ms.is_none() {
             unsettled.iter().take(UNSETTLED_SHOWN).for_each(|flaw| eprintln!("          {flaw}"));
         }
-        let waits = Percentiles::of(recent)
+        let waits = flow
+            .final_ms
             .map(|it| format!(", p50 {:.0} p99 {:.0} max {:.0} ms", it.p50, it.p99, it.max));
         eprintln!(
-            "{:6.1} s  {finished} final, {} waiting{}; {} members, {} unsettled, {} probes",
-            (now() - game.start).as_secs_f64(),
-            due.saturating_sub(finished),
+            "{:6.1} s  {finished} final, {} waiting{}; {} spends, {} members, {} unsettled, {} probes",
+            (tally.at - game.start).as_secs_f64(),
+            flow.backlog,
             waits.unwrap_or_default(),
+            tally.spends,
             game.fleet.roster().live().len(),
             unsettled.len(),
             game.probes.load(Ordering::SeqCst),
         );
+        if !game.is_ending.load(Ordering::SeqCst) {
+            self.series.push(flow);
+        }
     }
 }

@@ -10,11 +10,13 @@ use std::{
 };
 
 use futures_channel::mpsc::UnboundedSender;
-use thistle_fleet::Fleet;
+use thistle_fleet::{Fleet, Usage};
 use thistle_money::WalletAddress;
 use thistle_protocol::Time;
 
-use super::{cast::Cast, score::Score, scribe::Saved, troupe::Troupe, witness::Errand};
+use super::{
+    cast::Cast, saved::Saved, score::Score, stalls::Stall, troupe::Troupe, witness::Errand,
+};
 use crate::wallets::Cue;
 use thistle_lab::trace::Trace;
 
@@ -36,6 +38,13 @@ pub struct Game {
     /// On the main side and on the far side of any partition.
     pub witnesses: [UnboundedSender<Errand>; 2],
     pub score: Mutex<Score>,
+    /// No more payments are offered once so many are waiting.
+    pub backlog_limit: usize,
+    /// That has happened.
+    pub is_cut_short: AtomicBool,
+    /// What all threads of wallets had used at each mark.
+    pub wallet_usage: Mutex<Vec<Usage>>,
+    pub stalls: Mutex<Vec<Stall>>,
     /// When the network last healed. None while it has not.
     pub healed: Mutex<Option<Time>>,
     /// No more faults will be undone, so a stalled group stays so.
@@ -49,6 +58,14 @@ pub struct Game {
 impl Game {
     pub fn score(&self) -> MutexGuard<'_, Score> {
         self.score.lock().expect("no holder panics")
+    }
+
+    pub fn wallet_usage(&self) -> MutexGuard<'_, Vec<Usage>> {
+        self.wallet_usage.lock().expect("no holder panics")
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.is_cut_short.load(Ordering::SeqCst)
     }
 
     pub fn healed(&self) -> Option<Time> {

@@ -5,23 +5,25 @@ mod bystanders;
 mod cast;
 mod cheat;
 mod conductor;
+mod course;
 mod director;
 mod flood;
 mod game;
 mod report;
+mod saved;
 mod score;
 mod scribe;
+mod stalls;
 mod troupe;
 mod witness;
 
 use std::{
-    fs::File,
-    io::{BufReader, Seek},
+    fmt::Arguments,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
     sync::{Arc, Mutex, mpsc},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -36,6 +38,7 @@ use thistle_runtime::now;
 
 use self::{
     cast::Cast,
+    course::Course,
     director::Director,
     game::{Game, LEAD},
     report::{Costs, Figures, Report},
@@ -62,7 +65,7 @@ pub struct Args {
     /// The round trip to add to every link, node to node included.
     #[arg(long, default_value = "0", value_parser = milliseconds)]
     rtt_ms: Duration,
-    /// Keep the history in this file.
+    /// Keep the history in this file, compressed if its name ends in .zst.
     #[arg(long)]
     history: Option<PathBuf>,
     /// Let faults other than `lie` strike more than f members of a group.
@@ -95,6 +98,9 @@ pub struct Args {
     /// Spend at most this long on the last sync of wallets, and as long on reading spends back. [default: do all]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     check_s: Option<u32>,
+    /// Offer no more payments once so many are waiting, and end the run when those are final.
+    #[arg(long)]
+    backlog_limit: Option<usize>,
     /// Count any wait longer than this as a violation, even if the promise allows more.
     #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(1..=600))]
     patience_s: u64,
@@ -137,8 +143,15 @@ fn milliseconds(text: &str) -> Result<Duration> {
 
 /// Plays the trace.
 pub fn run(args: &Args) -> Result<Report> {
+    let began = Instant::now();
+    let say = |news: Arguments| eprintln!("after {:.0?}: {news}", began.elapsed());
     let trace =
         Trace::read(crate::open(&args.trace)?).with_context(|| args.trace.display().to_string())?;
+    let machines = trace.faults.iter().map(|action| action.machines).max().unwrap_or_default();
+    ensure!(
+        machines <= args.sites.concat().len(),
+        "the trace strikes whole machines: name at least {machines} with --site"
+    );
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(2, 16), usize::from);
     let (cast, mut outputs) =
@@ -146,6 +159,7 @@ pub fn run(args: &Args) -> Result<Report> {
     outputs.extend((0..trace.floods.len()).map(flood::funds));
     let flood_cores = if trace.floods.is_empty() { None } else { flood::reserve_cores()? };
     let nodes = args.nodes as usize;
+    say(format_args!("{} wallets are cast; founding {nodes} nodes", cast.len()));
     let joins = trace.faults.iter().filter(|action| action.kind == FaultKind::Join);
     let mut plan = Plan {
         quorum: Quorum::new(args.faults)?,
@@ -159,30 +173,23 @@ pub fn run(args: &Args) -> Result<Report> {
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)
     };
-    let mut history = match &args.history {
-        Some(path) => File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .open(path)
-            .with_context(|| format!("cannot write {}", path.display()))?,
-        None => tempfile::tempfile_in(&plan.directory)
-            .with_context(|| format!("cannot write in {}", plan.directory.display()))?,
-    };
-    let scribe = Scribe::start(history.try_clone()?, !trace.floods.is_empty());
+    let scratch = tempfile::tempdir_in(&plan.directory)
+        .with_context(|| format!("cannot write in {}", plan.directory.display()))?;
+    let history = &args.history.clone().unwrap_or_else(|| scratch.path().join("history"));
+    let scribe = Scribe::start(history, !trace.floods.is_empty())?;
     plan.history = Some(scribe.events.clone());
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
-    eprintln!("{nodes} nodes are sealed; playing {} payments", trace.payments.len());
+    say(format_args!("{nodes} nodes are sealed; playing {} payments", trace.payments.len()));
     let figures = play(args, trace, cast, &fleet, &scribe, threads, flood_cores);
     fleet.stop();
     scribe.finish()?;
-    let figures = figures?;
-    history.rewind()?;
-    let verdict = check_lines(BufReader::new(history))?;
+    let (figures, course) = figures?;
+    say(format_args!("the nodes are stopped; checking the history"));
+    let verdict = check_lines(crate::open(history)?)?;
+    say(format_args!("{} events are checked", verdict.events));
     verdict.examples.iter().for_each(|violation| eprintln!("violation: {violation}"));
-    Ok(Report { verdict, figures })
+    Ok(Report { verdict, figures, course })
 }
 
 fn play(
@@ -193,11 +200,12 @@ fn play(
     scribe: &Scribe,
     threads: usize,
     flood_cores: Option<CpuSet>,
-) -> Result<Figures> {
+) -> Result<(Figures, Course)> {
     let (sender, tidings) = mpsc::channel();
     let troupe = Troupe::start(fleet, &args.wallet_sites.concat(), threads, &sender)?;
     let ((near, near_errands), (far, far_errands)) = (unbounded(), unbounded());
     let (score, before) = (Mutex::new(Score::new(&trace)), fleet.usage()?);
+    troupe.cue_all(|| Cue::Measure);
     let game = Arc::new(Game {
         probes: trace.double_spends.len().into(),
         trace,
@@ -209,6 +217,10 @@ fn play(
         troupe,
         witnesses: [near, far],
         score,
+        backlog_limit: args.backlog_limit.unwrap_or(usize::MAX),
+        is_cut_short: false.into(),
+        wallet_usage: Mutex::default(),
+        stalls: Mutex::default(),
         healed: Mutex::new(Some(now())),
         is_ending: false.into(),
         notes: Mutex::default(),
@@ -218,9 +230,10 @@ fn play(
         .iter()
         .for_each(|field| game.note(format!("the trace's field {field:?} means nothing here")));
     let conductor = spawn(&game, move |game| {
-        let cpu = conductor::conduct(&game, &tidings);
+        let ending = conductor::conduct(&game, &tidings);
+        eprintln!("{:6.1} s  the wallets have ended", (now() - game.start).as_secs_f64());
         game.witnesses.iter().for_each(|witness| witness.close_channel());
-        cpu
+        ending
     });
     let witnesses = [(Side::Main, near_errands), (Side::Far, far_errands)]
         .map(|(side, errands)| spawn(&game, move |game| witness::serve(game, side, errands)));
@@ -228,23 +241,25 @@ fn play(
         .map(|index| spawn(&game, move |game| flood::pour(&game, index, flood_cores)))
         .collect();
 
-    let mut director = Director::new(&game, args.beyond_premise);
+    let mut director = Director::new(&game, args.beyond_premise, before);
     director.play()?;
-    let (end, spends, during) = (now(), game.saved.keys().len(), fleet.usage()?);
-    (0..game.troupe.threads()).for_each(|thread| game.troupe.cue(thread, Cue::StopClock));
+    game.troupe.cue_all(|| Cue::Intermission);
     director.await_probes()?;
     order_checks(&game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
     let audit = if args.audit { audit::audit(&game, &args.directory())? } else { None };
-    let wallet_cpu = join(conductor)?;
+    join(conductor)?;
     witnesses.into_iter().chain(floods).try_for_each(join)?;
     report::record_payments(&game);
-    let (node_cpu, nodes) = (during.cpu.saturating_sub(before.cpu), fleet.usage()?);
-    Ok(Figures::of(
-        &game,
-        &Costs { end, spends, node_cpu, wallet_cpu, nodes },
-        director.blows,
-        audit,
-    ))
+    let Director { blows, marks, series, .. } = director;
+    let (last, wallets) = (marks.len() - 1, game.wallet_usage().clone());
+    let costs = Costs {
+        end: marks[last].tally.at,
+        spends: marks[last].tally.spends,
+        node_cpu: marks[last].nodes.since(before).cpu,
+        wallet_cpu: wallets[last].since(wallets[0]).cpu,
+        nodes: fleet.usage()?,
+    };
+    Ok((Figures::of(&game, &costs, blows, audit), Course::of(&game, &marks, series)))
 }
 
 fn order_checks(game: &Game, budget: Option<Duration>) {
@@ -256,9 +271,7 @@ fn order_checks(game: &Game, budget: Option<Duration>) {
     {
         game.troupe.cue(thread, Cue::ReadBack(keys.to_vec()));
     }
-    (0..threads).for_each(|thread| {
-        game.troupe.cue(thread, Cue::Finish { limit: CHECK_LIMIT.min(game.patience), budget })
-    });
+    game.troupe.cue_all(|| Cue::Finish { limit: CHECK_LIMIT.min(game.patience), budget });
 }
 
 fn spawn<T: Send + 'static>(

@@ -7,7 +7,7 @@ use thistle_fleet::{Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
 use thistle_protocol::Time;
 
-use super::{bystanders::Floods, game::Game};
+use super::{bystanders::Floods, course::Course, game::Game};
 
 /// Payments that fall due this soon after a fault are also reported apart.
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -19,6 +19,8 @@ pub struct Report {
     pub verdict: Verdict,
     #[serde(flatten)]
     pub figures: Figures,
+    #[serde(flatten)]
+    pub course: Course,
 }
 
 #[derive(Serialize)]
@@ -51,7 +53,7 @@ pub struct Figures {
 pub struct Blow {
     pub at_s: f64,
     pub kind: FaultKind,
-    /// A site stopped answering, or came back. The trace did not ask for it.
+    /// It struck whole machines, or a site stopped answering or came back.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_site: bool,
     pub nodes: usize,
@@ -97,7 +99,7 @@ impl Figures {
         audit: Option<thistle_audit::Audit>,
     ) -> Self {
         let (trace, score) = (&game.trace, game.score());
-        let all = || 0..trace.payments.len();
+        let all = || 0..score.payments.len();
         let is_after_fault = |index: &usize| {
             let at_s = trace.payments[*index].at.as_secs_f64();
             let before = &faults[..faults.partition_point(|fault| fault.at_s <= at_s)];
@@ -161,6 +163,6 @@ impl Figures {
     }
 }
 
-fn ratio(amount: f64, per: f64) -> Option<f64> {
+pub fn ratio(amount: f64, per: f64) -> Option<f64> {
     (per > 0.0).then(|| (amount / per * 10.0).round() / 10.0)
 }

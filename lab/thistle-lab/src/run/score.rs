@@ -164,7 +164,9 @@ impl Score {
     /// Whether anything that can still finish has not.
     pub fn is_waiting(&self, trace: &Trace) -> bool {
         let is_released = |index: usize| {
-            trace.payments[index].after.is_none_or(|first| self.payments[first].finished.is_some())
+            trace.payments[index].after.is_none_or(|first| {
+                self.payments.get(first).is_some_and(|it| it.finished.is_some())
+            })
         };
         self.payments.iter().enumerate().any(|(index, progress)| match progress.due {
             None => is_released(index),

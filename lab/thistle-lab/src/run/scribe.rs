@@ -3,10 +3,11 @@
 use std::{
     collections::HashSet,
     fs::File,
-    io::{BufWriter, Write},
+    io::{self, BufWriter, Write},
+    path::Path,
     sync::{
-        Arc, RwLock, RwLockReadGuard,
-        mpsc::{self, Sender},
+        Arc,
+        mpsc::{self, Receiver, Sender},
     },
     thread::{self, JoinHandle},
 };
@@ -15,57 +16,32 @@ use anyhow::{Context, Result};
 use thistle_history::Event;
 use thistle_money::OneTimeKey;
 
-use super::bystanders::Parents;
+use super::saved::Saved;
 
-/// The keys whose spends a client has seen saved, oldest first.
-#[derive(Default)]
-pub struct Saved(RwLock<Vec<OneTimeKey>>, RwLock<Parents>);
-
-impl Saved {
-    pub fn keys(&self) -> RwLockReadGuard<'_, Vec<OneTimeKey>> {
-        self.0.read().expect("no holder panics")
-    }
-
-    /// Empty unless the scribe was told to keep them.
-    pub fn parents(&self) -> RwLockReadGuard<'_, Parents> {
-        self.1.read().expect("no holder panics")
-    }
-}
+/// The quickest level that still packs hex digits into half their size.
+const COMPRESSION_LEVEL: i32 = 1;
 
 pub struct Scribe {
     pub events: Sender<Event>,
     pub saved: Arc<Saved>,
-    thread: JoinHandle<Result<()>>,
+    thread: JoinHandle<io::Result<()>>,
 }
 
 impl Scribe {
-    pub fn start(file: File, keeps_parents: bool) -> Self {
-        let (events, queue) = mpsc::channel();
-        let saved = Arc::new(Saved::default());
-        let list = Arc::clone(&saved);
+    pub fn start(path: &Path, keeps_parents: bool) -> Result<Self> {
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let ((events, queue), saved) = (mpsc::channel(), Arc::new(Saved::new(keeps_parents)));
+        let (list, is_compressed) = (Arc::clone(&saved), crate::is_compressed(path));
         let thread = thread::spawn(move || {
-            let (mut output, mut listed) =
-                (BufWriter::with_capacity(1 << 16, file), HashSet::new());
-            for event in queue {
-                serde_json::to_writer(&mut output, &event)?;
-                output.write_all(b"\n")?;
-                match event {
-                    Event::Write(write)
-                        if write.certificate.is_some() && listed.insert(write.key) =>
-                    {
-                        list.0.write().expect("no holder panics").push(OneTimeKey(write.key));
-                        if keeps_parents {
-                            let mut parents = list.1.write().expect("no holder panics");
-                            parents.insert(write.key, write.coin.parents);
-                        }
-                    }
-                    Event::End { .. } => break,
-                    _ => {}
-                }
+            if !is_compressed {
+                return write(&queue, file, &list);
             }
-            Ok(output.flush()?)
+            let mut encoder = zstd::Encoder::new(file, COMPRESSION_LEVEL)?;
+            write(&queue, &mut encoder, &list)?;
+            encoder.finish().map(drop)
         });
-        Self { events, saved, thread }
+        Ok(Self { events, saved, thread })
     }
 
     /// Ends the history, and waits until it is all written.
@@ -73,4 +49,20 @@ impl Scribe {
         _ = self.events.send(Event::End { at_us: thistle_runtime::now().0 });
         self.thread.join().expect("the scribe does not panic").context("cannot write the history")
     }
+}
+
+fn write(queue: &Receiver<Event>, output: impl Write, saved: &Saved) -> io::Result<()> {
+    let (mut output, mut listed) = (BufWriter::with_capacity(1 << 16, output), HashSet::new());
+    for event in queue {
+        serde_json::to_writer(&mut output, &event)?;
+        output.write_all(b"\n")?;
+        match event {
+            Event::Write(write) if write.certificate.is_some() && listed.insert(write.key) => {
+                saved.push(OneTimeKey(write.key), write.coin.parents);
+            }
+            Event::End { .. } => break,
+            _ => {}
+        }
+    }
+    output.flush()
 }

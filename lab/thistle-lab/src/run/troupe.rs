@@ -73,6 +73,10 @@ impl Troupe {
         }
     }
 
+    pub fn cue_all(&self, cue: impl Fn() -> Cue) {
+        (0..self.threads()).for_each(|thread| self.cue(thread, cue()));
+    }
+
     /// Threads in this process share the fleet's own conditions.
     pub fn set_conditions(&self, conditions: &Conditions) {
         if let Self::Elsewhere(sites, _) = self {

@@ -15,17 +15,18 @@ use thistle_crypto::PublicKey;
 use thistle_fleet::{Condition, Holding, Side};
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_money::{OneTimeKey, Source, TxId};
-use thistle_overlay::Roster;
+use thistle_overlay::{Position, Roster};
 use thistle_protocol::{Time, position_of};
 
 use super::{
     cheat::{self, Half},
     game::Game,
+    stalls,
 };
 
 /// A repair is timed on this many of the newest spends that it concerns, and as many drawn from all.
 const REPAIR_SAMPLE: usize = 128;
-/// How many saved spends are looked at to find each half of that sample.
+/// How many saved spends around the nodes are looked at to find each half of that sample.
 const REPAIR_SEARCH: usize = 20_000;
 /// While faults strike, a saved spend is read this often.
 const READ_PERIOD: Duration = Duration::from_millis(50);
@@ -47,12 +48,16 @@ pub enum Errand {
     },
     /// Ends a probe.
     TimeRepair(Change),
+    /// Ends a probe. With an address of each group that a fault pushed beyond the premise.
+    TimeStalls(Time, Vec<Position>),
 }
 
 /// A fault that may change groups, or leave a member behind.
 pub struct Change {
     pub kind: FaultKind,
     pub nodes: Vec<PublicKey>,
+    /// It struck whole machines.
+    pub is_site: bool,
     pub at: Time,
     pub roster_before: Arc<Roster>,
 }
@@ -82,6 +87,11 @@ async fn run(game: Arc<Game>, client: Client, side: Side, errand: Errand) {
             game.end_probe();
         }
         Errand::TimeRepair(change) => time_repair(&game, &client, &change).await,
+        Errand::TimeStalls(at, addresses) => {
+            let stall = stalls::probe(&game, &client, at, &addresses).await;
+            game.stalls.lock().expect("no holder panics").push(stall);
+            game.end_probe();
+        }
     }
 }
 
@@ -167,6 +177,10 @@ async fn time_repair(game: &Game, client: &Client, change: &Change) {
     }
     let is_in_place = |node: &PublicKey| match (kind, game.fleet.condition(node)) {
         (FaultKind::Leave, _) => !is_live(node),
+        // A lost machine is repaired only once every one of its nodes has been replaced.
+        (_, Condition::Killed | Condition::Paused | Condition::CutOff) if change.is_site => {
+            !is_live(node)
+        }
         (FaultKind::Retire, condition) => condition == Condition::Gone && !is_live(node),
         (_, Condition::Working | Condition::Joining | Condition::Recovering) => is_live(node),
         _ => true,
@@ -206,8 +220,9 @@ async fn time_repair(game: &Game, client: &Client, change: &Change) {
 
 /// Saved spends whose group held one of the nodes before the change, or holds one now.
 fn sample(game: &Game, change: &Change) -> Vec<OneTimeKey> {
-    let (rosters, saved) =
-        ([Arc::clone(&change.roster_before), game.fleet.roster()], game.saved.keys());
+    let rosters = [Arc::clone(&change.roster_before), game.fleet.roster()];
+    let seats = change.nodes.iter().filter_map(|node| rosters[1].get(node));
+    let saved = game.saved.near(&rosters[1], seats.map(|seat| seat.position));
     let nodes: HashSet<&PublicKey> = change.nodes.iter().collect();
     let is_concerned = |key: &&OneTimeKey| {
         let position = position_of(&key.address());

@@ -70,6 +70,14 @@ pub enum Line {
         kind: FaultKind,
         #[serde(skip_serializing_if = "Option::is_none")]
         fraction: Option<f64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        machines: Option<u16>,
+        #[serde(flatten)]
+        unknown: Unknown,
+    },
+    Stage {
+        at_ms: Number,
+        name: String,
         #[serde(flatten)]
         unknown: Unknown,
     },
@@ -104,6 +112,7 @@ impl Line {
         | Self::Pay { unknown, .. }
         | Self::DoubleSpend { unknown, .. }
         | Self::Fault { unknown, .. }
+        | Self::Stage { unknown, .. }
         | Self::Flood { unknown, .. }) = self;
         unknown
     }

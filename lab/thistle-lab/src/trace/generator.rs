@@ -9,13 +9,11 @@ use thistle_history::FaultKind;
 use super::{FloodKind, Id, Line, Transfer, format::Unknown};
 
 const TOKEN: u64 = 1_000_000;
-/// The first wallets are shops, the next are busy payers, then come those kept for chains and
-/// cheats, and the rest are ordinary people.
+/// So many shops and busy payers serve a town. A larger crowd has as many again for each further town.
 const SHOPS: u32 = 10;
 const BUSY_PAYERS: u32 = 5;
 const CHAIN_WALLETS: u32 = 50;
 const CHEATS: u32 = 20;
-const FIRST_PERSON: u32 = SHOPS + BUSY_PAYERS + CHAIN_WALLETS + CHEATS;
 /// The fewest wallets that leave some ordinary people.
 pub const MIN_WALLETS: u32 = 100;
 /// No payment is so large, and no wallet so busy, that it could run out of money.
@@ -26,6 +24,10 @@ const BUSY_BALANCE: u64 = 10_000_000_000 * TOKEN;
 pub struct Generator {
     random: ChaCha8Rng,
     wallets: u32,
+    /// The first wallets are shops, the next are busy payers, then come those kept for chains and
+    /// cheats, and the rest are ordinary people.
+    shops: u32,
+    busy_payers: u32,
     /// How long the load lasts.
     pub length_ms: u64,
     lines: Vec<(u64, Line)>,
@@ -34,15 +36,18 @@ pub struct Generator {
 
 impl Generator {
     /// An empty trace.
-    pub fn new(seed: u64, wallets: u32, seconds: u64) -> Self {
+    pub fn new(seed: u64, wallets: u32, towns: u32, seconds: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { random, wallets, length_ms: seconds * 1000, lines: Vec::new(), next_id: 0 }
+        let (shops, busy_payers, length_ms) = (SHOPS * towns, BUSY_PAYERS * towns, seconds * 1000);
+        Self { random, wallets, shops, busy_payers, length_ms, lines: Vec::new(), next_id: 0 }
     }
 
     /// The setup line, and then all others in order of time.
     pub fn finish(mut self) -> impl Iterator<Item = Line> {
-        let busy = (SHOPS..SHOPS + BUSY_PAYERS).map(|wallet| (wallet.to_string(), BUSY_BALANCE));
-        let chain = (1..CHAIN_WALLETS).map(|link| ((SHOPS + BUSY_PAYERS + link).to_string(), 0));
+        let busy = (self.shops..self.shops + self.busy_payers)
+            .map(|wallet| (wallet.to_string(), BUSY_BALANCE));
+        let chain =
+            (1..CHAIN_WALLETS).map(|link| ((self.shops + self.busy_payers + link).to_string(), 0));
         let balances = Some(busy.chain(chain).collect::<BTreeMap<_, _>>());
         let setup = Line::Setup {
             wallets: self.wallets,
@@ -65,13 +70,13 @@ impl Generator {
                 return;
             }
             let (from, to) = match self.random.random_range(0..100) {
-                0..55 => (self.person(), self.skewed(SHOPS)),
-                55..70 => (SHOPS + self.skewed(BUSY_PAYERS), self.person()),
-                70..72 => (self.skewed(SHOPS), self.person()),
+                0..55 => (self.person(), self.skewed(self.shops)),
+                55..70 => (self.shops + self.skewed(self.busy_payers), self.person()),
+                70..72 => (self.skewed(self.shops), self.person()),
                 _ => (self.person(), self.person()),
             };
             let amount = self.amount();
-            let to_person = to >= FIRST_PERSON;
+            let to_person = to >= self.first_person();
             let offline_ms = (to_person && self.random.random_bool(0.05))
                 .then(|| self.random.random_range(500..3000));
             let cold = to_person && self.random.random_bool(cold_share);
@@ -83,7 +88,7 @@ impl Generator {
     pub fn payouts(&mut self, width: usize, period_ms: u64) {
         for at_ms in self.every(period_ms) {
             let to = (0..width).map(|_| (self.person(), self.amount())).collect();
-            let from = SHOPS + self.skewed(BUSY_PAYERS);
+            let from = self.shops + self.skewed(self.busy_payers);
             self.pay(at_ms, from, to, None, None, false);
         }
     }
@@ -91,7 +96,8 @@ impl Generator {
     /// One sum goes round a ring of otherwise empty wallets, so that each payment spends the last.
     /// Every hundredth recipient is cold.
     pub fn chain(&mut self, links: u64) {
-        let wallet = |link: u64| SHOPS + BUSY_PAYERS + (link % u64::from(CHAIN_WALLETS)) as u32;
+        let first = self.shops + self.busy_payers;
+        let wallet = |link: u64| first + (link % u64::from(CHAIN_WALLETS)) as u32;
         let mut previous = None;
         for link in 0..links {
             let to = vec![(wallet(link + 1), BALANCE)];
@@ -109,8 +115,8 @@ impl Generator {
     /// A double spend every `period_ms`, with gaps from a dead heat to a late burn.
     pub fn double_spends(&mut self, period_ms: u64) {
         for at_ms in self.every(period_ms) {
-            let from = FIRST_PERSON - 1 - self.random.random_range(0..CHEATS);
-            let to = [(self.person(), self.amount()), (self.skewed(SHOPS), self.amount())];
+            let from = self.first_person() - 1 - self.random.random_range(0..CHEATS);
+            let to = [(self.person(), self.amount()), (self.skewed(self.shops), self.amount())];
             let gap_ms =
                 Some([0_u64, 0, 1, 5, 40, 200, 1500][self.random.random_range(0..7)].into());
             let id = self.id();
@@ -140,10 +146,31 @@ impl Generator {
     /// A fault at a given time.
     pub fn fault_at(&mut self, at_ms: u64, kind: FaultKind, fraction: f64) {
         let fraction = (!kind.is_undoing()).then_some(fraction);
-        self.lines.push((
-            at_ms,
-            Line::Fault { at_ms: at_ms.into(), kind, fraction, unknown: Unknown::new() },
-        ));
+        self.strike(at_ms, kind, fraction, None);
+    }
+
+    /// Kills all nodes of one machine, and restarts them later.
+    pub fn lose_machine(&mut self, at_ms: u64, until_ms: u64) {
+        self.strike(at_ms, FaultKind::Kill, None, Some(1));
+        self.strike(until_ms, FaultKind::Restart, None, None);
+    }
+
+    fn strike(
+        &mut self,
+        at_ms: u64,
+        kind: FaultKind,
+        fraction: Option<f64>,
+        machines: Option<u16>,
+    ) {
+        let unknown = Unknown::new();
+        self.lines
+            .push((at_ms, Line::Fault { at_ms: at_ms.into(), kind, fraction, machines, unknown }));
+    }
+
+    /// Begins a part that is reported apart.
+    pub fn stage(&mut self, at_ms: u64, name: String) {
+        self.lines
+            .push((at_ms, Line::Stage { at_ms: at_ms.into(), name, unknown: Unknown::new() }));
     }
 
     /// A flood between two points of the load, in percent.
@@ -156,14 +183,14 @@ impl Generator {
         ));
     }
 
-    /// Replaces 1% of the fleet every `period_ms`. Nodes vanish and retire by turns.
-    pub fn churn(&mut self, period_ms: u64) {
+    /// Replaces `fraction` of the fleet every `period_ms`. Nodes vanish and retire by turns.
+    pub fn churn(&mut self, fraction: f64, period_ms: u64) {
         for (turn, at_ms) in self.every(period_ms).enumerate() {
-            self.fault_at(at_ms, FaultKind::Join, 0.01);
+            self.fault_at(at_ms, FaultKind::Join, fraction);
             self.fault_at(
                 at_ms,
                 if turn % 2 == 0 { FaultKind::Leave } else { FaultKind::Retire },
-                0.01,
+                fraction,
             );
         }
     }
@@ -201,8 +228,13 @@ impl Generator {
         Id::Number(self.next_id)
     }
 
+    fn first_person(&self) -> u32 {
+        self.shops + self.busy_payers + CHAIN_WALLETS + CHEATS
+    }
+
     fn person(&mut self) -> u32 {
-        self.random.random_range(FIRST_PERSON..self.wallets)
+        let people = self.first_person()..self.wallets;
+        self.random.random_range(people)
     }
 
     /// A number below `count`, where `k` is about as likely as `1 / (k + 1)`.

@@ -20,6 +20,8 @@ const MAX_LINE_BYTES: u64 = 128 << 20;
 const MAX_TIME_MS: f64 = 7.0 * 24.0 * 3_600_000.0;
 /// One fault may grow the fleet by at most this many times its starting size.
 const MAX_JOIN_FRACTION: f64 = 100.0;
+/// Each stage measures every node.
+const MAX_STAGES: usize = 256;
 /// Each flood has a thread.
 const MAX_FLOODS: usize = 64;
 
@@ -33,6 +35,8 @@ pub struct Trace {
     pub double_spends: Vec<DoubleSpend>,
     pub faults: Vec<Action>,
     pub floods: Vec<Flood>,
+    /// When each part that is reported apart begins, and its name.
+    pub stages: Vec<(Duration, String)>,
     /// Fields that were ignored.
     pub unknown_fields: BTreeSet<String>,
 }
@@ -66,6 +70,8 @@ pub struct Action {
     pub at: Duration,
     pub kind: FaultKind,
     pub fraction: f64,
+    /// Unless it is 0, all nodes of so many machines are struck, and `fraction` is 0.
+    pub machines: usize,
 }
 
 /// Abuse aimed at one cell.
@@ -146,6 +152,7 @@ impl Parser {
             double_spends: Vec::new(),
             faults: Vec::new(),
             floods: Vec::new(),
+            stages: Vec::new(),
             unknown_fields: unknown.into_keys().collect(),
         };
         for (name, amount) in balances.unwrap_or_default() {
@@ -190,19 +197,14 @@ impl Parser {
                 let gap = duration("gap_ms", gap_ms.as_ref())?;
                 self.trace.double_spends.push(DoubleSpend { id, at, from, to, gap });
             }
-            Line::Fault { at_ms, kind, fraction, .. } => {
-                let at = self.advance_to(&at_ms)?;
-                let fraction = if kind.is_undoing() {
-                    0.0
-                } else {
-                    fraction.context("missing field `fraction`")?
-                };
-                let most = if kind == FaultKind::Join { MAX_JOIN_FRACTION } else { 1.0 };
-                ensure!(
-                    (0.0..=most).contains(&fraction),
-                    "fraction must be from 0 to {most}, not {fraction}"
-                );
-                self.trace.faults.push(Action { at, kind, fraction });
+            Line::Fault { at_ms, kind, fraction, machines, .. } => {
+                let (at, machines) = (self.advance_to(&at_ms)?, machines.unwrap_or_default());
+                self.trace.faults.push(action(at, kind, fraction, machines.into())?);
+            }
+            Line::Stage { at_ms, name, .. } => {
+                let (at, stages) = (self.advance_to(&at_ms)?, &mut self.trace.stages);
+                ensure!(stages.len() < MAX_STAGES, "a trace may have at most {MAX_STAGES} stages");
+                stages.push((at, name));
             }
             Line::Flood { at_ms, kind, per_s, for_ms, .. } => {
                 let (at, length) = (self.advance_to(&at_ms)?, duration("for_ms", Some(&for_ms))?);
@@ -272,6 +274,21 @@ impl Parser {
         }
         Ok(self.trace)
     }
+}
+
+fn action(at: Duration, kind: FaultKind, fraction: Option<f64>, machines: usize) -> Result<Action> {
+    if machines > 0 {
+        ensure!(fraction.is_none(), "give `fraction` or `machines`, not both");
+        ensure!(kind.undone_by().is_some(), "only kill, pause and partitions strike `machines`");
+    }
+    let fraction = if kind.is_undoing() || machines > 0 {
+        0.0
+    } else {
+        fraction.context("missing field `fraction`")?
+    };
+    let most = if kind == FaultKind::Join { MAX_JOIN_FRACTION } else { 1.0 };
+    ensure!((0.0..=most).contains(&fraction), "fraction must be from 0 to {most}, not {fraction}");
+    Ok(Action { at, kind, fraction, machines })
 }
 
 fn duration(field: &str, milliseconds: Option<&Number>) -> Result<Duration> {
@@ -347,6 +364,8 @@ mod tests {
             (r#"{"op":"double_spend","id":2,"at_ms":5,"from":0,"to":[[1,2]]}"#, "invalid length 1"),
             (r#"{"op":"fault","at_ms":5,"kind":"melt","fraction":0.1}"#, "unknown variant `melt`"),
             (r#"{"op":"fault","at_ms":5,"kind":"kill"}"#, "`fraction`"),
+            (r#"{"op":"fault","at_ms":5,"kind":"lie","machines":1}"#, "only kill, pause"),
+            (r#"{"op":"fault","at_ms":5,"kind":"kill","machines":1,"fraction":1}"#, "not both"),
             (r#"{"op":"fault","at_ms":5,"kind":"kill","fraction":1.5}"#, "from 0 to 1"),
         ] {
             let message = format!("{:#}", read(&[SETUP, good, line]).unwrap_err());

@@ -16,6 +16,9 @@ use super::{
 /// Asks for more than the premise allows, so that the runner takes as many nodes as it can.
 const TWO_OF_SEVEN: f64 = 2.0 / 7.0;
 
+/// The whole collective has 1,000 shops and 500 busy payers.
+const WALLETS_PER_TOWN: u32 = 30_000;
+
 /// Options of `trace`.
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,9 +33,9 @@ pub struct Args {
     /// How long the load lasts, instead of the workload's own length. Faults keep their share of it.
     #[arg(long, value_parser = value_parser!(u64).range(1..=3600))]
     seconds: Option<u64>,
-    /// Wallets in genesis.
-    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(i64::from(MIN_WALLETS)..=3_000_000))]
-    wallets: u32,
+    /// Wallets in genesis. [default: 10000, or 3000000 for collective]
+    #[arg(long, value_parser = value_parser!(u32).range(i64::from(MIN_WALLETS)..=3_000_000))]
+    wallets: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -79,6 +82,9 @@ enum Workload {
     Surge,
     /// Calm, while junk spends, reads, notes and self-payments flood one cell in turn.
     Flood,
+    /// The full size: 6,000 spends a second for 10 minutes with churn, liars and a machine lost, then
+    /// steps to 6,000 payments a second and beyond. Needs --site.
+    Collective,
 }
 
 impl Workload {
@@ -87,6 +93,7 @@ impl Workload {
         match self {
             Self::Churn => (500, 600),
             Self::Peak => (1000, 60),
+            Self::Collective => (2800, 600),
             Self::Breathe => (100, 240),
             Self::Storm => (200, 90),
             Self::Flood => (200, 60),
@@ -99,6 +106,7 @@ impl Workload {
         let (length_ms, per_second) = (trace.length_ms, rate as f64);
         match self {
             Self::Chain => return trace.chain(rate * length_ms / 1000),
+            Self::Collective => return collective(trace, rate),
             Self::Cold => return trace.market(per_second, 0, length_ms, 1.0),
             _ => trace.market(per_second, 0, length_ms, 0.0),
         }
@@ -122,6 +130,10 @@ impl Workload {
     fn add_faults(self, trace: &mut Generator) {
         match self {
             Self::Calm | Self::Market | Self::Cold | Self::Payouts | Self::Chain | Self::Surge => {}
+            Self::Collective => {
+                trace.fault(0, Lie, 0.01);
+                trace.churn(0.03 / 240.0, 15_000);
+            }
             Self::Crashes => {
                 trace.outage([15, 45], Kill, TWO_OF_SEVEN);
                 trace.outage([60, 90], Pause, TWO_OF_SEVEN);
@@ -144,11 +156,11 @@ impl Workload {
             Self::Liars => trace.fault(0, Lie, TWO_OF_SEVEN),
             Self::Churn => {
                 trace.fault(0, Lie, 0.05);
-                trace.churn(20_000);
+                trace.churn(0.01, 20_000);
             }
             Self::Peak => {
                 trace.fault(0, Lie, 0.05);
-                trace.churn(20_000);
+                trace.churn(0.01, 20_000);
                 trace.outage([25, 75], Kill, TWO_OF_SEVEN);
             }
             Self::Breathe => {
@@ -197,10 +209,36 @@ impl Workload {
     }
 }
 
+/// The trace's length is that of the hold. The ramp before it lets wallets find their first groups.
+fn collective(trace: &mut Generator, rate: u64) {
+    let (hold_ms, mut at_ms) = (trace.length_ms, 0);
+    for (name, percent, thirtieths) in [
+        ("ramp", 50, 1),
+        ("hold", 100, 30),
+        ("step", 150, 1),
+        ("step", 220, 3),
+        ("step", 290, 2),
+        ("step", 380, 2),
+    ] {
+        let (per_second, until_ms) = (rate * percent / 100, at_ms + hold_ms * thirtieths / 30);
+        trace.stage(at_ms, format!("{name} {per_second}/s"));
+        trace.market(per_second as f64, at_ms, until_ms, 0.01);
+        at_ms = until_ms;
+    }
+    trace.length_ms = at_ms;
+    trace.lose_machine(hold_ms * 2 / 5, hold_ms * 3 / 5);
+    trace.payouts((rate as usize / 5).max(2), 30_000);
+    trace.chain(at_ms / 2000);
+    trace.double_spends(500);
+}
+
 /// Prints the workload as a trace.
 pub fn run(args: &Args, output: impl Write) -> Result<()> {
     let (rate, seconds) = args.name.size();
-    let mut trace = Generator::new(args.seed, args.wallets, args.seconds.unwrap_or(seconds));
+    let is_collective = matches!(args.name, Workload::Collective);
+    let wallets = args.wallets.unwrap_or(if is_collective { 3_000_000 } else { 10_000 });
+    let towns = if is_collective { wallets.div_ceil(WALLETS_PER_TOWN) } else { 1 };
+    let mut trace = Generator::new(args.seed, wallets, towns, args.seconds.unwrap_or(seconds));
     args.name.add_load(&mut trace, args.rate.unwrap_or(rate));
     args.name.add_faults(&mut trace);
     let mut output = BufWriter::new(output);
@@ -217,8 +255,11 @@ mod tests {
 
     fn print(name: Workload, seed: u64) -> Vec<u8> {
         let mut output = Vec::new();
-        run(&Args { name, seed, rate: Some(100), seconds: Some(20), wallets: 1000 }, &mut output)
-            .unwrap();
+        run(
+            &Args { name, seed, rate: Some(100), seconds: Some(20), wallets: Some(1000) },
+            &mut output,
+        )
+        .unwrap();
         output
     }
 

@@ -5,6 +5,7 @@ use std::{fmt, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use thistle_crypto::Hash;
+use thistle_fleet::Usage;
 use thistle_money::{Input, Note, OneTimeKey, Origin, Source, TxId, WalletAddress};
 use thistle_overlay::Peer;
 
@@ -62,8 +63,10 @@ pub enum Cue {
     Fund { wallet: u32, index: usize, key: OneTimeKey, amount: u64 },
     /// Half of a double spend, handed over directly.
     Import { wallet: u32, note: Encoded<Box<Note>> },
-    /// The payments are over: later work does not count as their CPU time.
-    StopClock,
+    /// Tell what the thread has used so far.
+    Measure,
+    /// The payments are over: spends that are saved from now on are not on the run's list.
+    Intermission,
     /// Saved spends to read in the end.
     ReadBack(Vec<OneTimeKey>),
     /// Check the balances, read the spends back, and end. Each check may take `limit`, and each step `budget`.
@@ -111,8 +114,10 @@ pub enum Tidings {
     },
     /// For the report's notes.
     Remark(String),
-    /// The thread has ended: with the CPU time that it had used at `StopClock`, or with a failure.
-    Ended(Result<Duration, String>),
+    /// What the thread had used at its `Measure` with this number, from 0.
+    Used(usize, Usage),
+    /// The thread has ended.
+    Ended(Result<(), String>),
 }
 
 /// A value that has a borsh form, as hex.

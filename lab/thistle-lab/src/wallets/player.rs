@@ -3,6 +3,7 @@
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    ops::ControlFlow,
     panic::{AssertUnwindSafe, catch_unwind},
     rc::Rc,
     sync::mpsc::Sender,
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_channel::mpsc::UnboundedReceiver;
 use futures_util::{StreamExt, stream};
 use thistle_client::{Client, Host, Operation};
-use thistle_fleet::thread_cpu;
+use thistle_fleet::Usage;
 use thistle_money::{Amount, Note, OneTimeKey};
 use thistle_overlay::Peer;
 use thistle_protocol::Time;
@@ -35,7 +36,7 @@ struct Player {
     clock: Clock,
     tidings: Sender<Tidings>,
     wallets: RefCell<BTreeMap<u32, Rc<Holder>>>,
-    /// Once the clock has stopped: the spends saved since, of which the run's own list may not know.
+    /// From the intermission on: the spends to read back, with those saved since.
     saved_late: Rc<RefCell<Option<Vec<OneTimeKey>>>>,
 }
 
@@ -53,7 +54,7 @@ pub fn play(
     connect: impl FnOnce() -> Result<(Driver, Host)>,
     label: u64,
     clock: Clock,
-    cues: UnboundedReceiver<Cue>,
+    mut cues: UnboundedReceiver<Cue>,
     tidings: &Sender<Tidings>,
 ) {
     let work = AssertUnwindSafe(|| {
@@ -75,7 +76,13 @@ pub fn play(
             tidings: tidings.clone(),
             wallets: RefCell::default(),
         });
-        driver.block_on(&mut host, player.obey(cues))?
+        for number in 0.. {
+            if driver.block_on(&mut host, player.obey(&mut cues))??.is_break() {
+                break;
+            }
+            player.tell(Tidings::Used(number, Usage::of_thread(&driver)));
+        }
+        Ok(())
     });
     let ending =
         catch_unwind(work).unwrap_or_else(|_| Err(anyhow!("a thread of wallets panicked")));
@@ -92,8 +99,8 @@ pub fn cold_client(client: &Client, seeds: &[Peer]) -> Client {
 }
 
 impl Player {
-    async fn obey(self: Rc<Self>, mut cues: UnboundedReceiver<Cue>) -> Result<Duration> {
-        let (cpu_before, mut cpu, mut saved) = (thread_cpu(), Duration::ZERO, Vec::new());
+    /// Returns when it is to be measured, and breaks when it has finished.
+    async fn obey(self: &Rc<Self>, cues: &mut UnboundedReceiver<Cue>) -> Result<ControlFlow<()>> {
         loop {
             match cues.next().await.context("the run has gone")? {
                 Cue::Open { wallet, seed, genesis_note } => {
@@ -135,17 +142,17 @@ impl Player {
                     })?;
                 }
                 Cue::Import { wallet, note } => self.holder(wallet)?.wallet.import(&note.0)?,
-                Cue::StopClock => {
-                    cpu = thread_cpu() - cpu_before;
-                    self.saved_late.replace(Some(Vec::new()));
+                Cue::Measure => return Ok(ControlFlow::Continue(())),
+                Cue::Intermission => _ = self.saved_late.replace(Some(Vec::new())),
+                Cue::ReadBack(keys) => {
+                    self.saved_late.borrow_mut().get_or_insert_default().extend(keys)
                 }
-                Cue::ReadBack(keys) => saved.extend(keys),
                 Cue::Finish { limit, budget } => {
                     let wallets_synced = self.check_balances(&Checks::begin(limit, budget)).await;
-                    saved.extend(self.saved_late.take().unwrap_or_default());
+                    let saved = self.saved_late.take().unwrap_or_default();
                     let spends_reread = self.read_back(saved, &Checks::begin(limit, budget)).await;
                     self.tell(Tidings::Checked { wallets_synced, spends_reread });
-                    return Ok(cpu);
+                    return Ok(ControlFlow::Break(()));
                 }
             }
         }

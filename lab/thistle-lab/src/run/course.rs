@@ -1,0 +1,134 @@
+//! How a run went over time: a short series, and the figures of each stage of its trace.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use thistle_fleet::{Percentiles, Usage};
+use thistle_protocol::Time;
+use thistle_runtime::now;
+
+use super::{game::Game, report::ratio, stalls::Stall};
+
+/// The counts at one moment.
+#[derive(Clone, Copy)]
+pub struct Tally {
+    pub at: Time,
+    due: usize,
+    finished: usize,
+    pub spends: usize,
+}
+
+/// A tally with what the nodes had used. The wallets tell theirs later, under the mark's number.
+pub struct Mark {
+    pub tally: Tally,
+    pub nodes: Usage,
+}
+
+/// What happened between two tallies.
+#[derive(Serialize)]
+pub struct Flow {
+    until_s: f64,
+    offered_per_s: Option<f64>,
+    final_per_s: Option<f64>,
+    spends_per_s: Option<f64>,
+    /// Payments that were due and not final at the end.
+    pub backlog: usize,
+    pub final_ms: Option<Percentiles>,
+}
+
+/// What nodes and wallets used together, upkeep included, for each payment that became final.
+#[derive(Serialize)]
+struct Price {
+    messages: Option<f64>,
+    datagrams: Option<f64>,
+    bytes: Option<f64>,
+    node_cpu_us: Option<f64>,
+    wallet_cpu_us: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Stage {
+    name: String,
+    #[serde(flatten)]
+    flow: Flow,
+    per_payment: Price,
+}
+
+#[derive(Serialize)]
+pub struct Course {
+    per_payment: Price,
+    wallet_process_rss_mib_max: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stages: Vec<Stage>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    stalls: Vec<Stall>,
+    series: Vec<Flow>,
+}
+
+impl Tally {
+    pub fn take(game: &Game) -> Self {
+        let (spends, score) = (game.saved.keys().len(), game.score());
+        Self { at: now(), due: score.due, finished: score.finished, spends }
+    }
+
+    pub fn flow_since(&self, before: &Self, start: Time, waits: Vec<Duration>) -> Flow {
+        let seconds = (self.at - before.at.max(start)).as_secs_f64();
+        let rate = |count: fn(&Self) -> usize| ratio((count(self) - count(before)) as f64, seconds);
+        Flow {
+            until_s: (self.at - start).as_millis() as f64 / 1000.0,
+            offered_per_s: rate(|it| it.due),
+            final_per_s: rate(|it| it.finished),
+            spends_per_s: rate(|it| it.spends),
+            backlog: self.due.saturating_sub(self.finished),
+            final_ms: Percentiles::of(waits),
+        }
+    }
+}
+
+impl Course {
+    /// The first mark is from before the trace and the last from after it. Each of the rest begins a stage.
+    pub fn of(game: &Game, marks: &[Mark], series: Vec<Flow>) -> Self {
+        let (trace, score, last) = (&game.trace, game.score(), marks.len() - 1);
+        let wallets = game.wallet_usage();
+        let price = |first: usize, last: usize| {
+            let nodes = marks[last].nodes.since(marks[first].nodes);
+            let wallets = wallets[last].since(wallets[first]);
+            let payments = (marks[last].tally.finished - marks[first].tally.finished) as f64;
+            let sent = nodes.plus(wallets).sent;
+            Price {
+                messages: ratio(sent.messages as f64, payments),
+                datagrams: ratio(sent.datagrams as f64, payments),
+                bytes: ratio(sent.bytes as f64, payments),
+                node_cpu_us: ratio(nodes.cpu.as_micros() as f64, payments),
+                wallet_cpu_us: ratio(wallets.cpu.as_micros() as f64, payments),
+            }
+        };
+        // A payment that never finishes has waited for longer than the whole run.
+        let never = now() - game.start;
+        let first_payment = |stage: usize| {
+            let offered = &trace.payments[..score.payments.len()];
+            let begun = &trace.stages[..last - 1];
+            offered.partition_point(|it| begun.get(stage).is_none_or(|(at, _)| it.at < *at))
+        };
+        let stage = |mark: usize| {
+            let payments = first_payment(mark - 1)..first_payment(mark);
+            let waits = payments.map(|index| score.final_wait(trace, index).unwrap_or(never));
+            Stage {
+                name: trace.stages[mark - 1].1.clone(),
+                flow: marks[mark + 1].tally.flow_since(
+                    &marks[mark].tally,
+                    game.start,
+                    waits.collect(),
+                ),
+                per_payment: price(mark, mark + 1),
+            }
+        };
+        Self {
+            per_payment: price(0, last),
+            wallet_process_rss_mib_max: wallets[last].rss_mib_max,
+            stages: (1..last).map(stage).collect(),
+            stalls: std::mem::take(&mut game.stalls.lock().expect("no holder panics")),
+            series,
+        }
+    }
+}

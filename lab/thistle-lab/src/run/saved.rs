@@ -1,0 +1,76 @@
+//! The keys whose spends a client has seen saved.
+
+use std::{
+    collections::BTreeSet,
+    sync::{RwLock, RwLockReadGuard},
+};
+
+use thistle_crypto::PublicKey;
+use thistle_money::OneTimeKey;
+use thistle_overlay::{Position, Roster};
+use thistle_protocol::position_of;
+
+use super::bystanders::Parents;
+
+/// With so many, a shelf is about one zone of a fleet of 40,000.
+const SHELF_BITS: u32 = 12;
+
+pub struct Saved {
+    keys: RwLock<Vec<OneTimeKey>>,
+    /// Places in `keys`, by the first bits of their addresses.
+    shelves: RwLock<Vec<Vec<u32>>>,
+    keeps_parents: bool,
+    parents: RwLock<Parents>,
+}
+
+fn shelf(position: Position) -> usize {
+    (position.0 >> (64 - SHELF_BITS)) as usize
+}
+
+impl Saved {
+    pub fn new(keeps_parents: bool) -> Self {
+        let shelves = vec![Vec::new(); 1 << SHELF_BITS].into();
+        Self { keys: RwLock::default(), shelves, keeps_parents, parents: RwLock::default() }
+    }
+
+    /// Empty unless it was told to keep them.
+    pub fn parents(&self) -> RwLockReadGuard<'_, Parents> {
+        self.parents.read().expect("no holder panics")
+    }
+
+    /// Oldest first.
+    pub fn keys(&self) -> RwLockReadGuard<'_, Vec<OneTimeKey>> {
+        self.keys.read().expect("no holder panics")
+    }
+
+    pub fn push(&self, key: OneTimeKey, parents: Vec<PublicKey>) {
+        if self.keeps_parents {
+            self.parents.write().expect("no holder panics").insert(key.0, parents);
+        }
+        let place = {
+            let mut keys = self.keys.write().expect("no holder panics");
+            keys.push(key);
+            keys.len() as u32 - 1
+        };
+        let mut shelves = self.shelves.write().expect("no holder panics");
+        shelves[shelf(position_of(&key.address()))].push(place);
+    }
+
+    /// Those in the neighbourhoods of `positions`, and a few more. Oldest first.
+    pub fn near(
+        &self,
+        roster: &Roster,
+        positions: impl Iterator<Item = Position>,
+    ) -> Vec<OneTimeKey> {
+        let around: BTreeSet<_> = positions.map(|at| roster.zone_prefix(at).widened(2)).collect();
+        let wanted: BTreeSet<usize> =
+            around.iter().flat_map(|prefix| shelf(prefix.first())..=shelf(prefix.last())).collect();
+        let mut places: Vec<u32> = {
+            let shelves = self.shelves.read().expect("no holder panics");
+            wanted.iter().flat_map(|number| &shelves[*number]).copied().collect()
+        };
+        places.sort_unstable();
+        let keys = self.keys();
+        places.iter().map(|place| keys[*place as usize]).collect()
+    }
+}

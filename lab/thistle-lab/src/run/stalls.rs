@@ -1,0 +1,69 @@
+//! What became of the spends in groups that the loss of a machine pushed beyond the premise.
+//!
+//! Each read goes to the history, so one that lacks its spend is a violation. Here it only counts how
+//! many had to wait, and for how long.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use thistle_client::Client;
+use thistle_money::OneTimeKey;
+use thistle_overlay::Position;
+use thistle_protocol::{Time, position_of};
+
+use super::game::Game;
+
+const SPENDS_PER_GROUP: usize = 2;
+const MAX_GROUPS: usize = 128;
+/// How many of the newest spends around a group are looked at to find its own.
+const SEARCH: usize = 1000;
+/// A read that has no quorum after this long counts as stalled.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize)]
+pub struct Stall {
+    at_s: f64,
+    groups_beyond_premise: usize,
+    spends_probed: usize,
+    spends_stalled: usize,
+    /// Those of the stalled that a quorum answered for later.
+    spends_resumed: usize,
+    /// From the fault until the last of those answers.
+    stall_s_max: f64,
+}
+
+/// Reads the newest spends of the groups at `addresses` until each is answered.
+pub async fn probe(game: &Game, client: &Client, at: Time, addresses: &[Position]) -> Stall {
+    let (roster, client) = (game.fleet.roster(), client.with_patience(PATIENCE));
+    let newest_of = |address: &Position| {
+        let group = roster.group(*address).id();
+        let is_kept = |key: &OneTimeKey| roster.group(position_of(&key.address())).id() == group;
+        let around = game.saved.near(&roster, [*address].into_iter()).into_iter().rev();
+        Vec::from_iter(around.take(SEARCH).filter(is_kept).take(SPENDS_PER_GROUP))
+    };
+    let keys: BTreeSet<OneTimeKey> =
+        addresses.iter().take(MAX_GROUPS).flat_map(newest_of).collect();
+    let wait_for = async |key: &OneTimeKey| {
+        let mut has_stalled = false;
+        while client.read(*key).await.is_err() {
+            has_stalled = true;
+            let is_lost = game.is_ending.load(Ordering::SeqCst)
+                && game.fleet.is_stalled(position_of(&key.address()));
+            if is_lost || client.now() - at > game.patience {
+                return Some(None);
+            }
+        }
+        has_stalled.then(|| Some(client.now() - at))
+    };
+    let stalls = Vec::from_iter(join_all(keys.iter().map(wait_for)).await.into_iter().flatten());
+    let seconds = |span: Duration| span.as_millis() as f64 / 1000.0;
+    Stall {
+        at_s: seconds(at - game.start),
+        groups_beyond_premise: addresses.len(),
+        spends_probed: keys.len(),
+        spends_stalled: stalls.len(),
+        spends_resumed: stalls.iter().flatten().count(),
+        stall_s_max: seconds(stalls.into_iter().flatten().max().unwrap_or_default()),
+    }
+}
