@@ -1,5 +1,6 @@
 //! A few seeds and every script, through the same entry as the command.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use thistle_sim::{Args, Report, run, scale, script_names};
@@ -37,7 +38,18 @@ fn every_script_breaks_no_promise() {
 }
 
 #[test]
-fn a_measured_fleet_pays_everyone_and_replaces_nodes() {
-    let report = scale::run(scale::Args { nodes: 200, payments: 30, seconds: Some(300) }).unwrap();
-    assert_eq!((report.violations, report.payments_final, report.nodes_replaced), (0, 30, 1));
+fn a_measured_fleet_keeps_its_promises_and_replays_on_any_number_of_threads() {
+    let [one, other] = [1, 2].map(|threads| {
+        let (burst, payments, threads) = (Some(30), Some(30), NonZeroUsize::new(threads));
+        scale::run(scale::Args { nodes: 200, burst, seconds: 20, payments, seed: 0, threads })
+            .unwrap()
+    });
+    assert_eq!((one.violations, one.payments_final), (0, 60), "{:#?}", one.examples);
+    for event in ["leave", "join", "kill", "double_spend"] {
+        assert!(one.events.contains_key(event), "{event}");
+    }
+    assert_eq!(
+        (one.fingerprint, one.per_payment.sent),
+        (other.fingerprint, other.per_payment.sent)
+    );
 }

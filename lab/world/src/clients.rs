@@ -6,14 +6,13 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::Peer;
 
 use crate::process::{Process, Program};
-use crate::{Id, PATIENCE, World, socket};
+use crate::{Id, PATIENCE, World};
 
 impl World {
     /// Starts a client machine. Its clock shows the true time.
     pub fn add_client(&mut self) -> Id {
         let id = Id(self.processes.len());
-        let unbound = Peer { key: PublicKey([0; 32]), address: socket(0) };
-        self.processes.push(Process::new(unbound, None));
+        self.processes.push(Process::unbound());
         self.clients.push(id);
         self.start_client(id);
         id

@@ -1,16 +1,16 @@
 //! Making a network out of a seed.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_money::{Amount, GenesisTree, Output};
-use thistle_overlay::{Position, Quorum};
+use thistle_overlay::{Position, Quorum, Seat};
 use thistle_protocol::{Network, Peer, Rules};
 
-use crate::{Links, Purse, World, socket};
+use crate::{Links, Purse, World, district_at, socket};
 
 /// What to found.
 #[derive(Clone)]
@@ -51,35 +51,72 @@ impl Default for Plan {
     }
 }
 
-impl World {
-    /// Founds a network, and starts its nodes. [`World::settle`] waits until they serve.
-    pub fn found(mut plan: Plan) -> Self {
+/// A network, and its founders in the order in which they are started.
+pub(crate) struct Founding {
+    pub network: Network,
+    pub secrets: Vec<SecretKey>,
+    pub founders: Vec<Seat>,
+    genesis: Arc<GenesisTree>,
+    /// As the drawing of all this has left it.
+    random: ChaCha8Rng,
+}
+
+impl Founding {
+    /// Takes the plan's outputs. Each of the `districts` gets an equal run of positions.
+    pub fn draw(plan: &mut Plan, districts: usize) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(plan.seed);
         let secrets: Vec<_> =
             (0..plan.nodes).map(|_| SecretKey::from_seed(&random.random())).collect();
-        let peer = |(number, secret): (usize, &SecretKey)| Peer {
-            key: secret.public(),
-            address: socket(number),
-        };
-        let peers: Vec<_> = secrets.iter().enumerate().map(peer).collect();
-        let mut founders = Rules::seat_founders(&peers);
-        for (seat, position) in founders.iter_mut().zip(plan.positions) {
-            seat.position = position;
+        let peer = |secret: &SecretKey| Peer { key: secret.public(), address: socket(0, 0) };
+        let mut founders = Rules::seat_founders(&Vec::from_iter(secrets.iter().map(peer)));
+        for (seat, position) in founders.iter_mut().zip(&plan.positions) {
+            seat.position = *position;
         }
-        if plan.outputs.is_empty() {
-            plan.outputs.push(Purse::output(random.random(), Amount::TOKEN));
+        let mut sockets = vec![0; districts];
+        for seat in &mut founders {
+            let district = district_at(seat.position, districts);
+            seat.address = socket(district, sockets[district]);
+            sockets[district] += 1;
+        }
+        let mut outputs = std::mem::take(&mut plan.outputs);
+        if outputs.is_empty() {
+            outputs.push(Purse::output(random.random(), Amount::TOKEN));
         }
         let quorum = Quorum::new(plan.faults).expect("the plan's f is valid");
         let rules = Rules::new(quorum, plan.ticket_price, &founders);
         let genesis =
-            GenesisTree::new(rules.charter(), plan.outputs).expect("the plan's outputs are valid");
+            GenesisTree::new(rules.charter(), outputs).expect("the plan's outputs are valid");
         let network =
-            Network::new(genesis.genesis(), rules, peers).expect("the plan has enough nodes");
+            Network::new(genesis.genesis(), rules, founders.iter().map(Seat::peer).collect())
+                .expect("the plan has enough nodes");
+        Self { network, secrets, founders, genesis: Arc::new(genesis), random }
+    }
+}
 
+impl World {
+    /// Founds a network, and starts its nodes. [`World::settle`] waits until they serve.
+    pub fn found(mut plan: Plan) -> Self {
+        let founding = Founding::draw(&mut plan, 1);
+        let mut world = Self::empty(&plan, &founding, founding.random.clone(), 0);
+        for secret in &founding.secrets {
+            let id = world.add_node(secret.clone());
+            thistle_node::found(&mut world.disk(id), &world.network, secret, &founding.founders)
+                .expect("a new disk takes a founder");
+            world.restart(id);
+        }
+        world
+    }
+
+    pub(crate) fn empty(
+        plan: &Plan,
+        founding: &Founding,
+        random: ChaCha8Rng,
+        number: usize,
+    ) -> Self {
         let mut world = Self {
-            network,
-            genesis,
-            config: plan.config,
+            network: founding.network.clone(),
+            genesis: founding.genesis.clone(),
+            config: plan.config.clone(),
             longest_fsync: plan.longest_fsync,
             random,
             now: Duration::ZERO,
@@ -87,17 +124,13 @@ impl World {
             wire: Default::default(),
             processes: Vec::new(),
             clients: Vec::new(),
-            sockets: BTreeMap::new(),
+            sockets: Default::default(),
             failures: Vec::new(),
             is_tracing: false,
+            number,
+            district: None,
         };
         world.set_links(plan.links);
-        for secret in secrets {
-            let id = world.add_node(secret.clone());
-            thistle_node::found(&mut world.disk(id), &world.network, &secret, &founders)
-                .expect("a new disk takes a founder");
-            world.restart(id);
-        }
         world
     }
 }

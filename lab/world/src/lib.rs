@@ -2,11 +2,15 @@
 //!
 //! One thread runs every machine, and all chance comes from [`Plan::seed`], so a run replays
 //! exactly. Messages travel as typed values: the transport is not part of this world.
+//! A [`Country`] joins many worlds into one network, on many threads.
 //!
 //! This is a test tool. A script that asks for the impossible, or waits in vain, panics.
 
 mod clients;
 mod clock;
+mod country;
+mod district;
+mod fact_log;
 mod founding;
 mod nodes;
 mod process;
@@ -15,9 +19,9 @@ mod trace;
 mod turns;
 mod wire;
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
@@ -25,10 +29,12 @@ use thistle_crypto::PublicKey;
 use thistle_money::GenesisTree;
 use thistle_protocol::{Network, Peer};
 
+pub use country::{Country, Script, district_at, districts};
 pub use founding::Plan;
 pub use purse::Purse;
 pub use wire::{Envelope, Filter, Links, Traffic, Verdict};
 
+use district::District;
 use process::Process;
 use turns::Agenda;
 use wire::Wire;
@@ -49,7 +55,7 @@ impl fmt::Debug for Id {
 /// A network of nodes and clients. See [`World::found`].
 pub struct World {
     network: Network,
-    genesis: GenesisTree,
+    genesis: Arc<GenesisTree>,
     config: thistle_node::Config,
     longest_fsync: Duration,
     random: ChaCha8Rng,
@@ -59,9 +65,12 @@ pub struct World {
     processes: Vec<Process>,
     clients: Vec<Id>,
     /// Every address that was ever used. None is used twice.
-    sockets: BTreeMap<SocketAddr, Id>,
+    sockets: foldhash::HashMap<SocketAddr, Id>,
     failures: Vec<(Id, String)>,
     is_tracing: bool,
+    /// Which district of a [`Country`] this is. A world by itself has 0 and `None`.
+    number: usize,
+    district: Option<District>,
 }
 
 impl World {
@@ -102,13 +111,16 @@ impl World {
 
     /// A fresh address, which from now on leads to `id`.
     fn new_socket(&mut self, id: Id) -> SocketAddr {
-        let address = socket(self.sockets.len());
+        let address = socket(self.number, self.sockets.len());
         self.sockets.insert(address, id);
         address
     }
 }
 
-fn socket(number: usize) -> SocketAddr {
+/// The port names the district.
+const FIRST_PORT: u16 = 7000;
+
+fn socket(district: usize, number: usize) -> SocketAddr {
     let [_, high, middle, low] = (number as u32).to_be_bytes();
-    SocketAddr::from(([10, high, middle, low], 7000))
+    SocketAddr::from(([10, high, middle, low], FIRST_PORT + district as u16))
 }

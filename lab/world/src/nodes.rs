@@ -8,9 +8,10 @@ use thistle_money::Address;
 use thistle_node::{Node, Setup};
 use thistle_overlay::{Prefix, Roster};
 use thistle_protocol::{Peer, position_of};
-use thistle_store::MemoryStore;
+use thistle_store::{MemoryStore, Store};
 use thistle_ticket::Admission;
 
+use crate::fact_log::FactLog;
 use crate::process::{Directory, Process, Program};
 use crate::{Id, PATIENCE, Purse, World};
 
@@ -156,7 +157,11 @@ impl World {
             config: self.config.clone(),
             seed: self.random.random(),
         };
-        let node = Node::open(setup, Box::new(disk.clone()), process.clock.read(self.now));
+        let store: Box<dyn Store> = match (disk.clone(), &self.district) {
+            (disk, Some(district)) => Box::new(FactLog { disk, stock: district.stock.clone() }),
+            (disk, None) => Box::new(disk),
+        };
+        let node = Node::open(setup, store, process.clock.read(self.now));
         let node = node.unwrap_or_else(|error| panic!("{id:?} cannot start: {error}"));
         let mut node = Liar::new(node, &self.network, secret.clone());
         node.set_plot(plot.clone());

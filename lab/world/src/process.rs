@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_client::Host;
-use thistle_crypto::SecretKey;
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_liar::{Liar, Plot};
 use thistle_protocol::{Machine, Message, Peer};
 use thistle_store::MemoryStore;
@@ -67,6 +67,11 @@ impl Process {
             dies_before_commit: false,
             restless_turns: 0,
         }
+    }
+
+    /// A machine with no disk, and as yet no key or address.
+    pub fn unbound() -> Self {
+        Self::new(Peer { key: PublicKey([0; 32]), address: crate::socket(0, 0) }, None)
     }
 
     /// Ends the program as a power cut would.

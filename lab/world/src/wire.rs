@@ -82,9 +82,16 @@ struct Sieve {
 pub struct Wire {
     links: Links,
     cuts: BTreeSet<(Id, Id)>,
+    isolated: BTreeSet<Id>,
     filters: BTreeMap<Filter, Sieve>,
     filters_made: u64,
     traffic: Traffic,
+}
+
+impl Wire {
+    pub fn is_cut(&self, from: Id, to: Id) -> bool {
+        self.cuts.contains(&(from, to)) || [from, to].iter().any(|id| self.isolated.contains(id))
+    }
 }
 
 impl World {
@@ -105,6 +112,18 @@ impl World {
     pub fn partition(&mut self, one: &[Id], other: &[Id]) {
         self.cut(one, other);
         self.cut(other, one);
+    }
+
+    /// Loses everything to and from one machine, until [`World::reconnect`].
+    pub fn isolate(&mut self, id: Id) {
+        self.trace(format_args!("isolate {id:?}"));
+        self.wire.isolated.insert(id);
+    }
+
+    /// Undoes [`World::isolate`].
+    pub fn reconnect(&mut self, id: Id) {
+        self.trace(format_args!("reconnect {id:?}"));
+        self.wire.isolated.remove(&id);
     }
 
     /// Ends every cut. Filters stay.
@@ -154,7 +173,7 @@ impl World {
             bytes <= MAX_MESSAGE_BYTES,
             "{from:?} sent {bytes} bytes, which no transport takes"
         );
-        let Some(&to) = self.sockets.get(&receiver.address) else { return };
+        let Some(to) = self.route(receiver.address) else { return };
         self.wire.traffic.count([self.now.as_micros() as u64, from.0 as u64, to.0 as u64], bytes);
 
         let envelope =
@@ -176,7 +195,7 @@ impl World {
 
     fn launch(&mut self, envelope: Envelope, extra: Duration) {
         let Links { loss, duplication, .. } = self.wire.links;
-        if self.wire.cuts.contains(&(envelope.from, envelope.to)) || self.random.random_bool(loss) {
+        if self.wire.is_cut(envelope.from, envelope.to) || self.random.random_bool(loss) {
             return;
         }
         if self.random.random_bool(duplication) {
@@ -188,7 +207,10 @@ impl World {
     fn fly(&mut self, envelope: Envelope, extra: Duration) {
         let Links { delay, jitter, .. } = self.wire.links;
         let arrival = self.now + delay + extra + self.up_to(jitter);
-        self.agenda.add(arrival, Event::Arrival(Box::new(envelope)));
+        match self.district.as_mut().filter(|district| district.abroad == envelope.to) {
+            Some(district) => district.outgoing.push((arrival, Box::new(envelope))),
+            None => self.agenda.add(arrival, Event::Arrival(Box::new(envelope))),
+        }
     }
 
     /// A random whole number of microseconds.
