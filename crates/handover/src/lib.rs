@@ -199,6 +199,7 @@ impl Handover {
         }
         self.is_stirred = false;
         let Self { me, territory, farewells, actions, .. } = self;
+        territory.begin_turn();
         self.asking.advance(context, *me, territory, farewells, actions);
         self.answering.advance(context, *me, territory, actions);
         farewells.advance(context, *me, territory, actions);

@@ -36,6 +36,10 @@ pub(crate) struct Duty {
     /// The majority that last released it held this left fact of its. So no view that still names
     /// it can ever be sealed after its base, and its farewell may stand in for it.
     pub parted_as: Option<Stage>,
+    /// The node has had no turn to vote or report in the current view. If it passes now, the node
+    /// might as well have heard of both changes at once, so it owes nothing for it.
+    #[borsh(skip)]
+    is_untried: bool,
 }
 
 impl Duty {
@@ -47,6 +51,7 @@ impl Duty {
             is_custodian: false,
             is_released: false,
             parted_as: None,
+            is_untried: false,
         }
     }
 
@@ -55,6 +60,9 @@ impl Duty {
             return;
         }
         let outgoing = std::mem::replace(&mut self.view, view.clone());
+        if std::mem::replace(&mut self.is_untried, true) {
+            return;
+        }
         if !self.owed.contains(&outgoing) {
             self.owed.push(outgoing);
         }
@@ -149,6 +157,11 @@ impl Territory {
             duty.owed.push(duty.view.clone());
         }
         Self { resting, ..Self::default() }
+    }
+
+    /// Must come before any seal, release or report.
+    pub fn begin_turn(&mut self) {
+        self.patches.iter_mut().for_each(|patch| patch.duty.is_untried = false);
     }
 
     pub fn version(&self) -> u64 {

@@ -182,3 +182,17 @@ fn a_tight_cluster_of_joiners_still_hears_the_old_group() {
     world.run(10, |_| true);
     assert!(world.unsealed(ADDRESS).is_none() && holds_spend(&world, 4));
 }
+
+#[test]
+fn a_view_that_passed_within_one_turn_is_not_owed() {
+    let mut world = sealed(&[4, 5, 6, 7, 0, 1], 4);
+    save(&mut world, &[0, 1, 2]);
+    // Both joiners are dead, so the one view that has them both can never be heard.
+    let facts = [world.enter(4), world.enter(5), world.leave(4, false), world.leave(5, false)];
+    facts.iter().for_each(|fact| world.tell_all(&[*fact]));
+    assert!(!world.nodes[0].is_sealed(ADDRESS));
+    world.run(6, |number| number < 4);
+    assert!(
+        (0..4).all(|number| world.nodes[number].is_sealed(ADDRESS) && holds_spend(&world, number))
+    );
+}
