@@ -1,20 +1,18 @@
-//! The roster, with what membership needs beside it: sums, juries and the copy on disk.
+//! The roster, with what membership needs beside it: sums, the chronicle and the copy on disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage};
+use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_store::{Store, StoreError, StoreExt};
 
-use crate::fact::Fact;
+use crate::chronicle::{Chronicle, neighbourhood};
+use crate::fact::{Certificate, Fact};
 use crate::tables;
 
 /// Sums are kept for every prefix of this depth. Deeper ones are small enough to hash on demand.
 const SUM_DEPTH: u8 = 8;
-/// How many arrivals and departures are remembered, in order to know past juries. A vote takes
-/// well under a second, and at full scale this is over a minute.
-const REMEMBERED_CHANGES: usize = 64;
 
 #[derive(Clone)]
 pub struct Book {
@@ -24,9 +22,10 @@ pub struct Book {
     /// For seats that the roster reaches at another address than their fact gives: the fact's.
     agreed_addresses: BTreeMap<Position, SocketAddr>,
     sums: Vec<u128>,
-    /// Oldest first: the seats that came or went, each as it stood before.
-    changes: VecDeque<(Position, Option<Seat>)>,
-    /// Adopted since the last [`Self::take_adopted`].
+    /// The node whose neighbourhood the chronicle is about.
+    owner: Option<PublicKey>,
+    chronicle: Chronicle,
+    /// Adopted since the last [`Self::save`].
     adopted: Vec<Fact>,
 }
 
@@ -57,13 +56,34 @@ impl Book {
             moves,
             agreed_addresses: BTreeMap::new(),
             sums,
-            changes: VecDeque::new(),
+            owner: None,
+            chronicle: Chronicle::default(),
             adopted: Vec::new(),
         })
     }
 
     pub fn share(&mut self, pool: thistle_overlay::RosterPool) {
         self.roster.share(pool);
+    }
+
+    /// Takes up the chronicle that `store` has of the changes near `owner`.
+    pub fn resume(mut self, store: &dyn Store, owner: PublicKey) -> Result<Self, StoreError> {
+        (self.owner, self.chronicle) = (Some(owner), Chronicle::load(store)?);
+        Ok(self)
+    }
+
+    pub fn chronicle(&self) -> &Chronicle {
+        &self.chronicle
+    }
+
+    fn own_neighbourhood(&self) -> Option<Prefix> {
+        Some(neighbourhood(&self.roster, self.roster.get(&self.owner?)?.position))
+    }
+
+    /// Whether a change at `position` goes into the chronicle.
+    pub fn is_near(&self, position: Position) -> bool {
+        self.own_neighbourhood().is_some_and(|scope| scope.contains(position))
+            || self.neighbours(position).iter().any(|seat| Some(seat.key) == self.owner)
     }
 
     pub fn roster(&self) -> &Roster {
@@ -102,13 +122,14 @@ impl Book {
         }
     }
 
-    /// Believes `fact`. The caller has made sure that it may.
-    pub fn adopt(&mut self, fact: Fact) {
+    /// Believes `fact`. The caller has made sure that it may, if not by `certificate`, then by the
+    /// word of its holders.
+    pub fn adopt(&mut self, fact: Fact, certificate: &Certificate) {
         if !self.lacks(&fact) {
             return;
         }
         let position = fact.position();
-        let before = self.at(position);
+        let (before, is_near) = (self.at(position), self.is_near(position));
         self.roster.merge(fact.seat);
         if before.is_none_or(|old| (old.seat.address, old.moves) != (fact.seat.address, fact.moves))
         {
@@ -122,12 +143,9 @@ impl Book {
         let sum = &mut self.sums[bucket(position)];
         *sum = sum.wrapping_add(fact.summand()).wrapping_sub(before.map_or(0, |old| old.summand()));
 
-        let was_live = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
-        if was_live.is_some() != fact.seat.stage.is_live() {
-            if self.changes.len() == REMEMBERED_CHANGES {
-                self.changes.pop_front();
-            }
-            self.changes.push_back((position, was_live));
+        if let Some(scope) = is_near.then(|| self.own_neighbourhood()).flatten() {
+            let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
+            self.chronicle.add(scope, member_before, fact, certificate.clone());
         }
         self.adopted.push(fact);
     }
@@ -148,8 +166,10 @@ impl Book {
         facts.map(|fact| fact.seat.peer()).collect()
     }
 
-    /// The facts adopted since the last call, which the caller must save.
-    pub fn take_adopted(&mut self) -> Vec<Fact> {
+    /// Saves the facts adopted since the last call, and returns them.
+    pub fn save(&mut self, store: &mut dyn Store) -> Vec<Fact> {
+        self.adopted.iter().for_each(|fact| save_fact(store, fact));
+        self.chronicle.save(store);
         std::mem::take(&mut self.adopted)
     }
 
@@ -165,80 +185,5 @@ impl Book {
         } else {
             self.facts_under(prefix).map(|fact| fact.summand()).fold(0, u128::wrapping_add)
         }
-    }
-
-    /// Up to `count` live members, the closest to `position` first, without the one at it.
-    pub fn nearest_others(&self, position: Position, count: usize) -> Vec<Seat> {
-        let mut seats = self.roster.nearest(position, count + 1);
-        seats.retain(|seat| seat.position != position);
-        seats.truncate(count);
-        seats
-    }
-
-    /// The members that decide about the seat at `position`, the closest first. They are the group
-    /// that the position has without that seat.
-    pub fn jury(&self, position: Position) -> Vec<Seat> {
-        self.nearest_others(position, self.quorum().size())
-    }
-
-    /// The newest jury of `position` that this roster yields or lately yielded, and that `suffices`.
-    fn jury_that(
-        &self,
-        position: Position,
-        suffices: impl Fn(&[Seat]) -> bool,
-    ) -> Option<Vec<Seat>> {
-        let size = self.quorum().size();
-        let current = self.jury(position);
-        if suffices(&current) {
-            return Some(current);
-        }
-        let mut pool = self.nearest_others(position, size + self.changes.len());
-        for (changed, before) in self.changes.iter().rev().filter(|(at, _)| *at != position) {
-            let distance = changed.distance(position);
-            let index = pool.partition_point(|seat| seat.position.distance(position) < distance);
-            match before {
-                Some(seat) => pool.insert(index, *seat),
-                None => pool.retain(|seat| seat.position != *changed),
-            }
-            let jury = &pool[..size.min(pool.len())];
-            if index < size && suffices(jury) {
-                return Some(jury.to_vec());
-            }
-        }
-        None
-    }
-
-    /// Whether `key` is or lately was in the jury of `position`.
-    pub fn is_juror(&self, key: &PublicKey, position: Position) -> bool {
-        self.jury_that(position, |jury| jury.iter().any(|seat| seat.key == *key)).is_some()
-    }
-
-    /// Just enough members of one known jury to decide `fact`, all of whom satisfy `has_voted`.
-    pub fn deciders(&self, fact: &Fact, has_voted: impl Fn(&Seat) -> bool) -> Option<Vec<Seat>> {
-        let quorum = self.quorum();
-        // A jury is short only in a fleet of one group or less. It may let a node in with fewer
-        // votes, since nothing else can refill such a fleet, but it may not put one out.
-        let is_departure = !fact.seat.stage.is_live() && fact.seat.stage != Stage::SEATED;
-        let needed = |jury: &[Seat]| match jury.len().saturating_sub(quorum.faults()) {
-            _ if is_departure => quorum.majority(),
-            honest => honest.max(quorum.witnesses()),
-        };
-        let suffices =
-            |jury: &[Seat]| jury.iter().filter(|seat| has_voted(seat)).count() >= needed(jury);
-        let jury = self.jury_that(fact.position(), suffices)?;
-        Some(jury.iter().copied().filter(&has_voted).take(needed(&jury)).collect())
-    }
-
-    /// The live members in whose jury the live member at `position` sits.
-    pub fn wards(&self, position: Position) -> Vec<Seat> {
-        // A member looks outside its own half of a prefix only if that half cannot fill a jury.
-        (0..64)
-            .map(|bit| Prefix::of(Position(position.0 ^ 1 << bit), 64 - bit))
-            .map(|other_half| self.roster.live_under(other_half))
-            .filter(|seats| seats.len() <= self.quorum().size())
-            .flatten()
-            .filter(|ward| self.jury(ward.position).iter().any(|seat| seat.position == position))
-            .copied()
-            .collect()
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
 
+use crate::gossip::FEW_FACTS;
 use crate::message::{Message, Need};
 
 /// A sender whose debt would take longer than this to pay off is ignored.
@@ -34,6 +35,7 @@ fn cost_us(message: &Message) -> u32 {
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,
         Message::Facts(facts) | Message::Ask { facts, .. } => 20 + facts.len() as u32,
+        Message::Prove(facts) => 50 + 30 * facts.len().min(FEW_FACTS) as u32,
         _ => 20,
     }
 }

@@ -58,9 +58,7 @@ impl Reports {
             if retry.fires(context.now) {
                 let jury = context.book.jury(fact.position());
                 context.send_seats(&jury, &Message::Equivocation(pair.clone()));
-                if votes.can_spare(context, fact.position()) {
-                    votes.endorse(context, fact.left());
-                }
+                votes.endorse_if_spared(context, fact.left());
             }
             true
         });

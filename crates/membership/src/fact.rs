@@ -14,8 +14,8 @@ pub struct Fact {
     pub moves: u32,
 }
 
-/// The signatures of `2f+1` jurors on a fact's [`Fact::digest`]. A juror is named by its position,
-/// which is shorter than its key.
+/// Signatures on a fact's [`Fact::digest`], as a rule those of `2f+1` jurors. A signer is named by
+/// its position, which is shorter than its key.
 pub type Certificate = Vec<(Position, Signature)>;
 
 impl Fact {

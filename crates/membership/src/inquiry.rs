@@ -1,5 +1,6 @@
 //! Confirms rumours. A fact is adopted once `f+1` members of one known group say that they hold it,
-//! so its age never matters: nobody needs to know the jury that made it.
+//! so its age never matters: nobody needs to know the jury that made it. If too few hold it, the
+//! informer is asked for its certificate.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use thistle_overlay::{Peer, Seat};
 use thistle_protocol::Time;
 
 use crate::context::Context;
-use crate::fact::Fact;
+use crate::fact::{Certificate, Fact};
 use crate::gossip::FEW_FACTS;
 use crate::message::Message;
 
@@ -23,6 +24,8 @@ const MAX_INQUIRIES: usize = 512;
 
 struct Inquiry {
     informer: Option<PublicKey>,
+    /// Who may have certificates that it has not shown yet.
+    prover: Option<Peer>,
     id: u64,
     /// Each with the number of members of the present group that hold it.
     rumours: Vec<(Fact, usize)>,
@@ -37,7 +40,14 @@ impl Inquiry {
     fn ask_next(&mut self, context: &mut Context) -> bool {
         self.unanswered.clear();
         self.rumours.retain(|(fact, _)| context.book.lacks(fact));
-        let Some(group) = self.groups.pop().filter(|_| !self.rumours.is_empty()) else {
+        if self.rumours.is_empty() {
+            return false;
+        }
+        let Some(group) = self.groups.pop() else {
+            if let Some(prover) = self.prover.take() {
+                let doubted = self.rumours.iter().take(FEW_FACTS).map(|(fact, _)| *fact);
+                context.send(prover, &Message::Prove(doubted.collect()));
+            }
             return false;
         };
         self.rumours.iter_mut().for_each(|(_, holders)| *holders = 0);
@@ -62,6 +72,8 @@ pub struct Leeway {
     pub in_bulk: bool,
     /// The roster may be too old for any of its groups to answer, so ask the contacts too.
     pub with_contacts: bool,
+    /// It has shown no certificate yet.
+    pub may_prove: bool,
 }
 
 impl Inquiries {
@@ -89,7 +101,7 @@ impl Inquiries {
         let Some(first) = facts.first() else { return };
 
         // The informer's group comes first, so that all nodes do not turn to one jury at once.
-        // They are true groups: a jury leaves its seat out, and so may hold one more liar.
+        // They are true groups: a jury may hold one more liar.
         let positions = [
             seat.map(|seat| seat.position),
             Some(first.position()),
@@ -107,6 +119,7 @@ impl Inquiries {
         let rumours = facts.into_iter().map(|fact| (fact, 0)).collect();
         let mut inquiry = Inquiry {
             informer,
+            prover: leeway.may_prove.then_some(from),
             id: 0,
             rumours,
             unanswered: Vec::new(),
@@ -128,7 +141,7 @@ impl Inquiries {
         {
             *holders += 1;
             if *holders == needed {
-                context.book.adopt(*fact);
+                context.book.adopt(*fact, &Certificate::new());
             }
         }
         let may_succeed = |(fact, holders): &(Fact, usize)| {

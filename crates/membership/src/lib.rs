@@ -1,9 +1,8 @@
 //! Who is a member. Every node holds the whole roster, and this crate keeps it up to date.
 //!
-//! A *fact* is one seat's newest state. It is made by the seat's *jury*, the `3f+1` live members
-//! nearest to it, itself aside. A node adopts a fact in one of two ways only: on a certificate
-//! from a jury that its own roster yields, or when `f+1` members of one such group say that they
-//! hold it. So `f` liars can plant nothing.
+//! A *fact* is one seat's newest state. It is made by the seat's *jury*, the members nearest to it.
+//! A node adopts a fact only when `f+1` members of one group that its own roster has yielded have
+//! signed it, or say that they hold it. So `f` liars can plant nothing.
 //!
 //! There is no I/O here. Time, messages and a store come in, and [`Action`]s come out. The host
 //! must make the store durable before it carries out a [`Action::Send`].
@@ -11,6 +10,7 @@
 mod book;
 mod bootstrap;
 mod budget;
+mod chronicle;
 mod commons;
 mod context;
 mod equivocation;
@@ -18,10 +18,12 @@ mod fact;
 mod gossip;
 mod inquiry;
 mod interface;
+mod jury;
 mod life;
 mod membership;
 mod message;
 mod petitions;
+mod proof;
 mod sightings;
 mod spread;
 mod stamps;

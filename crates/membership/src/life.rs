@@ -12,6 +12,7 @@ use thistle_ticket::Admission;
 use crate::context::{Context, Retry};
 use crate::fact::Fact;
 use crate::message::Message;
+use crate::votes::Votes;
 use crate::{Standing, sightings, tables};
 
 /// The version of everything in [`tables`].
@@ -166,7 +167,7 @@ impl Life {
     }
 
     /// Sends the petition if it or the jury has changed. Call after anything that could.
-    pub fn plead(&mut self, context: &mut Context, may_change_stage: bool) {
+    pub fn plead(&mut self, context: &mut Context, votes: &mut Votes, may_change_stage: bool) {
         let Some(fact) = self.wanted(context, may_change_stage) else {
             self.petition = None;
             return;
@@ -175,7 +176,7 @@ impl Life {
         if self.petition.as_ref().is_none_or(|sent| sent.fact != fact || sent.jury != jury) {
             let retry = Retry::new(context.now, FIRST_RETRY, context.tick.max(FIRST_RETRY));
             self.petition = Some(Petition { fact, jury, retry });
-            self.send(context);
+            self.send(context, votes);
         }
     }
 
@@ -188,14 +189,14 @@ impl Life {
     }
 
     /// Repeats an unanswered petition, and then returns its position.
-    pub fn advance(&mut self, context: &mut Context) -> Option<Position> {
+    pub fn advance(&mut self, context: &mut Context, votes: &mut Votes) -> Option<Position> {
         let petition = self.petition.as_mut()?;
         let position = petition.retry.fires(context.now).then_some(petition.fact.position())?;
-        self.send(context);
+        self.send(context, votes);
         Some(position)
     }
 
-    fn send(&self, context: &mut Context) {
+    fn send(&self, context: &mut Context, votes: &mut Votes) {
         let Some(Petition { fact, jury, .. }) = &self.petition else { return };
         let ticket = self.ticket.as_ref().filter(|_| fact.seat.stage == Stage::SEATED);
         let admission = ticket.map(|(_, admission)| Box::new(admission.clone()));
@@ -203,6 +204,8 @@ impl Life {
         if context.seat().is_some_and(|own| context.has_moved(&own)) {
             sightings::spread(context, fact.position(), fact.seat.peer());
         }
+        // A live seat is in its own jury.
+        votes.endorse_if_spared(context, *fact);
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

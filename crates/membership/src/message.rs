@@ -97,6 +97,9 @@ pub enum Message {
     Locate { nonce: u64 },
     /// Here.
     Located { nonce: u64, address: SocketAddr },
+
+    /// No group confirms these facts of yours. Send the certificates that you have.
+    Prove(Vec<Fact>),
 }
 
 impl Message {

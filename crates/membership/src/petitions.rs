@@ -164,7 +164,7 @@ impl Petitions {
         self.cases.retain(|case| context.book.lacks(&case.fact));
         let is_jurys = |seat: &thistle_overlay::Seat| seat.key == context.key;
         if (fact.seat.stage.is_live() || fact.moves > 0)
-            && context.book.jury(fact.position()).iter().any(is_jurys)
+            && context.book.neighbours(fact.position()).iter().any(is_jurys)
         {
             let fresh = Strikes { count: 0, latest: context.now };
             let strikes = self.strikes.entry(fact.seat.key).or_insert(fresh);

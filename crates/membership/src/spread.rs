@@ -14,7 +14,7 @@ use thistle_protocol::Time;
 use crate::context::Context;
 use crate::fact::{Certificate, Fact};
 use crate::message::Message;
-use crate::votes::{Verdict, judge};
+use crate::proof::{Verdict, judge};
 
 /// A fleet up to this size is told directly.
 const SMALL_FLEET: usize = 256;
@@ -79,7 +79,7 @@ impl Recent {
         let quorum = context.quorum();
         let is_small = context.book.roster().live().len() <= SMALL_FLEET;
         let count = if is_small { SMALL_FLEET } else { NEIGHBOURHOOD_GROUPS * quorum.size() };
-        let jury = context.book.jury(self.fact.position());
+        let jury = context.book.neighbours(self.fact.position());
         let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
         self.tell(context, &[self.fact.seat], None);
         if rank < quorum.witnesses() {
@@ -136,7 +136,7 @@ impl Spread {
     fn try_news(&mut self, context: &mut Context, news: News) -> Option<News> {
         if context.book.lacks(&news.fact) {
             match judge(context, &news.fact, &news.certificate) {
-                Verdict::Valid => context.book.adopt(news.fact),
+                Verdict::Valid => context.book.adopt(news.fact, &news.certificate),
                 Verdict::Forged => return None,
                 Verdict::Unproven => return Some(news),
             }

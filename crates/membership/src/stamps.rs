@@ -136,7 +136,7 @@ impl Stamper {
     }
 
     fn jury(context: &Context) -> Vec<Seat> {
-        context.seat().map(|seat| context.book.jury(seat.position)).unwrap_or_default()
+        context.seat().map(|seat| context.book.neighbours(seat.position)).unwrap_or_default()
     }
 
     /// Asks those jurors that have not answered and that `is_chosen` picks.

@@ -13,6 +13,8 @@ pub const FACTS: Table = Table(33);
 pub const VOUCHES: Table = Table(34);
 /// The neighbours' progress stamps, under the empty key.
 pub const STAMPS: Table = Table(35);
+/// The entries of the [`crate::chronicle`], in a ring.
+pub const CHRONICLE: Table = Table(36);
 
 /// Gives `visit` every value in `table`, in order of key.
 pub fn for_each<T: BorshDeserialize>(

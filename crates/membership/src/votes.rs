@@ -52,26 +52,6 @@ pub struct Votes {
     certified: Vec<(Fact, Certificate)>,
 }
 
-/// Whether a jury that this node knows has signed `certificate`.
-pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdict {
-    let signature = |seat: &Seat| certificate.iter().find(|(signer, _)| *signer == seat.position);
-    let is_plausible = (1..=context.quorum().majority()).contains(&certificate.len());
-    let signers = || context.book.deciders(fact, |seat| signature(seat).is_some());
-    let Some(jury) = is_plausible.then(signers).flatten() else { return Verdict::Unproven };
-    let digest = fact.digest(context.network);
-    let items: Vec<_> =
-        jury.iter().filter_map(|seat| Some((seat.key, digest, signature(seat)?.1))).collect();
-    if context.commons.verify(items) { Verdict::Valid } else { Verdict::Forged }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Verdict {
-    Valid,
-    Forged,
-    /// It is incomplete, or from a jury that this node does not know.
-    Unproven,
-}
-
 fn lapse(context: &Context) -> Time {
     context.now + context.tick * FRESH_TICKS
 }
@@ -124,6 +104,13 @@ impl Votes {
         }
     }
 
+    /// Endorses a departure only if the fleet can spare the member.
+    pub fn endorse_if_spared(&mut self, context: &mut Context, fact: Fact) {
+        if fact.seat.stage.is_live() || self.can_spare(context, fact.position()) {
+            self.endorse(context, fact);
+        }
+    }
+
     pub fn endorsed(&mut self, context: &mut Context, juror: PublicKey, fact: Fact) {
         if let Some(motion) = self.motion(context, &juror, fact) {
             motion.endorsements.insert(juror, lapse(context));
@@ -160,20 +147,15 @@ impl Votes {
 
     fn tally(&mut self, context: &mut Context, fact: Fact) {
         let Some(motion) = self.motions.get(&fact) else { return };
-        let (book, needed) = (&context.book, context.quorum().witnesses());
+        let book = &context.book;
         let endorses = |seat: &Seat| {
             motion.endorsements.get(&seat.key).is_some_and(|end| context.now < *end)
                 || motion.vouches.contains_key(&seat.key)
         };
-        // Counted in a true group. The jury of a live seat reaches one member further, so it may
-        // hold `f+1` liars: too few for a majority, but enough for this.
-        let is_pressed = || {
-            let groups = book.roster().known_groups(fact.position());
-            groups.iter().any(|group| group.count(|key| motion.vouches.contains_key(key)) >= needed)
-        };
+        let vouches = |seat: &Seat| motion.vouches.contains_key(&seat.key);
         if motion.pledge.is_none()
             && (book.deciders(&fact, endorses).is_some()
-                || motion.vouches.len() >= needed && is_pressed())
+                || book.witnesses(fact.position(), vouches).is_some())
         {
             self.pledge(context, fact);
         }
@@ -202,8 +184,9 @@ impl Votes {
                 signers.iter().map(|seat| (seat.key, digest, vouches[&seat.key].0)).collect();
             let Some(forged) = verify_batch(&items).iter().position(|is_valid| !is_valid) else {
                 let signatures = signers.iter().map(|seat| (seat.position, vouches[&seat.key].0));
-                self.certified.push((fact, signatures.collect()));
-                return context.book.adopt(fact);
+                let certificate = signatures.collect();
+                context.book.adopt(fact, &certificate);
+                return self.certified.push((fact, certificate));
             };
             vouches.remove(&signers[forged].key);
         }

@@ -12,7 +12,7 @@ use crate::inquiry::Leeway;
 use crate::message::Message;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{Standing, bootstrap, sightings};
+use crate::{Standing, bootstrap, proof, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -66,7 +66,11 @@ impl Membership {
         store: &mut dyn Store,
     ) -> Result<(), StoreError> {
         facts.into_iter().for_each(|fact| save_fact(store, &fact));
-        self.context.book = self.context.commons.load(store, self.context.quorum())?;
+        self.context.book = self
+            .context
+            .commons
+            .load(store, self.context.quorum())?
+            .resume(store, self.context.key)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();
@@ -107,7 +111,7 @@ impl Membership {
                 self.gossip.descend(context, from, prefix, &sums, need);
             }
             Message::Facts(facts) if self.gossip.expects(context.now, from.key) => {
-                self.inquire(from, facts);
+                self.inquire(from, facts, true);
             }
             Message::Ask { id, facts } => {
                 let held = facts.iter().map(|fact| context.book.holds(fact)).collect();
@@ -121,6 +125,7 @@ impl Membership {
                     self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
                 }
             }
+            Message::Prove(facts) => proof::show(context, from, &facts),
             Message::Fetch { id, span, with_facts } => {
                 context.send(from, &bootstrap::page(&context.book, id, span, with_facts));
             }
@@ -140,7 +145,7 @@ impl Membership {
         }
     }
 
-    pub(super) fn inquire(&mut self, from: Peer, facts: Vec<Fact>) {
+    pub(super) fn inquire(&mut self, from: Peer, facts: Vec<Fact>, may_prove: bool) {
         // A witness may have moved while this node was away.
         for fact in facts.iter().take(FEW_FACTS) {
             let seat = self.roster().get(&fact.seat.key);
@@ -152,6 +157,11 @@ impl Membership {
         }
         let in_bulk = self.gossip.expects_bulk(self.context.now, from.key);
         let with_contacts = self.standing == Standing::Starting;
-        self.inquiries.open(&mut self.context, from, facts, Leeway { in_bulk, with_contacts });
+        self.inquiries.open(
+            &mut self.context,
+            from,
+            facts,
+            Leeway { in_bulk, with_contacts, may_prove },
+        );
     }
 }

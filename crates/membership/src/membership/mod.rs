@@ -94,7 +94,7 @@ impl Membership {
             address: SocketAddr::new(address.ip(), address.port()),
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts].map(distinct),
-            book: config.commons.load(store, network.quorum())?,
+            book: config.commons.load(store, network.quorum())?.resume(store, secret.public())?,
             commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
@@ -250,7 +250,7 @@ impl Membership {
 
         // What goes unanswered may have been sent to a jury that has been replaced.
         let mut stuck = self.votes.advance(context);
-        stuck.extend(self.life.advance(context));
+        stuck.extend(self.life.advance(context, &mut self.votes));
         if self.stamper.advance(context, self.life.record.held) {
             self.compare_with_anyone();
         }
@@ -262,7 +262,7 @@ impl Membership {
                 let seat = Prefix::of(news.fact.position(), 64);
                 self.gossip.compare(&mut self.context, news.from, seat, Need::Urgent);
             } else {
-                self.inquire(news.from, vec![news.fact]);
+                self.inquire(news.from, vec![news.fact], false);
             }
         }
         if self.catch_up.take_if(|due| now >= *due).is_some() {
@@ -299,7 +299,7 @@ impl Membership {
     }
 
     fn compare_near(&mut self, position: Position) {
-        let juror = self.context.any_of(&self.context.book.jury(position));
+        let juror = self.context.any_of(&self.context.book.neighbours(position));
         self.compare(juror);
     }
 
@@ -320,33 +320,40 @@ impl Membership {
 
     /// Draws the consequences of whatever was adopted, and writes it all to `store`.
     fn settle(&mut self, store: &mut dyn Store) {
-        let context = &mut self.context;
         loop {
-            for (fact, certificate) in self.votes.take_certified() {
-                self.spread.certified(context, fact, certificate);
-            }
-            let adopted = context.book.take_adopted();
-            if adopted.is_empty() {
+            while self.follow_adopted(store) {}
+            if !std::mem::take(&mut self.is_unsettled) || self.bootstrap.is_some() {
                 break;
             }
-            for fact in &adopted {
-                tracing::debug!(seat = ?fact.seat, "adopted a fact");
-                save_fact(store, fact);
-                self.petitions.adopted(context, fact);
-                // News goes only to those whom its sender already knows as members.
-                if fact.seat.key == context.key {
-                    self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
-                }
-            }
-            self.votes.roster_changed(context);
-            self.spread.roster_changed(context);
-            self.is_unsettled = true;
-        }
-        self.votes.save(context, store);
-        if std::mem::take(&mut self.is_unsettled) && self.bootstrap.is_none() {
+            // This node's vote on its own seat may be the last that a fact needed.
             self.settle_own_seat();
             self.life.save(store);
         }
+        self.votes.save(&self.context, store);
+    }
+
+    /// Returns whether anything had been adopted.
+    fn follow_adopted(&mut self, store: &mut dyn Store) -> bool {
+        let context = &mut self.context;
+        for (fact, certificate) in self.votes.take_certified() {
+            self.spread.certified(context, fact, certificate);
+        }
+        let adopted = context.book.save(store);
+        if adopted.is_empty() {
+            return false;
+        }
+        for fact in &adopted {
+            tracing::debug!(seat = ?fact.seat, "adopted a fact");
+            self.petitions.adopted(context, fact);
+            // News goes only to those whom its sender already knows as members.
+            if fact.seat.key == context.key {
+                self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
+            }
+        }
+        self.votes.roster_changed(context);
+        self.spread.roster_changed(context);
+        self.is_unsettled = true;
+        true
     }
 
     fn settle_own_seat(&mut self) {
@@ -357,7 +364,7 @@ impl Membership {
             self.stamper.forget_opening();
         }
         self.stamper.follow_jury(context);
-        self.life.plead(context, self.stamper.is_confirmed());
+        self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
         self.standing = match context.seat() {
             Some(seat) if self.stamper.is_confirmed() => self.life.standing(seat.position),
             _ => Standing::Starting,

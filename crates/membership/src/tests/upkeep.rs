@@ -28,8 +28,8 @@ const FACT_INTERVAL: Duration = millis(1_000);
 /// Makes a member leave, and returns the news as its jury would send it.
 fn departure(fleet: &Fleet, book: &mut Book, number: usize) -> Message {
     let fact = book.get(&secret(number).public()).unwrap().left();
-    let certificate = fleet.certificate(&book.jury(fact.position())[..5], &fact);
-    book.adopt(fact);
+    let certificate = fleet.certificate(&book.neighbours(fact.position())[..5], &fact);
+    book.adopt(fact, &certificate);
     Message::News { fact, certificate, relay: None }
 }
 
@@ -140,7 +140,7 @@ fn spread_once(
 ) -> (Vec<u32>, usize) {
     let certificate = vec![(Position(0), Signature([0; 64])); 5];
     let (mut nodes, mut trips, mut copies) = (BTreeMap::new(), BTreeMap::new(), 0);
-    let jury = context.book.jury(fact.position());
+    let jury = context.book.neighbours(fact.position());
     let mut queue: VecDeque<_> = jury.iter().map(|seat| (seat.peer(), None, 0)).collect();
     while let Some((peer, relay, trip)) = queue.pop_front() {
         if is_dead(context.book.roster().get(&peer.key).unwrap()) {

@@ -1,0 +1,118 @@
+//! The latest changes near this node, kept on disk. They give the groups that its roster has
+//! yielded, and the certificates that it owes to anyone who doubts one of its facts.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_overlay::{Position, Prefix, Roster, Seat};
+use thistle_store::{Store, StoreError, StoreExt};
+
+use crate::fact::{Certificate, Fact};
+use crate::tables;
+
+/// At 3% churn an hour this is about a day of changes.
+const MAX_ENTRIES: usize = 128;
+/// A neighbourhood holds at least this many groups' worth of members.
+const NEIGHBOURHOOD_GROUPS: usize = 4;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Entry {
+    number: u64,
+    /// The neighbourhood from this entry to the next. No change inside it is left out.
+    scope: Prefix,
+    /// The seat before the change, if it was live.
+    member_before: Option<Seat>,
+    fact: Fact,
+    /// Empty if the fact was adopted on its holders' word.
+    certificate: Certificate,
+}
+
+#[derive(Clone, Default)]
+pub struct Chronicle {
+    /// Oldest first.
+    entries: VecDeque<Entry>,
+    /// How many of the newest are not in the store yet.
+    unsaved: usize,
+}
+
+/// The longest prefix of `position` that holds several groups, or the root.
+pub fn neighbourhood(roster: &Roster, position: Position) -> Prefix {
+    let wanted = NEIGHBOURHOOD_GROUPS * roster.quorum().size();
+    let narrower = (1..64).map(|depth| Prefix::of(position, depth));
+    narrower.take_while(|it| roster.live_under(*it).len() >= wanted).last().unwrap_or(Prefix::ROOT)
+}
+
+impl Chronicle {
+    pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
+        let mut entries: Vec<Entry> = Vec::new();
+        tables::for_each(store, tables::CHRONICLE, |entry| entries.push(entry))?;
+        entries.sort_by_key(|entry| entry.number);
+        Ok(Self { entries: entries.into(), unsaved: 0 })
+    }
+
+    pub fn add(
+        &mut self,
+        scope: Prefix,
+        member_before: Option<Seat>,
+        fact: Fact,
+        certificate: Certificate,
+    ) {
+        let number = self.entries.back().map_or(0, |entry| entry.number + 1);
+        if self.entries.len() == MAX_ENTRIES {
+            self.entries.pop_front();
+        }
+        self.entries.push_back(Entry { number, scope, member_before, fact, certificate });
+        self.unsaved += 1;
+    }
+
+    /// A new entry overwrites the one that it displaced.
+    pub fn save(&mut self, store: &mut dyn Store) {
+        for entry in self.entries.iter().rev().take(std::mem::take(&mut self.unsaved)) {
+            let slot = entry.number % MAX_ENTRIES as u64;
+            store.save(tables::CHRONICLE, &slot.to_be_bytes(), entry);
+        }
+    }
+
+    /// The facts that came with a certificate, in the order in which they were adopted.
+    pub fn certificates(&self) -> impl Iterator<Item = (&Fact, &Certificate)> {
+        let certified = self.entries.iter().filter(|entry| !entry.certificate.is_empty());
+        certified.map(|entry| (&entry.fact, &entry.certificate))
+    }
+
+    /// Goes back through the rosters that this node has had, newest first, until `visit` finds
+    /// something. It is given the live members nearest to `position`: a group, and the next one.
+    pub fn find_in_past<T>(
+        &self,
+        roster: &Roster,
+        position: Position,
+        mut visit: impl FnMut(&[Seat]) -> Option<T>,
+    ) -> Option<T> {
+        let size = roster.quorum().size();
+        let mut scope = self.entries.back()?.scope;
+        let mut pool = roster.live_under(scope).to_vec();
+        pool.sort_unstable_by_key(|seat| seat.position.distance(position));
+        for entry in self.entries.iter().rev() {
+            if entry.scope.depth() > scope.depth() {
+                scope = entry.scope;
+            }
+            if !scope.contains(position) {
+                break;
+            }
+            let changed = entry.fact.position();
+            let index = pool.partition_point(|seat| {
+                seat.position.distance(position) < changed.distance(position)
+            });
+            pool.retain(|seat| seat.position != changed);
+            pool.splice(index..index, entry.member_before);
+            // Outside the scope there were changes that cannot be undone.
+            let known = pool.iter().take(size + 1).filter(|it| scope.contains(it.position)).count();
+            let is_whole = known >= size || scope == Prefix::ROOT;
+            if let Some(found) =
+                (index <= size && is_whole).then(|| visit(&pool[..known])).flatten()
+            {
+                return Some(found);
+            }
+        }
+        None
+    }
+}

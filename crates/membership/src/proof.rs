@@ -1,0 +1,79 @@
+//! Judges a certificate, and shows one to whoever doubts a fact.
+//!
+//! One honest vouch makes a fact true, so `f+1` signers from one known group prove it. A jury
+//! collects `2f+1` all the same. The spare ones let the certificate convince a node whose roster
+//! took other changes first, and that never had the jury that signed.
+
+use thistle_crypto::verify_batch;
+use thistle_overlay::{Peer, Quorum, Seat};
+
+use crate::context::Context;
+use crate::fact::{Certificate, Fact};
+use crate::gossip::FEW_FACTS;
+use crate::message::Message;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Valid,
+    Forged,
+    /// It is incomplete, or from a jury that this node does not know.
+    Unproven,
+}
+
+/// A jury's majority, and some of those who have shown it since.
+fn most_signatures(quorum: Quorum) -> usize {
+    quorum.size() + 1
+}
+
+/// Whether `certificate` proves `fact` to this node.
+pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdict {
+    let book = &context.book;
+    if !(1..=most_signatures(context.quorum())).contains(&certificate.len()) {
+        return Verdict::Unproven;
+    }
+    let digest = fact.digest(context.network);
+    let signature = |seat: &Seat| certificate.iter().find(|(signer, _)| *signer == seat.position);
+    let items = |signers: &[Seat]| -> Vec<_> {
+        signers.iter().filter_map(|seat| Some((seat.key, digest, signature(seat)?.1))).collect()
+    };
+    let has_signed = |seat: &Seat| signature(seat).is_some();
+    let jury = book.deciders(fact, has_signed);
+    if jury.as_ref().is_some_and(|jury| context.commons.verify(items(jury))) {
+        return Verdict::Valid;
+    }
+    // Too few may have vouched to carry the jury, so only a node that will keep the certificate
+    // may settle for witnesses.
+    if !book.is_near(fact.position()) || book.witnesses(fact.position(), has_signed).is_none() {
+        return if jury.is_some() { Verdict::Forged } else { Verdict::Unproven };
+    }
+    // An honest holder has checked only the signatures that it needed itself.
+    let signers: Vec<Seat> =
+        certificate.iter().filter_map(|(signer, _)| book.roster().at(*signer)).copied().collect();
+    let checks = verify_batch(&items(&signers));
+    let is_genuine =
+        |seat: &Seat| signers.iter().zip(&checks).any(|(it, ok)| *ok && it.key == seat.key);
+    match book.witnesses(fact.position(), is_genuine) {
+        Some(_) => Verdict::Valid,
+        None if checks.contains(&false) => Verdict::Forged,
+        None => Verdict::Unproven,
+    }
+}
+
+/// Answers [`Message::Prove`]. Older facts go first, since they may explain the later ones' juries.
+pub fn show(context: &mut Context, to: Peer, doubted: &[Fact]) {
+    let doubted = &doubted[..doubted.len().min(FEW_FACTS)];
+    let own = context.seat().map(|seat| seat.position);
+    let kept = context.book.chronicle().certificates().filter(|(fact, _)| doubted.contains(fact));
+    let news = |(&fact, certificate): (&Fact, &Certificate)| {
+        let mut certificate = certificate.clone();
+        let has_room = certificate.len() < most_signatures(context.quorum());
+        let is_missing = |own: &_| has_room && certificate.iter().all(|(signer, _)| signer != own);
+        if let Some(own) = own.filter(is_missing) {
+            certificate.push((own, context.secret.sign(&fact.digest(context.network))));
+        }
+        Message::News { fact, certificate, relay: None }
+    };
+    for message in kept.map(news).collect::<Vec<_>>() {
+        context.send(to, &message);
+    }
+}

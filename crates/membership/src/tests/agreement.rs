@@ -1,0 +1,99 @@
+//! A fact that one honest node has adopted reaches all the others.
+
+use thistle_crypto::Signature;
+use thistle_overlay::{Position, Seat};
+
+use super::fleet::Fleet;
+use super::wire::{millis, seconds};
+use crate::fact::{Certificate, Fact};
+use crate::message::Message;
+
+fn certificate(fleet: &Fleet, signers: &[usize], fact: &Fact) -> Certificate {
+    let seats: Vec<Seat> = signers.iter().map(|signer| fleet.seat(*signer)).collect();
+    fleet.certificate(&seats, fact)
+}
+
+fn restart_all(fleet: &mut Fleet) {
+    for number in fleet.running() {
+        fleet.kill(number);
+        fleet.start(number);
+    }
+}
+
+/// Gives a fact about node 10 to `holder` alone, and cuts it off. No juror is pressing for it.
+fn confide(fleet: &mut Fleet, holder: usize, fact: Fact, certificate: Certificate) {
+    fleet.nodes[10].is_eager = false;
+    fleet.cut(move |from, _| from == holder);
+    fleet.forge(10, holder, &Message::News { fact, certificate, relay: None });
+    fleet.run_for(millis(200));
+    fleet.cut(move |from, to| from == holder || to == holder);
+    assert_eq!(fleet.stage_at(holder, 10), fact.seat.stage);
+}
+
+#[test]
+fn a_lone_holder_convinces_all_after_the_signers_left_and_everyone_restarted() {
+    for seed in 0..5 {
+        let mut fleet = Fleet::found(30, seed);
+        let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
+        let signed = certificate(&fleet, &jury[..5], &fact);
+        confide(&mut fleet, jury[5], fact, signed);
+        for &signer in &jury[..5] {
+            fleet.act(signer, |node, now| node.retire(now));
+            fleet.run_until(seconds(5), |fleet| !fleet.is_member(signer));
+            fleet.kill(signer);
+        }
+        restart_all(&mut fleet);
+        fleet.filter = None;
+        fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));
+    }
+}
+
+#[test]
+fn false_signatures_beside_the_true_ones_do_not_strand_their_holder() {
+    let mut fleet = Fleet::found(30, 5);
+    let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
+    let mut signed = certificate(&fleet, &jury[..7], &fact);
+    signed[..3].iter_mut().for_each(|(_, signature)| *signature = Signature([0; 64]));
+    signed.push((Position(1), Signature([0; 64])));
+    confide(&mut fleet, jury[5], fact, signed);
+    fleet.filter = None;
+    fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));
+}
+
+#[test]
+fn a_far_node_does_not_settle_for_three_signatures() {
+    let mut fleet = Fleet::found(200, 6);
+    let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
+    let far = fleet.numbers_of(&fleet.roster().nearest(Position(!fact.position().0), 1))[0];
+    let certificate = certificate(&fleet, &jury[..3], &fact);
+    fleet.forge(10, far, &Message::News { fact, certificate, relay: None });
+    fleet.run_for(seconds(10));
+    assert!(fleet.is_untouched());
+}
+
+#[test]
+fn a_node_retires_with_two_of_its_group_and_the_next_member_down() {
+    let mut fleet = Fleet::found(30, 7);
+    let jury = fleet.jury(10);
+    [jury[0], jury[1], jury[6]].into_iter().for_each(|number| fleet.kill(number));
+    fleet.act(10, |node, now| node.retire(now));
+    fleet.run_until(seconds(1), |fleet| fleet.all_see(10, |stage| !stage.is_live()));
+}
+
+#[test]
+fn a_fleet_with_one_working_member_left_is_refilled_by_its_former_members() {
+    let mut fleet = Fleet::found_with(8, 1, 8);
+    let departures = (2..8).map(|number| {
+        let fact = fleet.fact(number).left();
+        let certificate = certificate(&fleet, &fleet.jury(number)[..3], &fact);
+        Message::News { fact, certificate, relay: None }
+    });
+    let departures: Vec<_> = departures.collect();
+    fleet.nodes.iter_mut().for_each(|node| node.is_eager = false);
+    departures.iter().for_each(|news| (1..8).for_each(|to| fleet.forge(0, to, news)));
+    fleet.kill(0);
+    fleet.run_until(seconds(1), |fleet| fleet.agrees() && fleet.roster().live().len() == 2);
+    fleet.nodes.iter_mut().for_each(|node| node.is_eager = true);
+    restart_all(&mut fleet);
+    fleet.run_until(seconds(20), |fleet| (1..8).all(|number| fleet.is_member(number)));
+}
