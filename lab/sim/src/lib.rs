@@ -61,6 +61,10 @@ pub struct Args {
     /// Play this schedule in place of random ones. Seeds then decide only keys and delays.
     #[arg(long, value_parser = PossibleValuesParser::new(script_names()))]
     pub script: Option<String>,
+    /// Run only the storms with up to this many founders. Most failures of progress need a fleet
+    /// that is little more than one group.
+    #[arg(long, value_name = "COUNT")]
+    pub most_founders: Option<usize>,
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
@@ -97,7 +101,7 @@ pub fn run(args: Args) -> Result<Report> {
         for seed in
             offsets.take_while(|offset| *offset < count).map(|offset| args.seeds.start + offset)
         {
-            let outcome = run_seed(seed, &args);
+            let Some(outcome) = run_seed(seed, &args) else { continue };
             if let Some(failure) = &outcome.failure {
                 eprintln!("seed {seed}: {failure}");
                 if args.until.contains(&failure.check) {
@@ -113,15 +117,18 @@ pub fn run(args: Args) -> Result<Report> {
     Ok(report)
 }
 
-fn run_seed(seed: u64, args: &Args) -> Outcome {
+fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     let script = SCRIPTS.iter().find(|script| args.script.as_deref() == Some(script.name));
     let mut shape = script.map_or_else(|| Shape::draw(seed), Shape::of_script);
+    if args.most_founders.is_some_and(|most| shape.is_siege || shape.founders > most) {
+        return None;
+    }
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
     let trial = || Trial::new(seed, shape, args.trace).run();
-    catch_unwind(AssertUnwindSafe(trial)).unwrap_or_else(|panic| {
+    Some(catch_unwind(AssertUnwindSafe(trial)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         Outcome { failure: Some(Failure::new("panic", text.to_owned())), ..Outcome::default() }
-    })
+    }))
 }

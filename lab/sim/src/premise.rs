@@ -1,8 +1,7 @@
 //! Whether a schedule is still one of which the promises speak.
 //!
 //! Safety needs at most `f` liars in every group that any honest node ever believes in. Progress
-//! also counts the nodes whose records are lost, until the network has fully recovered from that,
-//! and needs the same of every jury.
+//! also counts the nodes whose records are lost, until the network has fully recovered from that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,9 +14,8 @@ pub struct Premise {
     liars: BTreeSet<Id>,
     /// Wiped, rolled back or gone since the network was last whole.
     lost: BTreeSet<Id>,
-    /// The groups and juries since then.
+    /// The groups since then.
     groups: BTreeSet<Vec<Id>>,
-    juries: BTreeSet<Vec<Id>>,
     /// The sets of live members that they came from.
     rosters: BTreeSet<Vec<Position>>,
     /// They are trusted as one group, for ever.
@@ -29,13 +27,12 @@ impl Premise {
     pub fn new(world: &World) -> Self {
         let seeds =
             world.network().seeds.iter().filter_map(|seed| world.id_of(&seed.key)).collect();
-        let (liars, lost, groups, juries, rosters) = Default::default();
+        let (liars, lost, groups, rosters) = Default::default();
         let mut premise = Self {
             quorum: world.network().quorum(),
             liars,
             lost,
             groups,
-            juries,
             rosters,
             seeds,
             was_stalled: false,
@@ -44,7 +41,7 @@ impl Premise {
         premise
     }
 
-    /// Notes the groups and juries of an honest node's roster.
+    /// Notes the groups of an honest node's roster.
     pub fn observe(&mut self, world: &World, roster: &Roster) {
         let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
         if !self.rosters.insert(positions.clone()) {
@@ -57,14 +54,10 @@ impl Premise {
             .collect();
         let size = self.quorum.size();
         let groups = cells(&positions, size, Cell::ALL).into_iter().map(|(_, members)| members);
-        let jury = |position: &Position| {
-            roster.nearest(*position, size + 1).iter().skip(1).map(|seat| seat.position).collect()
-        };
         let name = |members: Vec<Position>| {
             members.iter().filter_map(|position| ids.get(position).copied()).collect()
         };
         self.groups.extend(groups.map(name));
-        self.juries.extend(positions.iter().map(jury).map(name));
     }
 
     fn is_sound(&self, members: &[Id], is_faulty: impl Fn(Id) -> bool) -> bool {
@@ -77,11 +70,10 @@ impl Premise {
         self.groups.iter().chain([&self.seeds]).all(|group| self.is_sound(group, is_faulty))
     }
 
-    /// Whether every group and jury would be sound if `extra` were lost too.
+    /// Whether every group would be sound if `extra` were lost too.
     fn is_live_with(&self, extra: Option<Id>) -> bool {
         let is_faulty = |id| Some(id) == extra || self.is_liar(id) || self.is_lost(id);
-        let mut circles = self.groups.iter().chain(&self.juries).chain([&self.seeds]);
-        circles.all(|circle| self.is_sound(circle, is_faulty))
+        self.groups.iter().chain([&self.seeds]).all(|group| self.is_sound(group, is_faulty))
     }
 
     pub fn is_liar(&self, id: Id) -> bool {
@@ -125,7 +117,6 @@ impl Premise {
         self.was_stalled = !self.promises_progress();
         self.lost.clear();
         self.groups.clear();
-        self.juries.clear();
         self.rosters.clear();
         self.observe(world, &world.roster());
     }

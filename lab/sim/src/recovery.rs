@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use thistle_crypto::PublicKey;
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_liar::Tactic;
 use thistle_money::{Address, OneTimeKey};
@@ -36,35 +35,11 @@ impl Trial {
             match self.require_progress() {
                 Err(Stop::Failed(failure))
                     if failure.is_of_progress() && !self.premise.promises_progress() => {}
-                Err(Stop::Failed(failure))
-                    if failure.is_of_progress() && self.has_stranded_node() =>
-                {
-                    self.outcome.tally.add("stranded_node", 1);
-                }
                 result => return result,
             }
         }
         self.outcome.promised = Promised::SafetyOnly;
         self.run_for(self.shape.lull)
-    }
-
-    /// Whether some node is behind, and has nobody left whom it could believe: no group that it
-    /// knows, nor the seeds, holds `f+1` honest nodes besides itself.
-    fn has_stranded_node(&self) -> bool {
-        let (quorum, truth) = (self.shape.quorum, self.world.roster());
-        self.world.honest_nodes().any(|(own, node)| {
-            let can_tell = |key: &PublicKey| {
-                self.world.id_of(key).is_some_and(|id| {
-                    id != own && self.world.is_running(id) && !self.world.is_lying(id)
-                })
-            };
-            let mut groups =
-                node.roster().live().iter().map(|seat| node.roster().group(seat.position));
-            node.roster().live() != truth.live()
-                && groups.all(|group| group.count(can_tell) < quorum.witnesses())
-                && self.world.network().seeds.iter().filter(|seed| can_tell(&seed.key)).count()
-                    < quorum.witnesses()
-        })
     }
 
     fn heal(&mut self) {

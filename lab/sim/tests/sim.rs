@@ -7,8 +7,17 @@ use thistle_sim::{Args, Report, run, scale, script_names};
 
 fn search(seeds: Range<u64>, script: Option<&str>) -> Report {
     let (until, without, script) = (Vec::new(), Vec::new(), script.map(str::to_owned));
-    run(Args { seeds, threads: None, until, without, script, safety_only: false, trace: false })
-        .unwrap()
+    run(Args {
+        seeds,
+        threads: None,
+        until,
+        without,
+        script,
+        most_founders: None,
+        safety_only: false,
+        trace: false,
+    })
+    .unwrap()
 }
 
 #[test]
