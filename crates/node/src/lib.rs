@@ -31,7 +31,7 @@ mod toll;
 
 pub use config::{Config, Setup};
 pub use node::{Node, found};
-pub use records::plant;
+pub use records::{plant, plant_sorted};
 pub use status::{Counters, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
 pub use thistle_membership::Config as MembershipConfig;

@@ -10,11 +10,12 @@ const BURST: Duration = Duration::from_millis(20);
 pub(crate) struct Pacer {
     units_per_s: u32,
     free_at: Time,
+    turn_at: Time,
 }
 
 impl Pacer {
     pub fn new(units_per_s: u32) -> Self {
-        Self { units_per_s: units_per_s.max(1), free_at: Time(0) }
+        Self { units_per_s: units_per_s.max(1), free_at: Time(0), turn_at: Time(0) }
     }
 
     /// When the work done so far is paid off.
@@ -24,6 +25,14 @@ impl Pacer {
 
     pub fn is_free(&self, now: Time) -> bool {
         self.free_at <= now
+    }
+
+    /// Lets lapse what earlier turns left unused. A turn's bulk work is then in proportion to the
+    /// turn before: one piece at a quiet node, and the same share of the time at a busy one.
+    pub fn begin_turn(&mut self, now: Time) {
+        if now > self.turn_at {
+            self.free_at = self.free_at.max(std::mem::replace(&mut self.turn_at, now));
+        }
     }
 
     pub fn charge(&mut self, now: Time, units: usize) {

@@ -2,9 +2,10 @@
 //!
 //! Each node logs its changes. A neighbour follows that log from a cursor, and compares a cell
 //! range by range only the first time. Either way it sees short entries, and fetches what it lacks.
+//! One that lacks most of a cell takes it in chunks, from all of its group at once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::Hash;
+use thistle_crypto::{Hash, hash};
 use thistle_money::{Address, Body, Note, TxId};
 use thistle_overlay::Cell;
 
@@ -168,6 +169,26 @@ pub struct Cursor {
     pub entries: u64,
 }
 
+/// Names all the items that a node holds in one range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Chunk {
+    /// Only items in this cell.
+    pub cell: Cell,
+    /// The range starts above this key, or with the cell.
+    pub after: Option<Key>,
+    /// It ends at this key, or with the cell.
+    pub through: Option<Key>,
+    /// Of the items' bytes.
+    pub digest: Hash,
+}
+
+impl Chunk {
+    /// The digest of `items`, which is each [`Key`] and its [`Item`], encoded back to back.
+    pub fn digest_of(items: &[u8]) -> Hash {
+        hash("thistle/chunk", items)
+    }
+}
+
 /// A question from one node to a neighbour, or its answer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -212,6 +233,15 @@ pub enum Query {
     Fetch(Vec<Key>),
     /// Asks about spend records, to hear who else marks them saved. Gets [`Answer::Versions`].
     Describe(Vec<Address>),
+    /// Gets [`Answer::Chunk`]. Nodes that hold the same items end a chunk at the same key.
+    Chunk {
+        /// Only items in this cell.
+        cell: Cell,
+        /// The chunk starts above this key, or with the cell.
+        after: Option<Key>,
+        /// Send the items too, and not only their digest.
+        wants_items: bool,
+    },
 }
 
 /// What a neighbour can answer.
@@ -223,6 +253,8 @@ pub enum Answer {
     Tail {
         /// Its entries in the cells asked for.
         entries: Vec<Entry>,
+        /// The chunks that the sender took there. Each stands for the entries of its items.
+        chunks: Vec<Chunk>,
         /// Where it ends.
         end: Cursor,
         /// The page was full, so ask again at once.
@@ -239,4 +271,11 @@ pub enum Answer {
     Items(Vec<Option<Item>>),
     /// One for each address asked about.
     Versions(Vec<Option<SpendVersion>>),
+    /// The sender's next chunk.
+    Chunk {
+        /// Its name.
+        chunk: Chunk,
+        /// Its items as in [`Chunk::digest_of`], if they were wanted.
+        items: Option<Vec<u8>>,
+    },
 }

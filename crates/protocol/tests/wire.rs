@@ -9,7 +9,7 @@ use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, Farewell, PastView, Report};
 use thistle_protocol::inbox::{Clearance, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
-use thistle_protocol::replication::{self, Answer, Cursor, Entry, Item, Key, Kind, Query};
+use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot};
 use thistle_protocol::*;
 use thistle_ticket::{DrawReply, DrawRequest};
@@ -164,18 +164,21 @@ impl Samples {
             .zip(&items)
             .map(|(key, item)| Entry { key: *key, version: item.version() })
             .collect();
+        let chunk = Chunk { cell, after: Some(keys[0]), through: None, digest: Hash([4; 32]) };
         let queries = [
             Query::Tail { after: Some(cursor), cells: vec![cell], is_urgent: true },
             Query::Range { cell, after: Some(keys[0]), until: None, digest: Hash([3; 32]) },
             Query::Fetch(keys.to_vec()),
             Query::Describe(vec![address]),
+            Query::Chunk { cell, after: Some(keys[0]), wants_items: true },
         ];
         let answers = [
             Answer::Start(cursor),
             Answer::Versions(vec![entries[0].version.spend(), None]),
             Answer::Range { entries: entries[..1].to_vec(), through: Some(keys[1]) },
-            Answer::Tail { entries, end: cursor, more: true },
+            Answer::Tail { entries, chunks: vec![chunk], end: cursor, more: true },
             Answer::Items(items.map(Some).to_vec()),
+            Answer::Chunk { chunk, items: Some(vec![5, 6]) },
         ];
         let answers = answers.map(|body| replication::Message::Answer { id: 1, drops: 2, body });
         queries

@@ -2,6 +2,8 @@
 //! take hours. They are rightly signed, but their parents are invented: copying never looks at those.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::sync_channel;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -11,51 +13,53 @@ use thistle_history::FaultKind;
 use thistle_money::{
     Amount, Compact, Effect, Input, NetworkId, OneTimeKey, Output, Source, Transaction,
 };
+use thistle_node::plant_sorted;
 use thistle_overlay::Roster;
 use thistle_protocol::{Held, Record, position_of};
-use thistle_store::{DiskStore, Store};
+use thistle_store::DiskStore;
 
-/// Spends made at once, and how many of them share a sync.
-const BATCH_SPENDS: u64 = 65_536;
-const SYNC_SPENDS: usize = 4096;
+/// Spends made at once.
+const BATCH_SPENDS: usize = 65_536;
 
-/// Puts `count` spends in their groups' stores, and gives the keys of at most `sampled` of them.
+/// Stops the nodes, puts `count` spends in their groups' stores, and gives the keys of at most
+/// `sampled` of them. They go in order of address, so that no store has to merge them.
 pub(crate) fn fill(
     fleet: &Fleet,
     stores: &[(PublicKey, PathBuf)],
     count: u64,
     sampled: u64,
 ) -> Result<Vec<OneTimeKey>> {
+    let (network, roster) = (fleet.network().id(), fleet.roster());
+    let key = |number| OneTimeKey(secret(number).public());
+    let mut order: Vec<_> =
+        (0..count).into_par_iter().map(|number| (key(number).address(), number)).collect();
+    order.par_sort_unstable();
+
     let nodes = Vec::from_iter(stores.iter().map(|(node, _)| *node));
     fleet.strike(FaultKind::Kill, &nodes)?;
-    let (network, roster) = (fleet.network().id(), fleet.roster());
-    let open = |(node, path): &(PublicKey, PathBuf)| Ok((*node, DiskStore::open(path)?));
-    let mut stores: Vec<(PublicKey, DiskStore)> = stores.iter().map(open).collect::<Result<_>>()?;
-    let mut keys = Vec::new();
-    for start in (0..count).step_by(BATCH_SPENDS as usize) {
-        let numbers = start..count.min(start + BATCH_SPENDS);
-        let batch: Vec<_> = numbers
-            .into_par_iter()
-            .map(|number| placed(&roster, old_spend(network, number)))
-            .collect();
-        keys.extend(
-            batch
-                .iter()
-                .take(sampled.saturating_sub(start) as usize)
-                .map(|(record, _)| record.held.key()),
-        );
-        stores.par_iter_mut().try_for_each(|(node, store)| {
-            batch.chunks(SYNC_SPENDS).try_for_each(|spends| {
-                for (record, _) in spends.iter().filter(|(_, holders)| holders.contains(node)) {
-                    thistle_node::plant(store, record.clone());
-                }
-                store.sync()
-            })
-        })?;
-    }
-    drop(stores);
-    fleet.strike(FaultKind::Restart, &nodes)?;
-    Ok(keys)
+    std::thread::scope(|scope| {
+        let (mut queues, mut writers) = (Vec::new(), Vec::new());
+        for (node, path) in stores {
+            let (queue, batches) = sync_channel::<Arc<Vec<(Record, Vec<PublicKey>)>>>(2);
+            let own = batches.into_iter().flat_map(move |batch| {
+                let own = batch.iter().filter(|(_, holders)| holders.contains(node));
+                Vec::from_iter(own.map(|(record, _)| record.clone()))
+            });
+            queues.push(queue);
+            writers.push(scope.spawn(move || plant_sorted(&mut DiskStore::open(path)?, own)));
+        }
+        for spends in order.chunks(BATCH_SPENDS) {
+            let make = |(_, number): &(_, u64)| placed(&roster, old_spend(network, *number));
+            let batch = Arc::new(spends.par_iter().map(make).collect());
+            // A writer that has stopped says why below.
+            if queues.iter().any(|queue| queue.send(Arc::clone(&batch)).is_err()) {
+                break;
+            }
+        }
+        drop(queues);
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer panicked"))
+    })?;
+    Ok((0..count.min(sampled)).into_par_iter().map(key).collect())
 }
 
 /// The members of the group of `key`.
@@ -72,9 +76,13 @@ fn placed(roster: &Roster, record: Record) -> (Record, Vec<PublicKey>) {
     (record, holders)
 }
 
+fn secret(number: u64) -> SecretKey {
+    SecretKey::from_seed(&hash("thistle-lab/old-spend", &number).0)
+}
+
 /// One input and two outputs, as a payment with change has.
 fn old_spend(network: NetworkId, number: u64) -> Record {
-    let secret = SecretKey::from_seed(&hash("thistle-lab/old-spend", &number).0);
+    let secret = secret(number);
     let stranger =
         |role: u8| OneTimeKey(PublicKey(hash("thistle-lab/old-stranger", &(number, role)).0));
     let key = OneTimeKey(secret.public());

@@ -20,7 +20,8 @@ use crate::{Coin, Figures, backfill};
 /// Seconds of load that may be in flight before any is shed.
 const BACKLOG_S: usize = 4;
 const WARM_UP: Duration = Duration::from_secs(1);
-const CALM: Duration = Duration::from_secs(15);
+const CALM: Duration = Duration::from_secs(30);
+const STEP: Duration = Duration::from_secs(10);
 const LIMIT: Duration = Duration::from_micros(REPAIR_LIMIT_US);
 
 /// Records that are polled until they are repaired. Polling all would slow the repair down.
@@ -70,8 +71,14 @@ pub struct Report {
     /// The load until the sample was repaired.
     #[serde(flatten)]
     pub during: Figures,
+    /// Its 99th percentile of `saved_ms` in each 10 s.
+    pub saved_p99_ms_by_10_s: Vec<f64>,
     /// The same load just before.
     pub calm: Figures,
+    /// The fullest store's size after filling, over its records.
+    pub disk_bytes_per_record: f64,
+    /// From starting all the filled nodes until all were sealed.
+    pub restart_s: f64,
     /// The largest resident size of any node.
     pub node_rss_mib_max: f64,
 }
@@ -94,7 +101,11 @@ pub fn run(args: &Args) -> Result<Report> {
     let spends = (args.records * args.nodes as u64).div_ceil(group as u64);
     eprintln!("Filling the stores with {spends} spends");
     let keys = backfill::fill(&fleet, &stores, spends, CHECKED_SPENDS)?;
+    let restarted_at = Instant::now();
+    fleet.strike(FaultKind::Restart, &Vec::from_iter(stores.iter().map(|(node, _)| *node)))?;
     fleet.wait_until(LIMIT, "the filled nodes are sealed", Fleet::is_settled)?;
+    let restart_s = rounded(restarted_at.elapsed().as_secs_f64());
+    let disk_bytes = fleet.usage()?.disk_mib_max * f64::from(1 << 20);
 
     let (victim, lost) = fullest_node(&fleet, &keys).context("no node holds a record")?;
     let (records_checked, records_lost) =
@@ -138,6 +149,9 @@ pub fn run(args: &Args) -> Result<Report> {
         sample_repaired_s,
         repair_s_max,
         during: during.figures(&generator),
+        saved_p99_ms_by_10_s: during.saved_p99_ms_by(STEP, &generator),
+        disk_bytes_per_record: rounded(disk_bytes / records_lost as f64),
+        restart_s,
         calm: calm.figures(&generator),
         node_rss_mib_max: fleet.usage()?.rss_mib_max,
     })

@@ -1,5 +1,6 @@
 //! The figures for one stretch of a load.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -87,6 +88,17 @@ impl Window {
 
     pub fn start(&self) -> Instant {
         self.time.start
+    }
+
+    /// The 99th percentile of `saved_ms` in each `step` of the time, which shows a short bad spell.
+    pub fn saved_p99_ms_by(&self, step: Duration, generator: &Generator) -> Vec<f64> {
+        let mut steps = BTreeMap::<u128, Vec<Duration>>::new();
+        for sample in generator.samples().filter(|sample| self.time.contains(&sample.committed_at))
+        {
+            let index = (sample.committed_at - self.time.start).as_micros() / step.as_micros();
+            steps.entry(index).or_default().push(sample.saved_after);
+        }
+        steps.into_values().filter_map(Percentiles::of).map(|waits| rounded(waits.p99)).collect()
     }
 
     pub fn figures(&self, generator: &Generator) -> Figures {

@@ -4,7 +4,7 @@
 use thistle_overlay::{Cell, Position, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, PastView, Report};
 use thistle_protocol::replication::{
-    self, Answer, Cursor, Entry, Item, Key, Kind, Query, SpendVersion,
+    self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, SpendVersion,
 };
 use thistle_protocol::{Message, position_of};
 
@@ -69,10 +69,15 @@ impl Scene<'_> {
         match query {
             Query::Tail { after: Some(after), cells, .. } if after.log == end.log => {
                 let more = self.tactic == Tactic::Stall;
-                Answer::Tail { entries: self.false_entries(after.entries, cells), end, more }
+                let entries = self.false_entries(after.entries, cells);
+                Answer::Tail { entries, chunks: Vec::new(), end, more }
             }
             Query::Tail { .. } => Answer::Start(Cursor { entries: 0, ..end }),
             Query::Range { .. } => Answer::Range { entries: Vec::new(), through: None },
+            &Query::Chunk { cell, after, wants_items } => {
+                let chunk = Chunk { cell, after, through: None, digest: Chunk::digest_of(&[]) };
+                Answer::Chunk { chunk, items: wants_items.then(Vec::new) }
+            }
             Query::Fetch(keys) => Answer::Items(
                 keys.iter().map(|key| self.false_record(key.address).map(Item::Spend)).collect(),
             ),

@@ -58,6 +58,7 @@ fn vouch(world: &mut World, forged: &Spend) {
         for (asker, liar, id, query) in queries.take() {
             let body = match query {
                 Query::Tail { after: Some(end), .. } => Answer::Tail {
+                    chunks: Vec::new(),
                     entries: vec![Entry { key, version: Version::Spend(version) }],
                     end,
                     more: false,

@@ -6,7 +6,7 @@ use thistle_money::Address;
 use thistle_overlay::{Cell, Position};
 use thistle_protocol::Record;
 use thistle_protocol::replication::{Entry, Item, Key, Kind};
-use thistle_store::{Store, StoreError, StoreExt, Table, decode};
+use thistle_store::{DiskStore, Store, StoreError, Table, decode};
 
 use super::{CLEARED, ITEMS, Records, encode};
 use crate::Result;
@@ -22,7 +22,7 @@ const LEAST_LOOKED_AHEAD: usize = 32;
 
 /// Visits the rows of `table` in `cell` whose keys are above `after`, while `visit` returns true.
 /// Keys must start with an address. Returns the last key touched, unless the cell was finished.
-fn walk(
+pub(super) fn walk(
     store: &dyn Store,
     table: Table,
     cell: Cell,
@@ -44,7 +44,7 @@ fn walk(
             let position = Position(key.first_chunk().copied().map_or(0, u64::from_be_bytes));
             let is_inside = cell.contains(position);
             rows += if is_inside { 1 } else { JUMP_ROWS };
-            stop = match (is_inside, cell.next_from(position)) {
+            stop = match (is_inside, (!is_inside).then(|| cell.next_from(position)).flatten()) {
                 (true, _) => match visit(key, value) {
                     Ok(true) if rows < MAX_ROWS => return ControlFlow::Continue(()),
                     Ok(_) => Stop::At(key.to_vec()),
@@ -68,8 +68,19 @@ fn walk(
 /// Puts `record` in a stopped node's store, unchecked and unlogged. Benchmarks make history with it.
 #[doc(hidden)]
 pub fn plant(store: &mut dyn Store, record: Record) {
+    let (key, value) = row(record);
+    store.put(ITEMS, &key, value);
+}
+
+/// Like [`plant`], for millions of records in order of address.
+#[doc(hidden)]
+pub fn plant_sorted(store: &mut DiskStore, records: impl Iterator<Item = Record>) -> Result {
+    store.import(ITEMS, records.map(row))
+}
+
+fn row(record: Record) -> (Vec<u8>, Vec<u8>) {
     let key = Key { address: record.held.key().address(), kind: Kind::Spend };
-    store.save(ITEMS, &encode(&key), &Item::Spend(record));
+    (encode(&key), encode(&Item::Spend(record)))
 }
 
 impl Records {

@@ -1,6 +1,7 @@
 //! The log of changes, which lets a neighbour catch up at the cost of the difference.
 //!
-//! One row holds the entries of one sync, under the number of entries up to its end.
+//! One row holds the entries of one sync, under the number of entries up to its end. A chunk
+//! counts as one entry, and has a row of its own, whose key ends in [`CHUNK_ROW`].
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use thistle_overlay::Cell;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
-use thistle_protocol::replication::{Answer, Cursor, Entry};
+use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry};
 use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreExt, decode};
 
@@ -20,6 +21,7 @@ use crate::Result;
 const KEPT_ENTRIES: u64 = 512 * 1024;
 const TRIM_STEP_ENTRIES: u64 = 1024;
 const MAX_ROW_ENTRIES: usize = 128;
+const CHUNK_ROW: u8 = 1;
 /// The most entries read for one page, in or out of the asker's cells.
 const MAX_READ_ENTRIES: u64 = 8192;
 /// Younger entries are most likely on their way to the neighbour anyway.
@@ -42,6 +44,13 @@ impl Records {
         }
     }
 
+    pub(super) fn append_chunk_to_log(&mut self, chunk: &Chunk) {
+        self.flush_log();
+        self.totals.log_end += 1;
+        let key = [&self.totals.log_end.to_be_bytes()[..], &[CHUNK_ROW]].concat();
+        self.store.save(LOG, &key, chunk);
+    }
+
     pub(super) fn flush_log(&mut self) {
         if !self.log.unwritten.is_empty() {
             self.store.save(LOG, &self.totals.log_end.to_be_bytes(), &self.log.unwritten);
@@ -55,23 +64,28 @@ impl Records {
             return Ok(());
         }
         let limit = self.totals.log_end - KEPT_ENTRIES;
-        let mut ends = Vec::new();
-        self.scan_log(start, |end, _| {
-            ends.push(end);
+        let mut rows = Vec::new();
+        self.scan_log(start, |end, key, _| {
+            rows.push((end, key.to_vec()));
             Ok(end < limit)
         })?;
-        for end in ends {
-            self.store.delete(LOG, &end.to_be_bytes());
+        for (end, key) in rows {
+            self.store.delete(LOG, &key);
             self.totals.log_start = end;
         }
         Ok(())
     }
 
-    /// Visits the rows that end above `after`, while `visit` returns true.
-    fn scan_log(&self, after: u64, mut visit: impl FnMut(u64, &[u8]) -> Result<bool>) -> Result {
+    /// Visits the end, key and value of the rows that end above `after`, while `visit` returns true.
+    fn scan_log(
+        &self,
+        after: u64,
+        mut visit: impl FnMut(u64, &[u8], &[u8]) -> Result<bool>,
+    ) -> Result {
         let mut outcome = Ok(true);
         self.store.scan(LOG, &(after + 1).to_be_bytes(), &mut |key, row| {
-            outcome = decode(LOG, key).and_then(|end| visit(u64::from_be_bytes(end), row));
+            let end = decode(LOG, key.get(..8).unwrap_or(key)).map(u64::from_be_bytes);
+            outcome = end.and_then(|end| visit(end, key, row));
             if outcome == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         outcome.map(drop)
@@ -104,25 +118,33 @@ impl Records {
         };
         let settled = self.log.marks.front().filter(|_| !is_urgent);
         let goal = settled.map_or(end.entries, |(_, entries)| *entries);
-        let (mut entries, mut reached) = (Vec::new(), after.entries);
+        let (mut entries, mut chunks, mut reached) = (Vec::new(), Vec::new(), after.entries);
         if reached < goal {
             self.flush_log();
-            self.scan_log(after.entries, |row_end, row| {
-                let row: Vec<Entry> = decode(LOG, row)?;
-                let seen = row.len().saturating_sub((row_end - reached) as usize);
-                entries.extend(row.into_iter().skip(seen).filter(|entry| {
-                    cells.iter().any(|cell| cell.contains(position_of(&entry.key.address)))
-                }));
+            self.scan_log(after.entries, |row_end, key, row| {
+                if key.get(8) == Some(&CHUNK_ROW) {
+                    let chunk: Chunk = decode(LOG, row)?;
+                    if cells.iter().any(|cell| cell.intersection(chunk.cell).is_some()) {
+                        chunks.push(chunk);
+                    }
+                } else {
+                    let row: Vec<Entry> = decode(LOG, row)?;
+                    let seen = row.len().saturating_sub((row_end - reached) as usize);
+                    entries.extend(row.into_iter().skip(seen).filter(|entry| {
+                        cells.iter().any(|cell| cell.contains(position_of(&entry.key.address)))
+                    }));
+                }
                 reached = row_end;
                 Ok(reached < goal
                     && reached - after.entries < MAX_READ_ENTRIES
-                    && entries.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES)
+                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES)
             })?;
         }
         // A vote and its saved mark are usually in one page, and the later one says it all.
         let mut listed = HashSet::default();
         entries.reverse();
         entries.retain(|entry| listed.insert(entry.key));
-        Ok(Answer::Tail { entries, end: Cursor { entries: reached, ..end }, more: reached < goal })
+        let end = Cursor { entries: reached, ..end };
+        Ok(Answer::Tail { entries, chunks, end, more: reached < goal })
     }
 }

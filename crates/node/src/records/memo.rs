@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 
+use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
@@ -14,6 +15,9 @@ const VERSIONS: usize = 3584;
 /// Enough for the changes of a busy node's last two seconds, which its neighbours' logs repeat.
 const ENTRIES: usize = 56 * 1024;
 
+/// Enough for the chunks that neighbours ask about in several seconds, which their logs then name.
+const CHUNKS: usize = 7168;
+
 const INBOXES: usize = 16;
 pub(super) const MAX_INBOX_IDS: usize = 8192;
 
@@ -23,6 +27,8 @@ pub(super) struct Memo {
     others: Recent<Key, Option<Version>>,
     /// Entries that this node has held, by a hash that nobody else can compute.
     held: Recent<u64, ()>,
+    /// The digests of chunks that it has held.
+    chunks: Recent<Hash, ()>,
     /// All the ids in some inboxes.
     inboxes: Recent<Address, BTreeSet<NoteId>>,
     hasher: DefaultHasher,
@@ -35,6 +41,7 @@ impl Memo {
             spends: Recent::new(VERSIONS),
             others: Recent::new(VERSIONS),
             held: Recent::new(ENTRIES),
+            chunks: Recent::new(CHUNKS),
             inboxes: Recent::new(INBOXES),
             hasher: std::hash::BuildHasher::build_hasher(&std::hash::RandomState::new()),
             encoded: Vec::new(),
@@ -96,7 +103,16 @@ impl Memo {
         self.held.get(&fingerprint).is_some()
     }
 
+    pub fn note_chunk(&mut self, digest: Hash) {
+        self.chunks.insert(digest, ());
+    }
+
+    pub fn has_held_chunk(&self, digest: &Hash) -> bool {
+        self.chunks.get(digest).is_some()
+    }
+
     pub fn forget_held(&mut self) {
+        self.chunks = Recent::new(CHUNKS);
         self.held = Recent::new(ENTRIES);
     }
 
@@ -104,6 +120,7 @@ impl Memo {
         self.spends.age();
         self.others.age();
         self.held.age();
+        self.chunks.age();
         self.inboxes.age();
     }
 }

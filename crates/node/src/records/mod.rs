@@ -4,6 +4,7 @@
 //! ever merge upward, so the order in which requests and neighbours bring them does not matter.
 
 mod cells;
+mod chunks;
 mod log;
 mod memo;
 mod notes;
@@ -18,7 +19,7 @@ use thistle_money::Address;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
-pub use self::cells::plant;
+pub use self::cells::{plant, plant_sorted};
 use self::log::Log;
 use self::memo::Memo;
 use crate::Result;
@@ -59,10 +60,12 @@ pub(crate) struct Records {
     memo: RefCell<Memo>,
     unsynced: HashSet<Address>,
     changes: Vec<Entry>,
+    /// What the chunk that is being taken says of the item that is being merged.
+    in_chunk: Option<Entry>,
 }
 
-fn encode(key: &Key) -> Vec<u8> {
-    borsh::to_vec(key).expect("encoding into memory cannot fail")
+fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
 impl Records {
@@ -82,6 +85,7 @@ impl Records {
             memo: RefCell::new(Memo::new()),
             unsynced: HashSet::default(),
             changes: Vec::new(),
+            in_chunk: None,
         })
     }
 
@@ -166,11 +170,13 @@ impl Records {
         self.store.save(ITEMS, &encode(&key), item);
         let entry = Entry { key, version: item.version() };
         self.memo.get_mut().change(key, Some(entry.version));
-        self.memo.get_mut().note_held(&entry);
         self.unsynced.insert(key.address);
         self.changes.push(entry);
         self.totals.unbacked_bytes += unbacked_bytes(item);
-        self.append_to_log(entry);
+        if self.in_chunk != Some(entry) {
+            self.memo.get_mut().note_held(&entry);
+            self.append_to_log(entry);
+        }
         self.note_progress();
     }
 

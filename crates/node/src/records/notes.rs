@@ -102,10 +102,12 @@ impl Records {
 
     /// Carries out a clearance that the caller has verified, and keeps it for the neighbours.
     pub fn clear(&mut self, inbox: &Address, clearance: Clearance) -> Result {
-        let mut removed = 0;
+        let (size, mut removed) = (self.inbox_size(inbox)?, 0);
         for id in &clearance.ids {
             let key = key(inbox, *id);
-            if let Some(note) = self.get(&key)? {
+            if size > 0
+                && let Some(note) = self.get(&key)?
+            {
                 self.retire(&key, &note);
                 removed += 1;
             }
@@ -113,6 +115,6 @@ impl Records {
         }
         let key = Key { address: *inbox, kind: Kind::Clearance(clearance.id()) };
         self.put(key, &Item::Clearance(clearance));
-        self.resize_inbox(inbox, -removed)
+        if removed == 0 { Ok(()) } else { self.resize_inbox(inbox, -removed) }
     }
 }

@@ -9,9 +9,8 @@ use thistle_overlay::Group;
 use thistle_protocol::replication::{Detail, Entry, Item, Key, Kind, Query, SpendVersion, Version};
 use thistle_protocol::{Record, Time, position_of};
 
-use super::lane::send;
 use super::serve::SMALL_QUERY;
-use super::{Common, adopt};
+use super::{Common, adopt, send};
 use crate::Result;
 use crate::shared::Shared;
 

@@ -1,23 +1,22 @@
 //! How far one neighbour has been copied.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
 use thistle_protocol::Time;
-use thistle_protocol::replication::{Answer, Cursor, Entry, Key, SpendVersion};
+use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, SpendVersion};
 use thistle_store::StoreExt;
 
 use super::Common;
 use super::lane::{Lane, Progress, Task};
+use super::scan::{Extent, Scan};
 use crate::Result;
 use crate::records::LINKS;
 use crate::shared::Shared;
 
-/// A long cell is scanned in parts, since one stream of pages mostly waits for round trips.
-const PART_BITS: usize = 4;
 const PARTS_AT_ONCE: usize = 16;
+/// With more scans waiting than this, logged chunks are given up on, and all is compared afresh.
+const MAX_WAITING: usize = 4096;
 
 /// All that the neighbour held in `cells` at `cursor` is held here, unless it dropped it first.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,8 +32,10 @@ pub(super) struct Link {
     saved: Coverage,
     /// The first follows the log. The rest compare cells, or ask about marks again.
     lanes: Vec<Lane>,
-    /// Parts of long cells that wait for a lane. All links take them in the same order.
-    parts: BTreeMap<Cell, Key>,
+    /// Parts of long cells and logged chunks, which wait for a lane or for a haul to end.
+    waiting: Vec<Scan>,
+    /// The cursor when no logged chunk was still to be compared. A restart goes on from there.
+    settled: Option<Cursor>,
     /// The next page of the log is wanted at once, with the newest entries.
     is_hurried: bool,
     /// The cursor last hurried toward. A liar's can never be reached, so each is chased only once.
@@ -48,9 +49,10 @@ impl Link {
         Self {
             peer,
             saved: coverage.clone(),
+            settled: coverage.cursor,
             coverage,
             lanes: vec![Lane::new(Task::Tail)],
-            parts: BTreeMap::new(),
+            waiting: Vec::new(),
             is_hurried: false,
             chased: None,
             is_new: true,
@@ -66,7 +68,20 @@ impl Link {
         self.coverage.drops
     }
 
+    pub fn hear_drops(&mut self, drops: u64) {
+        self.coverage.drops = self.coverage.drops.max(drops);
+    }
+
     pub fn covers(&self, cell: Cell) -> bool {
+        let is_in_doubt = |scan: Scan| scan.is_of_chunk() && scan.cell.intersection(cell).is_some();
+        self.has_scanned(cell) && !self.unfinished().any(is_in_doubt)
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = Scan> {
+        self.lanes.iter().filter_map(Lane::scan).chain(self.waiting.iter().copied())
+    }
+
+    fn has_scanned(&self, cell: Cell) -> bool {
         let overlaps = |own: &Cell| own.intersection(cell).is_some();
         cell.without(self.coverage.cells.iter().copied().filter(overlaps)).is_empty()
     }
@@ -76,7 +91,7 @@ impl Link {
     }
 
     pub fn scans(&self) -> usize {
-        self.lanes.iter().filter_map(Lane::cell).count() + self.parts.len()
+        self.unfinished().count()
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -100,14 +115,18 @@ impl Link {
         self.is_new = false;
         self.trim_cells(&common.held);
         let held = common.held.clone();
-        let is_dropped = |cell: Cell| !cell.without(held.iter().copied()).is_empty();
-        self.parts.retain(|cell, _| !is_dropped(*cell));
-        self.lanes
-            .extract_if(.., |lane| lane.cell().is_some_and(is_dropped))
-            .for_each(|lane| lane.abandon(common, self.peer));
+        let is_dropped = |scan: Scan| !scan.cell.without(held.iter().copied()).is_empty();
+        let mut dropped = Vec::from_iter(self.waiting.extract_if(.., |scan| is_dropped(*scan)));
+        for lane in self.lanes.extract_if(.., |lane| lane.scan().is_some_and(is_dropped)) {
+            dropped.extend(lane.scan());
+            lane.abandon(common);
+        }
+        // What is left of any other scan is planned afresh.
+        let chunks = dropped.into_iter().filter(Scan::is_of_chunk);
+        self.waiting.extend(chunks.flat_map(|scan| scan.within(&held)));
         // A page that is still to be cut would leave out the new cells, behind their scans' backs.
         self.is_hurried |= self.lanes[0].ask_afresh(shared.now);
-        self.plan_scans(&held);
+        self.plan_scans(common);
         if self.coverage.cells != self.saved.cells {
             self.save(shared);
         }
@@ -115,7 +134,7 @@ impl Link {
 
     /// Keeps only the coverage of held cells, in as few pieces as they allow.
     fn trim_cells(&mut self, held: &[Cell]) {
-        let pieces = |cell: &Cell| match self.covers(*cell) {
+        let pieces = |cell: &Cell| match self.has_scanned(*cell) {
             true => vec![*cell],
             false => self.coverage.cells.iter().filter_map(|own| own.intersection(*cell)).collect(),
         };
@@ -123,22 +142,54 @@ impl Link {
     }
 
     /// A scan finds what came before the cursor, so it starts only once there is one.
-    fn plan_scans(&mut self, held: &[Cell]) {
-        for cell in held.iter().filter(|_| self.coverage.cursor.is_some()) {
+    fn plan_scans(&mut self, common: &Common) {
+        for cell in common.held.iter().filter(|_| self.coverage.cursor.is_some()) {
             let scanned =
-                self.lanes.iter().filter_map(Lane::cell).chain(self.parts.keys().copied());
+                self.unfinished().filter(|scan| !scan.is_of_chunk()).map(|scan| scan.cell);
             let missing = cell.without(self.coverage.cells.iter().copied().chain(scanned));
-            let scans = missing.into_iter().map(|cell| Lane::new(Task::Scan { cell, after: None }));
-            self.lanes.extend(scans);
+            let scan = |cell| Task::Scan(Scan { cell, after: None, extent: Extent::Whole });
+            self.lanes.extend(missing.into_iter().map(scan).map(Lane::new));
         }
-        self.start_parts();
+        self.start_waiting(common);
     }
 
-    fn start_parts(&mut self) {
-        let running = self.lanes.iter().filter(|lane| lane.is_part()).count();
-        let next = std::iter::from_fn(|| self.parts.pop_first())
-            .take(PARTS_AT_ONCE.saturating_sub(running));
-        self.lanes.extend(next.map(|(cell, key)| Lane::new(Task::Scan { cell, after: Some(key) })));
+    pub fn start_waiting(&mut self, common: &Common) {
+        let scans = self.lanes.iter().filter_map(Lane::scan);
+        let running = scans.filter(|scan| scan.extent != Extent::Whole).count();
+        let free = self.waiting.extract_if(.., |scan| !common.hauls.is_running_in(scan.cell));
+        let next = free.take(PARTS_AT_ONCE.saturating_sub(running));
+        self.lanes.extend(next.map(|scan| Lane::new(Task::Scan(scan))));
+    }
+
+    /// Forgets all that was compared, and starts again behind `cursor`.
+    fn start_afresh(&mut self, common: &mut Common, cursor: Cursor, drops: u64) {
+        self.coverage = Coverage { cursor: Some(cursor), cells: Vec::new(), drops };
+        self.settled = Some(cursor);
+        self.lanes.drain(1..).for_each(|lane| lane.abandon(common));
+        self.waiting.clear();
+        common.hauls.forget(&self.peer);
+        self.plan_scans(common);
+    }
+
+    /// Moves the cursor on. The cells of `chunks` do not count as covered until they are compared.
+    fn follow(&mut self, common: &mut Common, cursor: Cursor, chunks: &[Chunk]) {
+        common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
+        for scan in chunks.iter().flat_map(|chunk| Scan::of_chunk(chunk).within(&common.held)) {
+            if !self.waiting.iter_mut().rev().any(|earlier| earlier.join(scan)) {
+                self.waiting.push(scan);
+            }
+            if self.waiting.len() > MAX_WAITING {
+                break;
+            }
+        }
+        if !chunks.is_empty() && self.waiting.len() > MAX_WAITING {
+            self.start_afresh(common, cursor, self.coverage.drops);
+        } else if !chunks.is_empty() {
+            self.start_waiting(common);
+        }
+        if !self.unfinished().any(|scan| scan.is_of_chunk()) {
+            self.settled = Some(cursor);
+        }
     }
 
     pub fn reconsider(&mut self, now: Time, entries: Vec<Entry>) {
@@ -156,12 +207,10 @@ impl Link {
         answer: Answer,
     ) {
         let Some(lane) = self.lanes.iter_mut().find(|lane| lane.awaits(id)) else { return };
-        self.coverage.drops = self.coverage.drops.max(drops);
-        let Some(Progress::Restart(cursor)) = lane.hear(shared, answer) else { return };
-        self.coverage = Coverage { cursor: Some(cursor), cells: Vec::new(), drops };
-        self.lanes.drain(1..).for_each(|lane| lane.abandon(common, self.peer));
-        self.parts.clear();
-        self.plan_scans(&common.held);
+        let progress = lane.hear(shared, answer);
+        self.hear_drops(drops);
+        let Some(Progress::Restart(cursor)) = progress else { return };
+        self.start_afresh(common, cursor, drops);
         if self.is_hurried {
             self.lanes[0].hurry(shared.now);
         }
@@ -183,35 +232,30 @@ impl Link {
         self.lanes.iter_mut().for_each(|lane| lane.wake_page(now));
     }
 
-    pub fn wake_followers(&mut self, now: Time) {
-        self.lanes.iter_mut().for_each(|lane| lane.wake_follower(now));
-    }
-
     pub fn advance(&mut self, shared: &mut Shared, common: &mut Common) -> Result {
         let mut index = 0;
         while let Some(lane) = self.lanes.get_mut(index) {
             let cursor = self.coverage.cursor;
             let progress = lane.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
             match progress {
-                Some(Progress::Followed(cursor)) => {
-                    common.has_grown |= self.coverage.cursor.replace(cursor) != Some(cursor);
-                }
-                Some(Progress::Finished(cell)) => {
-                    self.lanes.remove(index).abandon(common, self.peer);
-                    self.coverage.cells.extend(cell);
-                    self.trim_cells(&common.held);
-                    common.has_grown = true;
-                    if cell.is_some() {
+                Some(Progress::Followed(cursor, chunks)) => self.follow(common, cursor, &chunks),
+                Some(Progress::Finished) => {
+                    let lane = self.lanes.remove(index);
+                    if let Some(scan) = lane.scan().filter(|scan| !scan.is_of_chunk()) {
+                        self.coverage.cells.push(scan.cell);
+                        self.trim_cells(&common.held);
                         // A scan can take minutes, so a restart must not have to repeat it.
                         self.save(shared);
                     }
-                    self.start_parts();
+                    lane.abandon(common);
+                    common.has_grown = true;
+                    self.start_waiting(common);
                     continue;
                 }
-                Some(Progress::Long(cell, key)) => {
-                    self.lanes.remove(index).abandon(common, self.peer);
-                    self.parts.extend(split(cell).into_iter().map(|part| (part, key)));
-                    self.start_parts();
+                Some(Progress::Deferred(scan)) => {
+                    self.lanes.remove(index).abandon(common);
+                    self.waiting.extend(scan.parts());
+                    self.start_waiting(common);
                     continue;
                 }
                 Some(Progress::Restart(_)) | None => {}
@@ -223,28 +267,17 @@ impl Link {
 
     /// A saved coverage may be behind, but must never name a cell that has since been dropped.
     pub fn save(&mut self, shared: &mut Shared) {
-        if self.saved != self.coverage {
-            self.saved = self.coverage.clone();
+        let coverage = Coverage { cursor: self.settled, ..self.coverage.clone() };
+        if self.saved != coverage {
+            self.saved = coverage;
             shared.records.store_mut().save(LINKS, &self.peer.0, &self.saved);
         }
     }
 
     pub fn close(&mut self, shared: &mut Shared, common: &mut Common) {
-        self.lanes.drain(..).for_each(|lane| lane.abandon(common, self.peer));
+        self.lanes.drain(..).for_each(|lane| lane.abandon(common));
         if self.saved != Coverage::default() {
             shared.records.store_mut().delete(LINKS, &self.peer.0);
         }
     }
-}
-
-/// Divides `cell` by its first free bits.
-fn split(cell: Cell) -> Vec<Cell> {
-    let halves = |cell: Cell, bit: u64| {
-        [0, bit].into_iter().filter_map(move |value| cell.intersection(Cell::new(bit, value)))
-    };
-    let free_bits =
-        (0..64).rev().map(|index| 1 << index).filter(|bit| halves(cell, *bit).count() == 2);
-    free_bits.take(PART_BITS).fold(vec![cell], |parts, bit| {
-        parts.into_iter().flat_map(|part| halves(part, bit)).collect()
-    })
 }

@@ -7,11 +7,15 @@
 mod adopt;
 mod doubts;
 mod errand;
-mod fronts;
+mod haul;
+mod hauls;
 mod lane;
 mod link;
+mod page;
+mod scan;
 mod serve;
 mod sweep;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,11 +24,11 @@ use thistle_crypto::PublicKey;
 use thistle_handover::Copies;
 use thistle_overlay::{Cell, Peer};
 use thistle_protocol::Time;
-use thistle_protocol::replication::{Cursor, Key, Message};
+use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
 use thistle_store::decode;
 
 use self::doubts::Doubts;
-use self::fronts::Fronts;
+use self::hauls::Hauls;
 use self::link::Link;
 use self::serve::Server;
 pub(crate) use self::sweep::Sweeper;
@@ -37,6 +41,19 @@ const LINGER: Duration = Duration::from_secs(20);
 /// Cursors are saved this often. A restart reads at most this much of each log again.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_LINKS: usize = 512;
+const FIRST_RESEND: Duration = Duration::from_millis(300);
+const LAST_RESEND: Duration = Duration::from_secs(2);
+
+fn send(shared: &mut Shared, to: &PublicKey, id: u64, query: Query) {
+    if let Some(peer) = shared.roster().get(to).map(|seat| seat.peer()) {
+        shared.outbox.send(peer, thistle_protocol::Message::Replication(Message::Query(id, query)));
+    }
+}
+
+/// How long to wait for an answer to a question that has been sent `tries` times before.
+fn resend_after(tries: u32) -> Duration {
+    LAST_RESEND.min(FIRST_RESEND * (1 << tries.min(4)))
+}
 
 /// What the links of one node have in common.
 #[derive(Default)]
@@ -51,7 +68,7 @@ struct Common {
     /// An errand has ended, which others may have waited for.
     has_fetched: bool,
     last_copied: Time,
-    fronts: Fronts,
+    hauls: Hauls,
 }
 
 #[derive(Default)]
@@ -61,6 +78,8 @@ pub(crate) struct Replicator {
     server: Server,
     due: Option<Time>,
     saved_at: Time,
+    /// The last piece of bulk work was for a neighbour.
+    has_served: bool,
 }
 
 impl Replicator {
@@ -86,6 +105,7 @@ impl Replicator {
     /// Sets the cells to keep, and the neighbours to follow for as long as they share one.
     pub fn hold(&mut self, shared: &mut Shared, held: Vec<Cell>, neighbours: &BTreeSet<PublicKey>) {
         let is_changed = held != self.common.held;
+        self.common.hauls.keep_to(shared.now, &held);
         self.common.held = held;
         self.links.retain(|key, link| {
             let is_kept = neighbours.contains(key) || link.keep_until > shared.now;
@@ -122,12 +142,21 @@ impl Replicator {
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
         match message {
             Message::Query(id, query) => return self.server.take(shared, from, id, query),
+            Message::Answer { id, body: Answer::Versions(versions), .. } => {
+                for link in self.links.values_mut() {
+                    link.hear_versions(shared, from.key, id, &versions);
+                }
+            }
+            Message::Answer { id, drops, body: Answer::Chunk { chunk, items } } => {
+                if self.common.hauls.hear(shared, from.key, id, chunk, items)
+                    && let Some(link) = self.links.get_mut(&from.key)
+                {
+                    link.hear_drops(drops);
+                }
+                return Ok(());
+            }
             Message::Answer { id, drops, body } => {
-                if let thistle_protocol::replication::Answer::Versions(versions) = body {
-                    for link in self.links.values_mut() {
-                        link.hear_versions(shared, from.key, id, &versions);
-                    }
-                } else if let Some(link) = self.links.get_mut(&from.key) {
+                if let Some(link) = self.links.get_mut(&from.key) {
                     link.hear(shared, &mut self.common, id, drops, body);
                 }
             }
@@ -137,20 +166,31 @@ impl Replicator {
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        self.server.advance(shared)?;
-        if self.due.is_none_or(|due| due > shared.now) {
-            return Ok(());
+        shared.pacer.begin_turn(shared.now);
+        if self.due.is_some_and(|due| due <= shared.now) {
+            for link in self.links.values_mut() {
+                link.advance(shared, &mut self.common)?;
+            }
+            if std::mem::take(&mut self.common.has_fetched) {
+                self.links.values_mut().for_each(|link| link.wake_pages(shared.now));
+            }
+            self.due = self.links.values().filter_map(Link::due).min();
         }
-        for link in self.links.values_mut() {
-            link.advance(shared, &mut self.common)?;
+        // Answering and storing take turns, so that neither starves the other.
+        let mut idle_turns = 0;
+        while idle_turns < 2 && shared.pacer.is_free(shared.now) {
+            self.has_served = !self.has_served;
+            let has_worked = match self.has_served {
+                true => self.server.answer_next(shared)?,
+                false => self.common.hauls.store_next(shared, &mut self.common.last_copied)?,
+            };
+            idle_turns = if has_worked { 0 } else { idle_turns + 1 };
         }
-        if std::mem::take(&mut self.common.has_fetched) {
-            self.links.values_mut().for_each(|link| link.wake_pages(shared.now));
+        self.common.hauls.advance(shared);
+        if std::mem::take(&mut self.common.hauls.has_ended) {
+            self.links.values_mut().for_each(|link| link.start_waiting(&self.common));
+            self.due = Some(shared.now);
         }
-        if std::mem::take(&mut self.common.fronts.has_moved) {
-            self.links.values_mut().for_each(|link| link.wake_followers(shared.now));
-        }
-        self.due = self.links.values().filter_map(Link::due).min();
         Ok(())
     }
 
@@ -170,7 +210,8 @@ impl Replicator {
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        self.due.into_iter().chain(self.server.next_deadline(shared)).min()
+        let bulk = [self.server.next_deadline(shared), self.common.hauls.next_deadline(shared)];
+        bulk.into_iter().flatten().chain(self.due).min()
     }
 
     /// Whether more has been copied since this was last asked.

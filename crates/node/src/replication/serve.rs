@@ -7,7 +7,7 @@ use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{self, Answer, Key, Query};
 use thistle_protocol::{Message, Time};
 
-use super::lane::digest;
+use super::scan::digest;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -18,7 +18,9 @@ const LISTING_BITS: u8 = 5;
 const ANSWER_BYTES: usize = 48 * 1024;
 /// A question about this few items is part of a seal or a vote, and skips the queue of repairs.
 pub(super) const SMALL_QUERY: usize = 16;
-const MAX_QUEUED_PER_PEER: usize = 64;
+/// Reading and hashing this much costs about as much as listing an entry, and so does sending it.
+const BYTES_READ_PER_UNIT: usize = 256;
+const MAX_QUEUED_PER_PEER: usize = 128;
 const MAX_QUEUED: usize = 512;
 
 #[derive(Default)]
@@ -36,10 +38,12 @@ impl Server {
             Query::Tail { cells, .. } if cells.len() <= MAX_CELLS && cells.iter().all(may_list) => {
                 0
             }
-            Query::Range { cell, .. } if may_list(cell) => MAX_PAGE_ENTRIES,
+            Query::Range { cell, .. } | Query::Chunk { cell, .. } if may_list(cell) => {
+                MAX_PAGE_ENTRIES
+            }
             Query::Fetch(keys) => keys.len(),
             Query::Describe(addresses) => addresses.len(),
-            Query::Tail { .. } | Query::Range { .. } => return Ok(()),
+            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } => return Ok(()),
         };
         if size <= SMALL_QUERY {
             return answer(shared, from, id, query);
@@ -53,14 +57,10 @@ impl Server {
         Ok(())
     }
 
-    /// Answers bulk questions for as long as the budget lasts.
-    pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        while let Some((from, id, query)) =
-            self.queue.pop_front_if(|_| shared.pacer.is_free(shared.now))
-        {
-            answer(shared, from, id, query)?;
-        }
-        Ok(())
+    /// Answers the oldest bulk question, and returns whether there was one.
+    pub fn answer_next(&mut self, shared: &mut Shared) -> Result<bool> {
+        let Some((from, id, query)) = self.queue.pop_front() else { return Ok(false) };
+        answer(shared, from, id, query).map(|()| true)
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
@@ -88,6 +88,11 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
                 entries.drain(..inside);
             }
             (Answer::Range { entries, through }, cost)
+        }
+        Query::Chunk { cell, after, wants_items } => {
+            let (chunk, items) = shared.records.chunk(cell, after)?;
+            let cost = 1 + items.len() / BYTES_READ_PER_UNIT * (1 + usize::from(wants_items));
+            (Answer::Chunk { chunk, items: wants_items.then_some(items) }, cost)
         }
         Query::Fetch(keys) => (fetch(shared, &keys)?, 4 * keys.len()),
         Query::Describe(addresses) => {

@@ -40,6 +40,7 @@ fn meter(scene: &mut Scene, node: Id) -> Rc<Cell<usize>> {
                             entries.len()
                         }
                         Answer::Items(items) => items.len(),
+                        Answer::Chunk { items, .. } => items.as_ref().map_or(0, Vec::len),
                         Answer::Start(_) | Answer::Versions(_) => 0,
                     },
             );

@@ -10,13 +10,13 @@ use thistle_world::{Id, Plan, Purse};
 
 use crate::{SOON, Scene, item};
 
-fn note(number: u32) -> Note {
+pub fn note(number: u32) -> Note {
     let mut note = Note([0; NOTE_BYTES]);
     note.0[..4].copy_from_slice(&number.to_le_bytes());
     note
 }
 
-fn post(scene: &mut Scene, node: Id, inbox: &SecretKey, note: Note, work: u64) -> Reply {
+pub fn post(scene: &mut Scene, node: Id, inbox: &SecretKey, note: Note, work: u64) -> Reply {
     let inbox = Address::of(&inbox.public());
     let nonce = puzzle::solve(&toll_subject(&inbox, NoteId::of(&note)), work);
     scene.ask(node, Request::Post { inbox, note: Box::new(note), nonce })

@@ -1,4 +1,4 @@
-//! Copying cells that are many pages long, which goes in parts and behind a leader.
+//! Copying cells that are many pages long, which goes in parts and in chunks.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -8,33 +8,80 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::{
     Address, Amount, Compact, Effect, NetworkId, OneTimeKey, Output, Signed, Source, Transaction,
 };
-use thistle_protocol::replication::{Answer, Message as Copying};
+use thistle_protocol::inbox::NoteId;
+use thistle_protocol::limits::BASE_WORK;
+use thistle_protocol::replication::{Answer, Item, Key, Kind, Message as Copying, Query};
 use thistle_protocol::{Held, Message, Record, position_of};
-use thistle_store::Store;
+use thistle_store::{Store, Table};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
-/// Enough for two pages in each part of a cell.
+use crate::inboxes::{note, post};
+use crate::{SOON, Scene, item, record};
+
+/// Enough for two chunks in each part of a cell.
 const RECORDS: u64 = 12_000;
 
 /// Seven nodes, 80 ms apart, that all hold the same old spends.
 fn filled() -> (World, Vec<Id>, Vec<Address>) {
+    filled_with(RECORDS, |_, _, record| Some(record))
+}
+
+/// Each node holds what `version` makes of each old spend, given the node's and the spend's numbers.
+/// None of that is in a log, so the nodes do not notice where they differ.
+fn filled_with(
+    count: u64,
+    version: impl Fn(usize, usize, Record) -> Option<Record>,
+) -> (World, Vec<Id>, Vec<Address>) {
     let mut world =
         World::found(Plan { seed: 1, nodes: 7, outputs: Purse::outputs(1), ..Plan::default() });
     world.settle();
     world.run_for(Duration::from_secs(10));
     let nodes = world.nodes();
-    let records =
-        Vec::from_iter((0..RECORDS).map(|number| old_spend(world.network().id(), number)));
-    for node in &nodes {
+    let records = Vec::from_iter((0..count).map(|number| old_spend(world.network().id(), number)));
+    for (index, node) in nodes.iter().enumerate() {
         world.crash(*node);
         let mut disk = world.disk(*node);
-        records.iter().for_each(|record| thistle_node::plant(&mut disk, record.clone()));
+        let own = records.iter().enumerate();
+        own.filter_map(|(number, record)| version(index, number, record.clone()))
+            .for_each(|record| thistle_node::plant(&mut disk, record));
         disk.sync().unwrap();
         world.restart(*node);
     }
     world.settle();
     world.set_links(Links { delay: Duration::from_millis(40), ..Links::default() });
     (world, nodes, records.iter().map(|record| record.held.key().address()).collect())
+}
+
+/// Counts the bytes of the answers about copying that `counts` picks by sender and receiver.
+fn meter(world: &mut World, counts: impl Fn(Id, Id) -> bool + 'static) -> Rc<Cell<usize>> {
+    let total = Rc::new(Cell::new(0));
+    let tap = Rc::clone(&total);
+    world.filter(move |envelope| {
+        if matches!(envelope.message, Message::Replication(Copying::Answer { .. }))
+            && counts(envelope.from, envelope.to)
+        {
+            tap.update(|bytes| bytes + envelope.message.encode().len());
+        }
+        Verdict::Pass
+    });
+    total
+}
+
+fn stored_bytes(world: &World, addresses: &[Address]) -> usize {
+    let key = Key { address: addresses[0], kind: Kind::Spend };
+    let item = Item::Spend(old_spend(world.network().id(), 0));
+    addresses.len() * borsh::object_length(&(key, item)).unwrap()
+}
+
+fn with_false_signature(mut record: Record) -> Record {
+    if let Held::Saved(Compact::Lead { signature, .. }) = &mut record.held {
+        signature.0[0] ^= 1;
+    }
+    record
+}
+
+fn unmarked(record: Record) -> Record {
+    Record { held: Held::Bare(record.held.compact()), ..record }
 }
 
 fn old_spend(network: NetworkId, number: u64) -> Record {
@@ -53,37 +100,153 @@ fn old_spend(network: NetworkId, number: u64) -> Record {
 }
 
 fn assert_all_saved(world: &World, node: Id, addresses: &[Address]) {
-    let is_saved = |address: &&Address| {
-        crate::record(world, node, **address).is_some_and(|record| record.is_saved())
-    };
+    let is_saved =
+        |address: &&Address| record(world, node, **address).is_some_and(|record| record.is_saved());
     assert_eq!(addresses.iter().filter(is_saved).count(), addresses.len());
 }
 
 #[test]
-fn a_wiped_node_is_sent_each_record_about_once_and_lists_it_less_than_twice() {
+fn a_wiped_node_is_sent_each_record_about_once_and_its_neighbours_next_to_nothing() {
     let (mut world, nodes, addresses) = filled();
-    let (counts, wiped) = (Rc::new(Cell::new((0, 0))), nodes[0]);
-    let tap = Rc::clone(&counts);
-    world.filter(move |envelope| {
-        if envelope.to == wiped
-            && let Message::Replication(Copying::Answer { body, .. }) = &envelope.message
-        {
-            tap.update(|(listed, sent)| match body {
-                Answer::Range { entries, .. } => (listed + entries.len(), sent),
-                Answer::Items(items) => (listed, sent + items.len()),
-                _ => (listed, sent),
-            });
-        }
-        Verdict::Pass
-    });
+    let wiped = nodes[0];
+    let received = meter(&mut world, move |_, to| to == wiped);
+    let passed_on = meter(&mut world, move |from, _| from == wiped);
     world.wipe(wiped);
     world.settle();
+    world.run_for(SOON);
     assert_all_saved(&world, wiped, &addresses);
-    let (listed, sent) = counts.get();
-    assert!(
-        sent < addresses.len() * 11 / 10 && listed < addresses.len() * 2,
-        "{listed} listed, {sent} sent"
-    );
+    let (all, received, passed_on) =
+        (stored_bytes(&world, &addresses), received.get(), passed_on.get());
+    assert!(received < all * 12 / 10 && passed_on < all / 20, "{received}, {passed_on} of {all}");
+}
+
+#[test]
+fn a_new_neighbour_that_lacks_little_is_sent_little() {
+    let (mut world, nodes, addresses) =
+        filled_with(RECORDS, |node, number, record| (node > 0 || number >= 3).then_some(record));
+    let (laggard, mut disk) = (nodes[0], world.disk(nodes[0]));
+    world.crash(laggard);
+    // Without its cursors it must compare everything.
+    nodes.iter().for_each(|node| disk.delete(Table(5), &world.peer(*node).key.0));
+    disk.sync().unwrap();
+    let received = meter(&mut world, move |_, to| to == laggard);
+    world.restart(laggard);
+    world.settle();
+    assert_all_saved(&world, laggard, &addresses);
+    assert!(received.get() < stored_bytes(&world, &addresses) / 5, "{}", received.get());
+}
+
+#[test]
+fn two_members_with_one_story_neither_plant_nor_hide_anything_in_a_chunk() {
+    let (mut world, nodes, addresses) =
+        filled_with(4000, |node, number, record| match ([1, 2].contains(&node), number % 50) {
+            (true, 0) | (false, 1) => None,
+            (true, 1 | 2) => Some(with_false_signature(record)),
+            (false, 3) => Some(unmarked(record)),
+            _ => Some(record),
+        });
+    let liars = [nodes[1], nodes[2]];
+    world.filter(move |envelope| match liars.contains(&envelope.from) {
+        true => Verdict::Pass,
+        false => Verdict::Delay(Duration::from_millis(20)),
+    });
+    world.wipe(nodes[0]);
+    world.settle();
+    world.run_for(SOON);
+    for address in addresses {
+        assert_eq!(record(&world, nodes[0], address), record(&world, nodes[3], address));
+    }
+}
+
+#[test]
+fn it_takes_a_majority_to_spare_the_check_of_signatures() {
+    let (mut world, nodes, addresses) = filled_with(2000, |node, number, record| {
+        Some(if node <= 4 && number % 50 == 0 { with_false_signature(record) } else { record })
+    });
+    world.wipe(nodes[0]);
+    world.settle();
+    world.run_for(SOON);
+    for address in addresses {
+        let held = record(&world, nodes[0], address).map(unmarked);
+        assert_eq!(held, record(&world, nodes[6], address).map(unmarked));
+    }
+}
+
+#[test]
+fn what_one_member_alone_holds_is_not_skipped_with_the_chunks_around_it() {
+    let (mut world, nodes, addresses) = filled_with(RECORDS, |node, number, record| {
+        if number < 30 { (node == 1 + number % 6).then(|| unmarked(record)) } else { Some(record) }
+    });
+    world.wipe(nodes[0]);
+    world.settle();
+    world.run_for(SOON);
+    assert!(addresses.iter().all(|address| record(&world, nodes[0], *address).is_some()));
+}
+
+#[test]
+fn a_member_learns_what_a_neighbour_took_in_chunks_even_across_a_restart() {
+    let (mut world, nodes, addresses) =
+        filled_with(4000, |node, number, record| (node != 1 || number % 100 > 0).then_some(record));
+    let laggard = nodes[1];
+    world.wipe(nodes[0]);
+    // The laggard compares all with the wiped node while that is empty, so only its log can tell.
+    let chunks = world.filter(|envelope| match envelope.message {
+        Message::Replication(Copying::Query(_, Query::Chunk { .. })) => Verdict::Hold,
+        Message::Replication(Copying::Answer {
+            body: Answer::Range { ref entries, .. }, ..
+        }) if entries.len() > 1 => Verdict::Hold,
+        _ => Verdict::Pass,
+    });
+    world.run_for(2 * SOON);
+    let comparisons = world.filter(move |envelope| match envelope.message {
+        Message::Replication(Copying::Query(_, Query::Range { .. }))
+            if envelope.from == laggard =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    world.lift(chunks);
+    // Long enough for cursors to be saved.
+    world.run_for(5 * SOON);
+    assert_eq!(record(&world, laggard, addresses[0]), None);
+    world.crash(laggard);
+    world.lift(comparisons);
+    world.restart(laggard);
+    world.run_for(2 * SOON);
+    assert_all_saved(&world, laggard, &addresses);
+}
+
+#[test]
+fn chunks_bring_notes_and_clearances_through_crashes_of_the_copier_and_a_source() {
+    let (mut world, nodes, addresses) = filled();
+    let mut scene = Scene { client: world.add_client(), world };
+    let inbox = Purse::secret(900);
+    for number in [1, 2] {
+        post(&mut scene, nodes[1], &inbox, note(number), BASE_WORK);
+    }
+    let (client, owner) = (scene.world.client(scene.client), inbox.clone());
+    let clearing = async move { client.clear(&owner, &[NoteId::of(&note(1))]).await };
+    scene.world.block_on(scene.client, clearing).unwrap();
+    scene.world.run_for(SOON);
+
+    let (world, wiped) = (&mut scene.world, nodes[0]);
+    world.wipe(wiped);
+    for victim in [wiped, nodes[1], wiped] {
+        let copied = |world: &World| world.node(wiped).map_or(0, |node| node.counters().copied);
+        let goal = copied(world) + RECORDS / 5;
+        assert!(world.run_until(6 * SOON, |world| copied(world) >= goal));
+        world.crash(victim);
+        world.restart(victim);
+    }
+    world.settle();
+    assert_all_saved(world, wiped, &addresses);
+    post(&mut scene, wiped, &inbox, note(1), BASE_WORK);
+    let holds = |number| {
+        let kind = Kind::Note(NoteId::of(&note(number)));
+        item(&scene.world, wiped, Address::of(&inbox.public()), kind).is_some()
+    };
+    assert_eq!((holds(1), holds(2)), (false, true));
 }
 
 #[test]

@@ -83,6 +83,17 @@ impl DiskStore {
         Ok(store)
     }
 
+    /// Writes new records, in order of key, straight into the tree, durably. Benchmarks make a long
+    /// history with it, in a store that is too young to have filled a journal.
+    #[doc(hidden)]
+    pub fn import(
+        &mut self,
+        table: Table,
+        sorted: impl Iterator<Item = (Vec<u8>, Vec<u8>)>,
+    ) -> Result<(), StoreError> {
+        self.tree.import(sorted.map(|(key, value)| (Key::new(table, &key), value)))
+    }
+
     /// Replays the syncs that the tree lacks, and proves that none is missing.
     fn recover(&mut self) -> Result<(), StoreError> {
         let salt = self.head.salt();

@@ -86,6 +86,17 @@ impl Tree {
         records.map(|record| Ok(record.into_inner()?))
     }
 
+    pub fn import(
+        &mut self,
+        mut sorted: impl Iterator<Item = (Key, Vec<u8>)>,
+    ) -> Result<(), StoreError> {
+        let mut files = self.tree.ingestion()?;
+        sorted.try_for_each(|(key, value)| files.write(key.bytes(), value))?;
+        files.finish()?;
+        while merge_once(&self.tree)? {}
+        Ok(())
+    }
+
     /// Waits for the flush that is under way, and for merging if that has fallen far behind.
     pub fn finish_flush(&mut self) -> Result<(), StoreError> {
         finish(&mut self.flusher)?;

@@ -1,0 +1,193 @@
+//! Takes one chunk: its items from one member of its group, and its digest from all the others.
+//!
+//! A digest that `f+1` members share is an honest member's, so the chunk's saved marks are true. One
+//! that a majority shares needs no signature checked either.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use thistle_crypto::PublicKey;
+use thistle_overlay::Cell;
+use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query};
+use thistle_protocol::{Time, position_of};
+
+use super::{adopt, resend_after, send};
+use crate::Result;
+use crate::shared::Shared;
+
+/// How long a majority is waited for once the items are here.
+const MAJORITY_PATIENCE: Duration = Duration::from_millis(200);
+/// How often a source is asked. The second answer fills the gaps that loss left in the first.
+const TRIES: u32 = 3;
+/// What storing an item costs in listed entries, and what checking its signature adds.
+const STORING_COST: usize = 4;
+const VERIFYING_COST: usize = 16;
+
+pub(super) enum Outcome {
+    /// Nothing is to be done before this time, unless an answer comes.
+    Waiting(Time),
+    /// Enough members hold what the source sent.
+    Agreed(Chunk),
+    /// The source has not answered.
+    Late,
+    /// Too few members hold what the source sent. A write may be under way in the range.
+    Disputed,
+}
+
+pub(super) struct Haul {
+    pub id: u64,
+    pub source: PublicKey,
+    pub asked_at: Time,
+    /// Members whose logs have been followed only since after they were asked.
+    pub outdated: Vec<PublicKey>,
+    cell: Cell,
+    after: Option<Key>,
+    /// What each member that was asked has said. That includes the source.
+    words: Vec<(PublicKey, Option<Chunk>)>,
+    items: Option<(Chunk, Vec<u8>)>,
+    due: Time,
+    tries: u32,
+}
+
+impl Haul {
+    pub fn start(
+        shared: &mut Shared,
+        (cell, after): (Cell, Option<Key>),
+        members: &[PublicKey],
+        source: PublicKey,
+    ) -> Self {
+        let mut haul = Self {
+            id: shared.request_id(),
+            source,
+            asked_at: shared.now,
+            outdated: Vec::new(),
+            cell,
+            after,
+            words: members.iter().map(|member| (*member, None)).collect(),
+            items: None,
+            due: shared.now,
+            tries: 0,
+        };
+        haul.ask(shared);
+        haul
+    }
+
+    /// Asks whoever has not answered, and returns whether it had a try left.
+    pub fn ask(&mut self, shared: &mut Shared) -> bool {
+        if self.tries == TRIES {
+            return false;
+        }
+        for member in self.unheard() {
+            let wants_items = member == self.source;
+            let query = Query::Chunk { cell: self.cell, after: self.after, wants_items };
+            send(shared, &member, self.id, query);
+        }
+        self.due = shared.now + resend_after(self.tries);
+        self.tries += 1;
+        true
+    }
+
+    /// Takes a member's first answer, and returns whether it brought the items.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        from: PublicKey,
+        chunk: Chunk,
+        items: Option<Vec<u8>>,
+    ) -> bool {
+        let is_as_asked = (chunk.cell, chunk.after) == (self.cell, self.after)
+            && (chunk.through.is_none() || chunk.through > chunk.after);
+        let asked = self.words.iter_mut().find(|(member, _)| *member == from && is_as_asked);
+        let Some((_, word @ None)) = asked else { return false };
+        if from == self.source {
+            let items = items.filter(|items| Chunk::digest_of(items) == chunk.digest);
+            let Some(items) = items else { return false };
+            (self.items, self.due) = (Some((chunk, items)), now + MAJORITY_PATIENCE);
+        }
+        *word = Some(chunk);
+        from == self.source
+    }
+
+    /// The members that named `chunk`.
+    pub fn holders(&self, chunk: Chunk) -> impl Iterator<Item = PublicKey> {
+        self.words.iter().filter(move |(_, word)| *word == Some(chunk)).map(|(member, _)| *member)
+    }
+
+    pub fn unheard(&self) -> impl Iterator<Item = PublicKey> {
+        self.words.iter().filter(|(_, word)| word.is_none()).map(|(member, _)| *member)
+    }
+
+    /// The largest set of members that named one chunk.
+    pub fn most_alike(&self) -> Vec<PublicKey> {
+        let named = self.words.iter().filter_map(|(_, word)| *word);
+        named
+            .map(|chunk| Vec::from_iter(self.holders(chunk)))
+            .max_by_key(Vec::len)
+            .unwrap_or_default()
+    }
+
+    pub fn outcome(&self, shared: &Shared) -> Outcome {
+        let (quorum, is_due) = (shared.network.quorum(), self.due <= shared.now);
+        let Some((chunk, _)) = self.items else {
+            return if is_due { Outcome::Late } else { Outcome::Waiting(self.due) };
+        };
+        let holders = self.holders(chunk).count();
+        if holders < quorum.majority() && self.unheard().next().is_some() && !is_due {
+            Outcome::Waiting(self.due)
+        } else if holders >= quorum.witnesses() {
+            Outcome::Agreed(chunk)
+        } else {
+            Outcome::Disputed
+        }
+    }
+
+    /// Stores an agreed chunk. Returns how many of its items were new and how many it had, unless
+    /// it turned out to lack support.
+    pub fn store(&mut self, shared: &mut Shared) -> Result<Option<(usize, usize)>> {
+        let Some((chunk, bytes)) = self.items.take() else { return Ok(None) };
+        let Some(items) = decode_items(&bytes) else { return Ok(None) };
+        let (total, holders) = (items.len(), Vec::from_iter(self.holders(chunk)));
+        shared.pacer.charge(shared.now, 1 + total * STORING_COST);
+
+        // A cell that is copied ahead can span several groups, and each speaks only for its own items.
+        let quorum = shared.network.quorum();
+        let support = |(key, _): &(Key, Item)| {
+            let group = shared.roster().nearest(position_of(&key.address), quorum.size());
+            group.iter().filter(|seat| holders.contains(&seat.key)).count()
+        };
+        let least_support = items.iter().map(support).min().unwrap_or(quorum.size());
+        if least_support < quorum.witnesses() {
+            return Ok(None);
+        }
+        shared.records.look_ahead(items.iter().map(|(key, _)| key.address))?;
+        let mut new = Vec::with_capacity(total);
+        for (key, item) in items {
+            if shared.records.lacks(&Entry { key, version: item.version() })? {
+                new.push((key, item));
+            }
+        }
+        let count = new.len();
+        if least_support < quorum.majority() {
+            shared.pacer.charge(shared.now, count * VERIFYING_COST);
+            new = adopt::verified(shared, new);
+        }
+        if new.len() < count {
+            return Ok(None);
+        }
+        for (key, item) in new {
+            shared.records.expect_in_chunk(Entry { key, version: item.version() });
+            match item {
+                Item::Spend(record) => shared.records.merge_spend(&key.address, record)?,
+                other => adopt::store(shared, key, other)?,
+            }
+        }
+        shared.records.end_chunk(&chunk);
+        shared.counters.copied += count as u64;
+        Ok(Some((count, total)))
+    }
+}
+
+fn decode_items(mut bytes: &[u8]) -> Option<Vec<(Key, Item)>> {
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| <(Key, Item)>::deserialize(&mut bytes).ok()))
+        .collect()
+}

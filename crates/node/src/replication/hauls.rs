@@ -1,0 +1,248 @@
+//! Copies the parts of cells that this node mostly lacks, chunk by chunk.
+//!
+//! A neighbour that named a chunk holds nothing else in its range, so its scan may skip that range.
+//! The scans wait meanwhile, and then compare the rest. So a liar can slow this down, but hide nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use thistle_crypto::PublicKey;
+use thistle_overlay::Cell;
+use thistle_protocol::replication::{Chunk, Key};
+use thistle_protocol::{Time, position_of};
+
+use super::haul::{Haul, Outcome};
+use super::window::Window;
+use crate::Result;
+use crate::shared::Shared;
+
+/// Hauling stops at a chunk of which less than one item in this many was new.
+const LEAST_NEW_SHARE: usize = 8;
+/// It also stops at a range that has failed this often. The scans then copy that item by item.
+const MAX_FAILURES: u32 = 4;
+/// How many stored chunks a slow member can still be heard on.
+const LATE_CHUNKS: usize = 256;
+/// The most separate ranges that one neighbour's scan of one part may skip.
+const MAX_SKIPS: usize = 256;
+/// How long the scans have to use what the hauls found out.
+const MEMORY: Duration = Duration::from_secs(120);
+
+/// A range from above one key through another. `None` is the start and the end of the cell.
+type Range = (Option<Key>, Option<Key>);
+
+#[derive(Default)]
+struct Part {
+    /// Where the next chunk starts.
+    after: Option<Key>,
+    is_running: bool,
+    is_exhausted: bool,
+    failures: u32,
+    /// The members that agreed last time, which are the best sources.
+    agreeing: Vec<PublicKey>,
+    /// For each neighbour, the ranges in which all that it held is held here.
+    skips: BTreeMap<PublicKey, Vec<Range>>,
+}
+
+impl Part {
+    fn allow_skip(&mut self, peer: PublicKey, chunk: &Chunk) {
+        let ranges = self.skips.entry(peer).or_default();
+        let before = |range: &&mut Range| range.1.is_some() && range.1 == chunk.after;
+        if let Some(range) = ranges.iter_mut().rfind(before) {
+            range.1 = chunk.through;
+        } else if ranges.len() < MAX_SKIPS {
+            ranges.push((chunk.after, chunk.through));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Hauls {
+    parts: BTreeMap<Cell, Part>,
+    /// Running parts that wait for room in the window.
+    queue: VecDeque<Cell>,
+    /// Oldest first.
+    under_way: Vec<(Cell, Haul)>,
+    /// The last stored chunks, each with its question's id and the members that have yet to answer.
+    stored: VecDeque<(u64, Chunk, Vec<PublicKey>)>,
+    window: Window,
+    /// The last few sources that failed. A liar would, so they are asked only for digests.
+    passed: Vec<PublicKey>,
+    active_at: Time,
+    /// Some part has stopped since this was last taken.
+    pub has_ended: bool,
+}
+
+impl Hauls {
+    /// Starts on `cell` above `after`, unless that has been tried. Returns whether it is running.
+    pub fn start(&mut self, cell: Cell, after: Option<Key>) -> bool {
+        let is_new = !self.parts.contains_key(&cell);
+        let part = self.parts.entry(cell).or_default();
+        if !part.is_running && !part.is_exhausted && (is_new || after > part.after) {
+            (part.after, part.is_running, part.failures) = (after, true, 0);
+            self.queue.push_back(cell);
+        }
+        part.is_running
+    }
+
+    pub fn is_running_in(&self, cell: Cell) -> bool {
+        self.parts.iter().any(|(own, part)| part.is_running && own.intersection(cell).is_some())
+    }
+
+    /// Where a scan of `peer` that has reached `after` goes on, unless nothing is left of `cell`.
+    pub fn skip(
+        &self,
+        peer: &PublicKey,
+        cell: Cell,
+        mut after: Option<Key>,
+    ) -> Option<Option<Key>> {
+        let around = self.parts.iter().filter(|(own, _)| own.covers(cell));
+        for (start, end) in around.filter_map(|(_, part)| part.skips.get(peer)).flatten() {
+            if *start <= after {
+                after = after.max(Some((*end)?));
+            }
+        }
+        Some(after)
+    }
+
+    /// What `peer` has said is no use to scans that start from a later place in its log.
+    pub fn forget(&mut self, peer: &PublicKey) {
+        self.parts.values_mut().for_each(|part| drop(part.skips.remove(peer)));
+        for (_, haul) in self.under_way.iter_mut().filter(|(_, haul)| !haul.outdated.contains(peer))
+        {
+            haul.outdated.push(*peer);
+        }
+        self.stored.iter_mut().for_each(|(.., unheard)| unheard.retain(|member| member != peer));
+    }
+
+    /// Drops the work in cells that are no longer held, and what is too old to be of use.
+    pub fn keep_to(&mut self, now: Time, held: &[Cell]) {
+        let is_idle = self.queue.is_empty() && self.under_way.is_empty();
+        if is_idle && now - self.active_at >= MEMORY {
+            *self = Self { has_ended: self.has_ended, ..Self::default() };
+        }
+        let count = self.parts.len();
+        self.parts.retain(|cell, _| cell.without(held.iter().copied()).is_empty());
+        self.has_ended |= self.parts.len() < count;
+        self.queue.retain(|cell| self.parts.contains_key(cell));
+        self.under_way.retain(|(cell, _)| self.parts.contains_key(cell));
+        self.stored.retain(|(_, chunk, _)| self.parts.contains_key(&chunk.cell));
+    }
+
+    /// Returns whether the answer was to a question of this node's.
+    pub fn hear(
+        &mut self,
+        shared: &Shared,
+        from: PublicKey,
+        id: u64,
+        chunk: Chunk,
+        items: Option<Vec<u8>>,
+    ) -> bool {
+        if let Some((_, haul)) = self.under_way.iter_mut().find(|(_, haul)| haul.id == id) {
+            if haul.hear(shared.now, from, chunk, items) {
+                self.window.observe(from, shared.now - haul.asked_at);
+            }
+            return true;
+        }
+        let is_late = self.stored.iter().rev().any(|(asked, stored, unheard)| {
+            (*asked, *stored) == (id, chunk) && unheard.contains(&from)
+        });
+        if let Some(part) = self.parts.get_mut(&chunk.cell).filter(|_| is_late) {
+            part.allow_skip(from, &chunk);
+        }
+        is_late
+    }
+
+    /// Stores the oldest agreed chunk, and returns whether there was one.
+    pub fn store_next(&mut self, shared: &mut Shared, last_copied: &mut Time) -> Result<bool> {
+        let agreed = |(index, (_, haul)): (usize, &(Cell, Haul))| match haul.outcome(shared) {
+            Outcome::Agreed(chunk) => Some((index, chunk)),
+            _ => None,
+        };
+        let Some((index, chunk)) = self.under_way.iter().enumerate().find_map(agreed) else {
+            return Ok(false);
+        };
+        let (cell, mut haul) = self.under_way.remove(index);
+        let Some((new, total)) = haul.store(shared)? else {
+            self.fail(shared, cell, &haul);
+            return Ok(true);
+        };
+        if new > 0 {
+            *last_copied = shared.now;
+        }
+        let is_current = |member: &PublicKey| !haul.outdated.contains(member);
+        self.stored.push_back((haul.id, chunk, haul.unheard().filter(is_current).collect()));
+        self.stored.drain(..self.stored.len().saturating_sub(LATE_CHUNKS));
+        let part = self.parts.entry(cell).or_default();
+        for holder in haul.holders(chunk).filter(is_current) {
+            part.allow_skip(holder, &chunk);
+        }
+        (part.after, part.is_exhausted) = (chunk.through, chunk.through.is_none());
+        (part.agreeing, part.failures) = (haul.holders(chunk).collect(), 0);
+        self.go_on(cell, chunk.through.is_some() && new * LEAST_NEW_SHARE >= total);
+        Ok(true)
+    }
+
+    fn fail(&mut self, shared: &Shared, cell: Cell, haul: &Haul) {
+        self.passed.retain(|source| *source != haul.source);
+        self.passed.insert(0, haul.source);
+        self.passed.truncate(shared.network.quorum().faults());
+        let part = self.parts.entry(cell).or_default();
+        (part.agreeing, part.failures) = (haul.most_alike(), part.failures + 1);
+        let is_hopeful = part.failures < MAX_FAILURES;
+        self.go_on(cell, is_hopeful);
+    }
+
+    fn go_on(&mut self, cell: Cell, is_running: bool) {
+        self.parts.entry(cell).or_default().is_running = is_running;
+        self.queue.extend(is_running.then_some(cell));
+        self.has_ended |= !is_running;
+    }
+
+    /// Asks again where answers are missing, and fills the window.
+    pub fn advance(&mut self, shared: &mut Shared) {
+        let has_failed = |(_, haul): &mut (Cell, Haul)| match haul.outcome(shared) {
+            Outcome::Waiting(_) | Outcome::Agreed(_) => false,
+            Outcome::Late => !haul.ask(shared),
+            Outcome::Disputed => true,
+        };
+        for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
+            self.fail(shared, cell, &haul);
+        }
+        while self.under_way.len() < self.window.chunks()
+            && let Some(cell) = self.queue.pop_front()
+        {
+            self.active_at = shared.now;
+            match self.next_haul(shared, cell) {
+                Some(haul) => self.under_way.push((cell, haul)),
+                None => self.go_on(cell, false),
+            }
+        }
+    }
+
+    fn next_haul(&self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
+        let part = self.parts.get(&cell)?;
+        let position = part.after.and_then(|key| cell.next_from(position_of(&key.address)));
+        let size = shared.network.quorum().size();
+        let group = shared.roster().nearest(position.unwrap_or(cell.first()), size);
+        let is_asked =
+            |key: &PublicKey| *key != shared.key && !shared.membership.is_silent(shared.now, key);
+        let mut members = Vec::from_iter(group.iter().map(|seat| seat.key).filter(is_asked));
+        members.shuffle(&mut shared.rng);
+        // A slow source has more chunks under way, and so is given fewer.
+        let source = *members.iter().min_by_key(|member| {
+            let load = self.under_way.iter().filter(|(_, haul)| haul.source == **member).count();
+            (self.passed.contains(member), !part.agreeing.contains(member), load)
+        })?;
+        Some(Haul::start(shared, (cell, part.after), &members, source))
+    }
+
+    pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
+        let due = |(_, haul): &(Cell, Haul)| match haul.outcome(shared) {
+            Outcome::Waiting(due) => due,
+            Outcome::Agreed(_) => shared.pacer.free_at(),
+            Outcome::Late | Outcome::Disputed => shared.now,
+        };
+        self.under_way.iter().map(due).chain(self.has_ended.then_some(shared.now)).min()
+    }
+}

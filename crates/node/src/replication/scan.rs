@@ -1,0 +1,103 @@
+//! Comparing a cell with one neighbour's copy of it, range by range.
+
+use thistle_crypto::{Hash, hash};
+use thistle_overlay::Cell;
+use thistle_protocol::limits::MAX_PAGE_ENTRIES;
+use thistle_protocol::replication::{Chunk, Entry, Key, Query};
+
+use super::hauls::Hauls;
+use crate::Result;
+use crate::shared::Shared;
+
+/// A long cell is copied in parts, since one stream of pages mostly waits for round trips.
+const PART_BITS: usize = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Extent {
+    /// A cell that may turn out long.
+    Whole,
+    Part,
+    /// Only through this key: a chunk in the neighbour's log, which this node may lack.
+    Chunk(Option<Key>),
+}
+
+/// What is left to compare: the items of `cell` above `after`.
+#[derive(Clone, Copy)]
+pub(super) struct Scan {
+    pub cell: Cell,
+    pub after: Option<Key>,
+    pub extent: Extent,
+}
+
+pub(super) fn digest(entries: &[Entry]) -> Hash {
+    hash("thistle/range", &entries)
+}
+
+impl Scan {
+    pub fn of_chunk(chunk: &Chunk) -> Self {
+        Self { cell: chunk.cell, after: chunk.after, extent: Extent::Chunk(chunk.through) }
+    }
+
+    pub fn is_of_chunk(&self) -> bool {
+        matches!(self.extent, Extent::Chunk(_))
+    }
+
+    fn end(&self) -> Option<Key> {
+        match self.extent {
+            Extent::Chunk(through) => through,
+            Extent::Whole | Extent::Part => None,
+        }
+    }
+
+    /// What is left once all is compared through `through`.
+    pub fn beyond(self, through: Option<Key>) -> Option<Self> {
+        let is_left = through.is_some() && self.end().is_none_or(|end| through < Some(end));
+        is_left.then_some(Self { after: through, ..self })
+    }
+
+    /// Grows to take in the chunk that follows, and returns whether `next` is that.
+    pub fn join(&mut self, next: Self) -> bool {
+        let follows = self.cell == next.cell && next.after.is_some() && self.end() == next.after;
+        if follows {
+            self.extent = next.extent;
+        }
+        follows
+    }
+
+    /// Its pieces in the cells `held`.
+    pub fn within(self, held: &[Cell]) -> impl Iterator<Item = Self> {
+        held.iter()
+            .filter_map(move |cell| Some(Self { cell: cell.intersection(self.cell)?, ..self }))
+    }
+
+    /// Itself, or the parts of a whole cell, divided by its first free bits.
+    pub fn parts(self) -> Vec<Self> {
+        if self.extent != Extent::Whole {
+            return vec![self];
+        }
+        let halves = |cell: Cell, bit: u64| {
+            [0, bit].into_iter().filter_map(move |value| cell.intersection(Cell::new(bit, value)))
+        };
+        let is_free = |bit: &u64| halves(self.cell, *bit).count() == 2;
+        let free_bits = (0..64).rev().map(|index| 1 << index).filter(is_free);
+        let cells = free_bits.take(PART_BITS).fold(vec![self.cell], |parts, bit| {
+            parts.into_iter().flat_map(|part| halves(part, bit)).collect()
+        });
+        cells.into_iter().map(|cell| Self { cell, extent: Extent::Part, ..self }).collect()
+    }
+
+    /// Has the rest copied in chunks, and returns whether that is under way. The cell of a logged
+    /// chunk is the neighbour's choice, so it starts nothing.
+    pub fn haul(self, hauls: &mut Hauls) -> bool {
+        let parts = self.parts().into_iter().filter(|part| !part.is_of_chunk());
+        parts.filter(|part| hauls.start(part.cell, part.after)).count() > 0
+    }
+
+    /// The question about its next range.
+    pub fn query(self, shared: &mut Shared) -> Result<Query> {
+        let Self { cell, after, .. } = self;
+        let (own, until) = shared.records.list(cell, after, self.end(), MAX_PAGE_ENTRIES)?;
+        shared.pacer.charge(shared.now, own.len() + 1);
+        Ok(Query::Range { cell, after, until, digest: digest(&own) })
+    }
+}

@@ -1,0 +1,62 @@
+//! How many chunks may be on their way: enough to fill the path, and few enough to queue little.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use thistle_crypto::PublicKey;
+
+/// The chunks that may stand in a queue. At 100 Mbit/s each delays a payment by 4 ms.
+const QUEUED: f64 = 3.0;
+/// Lets the window grow although a busy source answers somewhat late.
+const HEADROOM: f64 = 1.2;
+/// About 3 MB, which a socket's buffer holds.
+const MOST: f64 = 64.0;
+
+pub(super) struct Window {
+    chunks: f64,
+    /// The quickest answer of each source.
+    quickest: BTreeMap<PublicKey, Duration>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { chunks: QUEUED, quickest: BTreeMap::new() }
+    }
+}
+
+impl Window {
+    pub fn chunks(&self) -> usize {
+        self.chunks as usize
+    }
+
+    /// Moves toward what the path would carry without the time that this chunk spent in queues.
+    pub fn observe(&mut self, source: PublicKey, delay: Duration) {
+        let delay = delay.max(Duration::from_micros(1));
+        let quickest = self.quickest.entry(source).or_insert(delay);
+        *quickest = delay.min(*quickest);
+        let goal = HEADROOM * self.chunks * quickest.div_duration_f64(delay) + QUEUED;
+        self.chunks = MOST.min(self.chunks + (goal - self.chunks) / self.chunks);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window on a path that takes `chunk_ms` to carry each chunk.
+    fn settled(round_trip_ms: f64, chunk_ms: f64) -> usize {
+        let mut window = Window::default();
+        for _ in 0..5000 {
+            let delay_ms = (round_trip_ms + chunk_ms).max(window.chunks() as f64 * chunk_ms);
+            window.observe(PublicKey([1; 32]), Duration::from_secs_f64(delay_ms / 1000.0));
+        }
+        window.chunks()
+    }
+
+    #[test]
+    fn it_fills_a_long_path_and_queues_little_on_a_narrow_one() {
+        assert_eq!(settled(80.0, 0.4), MOST as usize);
+        assert!((21..=29).contains(&settled(80.0, 4.0)));
+        assert!(settled(0.0, 4.0) <= 8);
+    }
+}
