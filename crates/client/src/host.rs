@@ -6,8 +6,9 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Time};
+use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time};
 
+use crate::accuse::Evidence;
 use crate::executor::Executor;
 use crate::gate::Gates;
 use crate::links::{Delivery, Links};
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub links: RefCell<Links>,
     pub random: RefCell<ChaCha20Rng>,
     pub signatures: RefCell<Signatures>,
+    pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
     pub gates: RefCell<Gates>,
     pub watches: Cell<u32>,
@@ -62,6 +64,7 @@ impl Host {
             links: RefCell::new(Links::new(ChaCha8Rng::from_rng(&mut random))),
             random: RefCell::new(random),
             signatures: RefCell::default(),
+            evidence: RefCell::default(),
             prices: RefCell::default(),
             gates: RefCell::default(),
             watches: Cell::new(0),
@@ -105,6 +108,11 @@ impl Machine for Host {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         self.client.shared.executor.set_now(now);
         if let Message::Reply { id, group, body } = message {
+            if let Reply::Acknowledged(acknowledgement) = &body
+                && acknowledgement.signer == from.key
+            {
+                self.client.witness(acknowledgement);
+            }
             let delivery = Delivery { call: id, group, reply: body };
             self.client.links().receive(self.client.now(), &from.key, delivery);
         }

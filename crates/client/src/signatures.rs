@@ -3,24 +3,22 @@
 
 use std::collections::HashSet;
 
-use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
+use thistle_crypto::{Claim, verify_batch};
 
 /// Signatures in each of two generations: about a second's worth for the busiest host.
 const GENERATION_SIGNATURES: usize = 4096;
 
-type Item = (PublicKey, Hash, Signature);
-
 #[derive(Default)]
 pub(crate) struct Signatures {
-    young: HashSet<Item>,
-    old: HashSet<Item>,
+    young: HashSet<Claim>,
+    old: HashSet<Claim>,
 }
 
 impl Signatures {
     /// The items that are forged.
-    pub fn forged(&mut self, items: impl IntoIterator<Item = Item>) -> Vec<Item> {
-        let is_new = |item: &Item| !self.young.contains(item) && !self.old.contains(item);
-        let new: Vec<Item> = items.into_iter().filter(is_new).collect();
+    pub fn forged(&mut self, items: impl IntoIterator<Item = Claim>) -> Vec<Claim> {
+        let is_new = |item: &Claim| !self.young.contains(item) && !self.old.contains(item);
+        let new: Vec<Claim> = items.into_iter().filter(is_new).collect();
         let mut forged = Vec::new();
         for (item, is_good) in new.iter().zip(verify_batch(&new)) {
             if !is_good {
@@ -32,7 +30,7 @@ impl Signatures {
         forged
     }
 
-    pub fn is_good(&mut self, item: Item) -> bool {
+    pub fn is_good(&mut self, item: Claim) -> bool {
         self.forged([item]).is_empty()
     }
 }

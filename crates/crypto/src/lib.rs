@@ -13,4 +13,4 @@ mod verify;
 pub use bytes::{Hash, ParseHexError, PublicKey, Signature};
 pub use hashing::hash;
 pub use keys::SecretKey;
-pub use verify::verify_batch;
+pub use verify::{Claim, verify_batch};

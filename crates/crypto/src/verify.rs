@@ -7,6 +7,9 @@ use rand_chacha::{ChaCha8Rng, rand_core::SeedableRng};
 
 use crate::{Hash, PublicKey, Signature, hash};
 
+/// That this key made this signature of this digest.
+pub type Claim = (PublicKey, Hash, Signature);
+
 impl PublicKey {
     /// Whether `signature` is this key's signature of `digest`.
     #[must_use]
@@ -18,14 +21,14 @@ impl PublicKey {
 /// The verdict of [`PublicKey::verify`] for each item, at about half the cost when all are good.
 ///
 /// A batch with a bad item is checked again one by one, so forgeries cost at most one wasted batch.
-pub fn verify_batch(items: &[(PublicKey, Hash, Signature)]) -> Vec<bool> {
+pub fn verify_batch(items: &[Claim]) -> Vec<bool> {
     if items.len() > 1 && all_verify(items) {
         return vec![true; items.len()];
     }
     items.iter().map(|(key, digest, signature)| key.verify(digest, signature)).collect()
 }
 
-fn all_verify(items: &[(PublicKey, Hash, Signature)]) -> bool {
+fn all_verify(items: &[Claim]) -> bool {
     let mut verifier = batch::Verifier::new();
     for (key, digest, signature) in items {
         verifier.queue(item(key, digest, signature));

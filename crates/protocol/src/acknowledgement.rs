@@ -89,6 +89,13 @@ impl Acknowledgement {
         root_digest(network, self.stage, root)
     }
 
+    /// Whether the two, if they verify, show one incarnation choosing two spends of one key.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        (self.signer, self.stage) == (other.signer, other.stage)
+            && self.statement.address == other.statement.address
+            && self.statement.tx != other.statement.tx
+    }
+
     /// Whether `signer` signed this.
     pub fn verify(&self, network: NetworkId) -> bool {
         self.signer.verify(&self.digest(network), &self.signature)

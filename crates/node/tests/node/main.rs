@@ -1,5 +1,6 @@
 //! Scripted cases for one rule of the node each, on a virtual network.
 
+mod accusing;
 mod copying;
 mod inboxes;
 mod kept;

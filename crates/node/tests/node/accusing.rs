@@ -1,0 +1,64 @@
+//! A member that acknowledges two spends of one key loses its place.
+
+use thistle_liar::{Plot, Tactic};
+use thistle_overlay::Stage;
+use thistle_protocol::{Acknowledgement, Message, Reply, Request, Statement};
+use thistle_world::{Id, Verdict, World};
+
+use crate::{SOON, Scene};
+
+fn is_founder(world: &World, node: Id) -> bool {
+    world.roster().get(&world.peer(node).key).unwrap().stage == Stage::FOUNDER
+}
+
+#[test]
+fn a_client_that_gets_both_acknowledgements_has_the_liar_evicted_and_nobody_else() {
+    let mut scene = Scene::new(20);
+    let [first, second] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let liar = scene.world.group(first.address())[2];
+    let plot = Plot::new(1, vec![scene.world.secret(liar).clone()]);
+    scene.world.corrupt(liar, plot.only(Tactic::Deny));
+    scene.write(&first).unwrap();
+    scene.world.run_for(SOON);
+    assert!(is_founder(&scene.world, liar));
+    scene.write(&second).unwrap_err();
+    assert!(scene.world.run_until(SOON, |world| !is_founder(world, liar)));
+    scene.world.run_for(SOON);
+    let mut others = scene.world.nodes().into_iter().filter(|node| *node != liar);
+    assert!(others.all(|node| is_founder(&scene.world, node)));
+}
+
+#[test]
+fn acknowledgements_that_prove_nothing_evict_nobody() {
+    let mut scene = Scene::new(20);
+    let spends = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let group = scene.world.group(spends[0].address());
+    let sign = |spend: &thistle_money::Spend, stage| {
+        let (address, tx) = (spend.address(), spend.signed().unwrap().tx);
+        let statement = Statement { address, tx, group: thistle_overlay::GroupId::NONE };
+        let (network, secret) = (scene.world.network().id(), scene.world.secret(group[0]));
+        Acknowledgement::sign_all(network, secret, stage, &[statement]).remove(0)
+    };
+    let first = sign(&spends[0], Stage::FOUNDER);
+    let forged = Acknowledgement { signature: first.signature, ..sign(&spends[1], Stage::FOUNDER) };
+    let reborn = sign(&spends[1], Stage::FOUNDER.next(1).unwrap());
+    let elsewhere = sign(&scene.world.purse(1).pay(102).0, Stage::FOUNDER);
+    let pairs = [first.clone(), forged, reborn, elsewhere].map(|other| [first.clone(), other]);
+
+    let silence = scene.world.filter(|envelope| {
+        assert!(!matches!(envelope.message, Message::Request { body: Request::Accuse(_), .. }));
+        Verdict::Pass
+    });
+    for acknowledgement in pairs.iter().flatten() {
+        let body = Reply::Acknowledged(Box::new(acknowledgement.clone()));
+        let reply = Message::Reply { id: 1, group: acknowledgement.statement.group, body };
+        scene.world.send(group[0], scene.client, reply);
+        scene.world.run_for(SOON);
+    }
+    scene.world.lift(silence);
+    for pair in pairs {
+        assert_eq!(scene.ask(group[1], Request::Accuse(Box::new(pair))), Reply::Done);
+    }
+    scene.world.run_for(SOON);
+    assert!(is_founder(&scene.world, group[0]));
+}
