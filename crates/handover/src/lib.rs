@@ -159,6 +159,12 @@ impl Handover {
         has_changed
     }
 
+    /// Whether [`Self::follow`] may be skipped when only the seat at `changed` has changed. In a
+    /// large fleet that is so of nearly every fact.
+    pub fn is_far(&self, roster: &Roster, changed: Position) -> bool {
+        self.territory.is_far(roster, changed)
+    }
+
     /// Says that more has been copied, which may be what a cell waits for.
     pub fn copies_grew(&mut self) {
         self.asking.reconsider();

@@ -244,6 +244,17 @@ impl Territory {
         true
     }
 
+    /// Whether a change of the seat at `changed` leaves the layout as it is. It does if no view
+    /// holds the seat, and all prefixes by which [`Self::plan`] could reach it have members to spare.
+    pub fn is_far(&self, roster: &Roster, changed: Position) -> bool {
+        self.layout.as_ref().is_some_and(|Layout { me, zones, .. }| {
+            let shared_bits = me.position.distance(changed).leading_zeros() as u8;
+            let around = roster.live_under(Prefix::of(changed, shared_bits + ASKED_BITS));
+            around.len() > FEW_GROUPS * roster.quorum().size() + 1
+                && zones.keys().all(|zone| !zone.widened(1).contains(changed))
+        })
+    }
+
     fn plan(&self, roster: &Roster, me: Me, asked: impl IntoIterator<Item = Prefix>) -> Layout {
         let stage = roster.at(me.position).map(|seat| seat.stage);
         let left = stage.filter(|stage| me.is_retiring && !stage.is_live());

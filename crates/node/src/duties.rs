@@ -72,6 +72,13 @@ impl Duties {
         let is_moved = before.is_none_or(|(earlier, _)| earlier != standing);
         self.stirred.roster = true;
         self.stirred.seals |= is_moved;
+        if let Some((handover, (_, version))) = shared.handover.as_ref().zip(before)
+            && let Some(changed) = shared.roster().sole_change_since(version)
+            && !is_moved
+            && handover.is_far(shared.roster(), changed)
+        {
+            return Ok(());
+        }
         let Standing::Placed { position, life, since, retiring } = standing else {
             save_handover(shared);
             (shared.handover, self.me) = (None, None);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use thistle_crypto::PublicKey;
 
-use crate::seats::{Seats, Share, under};
+use crate::seats::{Seats, Share, place, under};
 use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Stage, View, Zone};
 
 /// How many changes a roster remembers, in order to know past groups. At 40,000 nodes and 3% churn
@@ -24,13 +24,21 @@ pub struct Roster {
     /// Oldest first: a seat's position, and its stage before a change.
     changes: VecDeque<(Position, Stage)>,
     version: u64,
+    last_changed: Position,
 }
 
 impl Roster {
     /// A roster of `seats`, with no past. Of two seats at one position the later stage counts.
     pub fn new(quorum: Quorum, seats: impl IntoIterator<Item = Seat>) -> Self {
         let seats = Arc::new(Seats::new(seats.into_iter().collect()));
-        Self { quorum, seats, share: None, changes: VecDeque::new(), version: 0 }
+        Self {
+            quorum,
+            seats,
+            share: None,
+            changes: VecDeque::new(),
+            version: 0,
+            last_changed: Position(0),
+        }
     }
 
     /// From now on this roster and its clones share memory with equal ones in `pool`. Nothing else
@@ -47,6 +55,11 @@ impl Roster {
     /// Grows with every change, of a stage or of an address.
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// Where the one change since `version` lies, if there has been just one.
+    pub fn sole_change_since(&self, version: u64) -> Option<Position> {
+        (self.version == version + 1).then_some(self.last_changed)
     }
 
     /// Adopts a fact, and returns whether it was new. A known seat keeps its address. A fact that
@@ -80,7 +93,7 @@ impl Roster {
             Some(share) => share.put(&mut self.seats, seat),
             None => Arc::make_mut(&mut self.seats).put(seat),
         }
-        self.version += 1;
+        (self.version, self.last_changed) = (self.version + 1, seat.position);
     }
 
     /// The seat of `key`, live or not.
@@ -111,7 +124,7 @@ impl Roster {
     /// The longest prefix of `position` that holds `count` live members, or the root.
     fn enclosing(&self, position: Position, count: usize) -> (Prefix, &[Seat]) {
         // The members under a prefix are a run, which touches the place where `position` would be.
-        let place = self.seats.live.partition_point(|seat| seat.position < position);
+        let place = place(&self.seats.live, position);
         let near = &self.seats.live
             [place.saturating_sub(count)..self.seats.live.len().min(place.saturating_add(count))];
         let shared_bits =

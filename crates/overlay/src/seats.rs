@@ -20,13 +20,48 @@ fn key_order(key: &PublicKey) -> Position {
     Position::of(&Hash(key.0))
 }
 
+/// How many of `sorted` lie before `target`. Positions are spread evenly, so it guesses the place,
+/// and touches a few cache lines where halving would touch sixteen. Clusters cost only that again.
+fn count_before<T>(sorted: &[T], target: Position, position: impl Fn(&T) -> Position) -> usize {
+    let is_before = |item: &T| position(item) < target;
+    let (mut start, mut end) = (0, sorted.len());
+    if sorted.len() > 64 {
+        let scaled = |at: Position| ((u128::from(at.0) * sorted.len() as u128) >> 64) as usize;
+        let (mut guess, mut reach) = (scaled(target), 2);
+        for _ in 0..2 {
+            let shifted = (guess + scaled(target)).saturating_sub(scaled(position(&sorted[guess])));
+            guess = shifted.min(sorted.len() - 1);
+        }
+        loop {
+            (start, end) = (guess.saturating_sub(reach), sorted.len().min(guess + reach));
+            if (start == 0 || is_before(&sorted[start])) && !sorted.get(end).is_some_and(is_before)
+            {
+                break;
+            }
+            reach *= 4;
+        }
+    }
+    start + sorted[start..end].partition_point(is_before)
+}
+
+/// Where a seat at `position` is or would be.
+pub(crate) fn place(seats: &[Seat], position: Position) -> usize {
+    count_before(seats, position, |seat| seat.position)
+}
+
 pub(crate) fn under(seats: &[Seat], prefix: Prefix) -> &[Seat] {
-    let start = seats.partition_point(|seat| seat.position < prefix.first());
-    &seats[start..seats.partition_point(|seat| seat.position <= prefix.last())]
+    let end =
+        prefix.last().0.checked_add(1).map_or(seats.len(), |next| place(seats, Position(next)));
+    &seats[place(seats, prefix.first())..end]
 }
 
 fn find(seats: &[Seat], position: Position) -> Result<usize, usize> {
-    seats.binary_search_by_key(&position, |seat| seat.position)
+    let index = place(seats, position);
+    if seats.get(index).is_some_and(|seat| seat.position == position) {
+        Ok(index)
+    } else {
+        Err(index)
+    }
 }
 
 impl Seats {
@@ -44,7 +79,7 @@ impl Seats {
 
     pub fn get(&self, key: &PublicKey) -> Option<&Seat> {
         let order = key_order(key);
-        let start = self.by_key.partition_point(|(other, _)| *other < order);
+        let start = count_before(&self.by_key, order, |(other, _)| *other);
         let candidates = self.by_key[start..].iter().take_while(|(other, _)| *other == order);
         candidates.filter_map(|(_, position)| self.at(*position)).find(|seat| seat.key == *key)
     }

@@ -83,6 +83,18 @@ proptest! {
     }
 
     #[test]
+    fn lookups_find_what_a_scan_does_however_seats_cluster(
+        nodes in prop::collection::btree_set(position(), 60..300),
+        (address, shift, depth) in (position(), 0..3u32, 0..=64u8),
+    ) {
+        let roster = Roster::new(Quorum::default(), nodes.iter().map(|node| seat(node >> shift)));
+        let prefix = Prefix::of(Position(address), depth);
+        let inside = roster.live().iter().filter(|seat| prefix.contains(seat.position));
+        prop_assert!(roster.live_under(prefix).iter().eq(inside));
+        prop_assert!(roster.live().iter().all(|seat| roster.get(&seat.key) == Some(seat)));
+    }
+
+    #[test]
     fn zones_divide_the_space(nodes in positions()) {
         let roster = Roster::new(Quorum::default(), nodes.into_iter().map(seat));
         let zones = roster.zones_over(Cell::ALL);

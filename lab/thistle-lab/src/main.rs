@@ -16,6 +16,10 @@ use clap::Parser;
 use serde::Serialize;
 use thistle_lab::trace;
 
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Load, faults and checks for Thistle networks.
 ///
 /// Each command but `trace` prints one JSON report as its last line. The exit code is 1 if a promise

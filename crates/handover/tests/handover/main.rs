@@ -2,6 +2,7 @@
 //! real gossip would hide.
 
 mod cases;
+mod far;
 mod node;
 mod search;
 mod world;

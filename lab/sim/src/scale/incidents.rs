@@ -65,10 +65,6 @@ async fn insist(client: Client, spend: Spend, after: Duration) {
 }
 
 impl Town {
-    fn up_to(&mut self, longest: Duration) -> Duration {
-        longest.mul_f64(self.random.random())
-    }
-
     fn note_fault(&mut self, world: &World, kind: FaultKind, id: Id) {
         let (at_us, nodes) = (world.now().as_micros() as u64, vec![world.peer(id).key]);
         self.diary.borrow_mut().events.push(Event::Fault { at_us, kind, nodes });

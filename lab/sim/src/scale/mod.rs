@@ -35,8 +35,8 @@ const PEAK_PAYMENTS_PER_NODE_S: f64 = 0.15;
 const NODES_PER_WALLET: u32 = 5;
 /// The share of the fleet that is replaced in an hour.
 const CHURN_PER_HOUR: f64 = 0.03;
-/// Long enough for every node to seal, and every wallet to prepare its coins.
-const WARM_UP: Duration = Duration::from_secs(30);
+/// Long enough for every wallet to go online, and to have settled into its slowest renewals.
+const WARM_UP: Duration = Duration::from_secs(90);
 /// Whole rounds of all periodic work.
 const CALM: Duration = Duration::from_secs(60);
 /// Long enough for neighbours to have compared what a burst wrote.

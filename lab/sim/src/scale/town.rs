@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_client::Task;
 use thistle_crypto::hash;
@@ -19,8 +19,14 @@ use thistle_world::{Id, Script, World};
 use super::costs::{Counts, count};
 use super::incidents::{Incident, Undoing};
 
+/// The times between two polls of a quiet neighbour, and between two renewals of a watch.
+const NODES_START_WITHIN: Duration = Duration::from_secs(6);
+const WALLETS_START_WITHIN: Duration = Duration::from_secs(30);
+
 #[derive(Clone)]
 pub enum Order {
+    Start(Id),
+    GoOnline(usize),
     /// One token from the town's wallet at this index.
     Pay {
         number: usize,
@@ -95,10 +101,9 @@ impl Town {
                     diary.arrivals.push((payment, Duration::from_micros(at_us)));
                 }
             });
-            wallet.go_online();
             (number, wallet)
         };
-        Self {
+        let mut town = Self {
             number,
             random: ChaCha8Rng::from_seed(hash("thistle/town", &(seed, number as u64)).0),
             client,
@@ -112,7 +117,22 @@ impl Town {
             errands: Vec::new(),
             troubled: BTreeMap::new(),
             leavers: Vec::new(),
+        };
+        // Machines that started together would do their periodic work together.
+        for id in world.nodes() {
+            world.pause(id);
+            let due = town.up_to(NODES_START_WITHIN);
+            town.plan(due, Order::Start(id));
         }
+        for wallet in 0..town.wallets.len() {
+            let due = NODES_START_WITHIN + town.up_to(WALLETS_START_WITHIN);
+            town.plan(due, Order::GoOnline(wallet));
+        }
+        town
+    }
+
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
+        longest.mul_f64(self.random.random())
     }
 
     pub fn addresses(&self) -> Vec<WalletAddress> {
@@ -135,6 +155,8 @@ impl Script for Town {
     fn act(&mut self, world: &mut World) {
         while let Some(next) = self.orders.first_entry().filter(|it| it.key().0 <= world.now()) {
             match next.remove() {
+                Order::Start(id) => world.resume(id),
+                Order::GoOnline(wallet) => self.wallets[wallet].1.go_online(),
                 Order::Pay { number, wallet, to } => {
                     let (wallet, mut payment) =
                         (self.wallets[wallet].1.clone(), Payment::to(to, Amount::TOKEN));
