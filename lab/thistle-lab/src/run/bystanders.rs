@@ -66,7 +66,8 @@ impl Floods {
     pub fn of(game: &Game, score: &Score, final_wait: impl Fn(usize) -> Duration) -> Option<Self> {
         let (trace, roster, parents) = (&game.trace, game.fleet.roster(), game.saved.parents());
         let due_in = |span: &Range<Duration>| {
-            let first = |at| trace.payments.partition_point(|payment| payment.at < at);
+            let offered = &trace.payments[..score.payments.len()];
+            let first = |at| offered.partition_point(|payment| payment.at < at);
             first(span.start)..first(span.end)
         };
         let waits = |indices: &mut dyn Iterator<Item = usize>| {
@@ -99,7 +100,7 @@ impl Floods {
             trace.floods.iter().all(|it| !(it.at..it.at + it.length + AFTERMATH).contains(&at))
         };
         (!trace.floods.is_empty()).then(|| Self {
-            final_ms_between_floods: waits(&mut (0..trace.payments.len()).filter(is_calm)),
+            final_ms_between_floods: waits(&mut (0..score.payments.len()).filter(is_calm)),
             floods: harms.collect(),
         })
     }

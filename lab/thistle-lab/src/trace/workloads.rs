@@ -93,7 +93,7 @@ impl Workload {
         match self {
             Self::Churn => (500, 600),
             Self::Peak => (1000, 60),
-            Self::Collective => (2800, 600),
+            Self::Collective => (3000, 600),
             Self::Breathe => (100, 240),
             Self::Storm => (200, 90),
             Self::Flood => (200, 60),
@@ -130,10 +130,7 @@ impl Workload {
     fn add_faults(self, trace: &mut Generator) {
         match self {
             Self::Calm | Self::Market | Self::Cold | Self::Payouts | Self::Chain | Self::Surge => {}
-            Self::Collective => {
-                trace.fault(0, Lie, 0.01);
-                trace.churn(0.03 / 240.0, 15_000);
-            }
+            Self::Collective => trace.fault(0, Lie, 0.01),
             Self::Crashes => {
                 trace.outage([15, 45], Kill, TWO_OF_SEVEN);
                 trace.outage([60, 90], Pause, TWO_OF_SEVEN);
@@ -216,15 +213,18 @@ fn collective(trace: &mut Generator, rate: u64) {
         ("ramp", 50, 1),
         ("hold", 100, 30),
         ("step", 150, 1),
-        ("step", 220, 3),
-        ("step", 290, 2),
-        ("step", 380, 2),
+        ("step", 210, 3),
+        ("step", 270, 2),
+        ("step", 350, 2),
     ] {
         let (per_second, until_ms) = (rate * percent / 100, at_ms + hold_ms * thirtieths / 30);
         trace.stage(at_ms, format!("{name} {per_second}/s"));
         trace.market(per_second as f64, at_ms, until_ms, 0.01);
         at_ms = until_ms;
     }
+    // Churn stops before the last steps, or the run would end with a wait for an eviction.
+    trace.length_ms = hold_ms * 35 / 30;
+    trace.churn(0.03 / 240.0, 15_000);
     trace.length_ms = at_ms;
     trace.lose_machine(hold_ms * 2 / 5, hold_ms * 3 / 5);
     trace.payouts((rate as usize / 5).max(2), 30_000);
