@@ -84,7 +84,8 @@ impl Store for MemoryStore {
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: Vec<u8>) {
-        self.exclusive().write(table, key, Some(value));
+        // A copy has no spare room. An encoder leaves a kilobyte, which is most of a small wallet.
+        self.exclusive().write(table, key, Some(value.as_slice().to_vec()));
     }
 
     fn delete(&mut self, table: Table, key: &[u8]) {
