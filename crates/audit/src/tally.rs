@@ -28,7 +28,9 @@ impl Walker {
                     Effect::Pay(outputs) => {
                         count_outputs(&cache, &inputs, &outputs, &entry.spent, audit)?
                     }
-                    Effect::Ticket(_) => add(&mut audit.tickets, inputs[0].amount),
+                    Effect::Ticket(_) | Effect::Draw(..) => {
+                        add(&mut audit.tickets, inputs[0].amount)
+                    }
                 }
             }
         }

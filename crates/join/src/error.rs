@@ -1,5 +1,6 @@
 //! Why a join stopped. An unreachable network is no error: the join waits for it.
 
+use thistle_client::Error;
 use thistle_store::StoreError;
 use thistle_ticket::AdmissionError;
 use thistle_wallet::SendError;
@@ -10,6 +11,12 @@ pub enum JoinError {
     /// The wallet did not pay the price.
     #[error("the ticket's price was not paid: {0}")]
     Payment(#[from] SendError),
+    /// Another wallet may have paid, and only it can tell.
+    #[error(
+        "this join was begun with another wallet, which may have paid. Nothing was paid now: join \
+         again with that wallet, or one restored from its seed words"
+    )]
+    OtherWallet,
     /// Progress could not be read or recorded.
     #[error("{0}. Repair that and join again: what was paid is not paid twice")]
     Store(#[from] StoreError),
@@ -26,5 +33,13 @@ pub enum JoinError {
     Unfit(#[from] AdmissionError),
     /// The ticket's group will never save it.
     #[error("the network will not take the ticket: {0}. Start again with a new key")]
-    Rejected(thistle_client::Error),
+    Rejected(Error),
+}
+
+/// `None` for a failure that may pass.
+pub(crate) fn unless_final<T>(result: Result<T, Error>) -> Result<Option<T>, JoinError> {
+    match result {
+        Err(error) if error.is_final() => Err(JoinError::Rejected(error)),
+        result => Ok(result.ok()),
+    }
 }

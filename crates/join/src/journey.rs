@@ -1,16 +1,20 @@
-//! The steps of a join, each recorded before the next begins.
+//! The steps of a join. Each starts from what the network shows, so any can be the first.
 
 use std::{fmt, time::Duration};
 
-use thistle_client::{Client, Decision, Error, Located, Peeked, Reading};
+use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
-use thistle_money::{Input, OneTimeKey, Origin};
+use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, TxId};
+use thistle_protocol::{Peer, Refusal};
 use thistle_store::Store;
-use thistle_ticket::{Admission, AdmissionError, Opening, check_coin};
-use thistle_wallet::{Payee, Payment, Recipient, Wallet};
+use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin};
+use thistle_wallet::Wallet;
 
 use crate::{
     JoinError,
+    error::unless_final,
+    orders::Orders,
+    paying::pay,
     progress::{Funds, Order, Progress},
     rounds,
 };
@@ -18,6 +22,11 @@ use crate::{
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
 /// that much longer, as liars may have answered in the place of slow honest members.
 const GRACE: Duration = Duration::from_millis(400);
+/// The wait before a stale ticket is replaced. If any member has it, the others have copied it by
+/// then, and it is finished instead: a second signature would burn it.
+const COPYING: Duration = Duration::from_secs(15);
+/// How long a burnt key is watched for a ticket that was saved first.
+const MARKING: Duration = Duration::from_secs(120);
 
 /// What a join is doing. A step is reported again each time it is retried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +55,6 @@ impl fmt::Display for Step {
 /// Buys a seat for the node key `secret` with money from `wallet`, or resumes doing so.
 ///
 /// It waits for as long as the network is unavailable. Progress is kept in table 63 of `store`.
-/// Start the node soon: an admission is accepted only while `f+1` of its dealers share a group.
 pub async fn join(
     client: &Client,
     wallet: &Wallet,
@@ -54,8 +62,9 @@ pub async fn join(
     store: &mut dyn Store,
     mut report: impl FnMut(Step),
 ) -> Result<Admission, JoinError> {
-    let journey = Journey { client, secret, store, report: &mut report };
-    journey.run(async |journey| journey.pay(wallet).await).await
+    let orders = Orders::new(client, secret);
+    let journey = Journey { client, secret, store, orders, report: &mut report };
+    journey.run(async || pay(client, wallet, secret).await).await
 }
 
 /// [`join`], for a `coin` that has already been paid to the node key.
@@ -68,142 +77,165 @@ pub async fn redeem(
 ) -> Result<Admission, JoinError> {
     let price = client.network().rules().ticket_price;
     check_coin(&coin, &secret.public(), price)?;
-    let journey = Journey { client, secret, store, report: &mut report };
-    journey.run(async |_| Ok(Funds { coin, origin })).await
+    let orders = Orders::new(client, secret);
+    let journey = Journey { client, secret, store, orders, report: &mut report };
+    journey.run(async || Ok(Funds { coin, origin })).await
 }
 
 struct Journey<'a> {
     client: &'a Client,
     secret: &'a SecretKey,
     store: &'a mut dyn Store,
+    orders: Orders<'a>,
     report: &'a mut dyn FnMut(Step),
 }
 
-/// `None` for a failure that may pass.
-fn unless_final<T>(result: Result<T, Error>) -> Result<Option<T>, JoinError> {
-    match result {
-        Err(error) if error.is_final() => Err(JoinError::Rejected(error)),
-        result => Ok(result.ok()),
-    }
+/// What the node key's address shows.
+enum Standing {
+    Unsigned,
+    Pending(TxId),
+    Saved(TxId),
+    Burnt(BurnProof),
 }
 
 impl Journey<'_> {
     async fn run(
         mut self,
-        fund: impl AsyncFnOnce(&Self) -> Result<Funds, JoinError>,
+        fund: impl AsyncFnOnce() -> Result<Funds, JoinError>,
     ) -> Result<Admission, JoinError> {
         let (network, node) = (self.client.network().id(), self.secret.public());
-        let mut progress = match Progress::load(self.store, network, &node)? {
-            Some(progress) => progress,
-            None => match self.earlier_order(Step::Paying).await? {
-                Some(order) => Progress::Decided(order),
-                None => Progress::Funded(fund(&self).await?),
-            },
+        let funds = match Progress::load(self.store, network, &node)? {
+            Some(Progress::Admitted(admission)) => return Ok(admission),
+            Some(
+                Progress::Funded(funds)
+                | Progress::OrderedDigest(funds, ..)
+                | Progress::OrderedWhole(funds, ..),
+            ) => funds,
+            None => {
+                let standing = self.look(Step::Paying).await?;
+                let funds = match (self.orders.latest(), standing) {
+                    (Some(order), _) => order.funds(),
+                    (None, Standing::Unsigned) => fund().await?,
+                    (None, _) => return Err(JoinError::KeyUsed),
+                };
+                Progress::Funded(funds.clone()).save(self.store, network, &node)?;
+                funds
+            }
         };
-        loop {
-            progress.save(self.store, network, &node)?;
-            progress = match progress {
-                Progress::Funded(funds) => Progress::Decided(self.decide(funds).await?),
-                Progress::Decided(order) => Progress::Admitted(self.buy(&order).await?),
-                Progress::Admitted(admission) => return Ok(admission),
-            };
-        }
+        let admission = self.buy(&funds).await?;
+        Progress::Admitted(admission.clone()).save(self.store, network, &node)?;
+        Ok(admission)
     }
 
     fn key(&self) -> OneTimeKey {
         OneTimeKey(self.secret.public())
     }
 
-    /// The owner of the slot that holds the order. The coin's own slot would not do, as it is
-    /// dropped once the ticket is saved, which is just when the draw is needed.
-    fn slot_owner(&self) -> SecretKey {
-        SecretKey::from_seed(
-            &self.secret.derive("thistle/ticket-order", &self.client.network().id()).0,
-        )
-    }
-
-    /// The order that an earlier run proposed, if there was one, now decided.
-    async fn earlier_order(&mut self, step: Step) -> Result<Option<Order>, JoinError> {
+    /// Reads the key, and then the orders: whatever it had signed is then among them. The read
+    /// also brings the routes to the drawing group up to date.
+    async fn look(&mut self, step: Step) -> Result<Standing, JoinError> {
         loop {
             (self.report)(step);
-            // The key is read first: if a run had signed by then, its order is in the slot.
-            // The read also brings the routes to the drawing group up to date.
             let Some(reading) = unless_final(self.client.read(self.key()).await)? else { continue };
-            match unless_final(self.client.peek(self.slot_owner().public()).await)? {
-                None => {}
-                Some(Peeked::Value { value, .. }) => {
-                    if let Some(order) = self.propose(&value).await? {
-                        return Ok(Some(order));
+            if self.orders.catch_up().await? {
+                let tx = |spend: Compact| spend.signed(self.client.network().id()).tx;
+                return Ok(match reading {
+                    Reading::Absent => Standing::Unsigned,
+                    Reading::Pending(spend) => Standing::Pending(tx(spend)),
+                    Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. } => {
+                        Standing::Saved(tx(spend))
+                    }
+                    Reading::Burnt { proof, saved: None } => Standing::Burnt(proof),
+                });
+            }
+        }
+    }
+
+    /// Goes on from whatever the network shows, one step at a time.
+    async fn buy(&mut self, funds: &Funds) -> Result<Admission, JoinError> {
+        let (mut backoff, mut grace, mut step) = (self.client.backoff(), GRACE, Step::Drawing);
+        let (mut has_waited, mut burnt_since) = (false, None);
+        loop {
+            let standing = self.look(step).await?;
+            let is_saved = matches!(standing, Standing::Saved(_));
+            let order = match standing {
+                Standing::Pending(tx) | Standing::Saved(tx) => {
+                    self.orders.with_ticket(tx).ok_or(JoinError::KeyUsed)?
+                }
+                // A saved mark can take a while to reach enough members to show.
+                Standing::Burnt(proof) => {
+                    if self.client.now() - *burnt_since.get_or_insert(self.client.now()) > MARKING {
+                        return Err(JoinError::Rejected(Error::Burnt(Box::new(proof))));
+                    }
+                    backoff.wait().await;
+                    continue;
+                }
+                Standing::Unsigned => {
+                    let Ok(Located { group, peers }) =
+                        self.client.locate(self.key().address()).await
+                    else {
+                        continue;
+                    };
+                    let quorum = self.client.network().quorum();
+                    match self.orders.latest() {
+                        Some(order) if order.ticket.draw.is_fresh(&group, quorum) => order,
+                        // A stale ticket is not sent: a liar could use it to burn the next one.
+                        Some(_) if !std::mem::replace(&mut has_waited, true) => {
+                            self.client.sleep(COPYING).await;
+                            continue;
+                        }
+                        _ => {
+                            if self.order_draw(funds, peers, grace).await? {
+                                has_waited = false;
+                            } else {
+                                grace += GRACE;
+                                backoff.wait().await;
+                            }
+                            continue;
+                        }
                     }
                 }
-                Some(_) if matches!(reading, Reading::Absent) => return Ok(None),
-                Some(_) => return Err(JoinError::KeyUsed),
+            };
+            step = Step::Buying;
+            if !is_saved {
+                (self.report)(step);
             }
-        }
-    }
-
-    async fn pay(&self, wallet: &Wallet) -> Result<Funds, JoinError> {
-        let amount = self.client.network().rules().ticket_price;
-        let recipient =
-            Recipient { payee: Payee::Key(self.key()), amount, memo: "node ticket".into() };
-        let id = Some(format!("ticket:{}", self.secret.public()));
-        let mut receipt = wallet.send(Payment { id, recipients: vec![recipient] }).await?;
-        Ok(Funds { coin: receipt.outputs.remove(0), origin: receipt.origins.remove(0) })
-    }
-
-    /// The one order that this key will ever sign: ours, or one that an earlier run proposed.
-    async fn decide(&mut self, funds: Funds) -> Result<Order, JoinError> {
-        let (mut backoff, mut grace) = (self.client.backoff(), GRACE);
-        loop {
-            if let Some(order) = self.earlier_order(Step::Drawing).await? {
-                return Ok(order);
-            }
-            if let Ok(Located { peers, .. }) = self.client.locate(self.key().address()).await
-                && let Some(draw) = rounds::draw(self.client, self.key().0, &peers, grace).await
-            {
-                let order = Order { funds: funds.clone(), draw, holders: peers };
-                if let Some(order) = self.propose(&order.encode()).await? {
-                    return Ok(order);
-                }
-            }
-            grace += GRACE;
-            backoff.wait().await;
-        }
-    }
-
-    /// The order that is decided, which may be a rival's. `None` if the slot gave no quorum.
-    async fn propose(&self, order: &[u8]) -> Result<Option<Order>, JoinError> {
-        match unless_final(self.client.decide(&self.slot_owner(), 0, None, order).await)? {
-            None => Ok(None),
-            Some(Decision::Decided(value)) => {
-                Order::decode(&value).map(Some).ok_or(JoinError::NewerFormat)
-            }
-            Some(Decision::Moved { .. } | Decision::Spent(_)) => Err(JoinError::KeyUsed),
-        }
-    }
-
-    async fn buy(&mut self, order: &Order) -> Result<Admission, JoinError> {
-        let (network, Funds { coin, origin }) = (self.client.network(), &order.funds);
-        let spend = (order.draw.ticket(network.id(), *coin).assemble(network.id()))
-            .and_then(|ticket| ticket.spend(self.secret, origin.clone()))
-            .map_err(AdmissionError::Ticket)?;
-        let mut opening = Opening::new(order.draw.clone(), *coin);
-        let mut backoff = self.client.backoff();
-        loop {
-            // Writing again also reaches the holders that missed the ticket.
-            (self.report)(Step::Buying);
-            if unless_final(self.client.write(&spend).await)?.is_some() {
-                (self.report)(Step::Opening);
-                if let Some(admission) = rounds::reveal(self.client, order, &mut opening).await {
-                    admission.verify(
-                        network.genesis(),
-                        network.quorum(),
-                        network.rules().ticket_price,
-                    )?;
+            if is_saved || self.write(order).await? {
+                step = Step::Opening;
+                (self.report)(step);
+                if let Some(admission) = rounds::open(self.client, order).await {
                     return Ok(admission);
                 }
             }
+            has_waited = false;
             backoff.wait().await;
+        }
+    }
+
+    /// Returns whether another order has been decided: this draw, or a rival's.
+    async fn order_draw(
+        &mut self,
+        funds: &Funds,
+        holders: Vec<Peer>,
+        grace: Duration,
+    ) -> Result<bool, JoinError> {
+        let Some(draw) = rounds::draw(self.client, self.key().0, &holders, grace).await else {
+            return Ok(false);
+        };
+        let ticket = Ticket { draw, coin: funds.coin, form: Form::Whole };
+        self.orders.propose(&Order { ticket, origin: funds.origin.clone(), holders }.encode()).await
+    }
+
+    /// Returns whether the ticket is saved.
+    async fn write(&self, order: &Order) -> Result<bool, JoinError> {
+        let network = self.client.network().id();
+        let spend = (order.ticket.transaction(network).assemble(network))
+            .and_then(|ticket| ticket.spend(self.secret, order.origin.clone()))
+            .map_err(AdmissionError::Ticket)?;
+        match self.client.write(&spend).await {
+            // The next look at the key tells what follows from these.
+            Err(Error::Burnt(_) | Error::Refused(Refusal::UnfitDraw)) => Ok(false),
+            result => Ok(unless_final(result)?.is_some()),
         }
     }
 }

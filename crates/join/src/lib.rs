@@ -1,11 +1,13 @@
 //! Buying a seat: pay the price to the node's own key, agree on a draw, sign the ticket, open it.
 //!
-//! [`join`] may be dropped or killed at any point and called again. The payment has an idempotency
-//! key, so it happens once. The draw is decided in a slot of the overlay before the ticket is
-//! signed, so the node key signs one ticket, and is by itself enough to open it.
+//! [`join`] may be dropped or killed at any point and called again. The payment happens once
+//! (`paying`). The draw is decided in the overlay before its ticket is signed (`orders`). From then
+//! on the ticket's group needs no help, and keeps the result for as long as it takes.
 
 mod error;
 mod journey;
+mod orders;
+mod paying;
 mod progress;
 mod rounds;
 

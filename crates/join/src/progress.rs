@@ -5,7 +5,7 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Input, NetworkId, Origin};
 use thistle_protocol::Peer;
 use thistle_store::{Store, StoreError, StoreExt, Table};
-use thistle_ticket::{Admission, Draw};
+use thistle_ticket::{Admission, Draw, Form, Ticket};
 
 const TABLE: Table = Table(63);
 
@@ -16,35 +16,47 @@ pub(crate) struct Funds {
     pub origin: Origin,
 }
 
-/// All that the ticket and its opening need. A copy is kept in the overlay.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// All that a ticket and its opening need.
 pub(crate) struct Order {
-    pub funds: Funds,
-    pub draw: Draw,
+    pub ticket: Ticket,
+    pub origin: Origin,
     /// Where the shares are, since the group may change before they are revealed.
     pub holders: Vec<Peer>,
 }
 
 impl Order {
+    pub fn funds(&self) -> Funds {
+        Funds { coin: self.ticket.coin, origin: self.origin.clone() }
+    }
+
     /// The value of its slot.
     pub fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&Progress::Decided(self.clone())).expect("encoding into memory cannot fail")
+        let variant = match self.ticket.form {
+            Form::Digest => Progress::OrderedDigest,
+            Form::Whole => Progress::OrderedWhole,
+        };
+        let progress = variant(self.funds(), self.ticket.draw.clone(), self.holders.clone());
+        borsh::to_vec(&progress).expect("encoding into memory cannot fail")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        match borsh::from_slice(bytes) {
-            Ok(Progress::Decided(order)) => Some(order),
-            _ => None,
-        }
+        let (form, Funds { coin, origin }, draw, holders) = match borsh::from_slice(bytes).ok()? {
+            Progress::OrderedDigest(funds, draw, holders) => (Form::Digest, funds, draw, holders),
+            Progress::OrderedWhole(funds, draw, holders) => (Form::Whole, funds, draw, holders),
+            Progress::Funded(_) | Progress::Admitted(_) => return None,
+        };
+        Some(Self { ticket: Ticket { draw, coin, form }, origin, holders })
     }
 }
 
-/// The variant number serves as the format's version: add variants, and change none.
+/// The variant number serves as the format's version: add variants, and change none. Orders are
+/// the values of slots. Release 0.1.0 also kept its order on disk.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Progress {
     Funded(Funds),
-    Decided(Order),
+    OrderedDigest(Funds, Draw, Vec<Peer>),
     Admitted(Admission),
+    OrderedWhole(Funds, Draw, Vec<Peer>),
 }
 
 impl Progress {
@@ -85,11 +97,16 @@ mod tests {
         let (coin, origin) = GenesisTree::new(Hash([1; 32]), outputs).unwrap().output(0).unwrap();
         let holders = vec![Peer { key: PublicKey([4; 32]), address: ([192, 0, 2, 1], 5).into() }];
         let draw = Draw { node, dealings: Vec::new() };
-        let bytes = Order { funds: Funds { coin, origin }, draw, holders }.encode();
+        let mut order =
+            Order { ticket: Ticket { draw, coin, form: Form::Digest }, origin, holders };
+        let bytes = order.encode();
         assert_eq!(
             hash("pin", &bytes).to_string(),
             "34e9f2a8cb67331a1a70714db498fe677bf5a53e899de504745e740db6a14201"
         );
         assert_eq!(Order::decode(&bytes).unwrap().encode(), bytes);
+        order.ticket.form = Form::Whole;
+        assert_eq!(order.encode(), [&[3], &bytes[1..]].concat());
+        assert_eq!(Order::decode(&order.encode()).unwrap().ticket, order.ticket);
     }
 }

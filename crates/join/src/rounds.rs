@@ -48,7 +48,7 @@ async fn gather(
 
 /// Gets dealings from `group`, and keeps those that `2f+1` members approve.
 ///
-/// The honest members alone give `2f+1` such dealings, so that many are required: the ticket then
+/// The honest members alone give `2f+1` such dealings, so that many are required: the draw then
 /// outlives any `f` of its dealers.
 pub(crate) async fn draw(
     client: &Client,
@@ -91,25 +91,25 @@ pub(crate) async fn draw(
     (dealings.len() >= quorum.majority()).then_some(Draw { node, dealings })
 }
 
-/// Collects the shares of a saved ticket's draw into `opening`.
-pub(crate) async fn reveal(
-    client: &Client,
-    order: &Order,
-    opening: &mut Opening,
-) -> Option<Admission> {
-    let nearby =
-        client.zone(Address::of(&order.draw.node)).await.map(|zone| zone.seats).unwrap_or_default();
-    let at_newest_address = |holder: &Peer| {
-        nearby.iter().find(|seat| seat.key == holder.key).map_or(*holder, |seat| seat.peer())
-    };
-    let holders: Vec<Peer> = order.holders.iter().map(at_newest_address).collect();
-    let request = DrawRequest::Reveal { draw: order.draw.clone(), coin: order.funds.coin };
-    gather(client, &holders, request, Duration::ZERO, |holder, reply| {
-        if let DrawReply::Revealed(shares) = reply {
-            opening.add(holder, &shares);
+/// Gets a saved ticket's admission from its group, or else from the shares of its holders.
+pub(crate) async fn open(client: &Client, order: &Order) -> Option<Admission> {
+    let (network, address) = (client.network(), Address::of(&order.ticket.draw.node));
+    let mut peers = client.locate(address).await.map(|group| group.peers).unwrap_or_default();
+    let nearby = client.zone(address).await.map(|zone| zone.seats).unwrap_or_default();
+    for holder in &order.holders {
+        if peers.iter().all(|peer| peer.key != holder.key) {
+            let newest = nearby.iter().find(|seat| seat.key == holder.key);
+            peers.push(newest.map_or(*holder, |seat| seat.peer()));
         }
-        opening.admission().is_some()
+    }
+    let (genesis, price) = (network.genesis(), network.rules().ticket_price);
+    let (mut opening, mut admission) = (Opening::new(order.ticket.clone()), None);
+    let request = DrawRequest::Reveal(order.ticket.clone());
+    gather(client, &peers, request, Duration::ZERO, |from, reply| {
+        let heard = || opening.hear(from, reply, genesis, network.quorum(), price);
+        admission = admission.take().or_else(heard);
+        admission.is_some()
     })
     .await;
-    opening.admission()
+    admission
 }

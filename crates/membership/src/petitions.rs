@@ -124,10 +124,12 @@ impl Petitions {
         }
         let admitted = admit(&self.network, fact.seat.key, admission)?;
         // Without an honest dealer among them, the joiner could have known the draw before paying.
+        // Only a ticket in the form of release 0.1.0 leaves that check to the jury.
         let groups = context.book.roster().known_groups(Position::of(&admitted.address.0));
-        let is_fair = groups.iter().any(|group| {
-            group.count(|key| admitted.dealers.contains(key)) >= context.quorum().witnesses()
-        });
+        let is_fair = admitted.is_vetted
+            || groups.iter().any(|group| {
+                group.count(|key| admitted.dealers.contains(key)) >= context.quorum().witnesses()
+            });
         (is_fair && admitted.position == fact.position()).then_some(admitted)
     }
 

@@ -97,6 +97,14 @@ impl Spend {
         self.key.address()
     }
 
+    /// The transaction, if this is the spend of its first input.
+    pub fn transaction(&self) -> Option<&Transaction> {
+        match &self.body {
+            Body::Lead(transaction) => Some(transaction),
+            Body::Other { .. } => None,
+        }
+    }
+
     /// All the transaction's inputs.
     pub fn inputs(&self) -> &[Input] {
         match &self.body {

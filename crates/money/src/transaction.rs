@@ -53,6 +53,8 @@ pub enum Effect {
     Pay(Vec<Output>),
     /// Destroys the single input, to buy the seat that this digest describes.
     Ticket(Hash),
+    /// The same, with the draw itself beside its digest, so that the group can check and open it.
+    Draw(Hash, Box<[u8]>),
 }
 
 /// A move of money. It takes effect once the spend of every input is saved.
@@ -71,6 +73,20 @@ pub enum Outcome {
     Pay(Subtree),
     /// As in [`Effect::Ticket`].
     Ticket(Hash),
+    /// See [`Outcome::of_draw`].
+    Draw(Hash),
+}
+
+impl Outcome {
+    /// What stands for the bytes of an [`Effect::Draw`].
+    pub fn hash_draw(bytes: &[u8]) -> Hash {
+        hash("thistle/draw/bytes", bytes)
+    }
+
+    /// The outcome of an [`Effect::Draw`], which can be found without its bytes.
+    pub fn of_draw(digest: Hash, bytes_hash: Hash) -> Self {
+        Self::Draw(hash("thistle/draw/outcome", &(digest, bytes_hash)))
+    }
 }
 
 /// Enough of a transaction to compute its id and to find its spends.
@@ -103,7 +119,7 @@ impl Transaction {
     pub fn outputs(&self) -> &[Output] {
         match &self.effect {
             Effect::Pay(outputs) => outputs,
-            Effect::Ticket(_) => &[],
+            Effect::Ticket(_) | Effect::Draw(..) => &[],
         }
     }
 
@@ -124,6 +140,9 @@ impl Transaction {
                 (Outcome::Pay(tree.root), Some(tree))
             }
             Effect::Ticket(seat) => (Outcome::Ticket(*seat), None),
+            Effect::Draw(digest, bytes) => {
+                (Outcome::of_draw(*digest, Outcome::hash_draw(bytes)), None)
+            }
         };
         Ok((Summary::new(&self.inputs, outcome)?, tree))
     }
@@ -131,7 +150,7 @@ impl Transaction {
 
 impl Summary {
     /// Checks that `inputs` are well formed and worth exactly what `outcome` pays.
-    pub(crate) fn new(inputs: &[Input], outcome: Outcome) -> Result<Summary, SpendError> {
+    pub fn new(inputs: &[Input], outcome: Outcome) -> Result<Summary, SpendError> {
         let keys: Vec<OneTimeKey> = inputs.iter().map(|input| input.key).collect();
         check_input_keys(&keys)?;
         if inputs.iter().any(|input| input.amount == Amount::ZERO) {
@@ -143,7 +162,9 @@ impl Summary {
             Outcome::Pay(root) if root.sum != sum => {
                 Err(SpendError::Unbalanced { inputs: sum, outputs: root.sum })
             }
-            Outcome::Ticket(_) if inputs.len() != 1 => Err(SpendError::TicketInputs),
+            Outcome::Ticket(_) | Outcome::Draw(_) if inputs.len() != 1 => {
+                Err(SpendError::TicketInputs)
+            }
             _ => Ok(Summary { keys, inputs: hash("thistle/inputs", inputs), outcome }),
         }
     }

@@ -6,12 +6,14 @@
 //! | `requests` | Checks signatures in batches, and lets only a sealed member answer |
 //! | `spends` | Parent checks, votes, saved marks and burns |
 //! | `slots`, `inboxes`, `toll` | What wallets keep in the overlay, and its price |
+//! | `draws` | Checks and opens the draws of tickets |
 //! | `records` | What is on the disk, and the log of changes to it |
 //! | `replication` | Copying from neighbours, and dropping what was released |
 //! | `duties`, `courtesy` | Joins the roster, the handover and the copying |
 
 mod config;
 mod courtesy;
+mod draws;
 mod duties;
 mod inboxes;
 mod node;

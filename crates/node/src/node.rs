@@ -11,9 +11,10 @@ use thistle_membership::{Action, Membership};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Version};
-use thistle_protocol::{Fatal, Machine, Message, Network, Time};
+use thistle_protocol::{Fatal, Machine, Message, Network, Reply, Time};
 use thistle_store::{Store, StoreError};
 
+use crate::draws::Openings;
 use crate::duties::{Duties, save_handover};
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
@@ -53,6 +54,7 @@ pub struct Node {
     requests: Requests,
     spends: Spends,
     inboxes: Inboxes,
+    openings: Openings,
     tick_at: Time,
     aged_at: Time,
     /// Since when its records have needed it no more.
@@ -98,6 +100,7 @@ impl Node {
             duties: Duties::default(),
             requests: Requests::new(),
             inboxes: Inboxes::default(),
+            openings: Openings::default(),
             tick_at: now,
             aged_at: now,
             released_at: None,
@@ -131,7 +134,10 @@ impl Node {
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;
-        self.released_at.is_some_and(|since| self.spends.in_flight() == 0 || has_waited(since))
+        self.openings.is_idle()
+            && self
+                .released_at
+                .is_some_and(|since| self.spends.in_flight() == 0 || has_waited(since))
     }
 
     /// Totals since it started.
@@ -167,6 +173,9 @@ impl Node {
         match message {
             Message::Request { id, group, body } => {
                 requests.take(shared, Asker { peer: from, id, group }, body);
+            }
+            Message::Reply { id, body: Reply::Draw(reply), .. } => {
+                self.openings.hear(shared, from, id, *reply)?
             }
             Message::Reply { id, group, body } => {
                 spends.hear_reply(shared, from, id, group, body)?
@@ -204,6 +213,7 @@ impl Node {
             }
             requests.serve(shared, spends, inboxes)?;
             spends.advance(shared)?;
+            self.openings.advance(shared)?;
             let has_changes = self.spread_changes()?;
             if !has_changes && !self.spends.parents.has_work() && !self.shared.outbox.has_looped() {
                 break;
@@ -304,6 +314,7 @@ impl Machine for Node {
             self.duties.next_deadline(&self.shared),
             self.requests.next_deadline(),
             self.spends.next_deadline(),
+            self.openings.next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -8,7 +8,6 @@ use thistle_overlay::GroupId;
 use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{Refusal, Reply, Request, Time, position_of};
-use thistle_ticket::DrawRequest;
 
 use crate::inboxes::{self, Inboxes};
 use crate::outbox::Asker;
@@ -16,7 +15,7 @@ use crate::pacer::Pacer;
 use crate::recent::Recent;
 use crate::shared::Shared;
 use crate::spends::Spends;
-use crate::{Result, scan, slots};
+use crate::{Result, draws, scan, slots};
 
 /// The most requests served in one turn.
 const MAX_ARRIVED: usize = 8192;
@@ -152,7 +151,7 @@ impl Requests {
             }
             Request::Draw(request) => {
                 self.strangers.charge(shared.now, DRAW_COST_ITEMS);
-                draw(shared, spends, address, request)?
+                draws::answer(shared, spends, address, request)?
             }
             Request::Scan { prefix, after, is_brief } => {
                 let (reply, read) = scan::page(shared, *prefix, *after, *is_brief)?;
@@ -208,6 +207,9 @@ fn inspect(shared: &Shared, arrival: &Arrival) -> std::result::Result<Inspection
     let claim = match &arrival.request {
         Request::Write { spend, .. } => {
             let checked = spend.check(shared.network.genesis()).map_err(Refusal::Invalid)?;
+            if draws::is_malformed(&shared.network, spend) {
+                return Err(Refusal::UnfitDraw);
+            }
             let claim = checked.signed.batch_item(network, &spend.key);
             return Ok(Inspection { claim: Some(claim), checked: Some(checked) });
         }
@@ -275,29 +277,4 @@ fn serve_sealed(
         reply => shared.reply(&asker, group, reply),
     }
     Ok(())
-}
-
-/// A former member still reveals its shares, so no seal is needed.
-fn draw(
-    shared: &Shared,
-    spends: &mut Spends,
-    address: &Address,
-    request: &DrawRequest,
-) -> Result<Reply> {
-    let (network, group) = (shared.network.id(), shared.roster().group(position_of(address)));
-    let keys: Vec<_> = group.members().iter().map(|seat| seat.key).collect();
-    let mut saved = None;
-    if let DrawRequest::Reveal { draw, coin } = request
-        && let Ok(ticket) = draw.ticket(network, *coin).id(network)
-    {
-        saved = spends.saved_ticket(shared, *address, ticket)?;
-    }
-    let member = thistle_ticket::Member {
-        secret: &shared.secret,
-        network,
-        quorum: shared.network.quorum(),
-        group: &keys,
-        saved,
-    };
-    Ok(Reply::Draw(Box::new(thistle_ticket::answer(request, &member))))
 }

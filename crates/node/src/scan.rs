@@ -20,8 +20,7 @@ pub(crate) fn page(
 ) -> Result<(Reply, usize)> {
     let (mut records, mut bytes, mut read) = (Vec::new(), 0, 0);
     // A spend is the first item at its address, so going on above all the rest misses none.
-    let last_kind = Kind::Clearance(thistle_protocol::inbox::NoteId([u8::MAX; 16]));
-    let after = after.map(|address| Key { address, kind: last_kind });
+    let after = after.map(|address| Key { address, kind: Kind::LAST });
     let through = shared.records.walk(prefix.cell(), after, |_, item| {
         read += 1;
         if let Item::Spend(record) = item

@@ -56,6 +56,9 @@ pub enum Refusal {
     /// The node is not a sealed member at the address.
     #[error("the node does not answer for this address now: try again later")]
     NotSealed,
+    /// A ticket's draw is malformed or underpaid, or too few of those who made it are members.
+    #[error("the ticket's draw was not made by the present group, or is malformed: draw again")]
+    UnfitDraw,
 }
 
 impl Refusal {

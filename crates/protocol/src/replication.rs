@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Address, Body, Note, TxId};
 use thistle_overlay::Cell;
+use thistle_ticket::Admission;
 
 use crate::inbox::{Clearance, NoteId};
 use crate::slot::{Ballot, Slot};
@@ -25,6 +26,13 @@ pub enum Kind {
     Note(NoteId),
     /// A clearance of the inbox.
     Clearance(NoteId),
+    /// The opened draw of the ticket whose id starts with these bytes.
+    Admission([u8; 16]),
+}
+
+impl Kind {
+    /// No item at an address sorts above this.
+    pub const LAST: Self = Self::Admission([u8::MAX; 16]);
 }
 
 /// Names a replicated item. Its encoding sorts as it does.
@@ -35,6 +43,14 @@ pub struct Key {
     pub address: Address,
     /// What it is.
     pub kind: Kind,
+}
+
+impl Key {
+    /// Where the admission of `ticket` is kept. With the ticket in its name, one that proves
+    /// itself for a ticket that was never saved cannot take the true one's place.
+    pub fn of_admission(address: Address, ticket: TxId) -> Self {
+        Self { address, kind: Kind::Admission(std::array::from_fn(|index| ticket.0.0[index])) }
+    }
 }
 
 /// Anything that a group holds. All but a saved mark proves itself or is harmless.
@@ -48,6 +64,8 @@ pub enum Item {
     Note(Box<Note>),
     /// A clearance.
     Clearance(Clearance),
+    /// A ticket's opened draw.
+    Admission(Box<Admission>),
 }
 
 /// How much of a spend a record holds.
@@ -71,7 +89,7 @@ pub enum Version {
         /// That of its value.
         accepted: Option<Ballot>,
     },
-    /// A note or a clearance, which never changes.
+    /// A note, a clearance or an admission, which never changes.
     Fixed,
 }
 
@@ -146,7 +164,7 @@ impl Item {
             Self::Slot(slot) => {
                 Version::Slot { highest: slot.highest(), accepted: slot.accepted_ballot() }
             }
-            Self::Note(_) | Self::Clearance(_) => Version::Fixed,
+            Self::Note(_) | Self::Clearance(_) | Self::Admission(_) => Version::Fixed,
         }
     }
 }

@@ -1,19 +1,46 @@
 //! The evidence that a node key paid for a position.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, Signature, hash, verify_batch};
-use thistle_money::{Address, Amount, Effect, Genesis, Input, SpendError, Transaction, TxId};
+use thistle_money::{Address, Amount, Genesis, Input, Outcome, SpendError, Summary, TxId};
 use thistle_overlay::{Position, Quorum};
 
-use crate::{Share, dealing::signed_digest};
+use crate::{Share, dealing::signed_digest, ticket::draw_digest};
 
 /// A ticket with its draw opened.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Admission {
     /// The joiner.
     pub node: PublicKey,
     pub(crate) coin: Input,
     pub(crate) dealings: Vec<Revealed>,
+    /// Stands for the draw that the ticket holds, if it holds one.
+    pub(crate) draw_hash: Option<Hash>,
+}
+
+/// Release 0.1.0 stored admissions without a `draw_hash` or a version. An empty list of dealings,
+/// which was never valid, marks the longer format.
+impl BorshSerialize for Admission {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.node, self.coin).serialize(writer)?;
+        if let Some(draw_hash) = self.draw_hash {
+            (Vec::<Revealed>::new(), draw_hash).serialize(writer)?;
+        }
+        self.dealings.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Admission {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (node, coin, dealings): (_, _, Vec<_>) = BorshDeserialize::deserialize_reader(reader)?;
+        if !dealings.is_empty() {
+            return Ok(Self { node, coin, dealings, draw_hash: None });
+        }
+        let (draw_hash, dealings) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { node, coin, dealings, draw_hash: Some(draw_hash) })
+    }
 }
 
 /// A dealing, reduced to its secret and what else its signature covers.
@@ -28,8 +55,8 @@ pub(crate) struct Revealed {
     pub signature: Signature,
 }
 
-/// What a sound admission claims. Two things are left for the caller to check: that `tx` is saved
-/// at `address`, and that `f+1` of `dealers` are in one known group of that address.
+/// What a sound admission claims. The caller has yet to check that `tx` is saved at `address`, and,
+/// unless it `is_vetted`, that `f+1` of `dealers` are in one known group of that address.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Admitted {
     /// The place that was drawn.
@@ -40,6 +67,8 @@ pub struct Admitted {
     pub tx: TxId,
     /// Distinct keys, from `f+1` to `3f+1` of them.
     pub dealers: Vec<PublicKey>,
+    /// The ticket holds its draw, so the members that saved it have checked the dealers.
+    pub is_vetted: bool,
 }
 
 /// Why an admission buys nothing.
@@ -78,12 +107,6 @@ pub fn check_coin(coin: &Input, node: &PublicKey, price: Amount) -> Result<(), A
     Ok(())
 }
 
-/// The one ticket for a coin and the digests of some dealings.
-pub(crate) fn ticket(coin: Input, dealings: impl Iterator<Item = Hash>) -> Transaction {
-    let draw = hash("thistle/draw/ticket/1", &dealings.collect::<Vec<_>>());
-    Transaction { inputs: vec![coin], effect: Effect::Ticket(draw) }
-}
-
 impl Admission {
     /// The position that this claims. Believe it only through [`Admission::verify`].
     pub fn position(&self) -> Position {
@@ -114,7 +137,15 @@ impl Admission {
         let signed = signed
             .filter(|signed| !verify_batch(signed).contains(&false))
             .ok_or(AdmissionError::FalseSecret)?;
-        let tx = ticket(self.coin, signed.iter().map(|(_, digest, _)| *digest)).id(network)?;
-        Ok(Admitted { position: self.position(), address: self.coin.key.address(), tx, dealers })
+        let digest = draw_digest(signed.iter().map(|(_, digest, _)| *digest));
+        let outcome =
+            self.draw_hash.map_or(Outcome::Ticket(digest), |draw| Outcome::of_draw(digest, draw));
+        Ok(Admitted {
+            position: self.position(),
+            address: self.coin.key.address(),
+            tx: Summary::new(&[self.coin], outcome)?.id(network),
+            dealers,
+            is_vetted: self.draw_hash.is_some(),
+        })
     }
 }

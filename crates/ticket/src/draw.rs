@@ -1,13 +1,14 @@
-//! The joiner's side: the dealings that it pays for, and their opening.
+//! The dealings that a joiner pays for, and their opening.
+
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
-use thistle_money::{Input, NetworkId, Transaction};
+use thistle_money::{Amount, Genesis, Outcome};
+use thistle_overlay::Quorum;
 
 use crate::{
-    Admission, Dealing, Share,
-    admission::{Revealed, ticket},
-    sharing::recover,
+    Admission, Dealing, DrawReply, Form, Share, Ticket, admission::Revealed, sharing::recover,
 };
 
 /// The dealings that one node key's ticket commits to.
@@ -15,36 +16,62 @@ use crate::{
 pub struct Draw {
     /// The joiner.
     pub node: PublicKey,
-    /// From distinct dealers. An admission needs `f+1` of them to be in a known group, so taking
-    /// more lets the ticket outlive some of its dealers.
+    /// From distinct dealers. `f+1` of them must be in the group that saves the ticket, so taking
+    /// more lets the draw outlive some of its dealers.
     pub dealings: Vec<Dealing>,
 }
 
 impl Draw {
-    /// The transaction that destroys `coin`, which was paid to the node key, to buy this draw.
-    pub fn ticket(&self, network: NetworkId, coin: Input) -> Transaction {
-        ticket(coin, self.dealings.iter().map(|dealing| dealing.digest(network, &self.node)))
+    /// All who were given a share.
+    pub fn holders(&self) -> BTreeSet<PublicKey> {
+        self.dealings.iter().flat_map(Dealing::holders).collect()
     }
 }
 
 /// Collects revealed shares until every secret of a draw is known.
 pub struct Opening {
-    draw: Draw,
-    coin: Input,
+    ticket: Ticket,
     /// For each dealing, the good shares so far, by holder index.
     shares: Vec<Vec<(usize, Share)>>,
 }
 
 impl Opening {
-    /// Starts with no shares. `coin` is the one that the draw's ticket spent.
-    pub fn new(draw: Draw, coin: Input) -> Self {
-        Self { shares: vec![Vec::new(); draw.dealings.len()], draw, coin }
+    /// Starts with no shares.
+    pub fn new(ticket: Ticket) -> Self {
+        Self { shares: vec![Vec::new(); ticket.draw.dealings.len()], ticket }
+    }
+
+    /// The ticket whose draw this opens.
+    pub fn ticket(&self) -> &Ticket {
+        &self.ticket
+    }
+
+    /// Takes an answer to [`Reveal`](crate::DrawRequest::Reveal). Gives the ticket's admission,
+    /// verified, if the answer shows or completes it.
+    pub fn hear(
+        &mut self,
+        from: &PublicKey,
+        reply: DrawReply,
+        genesis: &Genesis,
+        quorum: Quorum,
+        price: Amount,
+    ) -> Option<Admission> {
+        let admission = match reply {
+            DrawReply::Opened(admission) => admission,
+            DrawReply::Revealed(shares) => {
+                self.add(from, &shares);
+                self.admission()?
+            }
+            _ => return None,
+        };
+        let tx = self.ticket.transaction(genesis.id()).id(genesis.id()).ok()?;
+        (admission.verify(genesis, quorum, price).ok()?.tx == tx).then_some(admission)
     }
 
     /// Takes what `holder` revealed. False and repeated shares are ignored.
     pub fn add(&mut self, holder: &PublicKey, revealed: &[Option<Share>]) {
         for ((dealing, shares), share) in
-            self.draw.dealings.iter().zip(&mut self.shares).zip(revealed)
+            self.ticket.draw.dealings.iter().zip(&mut self.shares).zip(revealed)
         {
             if let (Some(index), Some(share)) = (dealing.index_of(holder), share)
                 && shares.len() < dealing.commitments.len()
@@ -66,8 +93,10 @@ impl Opening {
                 signature: dealing.signature,
             })
         };
-        let dealings =
-            self.draw.dealings.iter().zip(&self.shares).map(open).collect::<Option<_>>()?;
-        Some(Admission { node: self.draw.node, coin: self.coin, dealings })
+        let Ticket { draw, coin, form } = &self.ticket;
+        let dealings = draw.dealings.iter().zip(&self.shares).map(open).collect::<Option<_>>()?;
+        let draw_hash =
+            (*form == Form::Whole).then(|| Outcome::hash_draw(&self.ticket.dealing_bytes()));
+        Some(Admission { node: draw.node, coin: *coin, dealings, draw_hash })
     }
 }

@@ -5,21 +5,24 @@
 //! 1. **Deal.** Each member shares a secret among the group, so that any `f+1` can recover it.
 //! 2. **Approve.** Each member says which [`Dealing`]s gave it a good share. The joiner keeps those
 //!    that `2f+1` approve, as its [`Draw`]: `f` faulty members cannot stop them from opening.
-//! 3. **Pay.** The node key signs a ticket that commits to the draw and destroys the price.
-//! 4. **Reveal.** A member that knows the ticket is saved gives up its shares. The joiner collects
-//!    them in an [`Opening`], and gets its [`Admission`]. The position is a hash of the secrets.
+//! 3. **Pay.** The node key signs a [`Ticket`] that holds the draw and destroys the price. Members
+//!    vote for it only if the draw is fair.
+//! 4. **Reveal.** A member that knows the ticket is saved gives up its shares. Each member collects
+//!    them in an [`Opening`], and keeps the [`Admission`]. The position is a hash of the secrets.
 //!
-//! A key has at most one saved spend, so it has at most one position. Members keep no state: see
-//! [`answer`].
+//! A key has at most one saved spend, so it has at most one position. Members keep no state for a
+//! draw that is not paid for: see [`answer`].
 
 mod admission;
 mod dealing;
 mod draw;
 mod member;
 mod sharing;
+mod ticket;
 
 pub use admission::{Admission, AdmissionError, Admitted, check_coin};
 pub use dealing::Dealing;
 pub use draw::{Draw, Opening};
 pub use member::{DrawRefusal, DrawReply, DrawRequest, Member, answer};
 pub use sharing::Share;
+pub use ticket::{Form, Ticket};

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{PublicKey, SecretKey};
-use thistle_money::{Address, Input, NetworkId, TxId};
+use thistle_money::{Address, NetworkId, TxId};
 use thistle_overlay::Quorum;
 
-use crate::{Dealing, Draw, Share};
+use crate::{Admission, Dealing, Draw, Share, Ticket};
 
 /// What a joiner asks of the group at its node key's address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,12 +18,7 @@ pub enum DrawRequest {
     /// Asks which of these dealings give the member a good share.
     Approve(Draw),
     /// Asks for the member's shares, now that the ticket is saved.
-    Reveal {
-        /// What the ticket commits to.
-        draw: Draw,
-        /// What the ticket spent.
-        coin: Input,
-    },
+    Reveal(Ticket),
 }
 
 /// A member's answer. Lists follow the order of the request's dealings.
@@ -37,6 +32,8 @@ pub enum DrawReply {
     Revealed(Vec<Option<Share>>),
     /// It will not answer.
     Refused(DrawRefusal),
+    /// In place of shares: the draw has been opened, and the member keeps the result.
+    Opened(Admission),
 }
 
 /// Why a member takes no part.
@@ -77,7 +74,7 @@ impl DrawRequest {
     pub fn address(&self) -> Address {
         match self {
             Self::Deal { node } => Address::of(node),
-            Self::Approve(draw) | Self::Reveal { draw, .. } => Address::of(&draw.node),
+            Self::Approve(draw) | Self::Reveal(Ticket { draw, .. }) => Address::of(&draw.node),
         }
     }
 }
@@ -92,10 +89,10 @@ pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
         DrawRequest::Deal { .. } => Err(DrawRefusal::NotInGroup),
         DrawRequest::Approve(draw) => shares(draw, member)
             .map(|shares| DrawReply::Approved(shares.iter().map(Option::is_some).collect())),
-        DrawRequest::Reveal { draw, coin } => match saved {
+        DrawRequest::Reveal(ticket) => match saved {
             None => Err(DrawRefusal::NotSaved),
-            Some(saved) if draw.ticket(network, *coin).id(network) == Ok(saved) => {
-                shares(draw, member).map(DrawReply::Revealed)
+            Some(saved) if ticket.transaction(network).id(network) == Ok(saved) => {
+                shares(&ticket.draw, member).map(DrawReply::Revealed)
             }
             Some(_) => Err(DrawRefusal::OtherTicket),
         },
@@ -105,9 +102,7 @@ pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
 
 fn shares(draw: &Draw, member: &Member) -> Result<Vec<Option<Share>>, DrawRefusal> {
     let Draw { node, dealings } = draw;
-    if dealings.len() > member.quorum.size()
-        || !dealings.iter().all(|dealing| dealing.has_shape(member.quorum))
-    {
+    if !draw.has_shape(member.quorum) {
         return Err(DrawRefusal::Malformed);
     }
     Ok(dealings.iter().map(|dealing| dealing.open(member.secret, member.network, node)).collect())

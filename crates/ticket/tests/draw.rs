@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
-use thistle_money::{Amount, Genesis, Input, OneTimeKey, Source, TxId};
+use thistle_money::{Amount, Effect, Genesis, Input, OneTimeKey, Source, Transaction, TxId};
 use thistle_overlay::Quorum;
 use thistle_ticket::*;
 
@@ -19,8 +19,12 @@ fn coin(draw: &Draw) -> Input {
     Input { key: OneTimeKey(draw.node), source: Source::Genesis, index: 0, amount: PRICE }
 }
 
+fn ticket(draw: &Draw) -> Ticket {
+    Ticket { draw: draw.clone(), coin: coin(draw), form: Form::Whole }
+}
+
 fn ticket_id(draw: &Draw) -> TxId {
-    draw.ticket(GENESIS.id(), coin(draw)).id(GENESIS.id()).unwrap()
+    ticket(draw).transaction(GENESIS.id()).id(GENESIS.id()).unwrap()
 }
 
 struct Group {
@@ -49,7 +53,7 @@ impl Group {
     }
 
     fn reveal(&self, holder: usize, draw: &Draw, saved: Option<TxId>) -> DrawReply {
-        self.ask(holder, &DrawRequest::Reveal { draw: draw.clone(), coin: coin(draw) }, saved)
+        self.ask(holder, &DrawRequest::Reveal(ticket(draw)), saved)
     }
 
     fn collect(
@@ -68,7 +72,7 @@ impl Group {
     }
 
     fn open(&self, draw: &Draw, holders: impl IntoIterator<Item = usize>) -> Option<Admission> {
-        let mut opening = Opening::new(draw.clone(), coin(draw));
+        let mut opening = Opening::new(ticket(draw));
         self.collect(&mut opening, draw, holders);
         opening.admission()
     }
@@ -134,7 +138,7 @@ fn a_holder_does_not_approve_a_false_share() {
 fn false_reveals_do_not_spoil_the_opening() {
     let group = Group::new(2);
     let draw = group.deal(100, 0..5);
-    let mut opening = Opening::new(draw.clone(), coin(&draw));
+    let mut opening = Opening::new(ticket(&draw));
     opening.add(&group.keys[0], &[Some(Share([1; 32])); 9]);
     opening.add(&group.keys[1], &[Some(Share([255; 32])), None]);
     group.collect(&mut opening, &draw, 4..7);
@@ -197,12 +201,51 @@ fn no_changed_byte_gives_the_same_ticket_another_key_or_position() {
 fn the_formats_are_pinned() {
     let group = Group::new(2);
     let draw = group.deal(100, 0..5);
-    let admission = group.open(&draw, 0..3).unwrap();
-    let request = DrawRequest::Reveal { draw: draw.clone(), coin: coin(&draw) };
     let reply = group.reveal(0, &draw, Some(ticket_id(&draw)));
-    assert_eq!(
-        hash("pin", &(request, reply, &admission)).to_string(),
-        "aa2c9cd0b612cb12f3f86d376e365a036245de6c81d3af10c714f39dab306389"
-    );
-    assert_eq!(format!("{:016x}", admission.position().0), "1d83b80a3218b706");
+    // The first is that of release 0.1.0.
+    for (form, pin) in [
+        (Form::Digest, "aa2c9cd0b612cb12f3f86d376e365a036245de6c81d3af10c714f39dab306389"),
+        (Form::Whole, "e59c805ce61c0a961f9e0a0612912a35a1b94b90d51d4bcd317c9fdc8efb5c73"),
+    ] {
+        let mut opening = Opening::new(Ticket { form, ..ticket(&draw) });
+        group.collect(&mut opening, &draw, 0..3);
+        let admission = opening.admission().unwrap();
+        assert_eq!(hash("pin", &(2u8, &draw, coin(&draw), &reply, &admission)).to_string(), pin);
+        assert_eq!(format!("{:016x}", admission.position().0), "1d83b80a3218b706");
+        let stored: Admission = borsh::from_slice(&borsh::to_vec(&admission).unwrap()).unwrap();
+        let admitted = stored.verify(&GENESIS, group.quorum, PRICE).unwrap();
+        assert_eq!(Ok(admitted.tx), opening.ticket().transaction(GENESIS.id()).id(GENESIS.id()));
+        assert_eq!(admitted.is_vetted, form == Form::Whole);
+    }
+}
+
+#[test]
+fn a_ticket_must_pay_the_price_and_hold_the_draw_that_it_commits_to() {
+    let group = Group::new(2);
+    let (shown, hidden) = (ticket(&group.deal(100, 0..5)), ticket(&group.deal(100, 2..7)));
+    let of = |transaction: &Transaction, price| {
+        Ticket::of(transaction, GENESIS.id(), group.quorum, price)
+    };
+    let mut transaction = shown.transaction(GENESIS.id());
+    assert_eq!(of(&transaction, PRICE), Some(shown));
+    assert_eq!(of(&transaction, Amount(101)), None);
+    assert_eq!(of(&ticket(&group.deal(100, [0; 8])).transaction(GENESIS.id()), PRICE), None);
+    let (Effect::Draw(digest, _), Effect::Draw(other, _)) =
+        (&mut transaction.effect, hidden.transaction(GENESIS.id()).effect)
+    else {
+        panic!("a whole ticket holds its draw");
+    };
+    *digest = other;
+    assert_eq!(of(&transaction, PRICE), None);
+}
+
+#[test]
+fn the_admission_of_another_ticket_opens_nothing() {
+    let group = Group::new(2);
+    let (paid, other) = (group.deal(100, 0..3), group.deal(100, 1..4));
+    let hear = |draw| {
+        let reply = DrawReply::Opened(group.open(draw, 0..3).unwrap());
+        Opening::new(ticket(&paid)).hear(&group.keys[0], reply, &GENESIS, group.quorum, PRICE)
+    };
+    assert_eq!((hear(&other), hear(&paid)), (None, group.open(&paid, 4..7)));
 }

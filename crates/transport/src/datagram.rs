@@ -12,7 +12,7 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const TAG_BYTES: usize = 16;
 pub(crate) const HEADER_BYTES: usize = 1 + 32 + 16;
 pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;

@@ -149,8 +149,8 @@ fn damaged_truncated_and_oversized_datagrams_deliver_nothing() {
     let mut long = datagram.clone();
     long.resize(DATAGRAM_BYTES + 1, 0);
     assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::Malformed));
-    long[0] = 2;
-    assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::Version(2)));
+    long[0] = 1;
+    assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::Version(1)));
     assert_eq!((receiver.inbox.len(), receiver.endpoint.cached_peers()), (0, 0));
     assert_eq!(receiver.receive(sender.address, &datagram), Ok(()));
 }
@@ -404,12 +404,12 @@ fn the_wire_format_is_pinned() {
     let challenge = node.datagrams_for(&client, b"reply").remove(0);
     assert_eq!(
         hex::encode(&challenge),
-        "016f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a0000000003468e46a857d00882eaaa4952f7cd93ca3e83f6714400e6d84026f64cba7cba8252a92"
+        "026f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a0000000001fa30d3554b40bf809a61733e89c43c602a0cd71d4b403f6f72393464a9b5d9ed822e0"
     );
     client.receive(node.address, &challenge).unwrap();
     let proof_and_fragments = client.datagrams_for(&node, &[5; 2_000]);
     assert_eq!(
         hash("pin", &proof_and_fragments).to_string(),
-        "44bc045cd23574ebeaa24c0ee14803897cd72ee73cbe0244f3d55fb2ba6f5f88"
+        "b6172ce5e45ce724fa43f9927d825fb74cc250c0e802e7db7808485acd9da166"
     );
 }

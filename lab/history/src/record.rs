@@ -95,7 +95,9 @@ impl Recorder {
                 Effect::Pay(outputs) => {
                     (Some(outputs.iter().map(|it| (it.key.0, it.amount.0)).collect()), None, None)
                 }
-                Effect::Ticket(seat) => (Some(Vec::new()), None, Some(*seat)),
+                Effect::Ticket(seat) | Effect::Draw(seat, _) => {
+                    (Some(Vec::new()), None, Some(*seat))
+                }
             },
             Body::Other { root, .. } => (None, Some(sum(root)), None),
         };
@@ -123,6 +125,10 @@ impl Recorder {
             sources: spend.inputs().iter().map(paid_by).collect(),
             root,
             ticket,
+            draw: spend.transaction().and_then(|transaction| match &transaction.effect {
+                Effect::Draw(_, bytes) => Some(hex::encode(bytes)),
+                _ => None,
+            }),
             outputs,
             result,
             cause,

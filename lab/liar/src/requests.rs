@@ -120,8 +120,8 @@ fn false_draw(step: &DrawRequest) -> Option<DrawReply> {
     match step {
         DrawRequest::Deal { .. } => None,
         DrawRequest::Approve(draw) => Some(DrawReply::Approved(vec![true; draw.dealings.len()])),
-        DrawRequest::Reveal { draw, .. } => {
-            Some(DrawReply::Revealed(vec![Some(Share([1; 32])); draw.dealings.len()]))
+        DrawRequest::Reveal(ticket) => {
+            Some(DrawReply::Revealed(vec![Some(Share([1; 32])); ticket.draw.dealings.len()]))
         }
     }
 }

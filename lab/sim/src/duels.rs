@@ -161,8 +161,12 @@ impl Trial {
     }
 
     /// A script's cast is lined up at the first purse's address.
+    pub fn scripted_purse(&mut self) -> Purse {
+        self.duels.purses.remove(0)
+    }
+
     pub fn sign_scripted_duel(&mut self) -> Spend {
-        let purse = self.duels.purses.remove(0);
+        let purse = self.scripted_purse();
         self.sign_duel(&[purse])
     }
 

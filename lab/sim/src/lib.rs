@@ -18,6 +18,7 @@ mod scripts;
 mod shape;
 mod siege;
 mod storm;
+mod ticket_scripts;
 mod tickets;
 mod trial;
 mod weather;

@@ -45,6 +45,7 @@ impl Trial {
     fn heal(&mut self) {
         self.world.trace(format_args!("THE STORM ENDS"));
         self.clear_sky();
+        self.resume_joins();
         for id in self.fleet() {
             self.world.spare(id);
             self.world.skew(id, 1.0);
@@ -82,7 +83,6 @@ impl Trial {
         let remaining = |trial: &Self| REPAIR_LIMIT.saturating_sub(trial.world.now() - healed);
         self.wait_until("stuck", remaining(self), |trial| {
             while trial.join().is_some() {}
-            trial.write_off_lost_tickets();
             trial.unsettled().or_else(|| trial.tickets.unfinished())
         })?;
         self.wait_until("unrepaired", remaining(self), |trial| trial.unreplicated())?;

@@ -13,6 +13,7 @@ use thistle_world::{Filter, Id, Verdict};
 
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
+use crate::ticket_scripts::{own_dealers, second_pick, stale_draw};
 use crate::trial::Trial;
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -40,6 +41,9 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "lone-vote", cast: 5, liar: 1, play: lone_vote },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
+    Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
+    Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },
+    Script { name: "stale-draw", cast: 6, liar: 1, play: stale_draw },
 ];
 
 /// The founders' positions: the extras far from `coin`'s address, and then the cast in its row.
@@ -123,7 +127,7 @@ fn crossing_views(trial: &mut Trial) -> Checked {
 }
 
 impl Trial {
-    fn cast<const COUNT: usize>(&self) -> [Id; COUNT] {
+    pub fn cast<const COUNT: usize>(&self) -> [Id; COUNT] {
         self.world.nodes()[EXTRAS..].try_into().expect("the script names its whole cast")
     }
 
@@ -151,7 +155,7 @@ impl Trial {
         Ok(fact)
     }
 
-    fn await_exit(&mut self, id: Id) -> Checked {
+    pub fn await_exit(&mut self, id: Id) -> Checked {
         self.wait_until("script", REPAIR_LIMIT, |trial| {
             trial.world.is_running(id).then(|| format!("{id:?} has not retired"))
         })

@@ -76,6 +76,7 @@ actions! {
     leave: [1, 0],
     retire: [2, 2],
     buy_ticket: [8, 0] essential,
+    interrupt_join: [4, 0],
     join: [8, 0] essential,
 
     evict: [0, 10] essential,

@@ -1,95 +1,76 @@
-//! New nodes, which buy real tickets and are started at some later moment.
+//! New nodes, which buy real tickets, with interruptions, and are started at some later moment.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
-
+use rand::seq::IndexedMutRandom;
 use thistle_client::Task;
-use thistle_crypto::PublicKey;
-use thistle_money::Address;
-use thistle_protocol::{Message, Request, position_of};
-use thistle_ticket::{Admission, Draw, DrawRequest};
-use thistle_world::{Id, Purse, Verdict, World};
+use thistle_ticket::Admission;
+use thistle_world::{Id, Purse};
 
 use crate::trial::Trial;
+
+/// A node that is buying its ticket, or has it and waits.
+struct Buyer {
+    node: Id,
+    fare: Purse,
+    /// `None` while its operator is away.
+    purchase: Option<Task<Admission>>,
+}
 
 pub struct Tickets {
     /// Coins for tickets that are not bought yet.
     fares: Vec<Purse>,
-    /// Nodes that are buying their tickets, or have them and wait.
-    buyers: Vec<(Id, Task<Admission>)>,
-    /// The draw that each node key has paid for.
-    draws: Rc<RefCell<BTreeMap<PublicKey, Draw>>>,
+    buyers: Vec<Buyer>,
 }
 
 impl Tickets {
-    pub fn new(world: &mut World, fares: Vec<Purse>) -> Self {
-        let tickets = Self { fares, buyers: Vec::new(), draws: Rc::default() };
-        let draws = tickets.draws.clone();
-        world.filter(move |envelope| {
-            if let Message::Request { body: Request::Draw(step), .. } = &envelope.message
-                && let DrawRequest::Reveal { draw, .. } = step.as_ref()
-            {
-                draws.borrow_mut().entry(draw.node).or_insert_with(|| draw.clone());
-            }
-            Verdict::Pass
-        });
-        tickets
+    pub fn new(fares: Vec<Purse>) -> Self {
+        Self { fares, buyers: Vec::new() }
     }
 
     pub fn is_buyer(&self, id: Id) -> bool {
-        self.buyers.iter().any(|(buyer, _)| *buyer == id)
+        self.buyers.iter().any(|buyer| buyer.node == id)
     }
 
     pub fn unfinished(&self) -> Option<String> {
-        self.buyers.first().map(|(id, _)| format!("{id:?} has no ticket yet"))
+        self.buyers.first().map(|buyer| format!("{:?} has no ticket yet", buyer.node))
     }
 }
 
 impl Trial {
     pub fn buy_ticket(&mut self) -> Option<()> {
-        let buyer = self.world.buy_ticket(self.duels.honest_client, self.tickets.fares.pop()?);
-        self.tickets.buyers.push(buyer);
+        let fare = self.tickets.fares.pop()?;
+        let (node, purchase) = self.world.buy_ticket(self.duels.honest_client, fare.clone());
+        self.world.trace(format_args!("{node:?} buys a ticket at {}", fare.key().address()));
+        self.tickets.buyers.push(Buyer { node, fare, purchase: Some(purchase) });
         Some(())
+    }
+
+    /// Kills a join, of which only the key and the coin are left, or resumes one.
+    pub fn interrupt_join(&mut self) -> Option<()> {
+        let buyer = self.tickets.buyers.choose_mut(&mut self.random)?;
+        self.world.trace(format_args!("the join of {:?} stops or resumes", buyer.node));
+        match buyer.purchase.take() {
+            Some(purchase) => purchase.abort(),
+            None => {
+                buyer.purchase =
+                    Some(self.world.redeem(self.duels.honest_client, buyer.fare.clone()))
+            }
+        }
+        Some(())
+    }
+
+    pub fn resume_joins(&mut self) {
+        for Buyer { fare, purchase, .. } in &mut self.tickets.buyers {
+            purchase
+                .get_or_insert_with(|| self.world.redeem(self.duels.honest_client, fare.clone()));
+        }
     }
 
     /// Starts a node that has its ticket.
     pub fn join(&mut self) -> Option<()> {
-        let index = self.tickets.buyers.iter().position(|(_, purchase)| purchase.is_finished())?;
-        let (id, mut purchase) = self.tickets.buyers.remove(index);
-        self.world.start_with(id, purchase.try_take()?);
+        let has_ticket = |buyer: &Buyer| buyer.purchase.as_ref().is_some_and(Task::is_finished);
+        let index = self.tickets.buyers.iter().position(has_ticket)?;
+        let Buyer { node, purchase, .. } = self.tickets.buyers.remove(index);
+        self.world.start_with(node, purchase?.try_take()?);
         Some(())
-    }
-
-    /// A draw opens while `f+1` honest holders of its shares run, and it buys a seat while `f+1`
-    /// of its dealers are in the group. Beyond that a ticket may be lost, and its node gives up.
-    pub fn write_off_lost_tickets(&mut self) {
-        let (world, roster, needed) =
-            (&self.world, self.world.roster(), self.shape.quorum.witnesses());
-        let is_working = |key: &PublicKey| {
-            world.id_of(key).is_some_and(|id| world.is_running(id) && !world.is_lying(id))
-        };
-        let mut lost = Vec::new();
-        for (node, Draw { dealings, .. }) in self.tickets.draws.borrow().iter() {
-            let Some(id) = world.id_of(node).filter(|id| !self.churn.gone.contains(id)) else {
-                continue;
-            };
-            let helpers = if self.tickets.is_buyer(id) {
-                dealings[0].shares.iter().filter(|(holder, _)| is_working(holder)).count()
-            } else {
-                roster
-                    .group(position_of(&Address::of(node)))
-                    .count(|key| dealings.iter().any(|dealing| dealing.dealer == *key))
-            };
-            lost.extend((helpers < needed && roster.get(node).is_none()).then_some(id));
-        }
-        for id in lost {
-            self.outcome.tally.add("lost_ticket", 1);
-            self.tickets
-                .buyers
-                .extract_if(.., |(buyer, _)| *buyer == id)
-                .for_each(|(_, purchase)| purchase.abort());
-            self.vanish(id);
-        }
     }
 }

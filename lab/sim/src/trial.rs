@@ -87,7 +87,7 @@ impl Trial {
             oracle: Oracle::new(&mut world, owners.public_keys()),
             churn: Churn::default(),
             siege: Siege::default(),
-            tickets: Tickets::new(&mut world, purses.split_off(PURSES_PER_DUEL * shape.duels)),
+            tickets: Tickets::new(purses.split_off(PURSES_PER_DUEL * shape.duels)),
             duels: Duels::new(&mut world, &journal, purses),
             plot: Plot { seed, colluders: Vec::new(), tactics: shape.tactics.clone() },
             filters: Vec::new(),

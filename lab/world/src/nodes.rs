@@ -98,14 +98,18 @@ impl World {
 
     /// Makes a node whose key is `fare`'s, and has `client` buy its ticket with that coin.
     pub fn buy_ticket(&mut self, client: Id, fare: Purse) -> (Id, Task<Admission>) {
-        let (id, handle) = (self.add_node(fare.secret.clone()), self.client(client));
-        let purchase = async move {
+        (self.add_node(fare.secret.clone()), self.redeem(client, fare))
+    }
+
+    /// Has `client` buy the ticket of `fare`'s key, or resume that from the key alone.
+    pub fn redeem(&self, client: Id, fare: Purse) -> Task<Admission> {
+        let (handle, key) = (self.client(client), fare.key());
+        self.spawn(client, async move {
             let (coin, mut store) = ((fare.input, fare.origin), MemoryStore::new());
             let admission =
                 thistle_join::redeem(&handle, coin, &fare.secret, &mut store, |_| {}).await;
-            admission.unwrap_or_else(|error| panic!("{id:?} got no ticket: {error}"))
-        };
-        (id, self.spawn(client, purchase))
+            admission.unwrap_or_else(|error| panic!("{key} got no ticket: {error}"))
+        })
     }
 
     /// Buys a ticket with `fare`, and starts its node. [`World::settle`] waits until it serves.

@@ -136,9 +136,10 @@ impl Fleet {
         let draw = Draw { node, dealings: dealers.iter().map(deal).collect() };
         let coin =
             Input { key: OneTimeKey(node), source: Source::Genesis, index: 0, amount: PRICE };
-        let tx = draw.ticket(network, coin).id(network).unwrap();
-        let mut opening = Opening::new(draw.clone(), coin);
-        let reveal = DrawRequest::Reveal { draw, coin };
+        let ticket = thistle_ticket::Ticket { draw, coin, form: thistle_ticket::Form::Digest };
+        let tx = ticket.transaction(network).id(network).unwrap();
+        let mut opening = Opening::new(ticket.clone());
+        let reveal = DrawRequest::Reveal(ticket);
         for (number, key) in dealers.iter().zip(&group).take(quorum.witnesses()) {
             let DrawReply::Revealed(shares) = ask(*number, &reveal, Some(tx)) else { panic!() };
             opening.add(key, &shares);

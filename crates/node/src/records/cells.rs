@@ -190,7 +190,7 @@ impl Records {
                         self.store.delete(CLEARED, &encode(&Key { kind: Kind::Note(*id), ..*key }));
                     }
                 }
-                Item::Spend(_) | Item::Slot(_) => {}
+                Item::Spend(_) | Item::Slot(_) | Item::Admission(_) => {}
             }
         }
         Ok((found.len(), through))

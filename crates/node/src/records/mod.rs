@@ -3,6 +3,7 @@
 //! All items lie in one table in order of address, so that a cell is a few ranges of it. Items only
 //! ever merge upward, so the order in which requests and neighbours bring them does not matter.
 
+mod admissions;
 mod cells;
 mod chunks;
 mod log;
@@ -62,6 +63,7 @@ pub(crate) struct Records {
     changes: Vec<Entry>,
     /// What the chunk that is being taken says of the item that is being merged.
     in_chunk: Option<Entry>,
+    new_tickets: Vec<Address>,
 }
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
@@ -76,7 +78,7 @@ impl Records {
             Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
         }
         let totals = store.load(META, b"totals")?.unwrap_or_default();
-        Ok(Self {
+        let mut records = Self {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),
             store,
             totals,
@@ -86,7 +88,10 @@ impl Records {
             unsynced: HashSet::default(),
             changes: Vec::new(),
             in_chunk: None,
-        })
+            new_tickets: Vec::new(),
+        };
+        records.load_tickets()?;
+        Ok(records)
     }
 
     pub fn store(&self) -> &dyn Store {
@@ -162,7 +167,7 @@ impl Records {
         }
         match key.kind {
             Kind::Note(_) => Ok(!self.is_cleared(key)?),
-            Kind::Spend | Kind::Slot | Kind::Clearance(_) => Ok(true),
+            Kind::Spend | Kind::Slot | Kind::Clearance(_) | Kind::Admission(_) => Ok(true),
         }
     }
 
@@ -236,7 +241,7 @@ impl Records {
 fn unbacked_bytes(item: &Item) -> u64 {
     match item {
         Item::Slot(_) | Item::Note(_) => borsh::object_length(item).unwrap_or(0) as u64,
-        Item::Spend(_) | Item::Clearance(_) => 0,
+        Item::Spend(_) | Item::Clearance(_) | Item::Admission(_) => 0,
     }
 }
 

@@ -60,6 +60,7 @@ impl Records {
         if record.is_saved() {
             self.drop_slot(address)?;
         }
+        self.note_ticket(address, &record);
         self.put(key(address), &Item::Spend(record));
         Ok(())
     }

@@ -53,6 +53,12 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
             let claims = vec![clearance.batch_item(id)];
             (Address::of(&clearance.inbox), Kind::Clearance(clearance.id()), claims)
         }
+        Item::Admission(admission) => {
+            let price = network.rules().ticket_price;
+            let admitted = admission.verify(network.genesis(), network.quorum(), price).ok()?;
+            let Key { address, kind } = Key::of_admission(admitted.address, admitted.tx);
+            (address, kind, Vec::new())
+        }
     };
     (*key == Key { address, kind }).then_some(claims)
 }
@@ -79,6 +85,7 @@ pub(super) fn store(shared: &mut Shared, key: Key, item: Item) -> Result {
         (Item::Clearance(clearance), _) if records.version(&key)?.is_none() => {
             records.clear(&key.address, clearance)
         }
+        (Item::Admission(admission), _) => records.add_admission(key, admission),
         _ => Ok(()),
     }
 }

@@ -9,9 +9,9 @@ use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Time};
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Waiter};
 use super::kept::{Kept, Row};
 use super::{ParentChecks, Votes};
-use crate::Result;
 use crate::outbox::Asker;
 use crate::shared::Shared;
+use crate::{Result, draws};
 
 /// Distinct spends or witnesses of one key that are checked at once. Honest wallets need one.
 const MAX_ATTEMPTS: usize = 8;
@@ -176,6 +176,7 @@ impl Flight {
         if self.is_over() && votes.is_empty() {
             return Ok(());
         }
+        self.refuse_unfit_draws(shared, address, group)?;
         self.record_choice(shared, address)?;
         let before = shared.records.spend_version(address)?;
         if before.is_some_and(|version| !version.is_burnt && !version.is_saved) {
@@ -208,6 +209,24 @@ impl Flight {
         }
         if shared.records.is_saved(address)? {
             votes.clear();
+        }
+        Ok(())
+    }
+
+    fn refuse_unfit_draws(
+        &mut self,
+        shared: &mut Shared,
+        address: &Address,
+        group: &Group,
+    ) -> Result {
+        for index in (0..self.attempts.len()).rev() {
+            let attempt = &self.attempts[index];
+            if draws::is_unfit(shared, group, &attempt.spend, attempt.tx())? {
+                for mut waiter in self.attempts.remove(index).waiters {
+                    shared.correct(&mut waiter.asker, address, group.id());
+                    shared.refuse(&waiter.asker, group.id(), Refusal::UnfitDraw);
+                }
+            }
         }
         Ok(())
     }

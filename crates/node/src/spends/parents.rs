@@ -69,7 +69,7 @@ impl ParentChecks {
         (self.usual_time * 3).clamp(SHORTEST_RESEND, LONGEST_RESEND)
     }
 
-    /// Checks that `tx` is saved and unburnt at each of `parents`.
+    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt.
     pub fn start(
         &mut self,
         purpose: Purpose,
@@ -77,9 +77,12 @@ impl ParentChecks {
         parents: impl Iterator<Item = Address>,
         wait: bool,
     ) {
-        let mut unread = 0;
+        let (mut unread, is_ticket) = (0, !matches!(purpose, Purpose::Write { .. }));
         for address in parents {
-            self.unstarted.entry(Subject { address, tx, wait }).or_default().push(purpose);
+            self.unstarted
+                .entry(Subject { address, tx, wait, is_ticket })
+                .or_default()
+                .push(purpose);
             unread += 1;
         }
         self.checks.insert(purpose, Check { unread, has_saved: false, worst: Finding::Saved });

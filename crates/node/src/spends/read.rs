@@ -3,7 +3,7 @@
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer};
-use thistle_protocol::{Message, Reply, Request, SpendState, position_of};
+use thistle_protocol::{Message, Record, Reply, Request, SpendState, position_of};
 
 use crate::shared::Shared;
 
@@ -36,6 +36,9 @@ pub(super) struct Subject {
     pub address: Address,
     pub tx: TxId,
     pub wait: bool,
+    /// Only its saved mark counts. A ticket has no children for a burn to block, and a liar may
+    /// hold the key's signature on a ticket that it replaced.
+    pub is_ticket: bool,
 }
 
 pub(super) struct Read {
@@ -66,7 +69,12 @@ impl Read {
         let (id, group) = (self.id, self.newest().id());
         for seat in self.newest().members() {
             if !self.words.contains(&(seat.key, group, Word::Saved)) {
-                let body = Request::Check { address: self.subject.address, wait };
+                let Subject { address, is_ticket, .. } = self.subject;
+                let body = if is_ticket {
+                    Request::Read(address)
+                } else {
+                    Request::Check { address, wait }
+                };
                 shared.outbox.send_now(seat.peer(), Message::Request { id, group, body });
             }
         }
@@ -90,6 +98,14 @@ impl Read {
             return;
         }
         let address = self.subject.address;
+        let reply = match reply {
+            Reply::Record(record) if self.subject.is_ticket => {
+                let unburnt = |record: Box<Record>| Record { rival: None, ..*record }.state();
+                Reply::State(record.map_or(SpendState::Absent, unburnt))
+            }
+            _ if self.subject.is_ticket && !matches!(reply, Reply::Zone(_)) => return,
+            reply => reply,
+        };
         let word = match reply {
             Reply::State(SpendState::Saved(tx)) if tx == self.subject.tx => Word::Saved,
             Reply::State(SpendState::Saved(_)) => Word::SavedOther,

@@ -52,7 +52,7 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
         run_until_evicted(&mut scene, *near);
     }
     scene.world.settle();
-    let is_reveal = |envelope: &Envelope| matches!(&envelope.message, Message::Request { body: Request::Draw(step), .. } if matches!(**step, DrawRequest::Reveal { .. }));
+    let is_reveal = |envelope: &Envelope| matches!(&envelope.message, Message::Request { body: Request::Draw(step), .. } if matches!(**step, DrawRequest::Reveal(_)));
     let delay = scene
         .world
         .filter(move |envelope| if is_reveal(envelope) { Verdict::Drop } else { Verdict::Pass });

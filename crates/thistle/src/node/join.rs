@@ -59,7 +59,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         let reason = status.waiting_for.unwrap_or_default();
         format!(
             "the ticket is bought but has no seat yet ({reason}). Run this again, or start the \
-             node, within hours: a ticket that waits for days is lost"
+             node"
         )
     })?;
     format.print(
@@ -106,7 +106,7 @@ fn present_ticket(node: &NodeDirectory) -> Result<Status> {
     eprintln!("presenting the ticket");
     let mut status = None;
     thistle_daemon::run(node, UntilSeated { status: &mut status, started: Instant::now() })?;
-    status.context("interrupted; run this again soon, as a ticket that waits for days is lost")
+    status.context("interrupted; run this again")
 }
 
 struct UntilSeated<'a> {

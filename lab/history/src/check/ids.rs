@@ -56,7 +56,11 @@ fn rebuild(write: &Write, genesis: &Genesis) -> Spend {
     let body = match (&write.outputs, write.ticket, &write.root) {
         (None, _, Some(root)) => Body::Other { inputs, root: subtree(root) },
         (Some(outputs), Some(seat), _) if outputs.is_empty() => {
-            Body::Lead(Transaction { inputs, effect: Effect::Ticket(seat) })
+            let effect = match &write.draw {
+                Some(draw) => Effect::Draw(seat, hex::decode(draw).unwrap_or_default().into()),
+                None => Effect::Ticket(seat),
+            };
+            Body::Lead(Transaction { inputs, effect })
         }
         (outputs, ..) => {
             let effect = Effect::Pay(outputs.iter().flatten().map(output).collect());

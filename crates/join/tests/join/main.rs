@@ -1,121 +1,21 @@
 //! Joins against production nodes on the virtual network.
 
-use std::{cell::Cell, rc::Rc, sync::mpsc, time::Duration};
+mod churn;
+mod operator;
+mod wallets;
 
-use thistle_client::{Reading, Task};
-use thistle_crypto::SecretKey;
+use std::{sync::mpsc, time::Duration};
+
+use thistle_client::Reading;
 use thistle_join::{JoinError, Step, join, redeem};
 use thistle_liar::{Plot, Tactic};
-use thistle_money::{Address, Amount, OneTimeKey, Source, WalletKeys};
 use thistle_protocol::{Message, Reply};
 use thistle_store::MemoryStore;
-use thistle_ticket::{Admission, AdmissionError, Admitted, DrawReply};
-use thistle_wallet::{Config, Seed, Wallet};
-use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
+use thistle_ticket::{AdmissionError, DrawReply};
+use thistle_wallet::{Config, Wallet};
+use thistle_world::{Links, Plan, Purse, Verdict};
 
-const SEED: Seed = Seed([4; 32]);
-const FUNDS: Amount = Amount(10 * PRICE.0);
-const PRICE: Amount = Amount::TOKEN;
-
-/// An operator with a funded wallet and a new node key.
-struct Operator {
-    world: World,
-    machine: Id,
-    node: Id,
-    secret: SecretKey,
-    wallet_disk: MemoryStore,
-    node_disk: MemoryStore,
-    step: Rc<Cell<Option<Step>>>,
-}
-
-impl Operator {
-    fn new(plan: Plan) -> Self {
-        let keys = WalletKeys::from_seed(&SEED.0);
-        let outputs =
-            vec![keys.view().own_output(Source::Genesis, 0, FUNDS), Purse::output(1, Amount(1))];
-        let mut world = World::found(Plan { outputs, ticket_price: PRICE, ..plan });
-        world.settle();
-        let (machine, node) = (world.add_client(), world.new_node());
-        let secret = world.secret(node).clone();
-        let (wallet_disk, node_disk) = (MemoryStore::new(), MemoryStore::new());
-        let operator =
-            Self { world, machine, node, secret, wallet_disk, node_disk, step: Rc::default() };
-        let (input, origin) = operator.world.genesis().output(0).unwrap();
-        let wallet = operator.wallet();
-        wallet.import_coin(keys.view().own_coin(input, origin).unwrap()).unwrap();
-        wallet.flush().unwrap();
-        wallet.close();
-        operator
-    }
-
-    fn seeded(seed: u64) -> Self {
-        Self::new(Plan { seed, ..Plan::default() })
-    }
-
-    fn wallet(&self) -> Wallet {
-        let disk = Box::new(self.wallet_disk.clone());
-        Wallet::open(self.world.client(self.machine), disk, &SEED, Config::default()).unwrap()
-    }
-
-    /// Starts `node join`, which gives the admission and what is left in the wallet.
-    fn start(&self) -> Task<Result<(Admission, Amount), JoinError>> {
-        let (client, wallet) = (self.world.client(self.machine), self.wallet());
-        let (secret, mut disk, step) =
-            (self.secret.clone(), self.node_disk.clone(), self.step.clone());
-        self.world.spawn(self.machine, async move {
-            let admission =
-                join(&client, &wallet, &secret, &mut disk, |now| step.set(Some(now))).await?;
-            wallet.sync().await.unwrap();
-            Ok((admission, wallet.balance().spendable))
-        })
-    }
-
-    fn reach(&mut self, step: Step) {
-        assert!(self.world.run_until(Duration::from_secs(60), |_| self.step.get() == Some(step)));
-    }
-
-    fn crash(&mut self) {
-        self.world.crash(self.machine);
-        self.wallet_disk.crash();
-        self.node_disk.crash();
-        self.world.restart(self.machine);
-    }
-
-    fn group(&self) -> Vec<Id> {
-        self.world.group(Address::of(&self.secret.public()))
-    }
-
-    /// Runs a join to its end, and checks that one price bought one unburnt ticket.
-    fn finish(
-        &mut self,
-        task: Task<Result<(Admission, Amount), JoinError>>,
-    ) -> (Admission, Admitted) {
-        let (admission, left) = self.world.finish(task).unwrap();
-        assert_eq!(left, Amount(FUNDS.0 - PRICE.0));
-        let network = self.world.network().clone();
-        let admitted = admission.verify(network.genesis(), network.quorum(), PRICE).unwrap();
-        let (client, key) = (self.world.client(self.machine), OneTimeKey(self.secret.public()));
-        match self.world.block_on(self.machine, async move { client.read(key).await }) {
-            Ok(Reading::Valid(spend)) => assert_eq!(spend.signed(network.id()).tx, admitted.tx),
-            other => panic!("the ticket reads as {other:?}"),
-        }
-        (admission, admitted)
-    }
-
-    fn join(&mut self) -> (Admission, Admitted) {
-        let task = self.start();
-        self.finish(task)
-    }
-
-    fn assert_seated(&mut self, (admission, admitted): (Admission, Admitted)) {
-        self.world.start_with(self.node, admission);
-        let key = self.secret.public();
-        let seat =
-            |world: &World| world.roster().get(&key).copied().filter(|seat| seat.stage.is_live());
-        assert!(self.world.run_until(Duration::from_secs(120), |world| seat(world).is_some()));
-        assert_eq!(seat(&self.world).unwrap().position, admitted.position);
-    }
-}
+use operator::{FUNDS, Operator, SEED};
 
 #[test]
 fn a_wallet_buys_a_seat_for_any_group_size() {

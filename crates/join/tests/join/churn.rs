@@ -1,0 +1,198 @@
+//! Joins that pause for as long as it takes the whole drawing group to go.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use thistle_client::Reading;
+use thistle_crypto::SecretKey;
+use thistle_join::Step;
+use thistle_money::{OneTimeKey, Spend};
+use thistle_protocol::{Message, Request};
+use thistle_store::{Store, Table};
+use thistle_ticket::{Admitted, Draw, Form, Ticket};
+use thistle_world::{Id, Plan, Verdict};
+
+use crate::operator::{Operator, PRICE};
+
+const LONG: Duration = Duration::from_secs(600);
+
+fn operator(seed: u64) -> Operator {
+    let mut config = thistle_node::Config::default();
+    config.membership.grace = Duration::from_millis(2700);
+    Operator::new(Plan { seed, nodes: 15, config, ..Plan::default() })
+}
+
+#[derive(Clone, Copy)]
+enum Exit {
+    /// All at once.
+    Retire,
+    /// Without notice, each once the last has been replaced.
+    Vanish,
+}
+
+impl Operator {
+    /// Runs a join until it sends its ticket, which only the closest `reached` members get, and
+    /// kills it.
+    fn stop_at_ticket(&mut self, reached: usize) -> Spend {
+        let (sent, key) = (Rc::new(RefCell::new(None)), OneTimeKey(self.secret.public()));
+        let (seen, machine, reached) =
+            (sent.clone(), self.machine, self.group()[..reached].to_vec());
+        let filter = self.world.filter(move |envelope| match &envelope.message {
+            Message::Request { body: Request::Write { spend, .. }, .. }
+                if spend.key == key && envelope.from == machine =>
+            {
+                seen.replace(Some((**spend).clone()));
+                if reached.contains(&envelope.to) { Verdict::Pass } else { Verdict::Drop }
+            }
+            _ => Verdict::Pass,
+        });
+        let _task = self.start();
+        assert!(self.world.run_until(LONG, |_| sent.borrow().is_some()));
+        self.crash();
+        self.world.run_for(Duration::from_millis(5));
+        self.world.lift(filter);
+        sent.take().unwrap()
+    }
+
+    /// Afterwards no node has a share of the draw, or remembers a group with one of its dealers.
+    fn replace_group(&mut self, exit: Exit) {
+        let group = self.group();
+        let stayers: Vec<Id> = self
+            .world
+            .nodes()
+            .into_iter()
+            .filter(|id| !group.contains(id) && *id != self.node)
+            .collect();
+        self.world.set_seeds(&stayers);
+        for &member in &group {
+            let key = self.world.peer(member).key;
+            match exit {
+                Exit::Retire => self.world.retire(member),
+                Exit::Vanish => {
+                    self.world.crash(member);
+                    while self.world.roster().get(&key).is_some_and(|seat| seat.stage.is_live()) {
+                        assert!(self.world.now() < LONG);
+                        self.world.run_for(Duration::from_millis(500));
+                    }
+                    self.world.settle();
+                }
+            }
+        }
+        assert!(self.world.run_until(LONG, |world| group.iter().all(|id| !world.is_running(*id))));
+        stayers.iter().for_each(|&stayer| self.world.restart(stayer));
+        self.world.settle();
+        self.crash();
+    }
+
+    /// Finishes the join, twice, and takes the seat.
+    fn resume(&mut self) -> Admitted {
+        let bought = self.join();
+        self.crash();
+        self.node_disk = Default::default();
+        assert_eq!(self.join(), bought, "the key alone finds the same position");
+        self.assert_seated(bought.clone());
+        bought.1
+    }
+}
+
+#[test]
+fn a_join_that_stops_at_any_step_outlives_its_drawing_group() {
+    for step in [Step::Paying, Step::Drawing, Step::Buying, Step::Opening] {
+        let mut operator = operator(1);
+        let _task = operator.start();
+        operator.reach(step);
+        operator.crash();
+        operator.replace_group(Exit::Retire);
+        operator.resume();
+    }
+}
+
+#[test]
+fn a_ticket_that_reached_any_member_keeps_its_position_when_the_group_goes() {
+    for (reached, exit) in [(1, Exit::Retire), (3, Exit::Vanish), (7, Exit::Retire)] {
+        let mut operator = operator(2);
+        let ticket = operator.stop_at_ticket(reached).signed().unwrap().tx;
+        operator.replace_group(exit);
+        assert_eq!(operator.resume().tx, ticket);
+    }
+}
+
+#[test]
+fn an_admission_outlives_its_drawing_group() {
+    let mut operator = operator(3);
+    let bought = operator.join();
+    operator.replace_group(Exit::Vanish);
+    assert_eq!(operator.resume(), bought.1);
+}
+
+#[test]
+fn a_ticket_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
+    let mut operator = operator(4);
+    let stale = operator.stop_at_ticket(0);
+    operator.replace_group(Exit::Retire);
+    let write_stale = |operator: &mut Operator| {
+        let (client, stale) = (operator.world.client(operator.machine), stale.clone());
+        operator.world.block_on(operator.machine, async move {
+            client.write(&stale).await.unwrap_err();
+            client.read(stale.key).await.unwrap()
+        })
+    };
+    assert_eq!(write_stale(&mut operator), Reading::Absent);
+    let bought = operator.join();
+    assert_ne!(bought.1.tx, stale.signed().unwrap().tx);
+
+    assert!(matches!(write_stale(&mut operator), Reading::Burnt { saved: Some(_), .. }));
+    operator.crash();
+    operator.node_disk = Default::default();
+    let task = operator.start();
+    assert_eq!(operator.world.finish(task).unwrap().0, bought.0);
+    operator.assert_seated(bought);
+}
+
+/// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs.
+fn begin_as_first_release(operator: &mut Operator) -> Spend {
+    // Another network with the same genesis makes the draw, and this one only the payment.
+    let mut twin = self::operator(5);
+    let whole = twin.stop_at_ticket(0);
+    let _task = operator.start();
+    operator.reach(Step::Drawing);
+    operator.crash();
+
+    let (network, node) = (operator.world.network().clone(), operator.secret.public());
+    let ticket = Ticket::of(whole.transaction().unwrap(), network.id(), network.quorum(), PRICE);
+    let ticket = Ticket { form: Form::Digest, ..ticket.unwrap() };
+    let holders: Vec<_> = operator.group().iter().map(|id| operator.world.peer(*id)).collect();
+    let draw: &Draw = &ticket.draw;
+    let order = borsh::to_vec(&(1u8, ticket.coin, &whole.origin, draw, holders)).unwrap();
+    operator.node_disk.put(Table(63), &[network.id().0.0, node.0].concat(), order.clone());
+    operator.node_disk.sync().unwrap();
+    let owner =
+        SecretKey::from_seed(&operator.secret.derive("thistle/ticket-order", &network.id()).0);
+    let client = operator.world.client(operator.machine);
+    let decided = async move { client.decide(&owner, 0, None, &order).await };
+    operator.world.block_on(operator.machine, decided).unwrap();
+    let assembled = ticket.transaction(network.id()).assemble(network.id()).unwrap();
+    assembled.spend(&operator.secret, whole.origin).unwrap()
+}
+
+#[test]
+fn a_join_of_the_first_release_resumes_with_its_own_ticket() {
+    for was_written in [false, true] {
+        let mut operator = operator(5);
+        let ticket = begin_as_first_release(&mut operator);
+        let (client, tx) = (operator.world.client(operator.machine), ticket.signed().unwrap().tx);
+        if was_written {
+            let write = async move { client.write(&ticket).await };
+            operator.world.block_on(operator.machine, write).unwrap();
+        }
+        let admitted = operator.resume();
+        assert_eq!((admitted.tx, admitted.is_vetted), (tx, false));
+    }
+}
+
+#[test]
+fn a_stale_draw_of_the_first_release_is_replaced() {
+    let mut operator = operator(5);
+    begin_as_first_release(&mut operator);
+    operator.replace_group(Exit::Retire);
+    assert!(operator.resume().is_vetted);
+}

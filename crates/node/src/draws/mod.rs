@@ -1,0 +1,71 @@
+//! A member's part in tickets: it deals, checks a draw before it votes, and opens it once it is saved.
+//!
+//! Shares stay with the members of one moment, so nothing that needs them is left to the joiner,
+//! who may be away for years. The admission that they yield is copied like any other record.
+
+mod openings;
+
+use thistle_money::{Address, Effect, Spend, Transaction, TxId};
+use thistle_overlay::Group;
+use thistle_protocol::{Network, Reply, position_of};
+use thistle_ticket::{DrawReply, DrawRequest, Member, Ticket};
+
+pub(crate) use self::openings::Openings;
+use crate::Result;
+use crate::shared::Shared;
+use crate::spends::Spends;
+
+fn ticket_in(network: &Network, transaction: &Transaction) -> Option<Ticket> {
+    Ticket::of(transaction, network.id(), network.quorum(), network.rules().ticket_price)
+}
+
+fn claiming_draw(spend: &Spend) -> Option<&Transaction> {
+    spend.transaction().filter(|transaction| matches!(transaction.effect, Effect::Draw(..)))
+}
+
+/// Whether `spend` says that it holds a draw, and is no sound ticket.
+pub(crate) fn is_malformed(network: &Network, spend: &Spend) -> bool {
+    claiming_draw(spend).is_some_and(|transaction| ticket_in(network, transaction).is_none())
+}
+
+/// Whether a member that is sealed in `group` must neither record `spend` nor vote for it.
+///
+/// Juries rely on this: they take a saved ticket's draw to be fair, however old it is.
+pub(crate) fn is_unfit(shared: &Shared, group: &Group, spend: &Spend, tx: TxId) -> Result<bool> {
+    let Some(transaction) = claiming_draw(spend) else { return Ok(false) };
+    let (address, quorum) = (spend.address(), shared.network.quorum());
+    let Some(Ticket { draw, .. }) = ticket_in(&shared.network, transaction) else {
+        return Ok(true);
+    };
+    Ok(match shared.records.spend_version(&address)? {
+        // Nothing is lost yet: refused now, the joiner can draw again.
+        None => !draw.is_fresh(group, quorum),
+        // It gets no vote in any case, only an answer or a burn.
+        Some(version) if version.tx != tx || version.is_saved || version.is_burnt => false,
+        // Others may have voted for it, so it is finished if that is safe.
+        Some(_) => !shared.known_groups(&address).iter().any(|known| draw.is_fair(known, quorum)),
+    })
+}
+
+/// A former member still reveals its shares, so no seal is needed.
+pub(crate) fn answer(
+    shared: &Shared,
+    spends: &mut Spends,
+    address: &Address,
+    request: &DrawRequest,
+) -> Result<Reply> {
+    let (network, group) = (shared.network.id(), shared.roster().group(position_of(address)));
+    let keys: Vec<_> = group.members().iter().map(|seat| seat.key).collect();
+    let mut saved = None;
+    if let DrawRequest::Reveal(ticket) = request
+        && let Ok(tx) = ticket.transaction(network).id(network)
+    {
+        if let Some(admission) = shared.records.admission(address, tx)? {
+            return Ok(Reply::Draw(Box::new(DrawReply::Opened(*admission))));
+        }
+        saved = spends.saved_ticket(shared, *address, tx)?;
+    }
+    let quorum = shared.network.quorum();
+    let member = Member { secret: &shared.secret, network, quorum, group: &keys, saved };
+    Ok(Reply::Draw(Box::new(thistle_ticket::answer(request, &member))))
+}

@@ -1,0 +1,266 @@
+//! Schedules for the draw. The joiner's key is the one that the cast is lined up at.
+//!
+//! The simulator holds every key, so it can open any draw. That makes its cheat stronger than a
+//! real one, which learns only what honest holders reveal.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_crypto::{Hash, PublicKey, SecretKey};
+use thistle_money::{Effect, Outcome, Spend, Transaction};
+use thistle_overlay::GroupId;
+use thistle_protocol::replication::{Item, Key};
+use thistle_protocol::{Held, Message, Record, Reply, Request};
+use thistle_store::Store;
+use thistle_ticket::{
+    Admission, Dealing, Draw, DrawReply, DrawRequest, Form, Member, Opening, Ticket, answer,
+};
+use thistle_world::{Filter, Id, Purse, Verdict};
+
+use crate::failure::{Checked, require};
+use crate::oracle::record;
+use crate::recovery::REPAIR_LIMIT;
+use crate::trial::Trial;
+
+/// Time enough to save a ticket, open it and vote on a seat.
+const SCENE: Duration = Duration::from_secs(15);
+
+struct Joiner {
+    fare: Purse,
+    node: Id,
+    client: Id,
+}
+
+/// A joiner deals its own draw, with the liar's help, and so knows its position before it pays.
+pub fn own_dealers(trial: &mut Trial) -> Checked {
+    let group @ [one, liar, other, last] = trial.cast();
+    let joiner = trial.joiner()?;
+    let honest = [one, other, last];
+    let deal = |dealer: &SecretKey| {
+        let holders = honest.map(|id| trial.world.peer(id).key);
+        trial.deal(&joiner, dealer, &[&holders[..], &[dealer.public()]].concat())
+    };
+    let dealers = [&Purse::secret(1), &Purse::secret(2), trial.world.secret(liar)];
+    let rigged = joiner.ticket(dealers.map(deal).to_vec());
+    let (spend, admission) = (trial.sign_ticket(&joiner, &rigged), trial.open(&rigged));
+
+    group.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.deny_seat(&joiner, &admission, "its own dealers")?;
+
+    let (disguised, shown) = trial.disguise(&joiner, &rigged, &trial.fair_ticket(&joiner, &group));
+    group.iter().for_each(|id| trial.offer(*id, &disguised));
+    trial.deny_seat(&joiner, &shown, "a draw that the ticket does not hold")?;
+
+    // Members copy any signed spend from the liar, since someone may have acknowledged it.
+    let tx = spend.signed().expect("it is well formed").tx;
+    for id in honest {
+        trial.world.crash(id);
+        let (mut disk, held) = (trial.world.disk(id), Held::Whole(Box::new(spend.clone())));
+        thistle_node::plant(&mut disk, Record { tx, held, rival: None });
+        disk.sync().expect("memory syncs");
+        trial.restart(id);
+    }
+    trial.run_for(SCENE)?;
+    group.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.deny_seat(&joiner, &admission, "its own dealers, by way of copying")
+}
+
+/// A joiner tries to see its position before it has paid, and for another one once the drawing
+/// group has gone. It gets neither, and the first is still there for it.
+pub fn second_pick(trial: &mut Trial) -> Checked {
+    let [one, liar, other, last, next, second_next, third_next] = trial.cast();
+    let (group, joiner) = ([one, liar, other, last], trial.joiner()?);
+    let first = trial.fair_ticket(&joiner, &group);
+    let (spend, admission) = (trial.sign_ticket(&joiner, &first), trial.open(&first));
+
+    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vote(_)));
+    group.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.deny_shares(&joiner, &first, "a ticket that is not saved")?;
+    trial.deny_seat(&joiner, &admission, "a ticket that is not saved")?;
+
+    // The holders are released before they can have opened the draw, and the joiner is away.
+    let no_shares = trial.drop_messages(|message| {
+        matches!(message, Message::Request { body: Request::Draw(_), .. })
+    });
+    trial.lift(no_votes);
+    trial.run_for(SCENE)?;
+    trial.silence_liars();
+    let leavers = [one, other, last];
+    leavers.iter().for_each(|id| trial.retire_node(*id));
+    trial.run_for(4 * SCENE)?;
+    trial.lift(no_shares);
+    leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
+    trial.blackout();
+    trial.run_for(SCENE)?;
+
+    let group = [liar, next, second_next, third_next];
+    let second = trial.fair_ticket(&joiner, &group);
+    let rival = trial.sign_ticket(&joiner, &second);
+    group.iter().for_each(|id| trial.offer(*id, &rival));
+    trial.deny_shares(&joiner, &second, "a second ticket")?;
+    trial.deny_seat(&joiner, &trial.open(&second), "a second ticket")?;
+
+    let key = Key::of_admission(spend.address(), spend.signed().expect("it is well formed").tx);
+    for id in &group[1..] {
+        let kept = trial.world.node(*id).and_then(|node| node.item(&key).ok().flatten());
+        let is_kept = kept == Some(Item::Admission(Box::new(admission.clone())));
+        require!("lost_ticket", is_kept, "{id:?} lacks the admission");
+    }
+    trial.require_seat(&joiner, admission)
+}
+
+/// A ticket arrives after half of its group has gone, and the liar will not help to open it.
+pub fn stale_draw(trial: &mut Trial) -> Checked {
+    let [one, liar, other, last, next, second_next] = trial.cast();
+    let joiner = trial.joiner()?;
+    let stale = trial.sign_ticket(&joiner, &trial.fair_ticket(&joiner, &[one, liar, other, last]));
+    for id in [other, last] {
+        trial.retire_node(id);
+        trial.await_exit(id)?;
+    }
+    trial.silence_liars();
+    let honest = [one, next, second_next];
+    honest.iter().for_each(|id| trial.offer(*id, &stale));
+    trial.run_for(SCENE)?;
+    for id in honest {
+        let held = trial.world.node(id).and_then(|node| record(node, stale.address()));
+        require!("lost_ticket", held.is_none(), "{id:?} took a ticket that cannot be opened");
+    }
+    let purchase = trial.world.redeem(joiner.client, joiner.fare.clone());
+    let admission = trial.world.finish(purchase);
+    trial.require_seat(&joiner, admission)
+}
+
+impl Joiner {
+    fn ticket(&self, dealings: Vec<Dealing>) -> Ticket {
+        let draw = Draw { node: self.fare.secret.public(), dealings };
+        Ticket { draw, coin: self.fare.input, form: Form::Whole }
+    }
+}
+
+impl Trial {
+    /// Seats are voted on for real, so the gossip must flow.
+    fn joiner(&mut self) -> Checked<Joiner> {
+        self.raise_siege()?;
+        let fare = self.scripted_purse();
+        let node = self.world.add_node(fare.secret.clone());
+        self.churn.gone.insert(node);
+        Ok(Joiner { fare, node, client: self.world.add_client() })
+    }
+
+    fn drop_messages(&mut self, is_dropped: fn(&Message) -> bool) -> Filter {
+        self.add_filter(
+            move |envelope| {
+                if is_dropped(&envelope.message) { Verdict::Drop } else { Verdict::Pass }
+            },
+        )
+    }
+
+    fn ask(&self, secret: &SecretKey, group: &[PublicKey], request: &DrawRequest) -> DrawReply {
+        let (network, quorum) = (self.world.network().id(), self.shape.quorum);
+        let saved = match request {
+            DrawRequest::Reveal(ticket) => ticket.transaction(network).id(network).ok(),
+            _ => None,
+        };
+        answer(request, &Member { secret, network, quorum, group, saved })
+    }
+
+    fn deal(&self, joiner: &Joiner, dealer: &SecretKey, group: &[PublicKey]) -> Dealing {
+        match self.ask(dealer, group, &DrawRequest::Deal { node: joiner.fare.secret.public() }) {
+            DrawReply::Dealt(dealing) => dealing,
+            other => unreachable!("a member deals, but answered {other:?}"),
+        }
+    }
+
+    fn fair_ticket(&self, joiner: &Joiner, group: &[Id]) -> Ticket {
+        let keys: Vec<_> = group.iter().map(|id| self.world.peer(*id).key).collect();
+        joiner.ticket(
+            group.iter().map(|id| self.deal(joiner, self.world.secret(*id), &keys)).collect(),
+        )
+    }
+
+    fn open(&self, ticket: &Ticket) -> Admission {
+        let (mut opening, request) =
+            (Opening::new(ticket.clone()), DrawRequest::Reveal(ticket.clone()));
+        for holder in ticket.draw.holders() {
+            if let Some(id) = self.world.id_of(&holder)
+                && let DrawReply::Revealed(shares) = self.ask(self.world.secret(id), &[], &request)
+            {
+                opening.add(&holder, &shares);
+            }
+        }
+        opening.admission().expect("all holders have been asked")
+    }
+
+    fn sign_ticket(&self, joiner: &Joiner, ticket: &Ticket) -> Spend {
+        self.sign(joiner, ticket.transaction(self.world.network().id()))
+    }
+
+    fn sign(&self, joiner: &Joiner, transaction: Transaction) -> Spend {
+        joiner
+            .fare
+            .sign(&transaction.assemble(self.world.network().id()).expect("it is well formed"))
+    }
+
+    /// A ticket that commits to `hidden` but holds the draw of `shown`, and its admission.
+    fn disguise(&self, joiner: &Joiner, hidden: &Ticket, shown: &Ticket) -> (Spend, Admission) {
+        let effects = [hidden, shown].map(|it| it.transaction(self.world.network().id()).effect);
+        let [Effect::Draw(digest, own_bytes), Effect::Draw(_, bytes)] = effects else {
+            unreachable!("both hold their draws")
+        };
+        let mut admission = borsh::to_vec(&self.open(hidden)).expect("it encodes");
+        let [Hash(own_hash), Hash(hash)] = [&own_bytes, &bytes].map(|it| Outcome::hash_draw(it));
+        let at = admission.windows(32).position(|it| it == own_hash).expect("it names its draw");
+        admission[at..][..32].copy_from_slice(&hash);
+        let transaction =
+            Transaction { inputs: vec![hidden.coin], effect: Effect::Draw(digest, bytes) };
+        (self.sign(joiner, transaction), borsh::from_slice(&admission).expect("it decodes"))
+    }
+
+    fn deny_shares(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {
+        let (teller, client) = (Rc::new(Cell::new(None)), joiner.client);
+        let (told, nodes) = (teller.clone(), self.world.honest_nodes().map(|(id, _)| id));
+        let honest: Vec<Id> = nodes.collect();
+        let listener = self.add_filter(move |envelope| {
+            if let Message::Reply { body: Reply::Draw(reply), .. } = &envelope.message
+                && !matches!(**reply, DrawReply::Refused(_))
+                && envelope.to == client
+            {
+                told.set(Some(envelope.from));
+            }
+            Verdict::Pass
+        });
+        // A node without the record knows more at the second asking.
+        for id in 0..2 {
+            self.run_for(SCENE / 3)?;
+            for node in &honest {
+                let body = Request::Draw(Box::new(DrawRequest::Reveal(ticket.clone())));
+                self.world.send(client, *node, Message::Request { id, group: GroupId::NONE, body });
+            }
+        }
+        self.run_for(SCENE / 3)?;
+        self.lift(listener);
+        require!("picked_seat", teller.get().is_none(), "{:?} opened {what}", teller.get());
+        Ok(())
+    }
+
+    fn deny_seat(&mut self, joiner: &Joiner, admission: &Admission, what: &str) -> Checked {
+        self.world.start_with(joiner.node, admission.clone());
+        self.run_for(SCENE)?;
+        self.world.crash(joiner.node);
+        let is_seated = self.world.roster().get(&admission.node).is_some();
+        require!("picked_seat", !is_seated, "a joiner got a seat with {what}");
+        Ok(())
+    }
+
+    fn require_seat(&mut self, joiner: &Joiner, admission: Admission) -> Checked {
+        let (key, position) = (admission.node, admission.position());
+        self.churn.gone.remove(&joiner.node);
+        self.world.start_with(joiner.node, admission);
+        self.wait_until("lost_ticket", REPAIR_LIMIT, |trial| {
+            let seated = trial.world.roster().get(&key).map(|seat| seat.position);
+            (seated != Some(position)).then(|| "the joiner lacks its seat".to_owned())
+        })
+    }
+}
