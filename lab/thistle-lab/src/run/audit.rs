@@ -23,6 +23,7 @@ pub fn audit(game: &Game, directory: &Path) -> Result<Option<Audit>> {
         .block_on(&mut host, walker.audit())?
         .inspect_err(|error| game.note(format!("the audit could not finish: {error}")))
         .ok();
+    eprintln!("{:6.1} s  the audit has ended", (thistle_runtime::now() - game.start).as_secs_f64());
     if audit.is_some() || !game.fleet.has_stalled_groups() {
         let found = audit.clone().unwrap_or_default();
         game.fleet.record(Event::Audit {

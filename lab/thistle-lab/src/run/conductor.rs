@@ -232,6 +232,7 @@ impl Conductor<'_> {
             }
             Tidings::Balance { wallet, spendable, pending } => {
                 let event = game.score().balance_event(&game.trace, wallet, spendable, pending);
+                game.score().wallets_checked += 1;
                 game.fleet.record(event);
             }
             Tidings::Unreadable(key) if game.fleet.is_stalled(position_of(&key.address())) => {

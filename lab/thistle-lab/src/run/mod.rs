@@ -265,7 +265,7 @@ fn play(
 fn order_checks(game: &Game, budget: Option<Duration>) {
     let (mut saved, threads) = (game.saved.keys().clone(), game.troupe.threads());
     saved.shuffle(&mut rand::rng());
-    eprintln!("checking {} balances, and reading back {} spends", game.cast.len(), saved.len());
+    eprintln!("checking the balances, and reading back {} spends", saved.len());
     for (keys, thread) in
         saved.chunks(saved.len().div_ceil(threads).clamp(1, KEYS_PER_CUE)).zip((0..threads).cycle())
     {

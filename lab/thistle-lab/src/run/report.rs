@@ -146,7 +146,7 @@ impl Figures {
             ),
             node_rss_mib_max: costs.nodes.rss_mib_max,
             node_disk_mib_max: costs.nodes.disk_mib_max,
-            wallets_checked: game.cast.len(),
+            wallets_checked: score.wallets_checked,
             wallets_synced: score.wallets_synced,
             spends_reread: score.spends_reread,
             audit,

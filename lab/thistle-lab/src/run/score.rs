@@ -48,6 +48,7 @@ pub struct Score {
     /// Waits of the payments that became final since this was last emptied.
     pub recent: Vec<Duration>,
     pub cold_verifications: Vec<Duration>,
+    pub wallets_checked: usize,
     pub wallets_synced: usize,
     pub spends_reread: usize,
     /// Whether one recipient of each double spend has been paid.
@@ -70,6 +71,7 @@ impl Score {
             last_progress: Time(0),
             recent: Vec::new(),
             cold_verifications: Vec::new(),
+            wallets_checked: 0,
             wallets_synced: 0,
             spends_reread: 0,
             cheats_paid: vec![false; trace.double_spends.len()],
