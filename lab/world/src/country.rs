@@ -61,7 +61,7 @@ struct Worker<S> {
 
 impl<S: Script> Country<S> {
     /// Founds a network. `write` makes the script of each district, given its number. A script
-    /// must not shorten the links' delay.
+    /// starts its own nodes, and must not shorten the links' delay.
     pub fn found(
         plan: Plan,
         threads: NonZeroUsize,

@@ -55,7 +55,7 @@ impl Constitution {
         Self { facts: Arc::new(rows(&disk, FACTS, &[])), plan, founding, count, roster }
     }
 
-    /// Founds one district, and starts its nodes.
+    /// Founds one district, whose nodes are not yet started.
     pub fn found(&self, number: usize, commons: Commons, stock: Rc<RefCell<Stock>>) -> World {
         let mut random = ChaCha8Rng::seed_from_u64(self.plan.seed);
         random.set_stream(1 + number as u64);
@@ -73,7 +73,6 @@ impl Constitution {
                 thistle_membership::found(&mut disk, &world.network, secret, &[*seat]);
                 Handover::found(&mut disk, &self.roster, seat.position);
                 disk.sync().expect("a new disk takes a founder");
-                world.restart(id);
             }
         }
         world

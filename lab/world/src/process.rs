@@ -5,10 +5,11 @@ use std::time::Duration;
 use thistle_client::Host;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_liar::{Liar, Plot};
-use thistle_protocol::{Machine, Message, Peer};
+use thistle_protocol::{Machine, Peer};
 use thistle_store::MemoryStore;
 use thistle_ticket::Admission;
 
+use crate::Envelope;
 use crate::clock::Clock;
 
 pub struct Process {
@@ -19,9 +20,12 @@ pub struct Process {
     pub program: Option<Program>,
     pub clock: Clock,
     /// Messages that have arrived, and wait for the next turn.
-    pub arrived: Vec<(Peer, Message)>,
+    #[expect(clippy::vec_box, reason = "they come in boxes, and are large")]
+    pub arrived: Vec<Box<Envelope>>,
     /// When the next turn, or the end of the fsync, is due. Other wake-ups are out of date.
     pub wakes_at: Option<Duration>,
+    /// The last deadline that was put on the agenda. Most turns end with the same deadline again.
+    pub booked: Duration,
     pub is_syncing: bool,
     pub is_paused: bool,
     pub dies_before_commit: bool,
@@ -62,6 +66,7 @@ impl Process {
             clock: Clock::TRUE,
             arrived: Vec::new(),
             wakes_at: None,
+            booked: Duration::ZERO,
             is_syncing: false,
             is_paused: false,
             dies_before_commit: false,

@@ -86,7 +86,7 @@ impl World {
             let (time, event) = self.agenda.take_due(end)?;
             self.now = time;
             match event {
-                Event::Arrival(envelope) => self.arrive(*envelope),
+                Event::Arrival(envelope) => self.arrive(envelope),
                 Event::Wake(id) if self.processes[id.0].wakes_at == Some(time) => {
                     self.processes[id.0].wakes_at = None;
                     if self.processes[id.0].is_syncing {
@@ -101,13 +101,13 @@ impl World {
         }
     }
 
-    fn arrive(&mut self, envelope: Envelope) {
-        let Envelope { from, to, message, sender, receiver, .. } = envelope;
+    fn arrive(&mut self, envelope: Box<Envelope>) {
+        let Envelope { from, to, receiver, .. } = *envelope;
         let process = &self.processes[to.0];
         let is_listening = process.program.is_some() && process.peer == receiver;
         if is_listening && process.arrived.len() < MAX_WAITING_MESSAGES {
-            self.trace_message(from, to, &message);
-            self.processes[to.0].arrived.push((sender, message));
+            self.trace_message(from, to, &envelope.message);
+            self.processes[to.0].arrived.push(envelope);
             self.wake_soon(to);
         }
     }
@@ -121,7 +121,12 @@ impl World {
         let is_due = process.wakes_at.is_some_and(|due| due <= time || process.is_syncing);
         if process.program.is_some() && !process.is_paused && !is_due {
             process.wakes_at = Some(time);
-            self.agenda.add(time, Event::Wake(id));
+            if time != process.booked || time == self.now {
+                self.agenda.add(time, Event::Wake(id));
+            }
+            if time > self.now + TURN && !process.is_syncing {
+                process.booked = time;
+            }
         }
     }
 
@@ -131,8 +136,8 @@ impl World {
         let process = &mut self.processes[id.0];
         let now = process.clock.read(self.now);
         let machine = process.program.as_mut().expect("only a running machine wakes").machine();
-        for (from, message) in process.arrived.drain(..) {
-            machine.handle(now, from, message);
+        for envelope in process.arrived.drain(..) {
+            machine.handle(now, envelope.sender, envelope.message);
         }
         machine.advance(now);
         self.send_all(id);

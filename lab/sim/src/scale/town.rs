@@ -120,7 +120,6 @@ impl Town {
         };
         // Machines that started together would do their periodic work together.
         for id in world.nodes() {
-            world.pause(id);
             let due = town.up_to(NODES_START_WITHIN);
             town.plan(due, Order::Start(id));
         }
@@ -155,7 +154,7 @@ impl Script for Town {
     fn act(&mut self, world: &mut World) {
         while let Some(next) = self.orders.first_entry().filter(|it| it.key().0 <= world.now()) {
             match next.remove() {
-                Order::Start(id) => world.resume(id),
+                Order::Start(id) => world.restart(id),
                 Order::GoOnline(wallet) => self.wallets[wallet].1.go_online(),
                 Order::Pay { number, wallet, to } => {
                     let (wallet, mut payment) =
