@@ -212,6 +212,7 @@ impl Trial {
         {
             self.world.trace(format_args!("the network is whole"));
             self.premise.forgive(&self.world);
+            self.oracle.marks.make_firm(self.shape.quorum);
         }
     }
 }

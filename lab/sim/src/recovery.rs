@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_liar::Tactic;
-use thistle_money::{Address, OneTimeKey};
+use thistle_money::{Address, OneTimeKey, TxId};
 use thistle_node::{Node, Status};
 use thistle_overlay::Seat;
 use thistle_protocol::position_of;
@@ -24,6 +24,10 @@ fn describe(node: &Node) -> String {
     format!(
         "{phase:?}, {members} members, {unsealed} cells unsealed, {unreleased} unreleased, {waiting_for:?}"
     )
+}
+
+fn has_mark(node: &Node, address: Address, tx: TxId) -> bool {
+    record(node, address).is_some_and(|record| record.is_saved() && record.tx == tx)
 }
 
 impl Trial {
@@ -154,11 +158,19 @@ impl Trial {
             let id = self.member_lacking(subject.address(), |_, node| subject.is_known_to(node))?;
             Some(format!("{id:?} lacks {subject:?}"))
         });
+        let (quorum, roster) = (self.shape.quorum, self.world.roster());
+        // Members may hold a mark that nobody has asked them about.
+        let is_held = |(address, tx): &(Address, TxId)| {
+            let holds = |key: &_| {
+                let id = self.world.id_of(key).filter(|id| !self.premise.is_liar(*id));
+                id.and_then(|id| self.world.node(id)).is_some_and(|it| has_mark(it, *address, *tx))
+            };
+            roster.group(position_of(address)).count(holds) >= quorum.witnesses()
+        };
         subject.or_else(|| {
-            self.oracle.marked(self.shape.quorum.witnesses()).find_map(|(address, tx)| {
-                let is_marked = |address, node: &Node| {
-                    record(node, address).is_some_and(|record| record.is_saved() && record.tx == tx)
-                };
+            let held = self.oracle.saved_spends().filter(is_held);
+            self.oracle.marks.due(quorum).chain(held).find_map(|(address, tx)| {
+                let is_marked = |address, node: &Node| has_mark(node, address, tx);
                 Some(format!(
                     "{:?} has not marked {tx} saved at {address}",
                     self.member_lacking(address, is_marked)?

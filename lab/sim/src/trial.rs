@@ -119,7 +119,7 @@ impl Trial {
         self.outcome.tally.add("roster_changes", self.journal.facts());
         self.outcome.tally.add("virtual_seconds", self.world.now().as_secs());
         Outcome {
-            spends_saved: self.oracle.spends_saved(),
+            spends_saved: self.oracle.saved_spends().count() as u64,
             fingerprint: traffic.fingerprint,
             ..self.outcome
         }

@@ -4,6 +4,7 @@
 //! as soon as they could complete its certificate, and a schedule need not get that far to fail.
 
 mod halves;
+mod marks;
 mod subject;
 mod tap;
 
@@ -19,6 +20,7 @@ use thistle_protocol::position_of;
 use thistle_world::{Id, Verdict, World};
 
 use halves::Halves;
+use marks::Marks;
 pub use subject::{Subject, record};
 use tap::{Tap, Word};
 
@@ -40,8 +42,7 @@ pub struct Oracle {
     saved: BTreeMap<Subject, (GroupId, Vec<View>)>,
     /// What each node has acknowledged since it got its present disk.
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
-    /// The honest nodes that have called each spend saved.
-    markers: BTreeMap<(Address, TxId), BTreeSet<Id>>,
+    pub marks: Marks,
     pub halves: Halves,
 }
 
@@ -60,8 +61,8 @@ impl Oracle {
             listener.borrow_mut().listen(envelope);
             Verdict::Pass
         });
-        let (groups, open, saved, choices, markers, halves) = Default::default();
-        Self { tap, groups, open, saved, choices, markers, halves }
+        let (groups, open, saved, choices, marks, halves) = Default::default();
+        Self { tap, groups, open, saved, choices, marks, halves }
     }
 
     /// The transaction that is saved at `address`.
@@ -72,8 +73,11 @@ impl Oracle {
         }
     }
 
-    pub fn spends_saved(&self) -> u64 {
-        self.saved.keys().filter(|subject| matches!(subject, Subject::Spend(..))).count() as u64
+    pub fn saved_spends(&self) -> impl Iterator<Item = (Address, TxId)> {
+        self.saved.keys().filter_map(|subject| match subject {
+            Subject::Spend(address, tx) => Some((*address, *tx)),
+            _ => None,
+        })
     }
 
     /// All that is saved, and that its owner has not cleared.
@@ -82,18 +86,11 @@ impl Oracle {
         self.saved.keys().filter(|subject| !tap.cleared.contains(subject)).copied().collect()
     }
 
-    /// The spends that enough honest nodes have marked for any reader to be told so.
-    pub fn marked(&self, witnesses: usize) -> impl Iterator<Item = (Address, TxId)> {
-        self.markers
-            .iter()
-            .filter(move |(_, markers)| markers.len() >= witnesses)
-            .map(|(spend, _)| *spend)
-    }
-
     /// The node has another disk, and cannot be held to what it said before.
     pub fn absolve(&mut self, id: Id) {
         self.choices.remove(&id);
         self.halves.absolve(id);
+        self.marks.absolve(id);
     }
 
     /// Takes in what was said in the last turn.
@@ -107,7 +104,7 @@ impl Oracle {
                 Word::Betrays(key) => {
                     require!("privacy", false, "{id:?} sent the wallet key {key}");
                 }
-                Word::Marks(asked, tx) => {
+                Word::Marks(asked, tx, group) => {
                     let address = asked.iter().find(|address| self.saved_at(**address) == Some(tx));
                     require!(
                         "false_mark",
@@ -115,7 +112,9 @@ impl Oracle {
                         "{id:?} calls {tx} saved at {asked:?}, and no group has saved it"
                     );
                     if let [address] = asked[..] {
-                        self.markers.entry((address, tx)).or_default().insert(id);
+                        self.learn_group(sight, id, address, group)?;
+                        let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
+                        self.marks.hear(sight, id, (address, tx), members);
                     }
                 }
             }
@@ -132,6 +131,7 @@ impl Oracle {
         if self.saved.contains_key(&subject) {
             return Ok(());
         }
+        self.learn_group(sight, id, subject.address(), group)?;
         let position = position_of(&subject.address());
         let ballots = self.open.entry((subject, group)).or_default();
         // It may have crashed in the turn in which it spoke. Then its view is unknown, and no
@@ -139,15 +139,6 @@ impl Oracle {
         let roster = sight.world.node(id).map(Node::roster);
         if ballots.voters.insert(id) {
             ballots.views.extend(roster.map(|roster| roster.view(position)));
-        }
-        if let Some(roster) = roster.filter(|_| !self.groups.contains_key(&group)) {
-            let known = roster.known_groups(position).into_iter().find(|known| known.id() == group);
-            require!(
-                "false_group",
-                known.is_some(),
-                "{id:?} vouched for {subject:?} in a group that it never had"
-            );
-            self.groups.extend(known.map(|known| (group, members(sight.world, &known))));
         }
         let Some(members) = self.groups.get(&group) else { return Ok(()) };
         require!(
@@ -177,6 +168,21 @@ impl Oracle {
             .world
             .honest_nodes()
             .try_for_each(|(id, node)| self.check_sight(sight, id, node, subject))
+    }
+
+    /// Finds the members of the group that `id` has named, unless it has crashed since.
+    fn learn_group(&mut self, sight: Sight, id: Id, address: Address, group: GroupId) -> Checked {
+        if let Some(node) = sight.world.node(id).filter(|_| !self.groups.contains_key(&group)) {
+            let mut known = node.roster().known_groups(position_of(&address)).into_iter();
+            let named = known.find(|known| known.id() == group);
+            require!(
+                "false_group",
+                named.is_some(),
+                "{id:?} spoke at {address} in a group that it never had"
+            );
+            self.groups.extend(named.map(|named| (group, members(sight.world, &named))));
+        }
+        Ok(())
     }
 
     fn check_choice(&mut self, id: Id, address: Address, tx: TxId) -> Checked {

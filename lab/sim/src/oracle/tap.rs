@@ -16,9 +16,9 @@ use super::Subject;
 pub enum Word {
     /// It has made the subject durable, as a sealed member of this group.
     Vouches(Subject, GroupId),
-    /// It has marked the spend saved at one of these addresses. There are several only if the
-    /// asker used one id for them all.
-    Marks(Vec<Address>, TxId),
+    /// It has marked the spend saved at one of these addresses, in this group. There are several
+    /// only if the asker used one id for them all.
+    Marks(Vec<Address>, TxId, GroupId),
     /// It has sent a wallet's public key.
     Betrays(PublicKey),
 }
@@ -55,10 +55,10 @@ impl Tap {
                 }
                 (Reply::Done, Some((_, Some(subject)))) => Word::Vouches(*subject, *group),
                 (Reply::Confirmed(tx) | Reply::State(SpendState::Saved(tx)), Some((asked, _))) => {
-                    Word::Marks(asked.clone(), *tx)
+                    Word::Marks(asked.clone(), *tx, *group)
                 }
                 (Reply::Record(Some(record)), Some((asked, _))) if record.is_saved() => {
-                    Word::Marks(asked.clone(), record.tx)
+                    Word::Marks(asked.clone(), record.tx, *group)
                 }
                 _ => return,
             },
