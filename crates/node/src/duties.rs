@@ -244,7 +244,9 @@ impl Duties {
         };
         let since = *self.outside_since.get_or_insert(shared.now);
         let is_stuck = shared.now - since.max(self.replicator.last_copied()) >= ANNOUNCE_PATIENCE;
-        is_stuck || self.replicator.held().iter().all(is_ready)
+        // Nothing seals in a fleet that is short of a group, so there is no base to wait for.
+        let is_needed = shared.roster().live().len() < shared.network.quorum().size();
+        is_needed || is_stuck || self.replicator.held().iter().all(is_ready)
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {

@@ -41,6 +41,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "lone-vote", cast: 5, liar: 1, play: lone_vote },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
+    Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },
     Script { name: "stale-draw", cast: 6, liar: 1, play: stale_draw },
@@ -124,6 +125,16 @@ fn crossing_views(trial: &mut Trial) -> Checked {
     trial.silence_liars();
     trial.tell(sleeper, &joined);
     trial.run_for(SCENE)
+}
+
+/// So many are evicted that no group is left. They must not wait for bases that cannot come.
+fn short_fleet(trial: &mut Trial) -> Checked {
+    let evicted = trial.world.nodes()[EXTRAS - 2..EXTRAS + 3].to_vec();
+    let left: Vec<Fact> = evicted.iter().map(|id| trial.eviction(*id)).collect();
+    trial.announce(&left, &[])?;
+    let asking = trial.open_petitions().len();
+    require!("script", asking == evicted.len(), "only {asking} have asked to return");
+    Ok(())
 }
 
 impl Trial {
