@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use thistle_crypto::{PublicKey, SecretKey, Signature};
 use thistle_money::NetworkId;
-use thistle_overlay::{Cell, Peer, Position, Prefix, Roster, Stage, View};
+use thistle_overlay::{Cell, Peer, Position, Prefix, Roster, Seat, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Farewell, Message};
 use thistle_protocol::limits::MAX_CELLS;
@@ -127,6 +127,11 @@ impl Farewells {
         for (_, farewell) in self.kept.iter().filter(|(position, _)| missing.contains(position)) {
             actions.push_back(Action::Send(to, Message::Farewell(Box::new(farewell.clone()))));
         }
+    }
+
+    /// Whether the last incarnation of `seat` has left one.
+    pub fn has_kept(&self, seat: &Seat) -> bool {
+        self.kept.iter().any(|(_, kept)| (kept.key, kept.left) == (seat.key, seat.stage))
     }
 
     /// Grows with each farewell that is kept.

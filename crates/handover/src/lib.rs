@@ -291,6 +291,11 @@ impl Handover {
         self.farewells.has_left()
     }
 
+    /// Whether `key` has left for good, with all its records handed over.
+    pub fn has_farewell(&self, roster: &Roster, key: &PublicKey) -> bool {
+        roster.get(key).is_some_and(|seat| self.farewells.has_kept(seat))
+    }
+
     /// The cells in which this node is a member, or still has records to hand over.
     pub fn status(&self, now: Time) -> Vec<CellStatus> {
         status::of(now, self.quorum, &self.territory, &self.asking)

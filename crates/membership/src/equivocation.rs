@@ -32,11 +32,8 @@ impl Reports {
 
     pub fn file(&mut self, context: &Context, pair: [Acknowledgement; 2]) {
         let [first, second] = &pair;
-        let is_conflict = (first.signer, first.stage) == (second.signer, second.stage)
-            && first.statement.address == second.statement.address
-            && first.statement.tx != second.statement.tx;
         let seat = context.book.roster().get(&first.signer);
-        if is_conflict
+        if first.conflicts_with(second)
             && seat.is_some_and(|seat| seat.stage == first.stage && seat.stage.is_live())
             && !self.pursues(&first.signer)
             && self.open.len() < MAX_REPORTS

@@ -222,6 +222,8 @@ pub enum Message {
         /// The answer itself.
         body: Answer,
     },
+    /// The sender's log has a burn, or half of a conflict, so read it now.
+    Changed,
 }
 
 /// What a neighbour can be asked.
@@ -285,7 +287,8 @@ pub enum Answer {
         /// The sender holds nothing else up to and including this key. `None` ends the cell.
         through: Option<Key>,
     },
-    /// The first of the items asked for, as many as fit, with `None` for any that is gone.
+    /// The first of the items asked for, as many as fit, with `None` for any that is gone. A slot
+    /// that a spend has replaced since it was listed is answered with that spend.
     Items(Vec<Option<Item>>),
     /// One for each address asked about.
     Versions(Vec<Option<SpendVersion>>),

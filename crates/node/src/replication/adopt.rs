@@ -3,7 +3,7 @@
 //! A spend's parents are not checked here. Someone may have acknowledged it, so it must be known,
 //! and knowing it is no vote.
 
-use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
+use thistle_crypto::{Claim, verify_batch};
 use thistle_money::Address;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_SLOT_VALUE_BYTES};
@@ -12,8 +12,6 @@ use thistle_protocol::{Held, Network, Record};
 
 use crate::Result;
 use crate::shared::Shared;
-
-type Claim = (PublicKey, Hash, Signature);
 
 /// Those of `items` that belong under their keys and are rightly signed.
 pub(super) fn verified(shared: &Shared, items: Vec<(Key, Item)>) -> Vec<(Key, Item)> {

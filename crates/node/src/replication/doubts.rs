@@ -1,7 +1,8 @@
 //! How a saved mark passes between nodes: on the word of `f+1` members of one known group.
 //!
 //! A word that is not yet enough is a *doubt*. It is kept on disk, so that it outlives the node
-//! that gave it. That node is not released from the cell while it stands, and it is asked about again.
+//! that gave it, and it is asked about again. That node is not released from the cell while members
+//! that could second its word have yet to answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -22,9 +23,11 @@ use crate::shared::Shared;
 const RETRIED_AT_ONCE: usize = 128;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
-/// A key that is burnt, or whose parent is, gets no more votes, so a mark that too few hold may stay
-/// so for ever. After this many tries it stops holding up a release.
+/// A member that could second a word may never answer. After this many tries, which take a little
+/// over two minutes, the doubt stops holding up a release.
 const MAX_TRIES: u8 = 12;
+/// Beyond this many, a doubt holds up a release although it is known to be lone.
+const MAX_LONE: usize = 16 * 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Doubt {
@@ -51,22 +54,23 @@ fn scan(records: &Records, from: &[u8], mut visit: impl FnMut(Name, Doubt) -> bo
     outcome.map(drop)
 }
 
-/// Whether `peer` calls a spend in `cell` saved that is not marked here.
-pub(super) fn any_from(records: &Records, peer: &PublicKey, cell: Cell) -> Result<bool> {
-    let (mut addresses, mut is_cut_short) = (Vec::new(), false);
-    let from = [&peer.0[..], &cell.first().0.to_be_bytes()].concat();
-    scan(records, &from, |(speaker, address), doubt| {
-        let is_in_range = speaker == *peer && cell.prefix().contains(position_of(&address));
-        addresses.extend((is_in_range && doubt.tries < MAX_TRIES).then_some(address));
-        is_cut_short = addresses.len() > 8 * RETRIED_AT_ONCE;
-        is_in_range && !is_cut_short
-    })?;
-    for address in addresses.iter().filter(|address| cell.contains(position_of(address))) {
-        if !records.is_saved(address)? {
-            return Ok(true);
-        }
-    }
-    Ok(is_cut_short)
+/// The nodes that could second an earlier word of `speaker`'s. There are none if it gave none.
+pub(super) fn seconders(
+    records: &Records,
+    speaker: PublicKey,
+    address: Address,
+) -> Result<Vec<PublicKey>> {
+    let doubt: Option<Doubt> = records.store().load(DOUBTS, &encode(&(speaker, address)))?;
+    Ok(doubt.map(|doubt| doubt.groups.concat()).unwrap_or_default())
+}
+
+/// What the nodes that were asked about one spend have said.
+#[derive(Default)]
+pub(super) struct Testimony {
+    /// Those that call it saved, and in which version.
+    pub words: Vec<(PublicKey, SpendVersion)>,
+    /// Those that answered, and do not.
+    pub deniers: Vec<PublicKey>,
 }
 
 #[derive(Default)]
@@ -75,18 +79,41 @@ pub(super) struct Doubts {
     resume_at: Vec<u8>,
     retry_at: Time,
     pause: Duration,
+    /// The doubts that too few are left to second. A key that is burnt, or whose parent is, gets no
+    /// more votes, so a mark that few hold may stay so for ever.
+    lone: BTreeSet<Name>,
 }
 
 impl Doubts {
-    /// Stores `fetched`, if it came, and marks the spend saved if `words` now suffice.
+    /// Whether `peer` calls a spend in `cell` saved that is not marked here, and may yet be.
+    pub fn any_from(&self, records: &Records, peer: &PublicKey, cell: Cell) -> Result<bool> {
+        let (mut addresses, mut is_cut_short) = (Vec::new(), false);
+        let from = [&peer.0[..], &cell.first().0.to_be_bytes()].concat();
+        scan(records, &from, |name @ (speaker, address), doubt| {
+            let is_in_range = speaker == *peer && cell.prefix().contains(position_of(&address));
+            let is_open = doubt.tries < MAX_TRIES && !self.lone.contains(&name);
+            addresses.extend((is_in_range && is_open).then_some(address));
+            is_cut_short = addresses.len() > 8 * RETRIED_AT_ONCE;
+            is_in_range && !is_cut_short
+        })?;
+        for address in addresses.iter().filter(|address| cell.contains(position_of(address))) {
+            if !records.is_saved(address)? {
+                return Ok(true);
+            }
+        }
+        Ok(is_cut_short)
+    }
+
+    /// Stores `fetched`, if it came, and marks the spend saved if the words now suffice.
     pub fn weigh(
         &mut self,
         shared: &mut Shared,
         address: &Address,
         current: &Group,
         fetched: Option<Record>,
-        words: Vec<(PublicKey, SpendVersion)>,
+        testimony: &Testimony,
     ) -> Result {
+        let Testimony { words, deniers } = testimony;
         let offered = if fetched.is_some() { fetched } else { shared.records.spend(address)? };
         let Some(mut record) = offered else { return Ok(()) };
         let own = SpendVersion::of(&record);
@@ -100,10 +127,26 @@ impl Doubts {
         if !is_saved && !words.is_empty() && !shared.records.is_saved(address)? {
             let mut known = shared.known_groups(address);
             known.extend(crate::past_views::groups(shared, position_of(address))?);
-            self.remember(shared, address, &known, &words)?;
-            let mut speakers: Vec<PublicKey> = words.iter().map(|(key, _)| *key).collect();
+            let has_news = self.remember(shared, address, &known, words)?;
+            let mut speakers: BTreeSet<PublicKey> = words.iter().map(|(key, _)| *key).collect();
             speakers.extend(known.iter().flat_map(Group::members).map(|seat| seat.key));
-            is_saved = most_in_one_group(&shared.records, address, speakers, backs)? >= needed;
+            let backing = Backing::load(&shared.records, address, speakers, backs)?;
+            is_saved = backing.most_in_one_group(|_| false) >= needed;
+
+            let handover = shared.handover.as_ref();
+            let may_back = |key: &PublicKey| {
+                let has_exited = handover.is_some_and(|it| it.has_farewell(shared.roster(), key));
+                *key != shared.key && !deniers.contains(key) && !has_exited
+            };
+            // A first denial may only be early, so it takes a retry to find a word lone.
+            let is_lone = !has_news && backing.most_in_one_group(may_back) < needed;
+            for name in words.iter().map(|(speaker, _)| (*speaker, *address)) {
+                if !is_lone {
+                    self.lone.remove(&name);
+                } else if self.lone.len() < MAX_LONE {
+                    self.lone.insert(name);
+                }
+            }
         }
         record.held = match record.held {
             held if is_saved => Held::Saved(held.compact()),
@@ -113,13 +156,15 @@ impl Doubts {
         shared.records.merge_spend(address, record)
     }
 
+    /// Returns whether any of the words was new.
     fn remember(
         &mut self,
         shared: &mut Shared,
         address: &Address,
         known: &[Group],
         words: &[(PublicKey, SpendVersion)],
-    ) -> Result {
+    ) -> Result<bool> {
+        let mut has_news = false;
         for (speaker, version) in words {
             let key = encode(&(*speaker, *address));
             let earlier: Option<Doubt> = shared.records.store().load(DOUBTS, &key)?;
@@ -141,11 +186,12 @@ impl Doubts {
                 );
             }
             if is_new {
+                has_news = true;
                 self.pause = Duration::ZERO;
                 self.retry_at = self.retry_at.min(shared.now + SHORTEST_PAUSE);
             }
         }
-        Ok(())
+        Ok(has_news)
     }
 
     /// The next few doubts that still stand, by who raised them. The others are deleted.
@@ -173,8 +219,10 @@ impl Doubts {
             let own = shared.records.spend_version(&address)?;
             let is_held = held.iter().any(|cell| cell.contains(position_of(&address)));
             let is_spent = doubt.tries >= MAX_TRIES;
-            // A burnt key lets no child pass either way. Any other keeps the word, for a late second.
-            if !is_held || own.is_none_or(|own| own.is_saved || (own.is_burnt && is_spent)) {
+            // Even a burnt key keeps the word for a late second, since an audit needs its mark.
+            let is_hopeless = is_spent && self.lone.contains(&name);
+            if !is_held || own.is_none_or(|own| own.is_saved || (own.is_burnt && is_hopeless)) {
+                self.lone.remove(&name);
                 shared.records.store_mut().delete(DOUBTS, &encode(&name));
                 continue;
             }
@@ -196,23 +244,36 @@ impl Doubts {
     }
 }
 
-/// The most of `speakers` that were in one group and gave a word that `backs` the spend.
-fn most_in_one_group(
-    records: &Records,
-    address: &Address,
-    mut speakers: Vec<PublicKey>,
-    backs: impl Fn(&SpendVersion) -> bool,
-) -> Result<usize> {
-    speakers.sort_unstable();
-    speakers.dedup();
-    let (mut backers, mut groups) = (BTreeSet::new(), BTreeSet::new());
-    for speaker in speakers {
-        let doubt: Option<Doubt> = records.store().load(DOUBTS, &encode(&(speaker, *address)))?;
-        if let Some(doubt) = doubt.filter(|doubt| backs(&doubt.version)) {
-            backers.insert(speaker);
-            groups.extend(doubt.groups);
+/// The words on disk for one spend.
+#[derive(Default)]
+struct Backing {
+    backers: BTreeSet<PublicKey>,
+    groups: BTreeSet<Vec<PublicKey>>,
+}
+
+impl Backing {
+    /// Gathers those of `speakers` that gave a word which `backs` the spend.
+    fn load(
+        records: &Records,
+        address: &Address,
+        speakers: BTreeSet<PublicKey>,
+        backs: impl Fn(&SpendVersion) -> bool,
+    ) -> Result<Self> {
+        let mut backing = Self::default();
+        for speaker in speakers {
+            let key = encode(&(speaker, *address));
+            let doubt: Option<Doubt> = records.store().load(DOUBTS, &key)?;
+            if let Some(doubt) = doubt.filter(|doubt| backs(&doubt.version)) {
+                backing.backers.insert(speaker);
+                backing.groups.extend(doubt.groups);
+            }
         }
+        Ok(backing)
     }
-    let count = |group: &Vec<PublicKey>| group.iter().filter(|key| backers.contains(*key)).count();
-    Ok(groups.iter().map(count).max().unwrap_or(0))
+
+    /// The most members of one group that are backers, or of which `may_back` holds.
+    fn most_in_one_group(&self, may_back: impl Fn(&PublicKey) -> bool) -> usize {
+        let counts = |key: &&PublicKey| self.backers.contains(*key) || may_back(key);
+        self.groups.iter().map(|group| group.iter().filter(counts).count()).max().unwrap_or(0)
+    }
 }

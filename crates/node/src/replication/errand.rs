@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, TxId};
+use thistle_crypto::PublicKey;
+use thistle_money::Address;
 use thistle_overlay::Group;
-use thistle_protocol::replication::{Detail, Entry, Item, Key, Kind, Query, SpendVersion, Version};
+use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
 use thistle_protocol::{Record, Time, position_of};
 
+use super::doubts::{self, Testimony};
 use super::serve::SMALL_QUERY;
 use super::{Common, adopt, send};
 use crate::Result;
@@ -43,7 +44,7 @@ impl Errand {
         source: PublicKey,
         entries: Vec<Entry>,
     ) -> Result<Self> {
-        let (mut to_fetch, mut spends) = (Vec::new(), Vec::new());
+        let (mut to_fetch, mut spends, mut keys) = (Vec::new(), Vec::new(), BTreeSet::new());
         for Entry { key, version } in &entries {
             common.fetching.insert(*key);
             let Some(theirs) = version.spend().filter(|_| key.kind == Kind::Spend) else {
@@ -55,11 +56,13 @@ impl Errand {
             if !own.is_some_and(|own| own.tx == theirs.tx && Version::Spend(own).includes(unmarked))
             {
                 to_fetch.push(*key);
+            } else {
+                keys.extend(doubts::seconders(&shared.records, source, key.address)?);
             }
             spends.push((key.address, shared.roster().group(position_of(&key.address)), theirs));
         }
         let members = spends.iter().flat_map(|(_, group, _)| group.members());
-        let mut keys: BTreeSet<PublicKey> = members.map(|seat| seat.key).collect();
+        keys.extend(members.map(|seat| seat.key));
         keys.retain(|key| ![source, shared.key].contains(key));
         let errand = Self {
             id: shared.request_id(),
@@ -113,6 +116,14 @@ impl Errand {
         heard.chain([(self.source, self.spends[index].2)]).filter(|(_, word)| word.is_saved)
     }
 
+    fn testimony(&self, index: usize) -> Testimony {
+        let denies = |(key, versions): &(PublicKey, Option<Vec<Option<SpendVersion>>>)| {
+            versions.as_ref()?[index].is_none_or(|version| !version.is_saved).then_some(*key)
+        };
+        let deniers = self.witnesses.iter().filter_map(denies).collect();
+        Testimony { words: self.words(index).collect(), deniers }
+    }
+
     /// When the errand may be finished, unless its items have yet to come.
     pub fn ready_at(&self, shared: &Shared) -> Option<Time> {
         self.items.as_ref()?;
@@ -141,16 +152,15 @@ impl Errand {
         let unsent = self.to_fetch.split_off(items.len());
         let is_held =
             |address: &Address| common.held.iter().any(|cell| cell.contains(position_of(address)));
-        let is_replaced =
-            |(key, item): &(&Key, &Option<Item>)| key.kind == Kind::Slot && item.is_none();
-        let replaced = self.to_fetch.iter().zip(&items).filter(is_replaced);
-        let successors: Vec<Entry> = replaced.map(|(key, _)| unknown_spend(key.address)).collect();
         let fetched = self.to_fetch.iter().zip(items).filter(|(key, _)| is_held(&key.address));
-        let fetched = fetched.filter_map(|(key, item)| Some((*key, item?))).collect();
+        let fetched = fetched.filter_map(|(key, item)| match item? {
+            item @ Item::Spend(_) => Some((Key { kind: Kind::Spend, ..*key }, item)),
+            item => Some((*key, item)),
+        });
 
         shared.records.look_ahead(self.spends.iter().map(|(address, ..)| *address))?;
         let mut records: Vec<(Address, Record)> = Vec::new();
-        for (key, item) in adopt::verified(shared, fetched) {
+        for (key, item) in adopt::verified(shared, fetched.collect()) {
             shared.counters.copied += 1;
             common.last_copied = shared.now;
             match item {
@@ -164,26 +174,17 @@ impl Errand {
             }
             let fetched = records.iter().position(|(found, _)| found == address);
             let record = fetched.map(|index| records.swap_remove(index).1);
-            let mut words: Vec<_> = self.words(index).collect();
+            let mut testimony = self.testimony(index);
             let newer = record.as_ref().filter(|record| record.is_saved());
-            words.extend(newer.map(|record| (self.source, SpendVersion::of(record))));
-            common.doubts.weigh(shared, address, group, record, words)?;
+            testimony.words.extend(newer.map(|record| (self.source, SpendVersion::of(record))));
+            common.doubts.weigh(shared, address, group, record, &testimony)?;
+        }
+        // These came in place of slots. Their own entries lie further on, and bring their marks.
+        for (address, record) in records {
+            let group = shared.roster().group(position_of(&address));
+            common.doubts.weigh(shared, &address, &group, Some(record), &Testimony::default())?;
         }
         self.entries.retain(|entry| unsent.contains(&entry.key));
-        self.entries.extend(successors);
         Ok(self.entries)
     }
-}
-
-/// Stands for the spend that replaced a slot after it was listed. A page is not copied until one of
-/// the two is here, although the spend's own entry lies further on in the source's log.
-fn unknown_spend(address: Address) -> Entry {
-    let version = SpendVersion {
-        tx: TxId(Hash::default()),
-        detail: Detail::Signature,
-        has_witness: false,
-        is_saved: false,
-        is_burnt: false,
-    };
-    Entry { key: Key { address, kind: Kind::Spend }, version: Version::Spend(version) }
 }

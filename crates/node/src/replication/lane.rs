@@ -101,6 +101,13 @@ impl Lane {
         }
     }
 
+    /// Ends a rest, or the pause before a resend.
+    pub fn ask_now(&mut self, now: Time) {
+        if !matches!(self.step, Step::Copying(..)) {
+            self.due = now;
+        }
+    }
+
     /// Forgets the question that is under way, and returns whether it was urgent.
     pub fn ask_afresh(&mut self, now: Time) -> bool {
         let Step::Asking { query, .. } = &self.step else { return false };

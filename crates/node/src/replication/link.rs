@@ -110,6 +110,13 @@ impl Link {
         true
     }
 
+    /// Reads the log to its end soon. A question that is under way stands, or a stream of changes
+    /// would let none be answered.
+    pub fn hear_change(&mut self, now: Time) {
+        self.is_hurried = true;
+        self.lanes[0].ask_now(now);
+    }
+
     /// Fits the link to the cells that are now held.
     pub fn follow_held(&mut self, shared: &mut Shared, common: &mut Common) {
         self.is_new = false;

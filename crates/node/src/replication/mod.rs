@@ -155,6 +155,11 @@ impl Replicator {
                 }
                 return Ok(());
             }
+            Message::Changed => {
+                if let Some(link) = self.links.get_mut(&from.key) {
+                    link.hear_change(shared.now);
+                }
+            }
             Message::Answer { id, drops, body } => {
                 if let Some(link) = self.links.get_mut(&from.key) {
                     link.hear(shared, &mut self.common, id, drops, body);
@@ -267,6 +272,6 @@ impl Copies for Copied<'_> {
 
     fn doubts(&self, peer: &PublicKey, cell: Cell) -> bool {
         // A failed read stops the node at its next use of the store. Until then, claim nothing.
-        doubts::any_from(self.records, peer, cell).unwrap_or(true)
+        self.replicator.common.doubts.any_from(self.records, peer, cell).unwrap_or(true)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use thistle_overlay::{Cell, Peer, Position};
 use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
-use thistle_protocol::replication::{self, Answer, Key, Query};
+use thistle_protocol::replication::{self, Answer, Key, Kind, Query};
 use thistle_protocol::{Message, Time};
 
 use super::scan::digest;
@@ -110,7 +110,10 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
 fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
     let (mut items, mut bytes) = (Vec::new(), 0);
     for key in keys {
-        let item = shared.records.get(key)?;
+        let mut item = shared.records.get(key)?;
+        if item.is_none() && key.kind == Kind::Slot {
+            item = shared.records.get(&Key { kind: Kind::Spend, ..*key })?;
+        }
         bytes += borsh::object_length(&item).unwrap_or(0);
         items.push(item);
         if bytes >= ANSWER_BYTES {

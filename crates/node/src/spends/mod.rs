@@ -3,6 +3,7 @@
 mod attempt;
 mod flight;
 mod held_checks;
+mod herald;
 mod kept;
 mod parents;
 mod read;
@@ -23,6 +24,7 @@ use thistle_store::StoreError;
 
 use self::flight::Flight;
 use self::held_checks::HeldChecks;
+use self::herald::Herald;
 use self::kept::Kept;
 pub(crate) use self::parents::{ParentChecks, Purpose};
 use crate::Result;
@@ -52,6 +54,7 @@ pub(crate) struct Spends {
     votes: Recent<Address, Votes>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
+    herald: Herald,
     pub parents: ParentChecks,
 }
 
@@ -68,6 +71,7 @@ impl Spends {
             votes: Recent::new(REMEMBERED_VOTES),
             saved_tickets: Recent::new(REMEMBERED_TICKETS),
             held_checks: HeldChecks::default(),
+            herald: Herald::default(),
             parents: ParentChecks::default(),
         };
         for (row, spend) in found {
@@ -198,6 +202,9 @@ impl Spends {
         }
         let version = shared.records.spend_version(&address)?;
         let is_saved = version.is_some_and(|version| version.is_saved);
+        if is_member && version.is_some_and(|version| version.is_burnt || version.tx != tx) {
+            self.herald.tell([from]);
+        }
         let mut has_majority = false;
         if !is_saved {
             let quorum = shared.network.quorum();
@@ -316,7 +323,12 @@ impl Spends {
             };
         }
         shared.counters.saved += u64::from(version.is_saved && !version.is_burnt);
-        shared.counters.burnt += u64::from(version.is_burnt);
+        if version.is_burnt {
+            shared.counters.burnt += 1;
+            let group = shared.roster().group(position_of(&address));
+            let others = group.members().iter().filter(|seat| seat.key != shared.key);
+            self.herald.tell(others.map(|seat| seat.peer()));
+        }
         self.held_checks.answer_all(shared, &address)?;
         if self.flights.contains_key(&address) { self.nudge(shared, address) } else { Ok(()) }
     }
@@ -347,6 +359,7 @@ impl Spends {
         while let Some(&(_, address)) = self.timers.first().filter(|(due, _)| *due <= shared.now) {
             self.nudge(shared, address)?;
         }
+        self.herald.advance(shared);
         self.held_checks.expire(shared)
     }
 
@@ -378,9 +391,14 @@ impl Spends {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let flights = self.timers.first().map(|(due, _)| *due);
-        [flights, self.parents.next_deadline(), self.held_checks.next_deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            flights,
+            self.parents.next_deadline(),
+            self.held_checks.next_deadline(),
+            self.herald.next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }

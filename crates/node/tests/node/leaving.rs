@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use thistle_money::Address;
 use thistle_overlay::Position;
 use thistle_protocol::{Message, Record, Request, position_of, replication};
 use thistle_ticket::DrawRequest;
@@ -105,17 +106,72 @@ fn two_words_for_a_mark_add_up_although_a_restart_comes_between_them() {
     scene.await_records(&nodes[1..], address, Record::is_saved);
 }
 
-#[test]
-fn a_mark_that_can_never_be_seconded_does_not_keep_a_leaver_for_ever() {
-    let (mut scene, nodes) = in_a_row(5);
-    let (leaver, spend) = (nodes[0], scene.world.purse(0).pay(100).0);
-    // Only the leaver ever hears a vote, so it alone marks the spend.
+/// Saves a spend, which only `markers` mark since no other node ever hears a vote.
+fn mark_only_at(scene: &mut Scene, markers: &[Id]) -> Address {
+    let (spend, hearers) = (scene.world.purse(0).pay(100).0, markers.to_vec());
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if envelope.to != leaver => Verdict::Drop,
+        Message::Vote(_) if !hearers.contains(&envelope.to) => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    nodes[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&[leaver], spend.address(), Record::is_saved);
+    let voters = scene.world.group(spend.address());
+    voters[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
+    scene.await_records(markers, spend.address(), Record::is_saved);
+    spend.address()
+}
+
+fn burn(scene: &mut Scene) {
+    let rival = scene.world.purse(0).pay(101).0;
+    scene.world.group(rival.address()).iter().for_each(|node| drop(scene.offer(*node, &rival)));
+}
+
+#[test]
+fn a_mark_that_all_others_deny_does_not_hold_up_a_leaver_and_does_not_spread() {
+    let (mut scene, nodes) = in_a_row(6);
+    let address = mark_only_at(&mut scene, &nodes[..1]);
+    burn(&mut scene);
+    // The second leaver finds the first in an old group, and does not wait for it.
+    for leaver in [nodes[1], nodes[0]] {
+        scene.world.retire(leaver);
+        assert!(scene.world.run_until(SOON, |world| world.has_retired(leaver)));
+    }
+    scene.world.run_for(30 * SOON);
+    assert!(
+        nodes[2..].iter().all(|node| !record(&scene.world, *node, address).unwrap().is_saved())
+    );
+}
+
+#[test]
+fn a_word_for_a_burnt_key_still_counts_when_its_second_comes_long_after_the_leaver_went() {
+    let (mut scene, nodes) = in_a_row(5);
+    let gag = gag(&mut scene, nodes[1]);
+    let address = mark_only_at(&mut scene, &nodes[..2]);
+    burn(&mut scene);
+    scene.world.retire(nodes[0]);
+    assert!(scene.world.run_until(30 * SOON, |world| world.has_retired(nodes[0])));
+    scene.world.run_for(30 * SOON);
+    scene.world.lift(gag);
+    scene.world.run_for(2 * SOON);
+    scene.await_records(&nodes[1..], address, Record::is_saved);
+}
+
+#[test]
+fn a_committed_mark_of_a_burnt_key_spreads_although_a_marker_lost_its_disk() {
+    let (mut scene, nodes) = in_a_row(5);
+    let gags: Vec<Filter> = nodes.iter().map(|node| gag(&mut scene, *node)).collect();
+    let address = mark_only_at(&mut scene, &nodes[..3]);
+    burn(&mut scene);
+    scene.world.wipe(nodes[0]);
+    gags.into_iter().for_each(|gag| scene.world.lift(gag));
+    scene.world.settle();
+    scene.await_records(&nodes[..4], address, Record::is_saved);
+}
+
+#[test]
+fn a_mark_that_a_silent_member_could_second_keeps_a_leaver_but_not_for_ever() {
+    let (mut scene, nodes) = in_a_row(5);
+    let leaver = nodes[0];
+    mark_only_at(&mut scene, &[leaver]);
+    gag(&mut scene, nodes[3]);
     scene.world.retire(leaver);
     assert!(!scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
     assert!(scene.world.run_until(30 * SOON, |world| world.has_retired(leaver)));

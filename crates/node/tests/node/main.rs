@@ -6,6 +6,7 @@ mod inboxes;
 mod kept;
 mod leaving;
 mod long_cells;
+mod outages;
 mod slots;
 mod spends;
 

@@ -1,0 +1,75 @@
+//! How soon conflicts burn after an outage that outlasts the eviction grace.
+
+use std::time::Duration;
+
+use thistle_money::{Address, Spend};
+use thistle_protocol::position_of;
+use thistle_world::{Id, Plan, Purse, World};
+
+use crate::{SOON, Scene, is_burnt, record};
+
+const CONFLICTS: u32 = 32;
+const OUTAGE: Duration = Duration::from_secs(60);
+
+fn shows_burnt(world: &World, address: Address) -> bool {
+    world.group(address).into_iter().all(|id| {
+        world.node(id).is_some_and(|node| node.sealed_group(position_of(&address)).is_some())
+            && record(world, id, address).is_some_and(|record| is_burnt(&record))
+    })
+}
+
+/// Strikes the first `victims` of 30 nodes just as another retires, and returns how long the last
+/// conflict took to burn after that was over. Each half reaches one node.
+fn time_burns(seed: u64, victims: usize, is_partition: bool) -> Duration {
+    let outputs = Purse::outputs(CONFLICTS);
+    let mut scene = Scene::of(Plan { seed, nodes: 30, outputs, ..Plan::default() });
+    let mut fund = |index| {
+        let (parent, coin) = scene.world.purse(index).pay(100 + u64::from(index));
+        scene.write(&parent).unwrap();
+        [200, 201].map(|to| coin.pay(to).0)
+    };
+    let conflicts: Vec<[Spend; 2]> = (0..CONFLICTS).map(&mut fund).collect();
+    let nodes = scene.world.nodes();
+    let (struck, spared) = nodes.split_at(victims);
+    scene.world.retire(nodes[29]);
+    if is_partition {
+        scene.world.partition(struck, spared);
+    } else {
+        struck.iter().for_each(|node| scene.world.crash(*node));
+    }
+    let mut addresses = Vec::new();
+    for [first, second] in &conflicts {
+        let mut group: Vec<Id> = scene.world.group(first.address());
+        group.retain(|node| scene.world.is_running(*node));
+        group.sort_unstable();
+        if let (Some(one), Some(other)) = (group.first(), group.last()) {
+            scene.send_write(*one, first);
+            scene.send_write(*other, second);
+            addresses.push(first.address());
+        }
+        scene.world.run_for(OUTAGE / CONFLICTS);
+    }
+    scene.world.heal();
+    struck.iter().filter(|_| !is_partition).for_each(|node| scene.world.restart(*node));
+    let healed = scene.world.now();
+    while !addresses.is_empty() && scene.world.now() < healed + 6 * SOON {
+        scene.world.run_for(Duration::from_millis(100));
+        addresses.retain(|address| !shows_burnt(&scene.world, *address));
+    }
+    scene.world.now() - healed
+}
+
+/// Under the 6 s after which a quiet log is read anyway.
+const LIMIT: Duration = Duration::from_secs(5);
+
+#[test]
+fn conflicts_burn_within_seconds_of_a_restart_of_12_nodes_in_30() {
+    let waited = time_burns(0, 12, false);
+    assert!(waited < LIMIT, "{waited:?}");
+}
+
+#[test]
+fn conflicts_burn_within_seconds_of_the_return_of_9_evicted_nodes_in_30() {
+    let waited = time_burns(4, 9, true);
+    assert!(waited < LIMIT, "{waited:?}");
+}
