@@ -36,7 +36,10 @@ impl Trial {
         self.raise_siege()?;
         if self.shape.has_recovery && self.premise.promises_progress() {
             // A return or an eviction may yet make a group with too many lost members.
-            match self.require_progress() {
+            let progress = self.require_progress();
+            // So may a node that vanished as it asked to go live, however whole the network was then.
+            self.churn.gone.iter().for_each(|id| self.premise.add_loss(*id));
+            match progress {
                 Err(Stop::Failed(failure))
                     if failure.is_of_progress() && !self.premise.promises_progress() => {}
                 result => return result,
