@@ -195,7 +195,10 @@ impl Hauls {
 
     fn go_on(&mut self, cell: Cell, is_running: bool) {
         self.parts.entry(cell).or_default().is_running = is_running;
-        self.queue.extend(is_running.then_some(cell));
+        if is_running {
+            // Few parts at a time keep the new items close together, which spares the store merges.
+            self.queue.push_front(cell);
+        }
         self.has_ended |= !is_running;
     }
 

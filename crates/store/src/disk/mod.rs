@@ -16,6 +16,7 @@ mod key;
 mod recent;
 mod scan;
 mod tree;
+mod trickle;
 
 use std::fs::{self, File, TryLockError};
 use std::path::Path;

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::key::{self, Key};
 use super::recent::Recent;
+use super::trickle::Folder;
 use crate::{StoreError, Table, decode};
 
 const NAME: &str = "tree";
@@ -30,6 +31,8 @@ const FILE_BYTES: u64 = 16 << 20;
 const OPEN_FILES: usize = 256;
 /// Flushes that gather before they are merged. Each costs every read one filter probe.
 const FLUSHES_PER_MERGE: u8 = 8;
+/// Unmerged flushes at which files are written at full speed, whatever that does to other syncs.
+const HURRIED_FLUSHES: usize = 24;
 /// Unmerged flushes at which writers wait for the merging thread.
 const MOST_UNMERGED_FLUSHES: usize = 48;
 
@@ -50,6 +53,7 @@ pub struct Tree {
     tree: AnyTree,
     /// Numbers the flushes, so that a merge knows which of two values is newer.
     writes: SequenceNumberCounter,
+    folder: Folder,
     flusher: Worker,
     merger: Worker,
     stop_merging: Arc<AtomicBool>,
@@ -66,9 +70,12 @@ impl Tree {
         // The last process may have died before its newest list of files was durable.
         fs::File::open(directory.join(NAME))?.sync_all()?;
         let writes = SequenceNumberCounter::default();
-        let tree = config(directory, &writes).open()?;
+        let folder = Folder::new(directory.join(NAME).join("tables"));
+        let tree = config(directory, &writes)
+            .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
+            .open()?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, writes, flusher: None, merger: None, stop_merging: Arc::default() })
+        Ok(Self { tree, writes, folder, flusher: None, merger: None, stop_merging: Arc::default() })
     }
 
     pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
@@ -99,6 +106,7 @@ impl Tree {
 
     /// Waits for the flush that is under way, and for merging if that has fallen far behind.
     pub fn finish_flush(&mut self) -> Result<(), StoreError> {
+        self.folder.hurry(true);
         finish(&mut self.flusher)?;
         while self.tree.l0_run_count() >= MOST_UNMERGED_FLUSHES {
             self.pause_merging()?;
@@ -115,6 +123,8 @@ impl Tree {
     ) -> Result<(), StoreError> {
         let (tree, checkpoint, age) =
             (self.tree.clone(), borsh::to_vec(checkpoint)?, self.writes.next());
+        self.folder.hurry(self.tree.l0_run_count() >= HURRIED_FLUSHES);
+        let folder = self.folder.clone();
         self.flusher = spawn(move || {
             let first = Key::new(Table(0), &[]);
             let own = (&key::CHECKPOINT[..], Some(checkpoint.as_slice()));
@@ -125,7 +135,12 @@ impl Tree {
                     }
                     None => InternalValue::new_tombstone(key, age),
                 });
-            let (files, _) = tree.flush_to_tables(entries.map(Ok))?.unwrap_or_default();
+            let mut trickle = folder.trickle();
+            let entries = entries.map(|entry| {
+                trickle.pass(entry.key.user_key.len() + entry.value.len())?;
+                Ok(entry)
+            });
+            let (files, _) = tree.flush_to_tables(entries)?.unwrap_or_default();
             tree.register_tables(&files, None, None, &[], NEWEST)
         })?;
         if self.merger.is_none() {
@@ -148,6 +163,7 @@ impl Tree {
     }
 
     fn pause_merging(&mut self) -> Result<(), StoreError> {
+        self.folder.hurry(true);
         self.stop_merging.store(true, Ordering::Relaxed);
         let outcome = finish(&mut self.merger);
         self.stop_merging.store(false, Ordering::Relaxed);
