@@ -15,8 +15,14 @@ use thistle_protocol::{Time, position_of};
 use super::haul::{Haul, Outcome};
 use super::window::Window;
 use crate::Result;
+use crate::pacer::Pacer;
+use crate::records::CHUNK_BYTES;
 use crate::shared::Shared;
 
+/// At this pace payments hardly notice, and ten million records take about three minutes.
+const GENTLE_BYTES_PER_S: u32 = 16 << 20;
+/// A repair that has lasted this long goes on as fast as the node's budget allows.
+const GENTLE_FOR: Duration = Duration::from_secs(240);
 /// Hauling stops at a chunk of which less than one item in this many was new.
 const LEAST_NEW_SHARE: usize = 8;
 /// It also stops at a range that has failed this often. The scans then copy that item by item.
@@ -56,7 +62,6 @@ impl Part {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Hauls {
     parts: BTreeMap<Cell, Part>,
     /// Running parts that wait for room in the window.
@@ -68,9 +73,27 @@ pub(super) struct Hauls {
     window: Window,
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
-    active_at: Time,
+    pace: Pacer,
+    /// When the first chunk was asked for, and the latest.
+    active: Option<(Time, Time)>,
     /// Some part has stopped since this was last taken.
     pub has_ended: bool,
+}
+
+impl Default for Hauls {
+    fn default() -> Self {
+        Self {
+            parts: BTreeMap::new(),
+            queue: VecDeque::new(),
+            under_way: Vec::new(),
+            stored: VecDeque::new(),
+            window: Window::default(),
+            passed: Vec::new(),
+            pace: Pacer::new(GENTLE_BYTES_PER_S),
+            active: None,
+            has_ended: false,
+        }
+    }
 }
 
 impl Hauls {
@@ -118,7 +141,7 @@ impl Hauls {
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
     pub fn keep_to(&mut self, now: Time, held: &[Cell]) {
         let is_idle = self.queue.is_empty() && self.under_way.is_empty();
-        if is_idle && now - self.active_at >= MEMORY {
+        if is_idle && self.active.is_some_and(|(_, latest)| now - latest >= MEMORY) {
             *self = Self { has_ended: self.has_ended, ..Self::default() };
         }
         let count = self.parts.len();
@@ -212,10 +235,11 @@ impl Hauls {
         for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
             self.fail(shared, cell, &haul);
         }
-        while self.under_way.len() < self.window.chunks()
+        self.pace.begin_turn(shared.now);
+        while self.has_room()
+            && self.pace.is_free(shared.now)
             && let Some(cell) = self.queue.pop_front()
         {
-            self.active_at = shared.now;
             match self.next_haul(shared, cell) {
                 Some(haul) => self.under_way.push((cell, haul)),
                 None => self.go_on(cell, false),
@@ -223,7 +247,11 @@ impl Hauls {
         }
     }
 
-    fn next_haul(&self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
+    fn has_room(&self) -> bool {
+        self.under_way.len() < self.window.chunks()
+    }
+
+    fn next_haul(&mut self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
         let part = self.parts.get(&cell)?;
         let position = part.after.and_then(|key| cell.next_from(position_of(&key.address)));
         let size = shared.network.quorum().size();
@@ -237,6 +265,12 @@ impl Hauls {
             let load = self.under_way.iter().filter(|(_, haul)| haul.source == **member).count();
             (self.passed.contains(member), !part.agreeing.contains(member), load)
         })?;
+        let first = self.active.map_or(shared.now, |(first, _)| first);
+        self.active = Some((first, shared.now));
+        // A group that is short of a second member cannot wait.
+        if shared.now - first < GENTLE_FOR && members.len() + 1 >= size {
+            self.pace.charge(shared.now, CHUNK_BYTES);
+        }
         Some(Haul::start(shared, (cell, part.after), &members, source))
     }
 
@@ -246,6 +280,7 @@ impl Hauls {
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,
         };
-        self.under_way.iter().map(due).chain(self.has_ended.then_some(shared.now)).min()
+        let next = (self.has_room() && !self.queue.is_empty()).then(|| self.pace.free_at());
+        self.under_way.iter().map(due).chain(next).chain(self.has_ended.then_some(shared.now)).min()
     }
 }
