@@ -31,12 +31,13 @@ pub struct Client {
     pub(crate) router: Rc<RefCell<Router>>,
     pub(crate) patience: Duration,
     pub(crate) label: u64,
+    pub(crate) wanted_since: Option<Time>,
 }
 
 impl Client {
     pub(crate) fn new(shared: Rc<Shared>) -> Self {
         let router = Router::new(Routes::new(shared.network.quorum(), &shared.network.seeds));
-        Self { shared, router, patience: DEFAULT_PATIENCE, label: 0 }
+        Self { shared, router, patience: DEFAULT_PATIENCE, label: 0, wanted_since: None }
     }
 
     /// Starts a task. It first runs in the host's next turn.
@@ -94,6 +95,13 @@ impl Client {
     #[must_use]
     pub fn with_patience(&self, limit: Duration) -> Self {
         Self { patience: limit, ..self.clone() }
+    }
+
+    /// This client, for work that has been wanted since `time`. Overloaded nodes serve the oldest
+    /// work first, so a retry or a later step keeps its place.
+    #[must_use]
+    pub fn wanted_since(&self, time: Time) -> Self {
+        Self { wanted_since: Some(time), ..self.clone() }
     }
 
     /// This client, with `label` in its [`Report`]s.
@@ -190,7 +198,7 @@ impl Client {
         mailbox: &Mailbox,
     ) -> OpenCall {
         OpenCall {
-            id: self.links().open(self.now(), peer, group, request, mailbox),
+            id: self.links().open(self.now(), self.wanted_since, peer, group, request, mailbox),
             shared: Rc::clone(&self.shared),
         }
     }
@@ -220,7 +228,7 @@ impl OpenCall {
 
 impl Drop for OpenCall {
     fn drop(&mut self) {
-        self.shared.links.borrow_mut().close(self.id);
+        self.shared.links.borrow_mut().close(self.shared.executor.now(), self.id);
     }
 }
 

@@ -66,8 +66,11 @@ impl Exchange {
     /// Finds the group, and sends to it. An error means that nothing was sent.
     pub async fn start(client: &Client, request: Request) -> Result<Self, Error> {
         let address = request.address();
-        let deadline = client.now() + client.patience;
-        let group = Rc::new(client.find_group(address).await?);
+        let client = client.wanted_since(client.wanted_since.unwrap_or(client.now()));
+        let (start, group) = (client.now(), client.find_group(address).await?);
+        let patience = client.patience.saturating_sub(client.now() - start);
+        let group = Rc::new(client.await_turn(address, group, Lane::of(&request)).await?);
+        let deadline = client.now() + patience;
         let tick = client.links().timeout(Lane::of(&request)).min(LONGEST_TICK);
         let mut exchange = Self {
             client: client.clone(),
@@ -150,10 +153,12 @@ impl Exchange {
     /// Asks everyone again under the same ids, so that replies to either asking are heard.
     pub fn renew(&mut self) {
         self.extend();
+        self.client.wanted_since = Some(self.client.now());
         self.regroups = 0;
         self.next_tick = self.client.now() + self.tick;
         for member in &mut self.members {
             member.named = GroupId::NONE;
+            self.client.links().make_new(self.client.now(), member.call.id);
             member.call.repeat_now();
         }
     }

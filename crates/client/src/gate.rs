@@ -1,82 +1,86 @@
-//! Keeps the members of a group working on the same writes.
+//! Keeps the members of a group working on the same requests.
 //!
 //! With a long backlog and only a window for each node, the fastest members run seconds ahead of
 //! the fifth. They then hold thousands of spends that cannot be saved yet, and spend their time on
-//! reminders and on copying those spends to the others. So writes also queue for their group.
+//! reminders and on copying those spends to the others. So a request queues for its group, and goes
+//! to all members at once when a majority of them have room.
 
-use std::cell::Cell;
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 
 use futures_util::future::{Either, select};
-use thistle_overlay::GroupId;
-use thistle_protocol::{Request, Time};
+use thistle_money::Address;
+use thistle_overlay::{Group, GroupId};
 
 use crate::links::Lane;
 use crate::pace::LONGEST_TIMEOUT;
 use crate::sync::Semaphore;
 use crate::{Client, Error};
 
-/// Writes of one kind that a host has under way in one group.
-const WRITES_PER_GROUP: usize = 256;
-
-struct Gate {
-    places: Semaphore,
-    /// When a write last came back with the group's answer.
-    moved_at: Cell<Time>,
+/// The queues in which some request waits. Its first holds the one permit.
+#[derive(Default)]
+pub(crate) struct Gates {
+    queues: HashMap<(GroupId, Lane), Weak<Semaphore>>,
+    /// Cloned by each step of a payment that has lately begun to wait for a group that works.
+    held_up: Rc<()>,
 }
 
-/// The gates at which some write is waiting or under way.
-#[derive(Default)]
-pub(crate) struct Gates(HashMap<(GroupId, Lane), Weak<Gate>>);
-
 impl Gates {
-    fn get(&mut self, name: (GroupId, Lane), now: Time) -> Rc<Gate> {
-        self.0.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if self.0.len() == self.0.capacity() {
-                self.0.retain(|_, gate| gate.strong_count() > 0);
-                self.0.reserve(self.0.len());
-            }
-            let gate = Rc::new(Gate {
-                places: Semaphore::new(WRITES_PER_GROUP),
-                moved_at: Cell::new(now),
-            });
-            self.0.insert(name, Rc::downgrade(&gate));
-            gate
-        })
+    pub fn steps_held_up(&self) -> usize {
+        Rc::strong_count(&self.held_up) - 1
+    }
+
+    fn find(&self, name: (GroupId, Lane)) -> Option<Rc<Semaphore>> {
+        self.queues.get(&name).and_then(Weak::upgrade)
+    }
+
+    fn open(&mut self, name: (GroupId, Lane)) -> Rc<Semaphore> {
+        if self.queues.len() == self.queues.capacity() {
+            self.queues.retain(|_, gate| gate.strong_count() > 0);
+            self.queues.reserve(self.queues.len());
+        }
+        let gate = Rc::new(Semaphore::new(1));
+        self.queues.insert(name, Rc::downgrade(&gate));
+        gate
     }
 }
 
 impl Client {
-    /// Runs `write` in its turn. It waits for that for as long as the group keeps answering others.
-    pub(crate) async fn in_turn<T>(
+    /// Waits for a turn in `group`, for as long as a majority keeps answering others. Gives the
+    /// group that `address` has by then.
+    pub(crate) async fn await_turn(
         &self,
-        request: Request,
-        write: impl AsyncFnOnce(Request) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let (start, group) = (self.now(), self.find_group(request.address()).await?);
-        let gate = self.shared.gates.borrow_mut().get((group.id(), Lane::of(&request)), start);
-        let mut turn = pin!(gate.places.acquire());
-        let place = loop {
-            let deadline = || gate.moved_at.get().max(start) + self.patience;
-            match select(&mut turn, self.sleep_until(deadline())).await {
-                Either::Left((place, _)) => break place,
-                Either::Right(_) if self.now() >= deadline() => return Err(Error::Unavailable),
-                Either::Right(_) => {}
-            }
-        };
-        let mut write = pin!(write(request));
-        let prompt = self.timeout(LONGEST_TIMEOUT, &mut write).await;
-        // One that is stuck, perhaps on its parents' group, goes on without keeping others out.
-        drop(place);
-        let result = match prompt {
-            Some(result) => result,
-            None => write.await,
-        };
-        if result.as_ref().err().is_none_or(Error::is_final) {
-            gate.moved_at.set(self.now());
+        address: Address,
+        group: Group,
+        lane: Lane,
+    ) -> Result<Group, Error> {
+        let (name, majority) = ((group.id(), lane), self.quorum().majority());
+        let gate = self.shared.gates.borrow().find(name);
+        if gate.is_none() && self.links().count_with_room(&group, lane) >= majority {
+            return Ok(group);
         }
-        result
+        let gate = gate.unwrap_or_else(|| self.shared.gates.borrow_mut().open(name));
+        let start = self.now();
+        let mut turn = pin!(async {
+            let _first = gate.acquire().await;
+            poll_fn(|context| self.links().poll_room(&group, lane, majority, context)).await;
+        });
+        let heard_at = || self.links().heard_at(&group, lane, majority);
+        let deadline = || heard_at().max(start) + self.patience;
+        // A stalled or very slow group must not keep back the payments that go elsewhere.
+        let counts =
+            matches!(lane, Lane::Store | Lane::Write) && start - heard_at() < LONGEST_TIMEOUT;
+        let mut held_up = counts.then(|| Rc::clone(&self.shared.gates.borrow().held_up));
+        let mut alarm = deadline().min(start + LONGEST_TIMEOUT);
+        while let Either::Right(_) = select(&mut turn, self.sleep_until(alarm)).await {
+            drop(held_up.take());
+            alarm = deadline();
+            if self.now() >= deadline() {
+                return Err(Error::Unavailable);
+            }
+        }
+        self.find_group(address).await
     }
 }

@@ -9,6 +9,7 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time};
 
 use crate::accuse::Evidence;
+use crate::entrance::Entrance;
 use crate::executor::Executor;
 use crate::gate::Gates;
 use crate::links::{Delivery, Links};
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub signatures: RefCell<Signatures>,
     pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
+    pub entrance: Entrance,
     pub gates: RefCell<Gates>,
     pub watches: Cell<u32>,
     pub observers: RefCell<Vec<Observer>>,
@@ -66,6 +68,7 @@ impl Host {
             signatures: RefCell::default(),
             evidence: RefCell::default(),
             prices: RefCell::default(),
+            entrance: Entrance::default(),
             gates: RefCell::default(),
             watches: Cell::new(0),
             observers: RefCell::default(),

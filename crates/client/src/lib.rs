@@ -11,6 +11,7 @@
 
 mod accuse;
 mod client;
+mod entrance;
 mod error;
 mod exchange;
 mod executor;
@@ -33,6 +34,7 @@ mod watch;
 mod write;
 
 pub use client::{Backoff, Client};
+pub use entrance::Place;
 pub use error::Error;
 pub use executor::{Sleep, Task, yield_now};
 pub use host::{Host, Stats};

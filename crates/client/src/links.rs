@@ -11,14 +11,17 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
-use thistle_overlay::{GroupId, Peer};
+use thistle_overlay::{Group, GroupId, Peer};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
-use crate::pace::{LONGEST_TIMEOUT, Pace, RoundTrip};
+use crate::pace::{LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
 
 /// Idle links are forgotten when there are this many. They hold nothing but timing.
 const SWEEP_AT_LINKS: usize = 16_384;
+
+/// A larger request may travel in fragments, which only a resend of the same bytes completes.
+const UNFRAGMENTED_BYTES: usize = 1300;
 
 /// Replies that one operation may have unread. Only a flood of them comes near it.
 const MAILBOX_REPLIES: usize = 4096;
@@ -96,6 +99,11 @@ enum State {
         sent_at: Time,
         due: Time,
     },
+    /// Refused by a busy node, and to be sent again. It keeps its place, so that no younger call
+    /// goes ahead of it.
+    Deferred {
+        due: Time,
+    },
     /// Answered, and to be asked again.
     Resting {
         due: Time,
@@ -113,7 +121,12 @@ struct Call {
     /// or the slowest members would be sent all that the fastest five can take.
     mailbox: Option<Mailbox>,
     state: State,
+    /// Those that a busy node refused are counted apart.
     sends: u32,
+    deferrals: u32,
+    wanted_since: Time,
+    /// What its last send said, if that got no reply.
+    unanswered_waited_ms: Option<u32>,
 }
 
 #[derive(Default)]
@@ -129,6 +142,14 @@ struct Link {
     /// place from the node's other cells.
     windows: [Window; 2],
     heard_at: Option<Time>,
+    /// Gates that wait for a place here.
+    waiters: Vec<Waker>,
+}
+
+impl Link {
+    fn has_room(&self) -> bool {
+        self.windows[0].in_flight < self.pace.window()
+    }
 }
 
 pub(crate) struct Links {
@@ -164,6 +185,7 @@ impl Links {
     pub fn open(
         &mut self,
         now: Time,
+        wanted_since: Option<Time>,
         peer: Peer,
         group: GroupId,
         request: &Rc<Request>,
@@ -182,21 +204,70 @@ impl Links {
             }
         };
         let (request, mailbox) = (Rc::clone(request), Some(mailbox.clone()));
-        self.calls
-            .insert(id, Call { peer, lane, group, request, mailbox, state: State::Idle, sends: 0 });
+        let call = Call {
+            peer,
+            lane,
+            group,
+            request,
+            mailbox,
+            state: State::Idle,
+            sends: 0,
+            deferrals: 0,
+            wanted_since: wanted_since.unwrap_or(now),
+            unanswered_waited_ms: None,
+        };
+        self.calls.insert(id, call);
         self.enqueue(now, id);
         id
     }
 
-    pub fn close(&mut self, id: u64) {
+    pub fn close(&mut self, now: Time, id: u64) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.mailbox = None;
-        match call.state {
-            State::Flying { .. } => return,
-            State::Resting { due } => drop(self.timers.remove(&(due, id))),
-            State::Queued | State::Idle => {}
+        if !matches!(call.state, State::Flying { .. }) {
+            self.make_idle(now, id);
         }
-        self.calls.remove(&id);
+    }
+
+    /// How many members of `group` could be sent a new request at once.
+    pub fn count_with_room(&self, group: &Group, lane: Lane) -> usize {
+        group.count(|key| self.links.get(&(*key, lane)).is_none_or(Link::has_room))
+    }
+
+    /// Ready once `wanted` members of `group` have room.
+    pub fn poll_room(
+        &mut self,
+        group: &Group,
+        lane: Lane,
+        wanted: usize,
+        context: &Context<'_>,
+    ) -> Poll<()> {
+        if self.count_with_room(group, lane) >= wanted {
+            return Poll::Ready(());
+        }
+        for seat in group.members() {
+            if let Some(link) = self.links.get_mut(&(seat.key, lane))
+                && !link.has_room()
+                && !link.waiters.iter().any(|waker| waker.will_wake(context.waker()))
+            {
+                link.waiters.push(context.waker().clone());
+            }
+        }
+        Poll::Pending
+    }
+
+    /// The latest time since which `wanted` members of `group` have answered something.
+    pub fn heard_at(&self, group: &Group, lane: Lane, wanted: usize) -> Time {
+        let heard_at = |key| self.links.get(&(key, lane))?.heard_at;
+        let mut times: Vec<_> =
+            group.members().iter().filter_map(|seat| heard_at(seat.key)).collect();
+        times.sort_unstable();
+        times.into_iter().nth_back(wanted - 1).unwrap_or_default()
+    }
+
+    /// Makes the call count as wanted from now on.
+    pub fn make_new(&mut self, now: Time, id: u64) {
+        self.calls.entry(id).and_modify(|call| (call.wanted_since, call.deferrals) = (now, 0));
     }
 
     /// Sends an answered call again after a back-off.
@@ -214,7 +285,7 @@ impl Links {
     pub fn repeat_now(&mut self, now: Time, id: u64) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         match call.state {
-            State::Queued | State::Flying { .. } => return,
+            State::Queued | State::Flying { .. } | State::Deferred { .. } => return,
             State::Resting { due } => drop(self.timers.remove(&(due, id))),
             State::Idle => {}
         }
@@ -239,24 +310,27 @@ impl Links {
     pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
         let id = delivery.call;
         let Some(call) =
-            self.calls.get(&id).filter(|call| call.peer.key == *from && call.sends > 0)
+            self.calls.get_mut(&id).filter(|call| call.peer.key == *from && call.sends > 0)
         else {
             return;
         };
+        call.unanswered_waited_ms = None;
+        if delivery.reply == Reply::Refused(Refusal::Busy) {
+            return self.defer(now, delivery);
+        }
         let (link, state, is_first_send) =
             ((call.peer.key, call.lane), call.state, call.sends == 1);
         if let State::Flying { sent_at, .. } = state {
             let lane = link.1;
             let link = self.link(link);
             match delivery.reply {
-                Reply::Refused(Refusal::Busy) => link.pace.slow_down(sent_at, now),
                 // These skip the work whose time is being measured.
                 Reply::Refused(_) | Reply::Zone(_) if lane != Lane::Lookup => {
                     link.heard_at = Some(now)
                 }
                 _ if is_first_send => {
                     link.heard_at = Some(now);
-                    link.pace.answered(now - sent_at, !link.windows[0].queue.is_empty());
+                    link.pace.answered(now - sent_at, !link.has_room());
                     self.round_trips[lane as usize].record(now - sent_at);
                 }
                 _ => link.heard_at = Some(now),
@@ -267,14 +341,41 @@ impl Links {
         }
     }
 
+    fn defer(&mut self, now: Time, delivery: Delivery) {
+        let id = delivery.call;
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let (link, mailbox) = ((call.peer.key, call.lane), call.mailbox.clone());
+        if let State::Flying { sent_at, due } = call.state {
+            self.timers.remove(&(due, id));
+            let due = sent_at + busy_pause(call.deferrals);
+            self.timers.insert((due, id));
+            (call.state, call.deferrals) = (State::Deferred { due }, call.deferrals + 1);
+            let link = self.link(link);
+            link.pace.met_busy(sent_at, now, link.windows[0].in_flight);
+        }
+        match mailbox {
+            Some(mailbox) => mailbox.deliver(delivery),
+            None => drop(self.make_idle(now, id)),
+        }
+    }
+
     /// Resends what is due.
     pub fn advance(&mut self, now: Time) {
         while let Some(&(due, id)) = self.timers.first()
             && due <= now
         {
             let call = &self.calls[&id];
-            if let State::Flying { sent_at, .. } = call.state {
-                self.link((call.peer.key, call.lane)).pace.slow_down(sent_at, now);
+            let link = (call.peer.key, call.lane);
+            match call.state {
+                State::Flying { sent_at, .. } => self.link(link).pace.timed_out(sent_at, now),
+                State::Deferred { .. } => {
+                    self.timers.pop_first();
+                    let earlier_sends = call.sends - 1;
+                    let wait = self.link(link).pace.timeout(earlier_sends);
+                    self.send(now, id, wait);
+                    continue;
+                }
+                _ => {}
             }
             if self.make_idle(now, id).is_some() {
                 self.enqueue(now, id);
@@ -300,6 +401,7 @@ impl Links {
             pace: pace(),
             windows: Default::default(),
             heard_at: None,
+            waiters: Vec::new(),
         })
     }
 
@@ -319,11 +421,14 @@ impl Links {
         if mailbox.is_none() {
             self.calls.remove(&id);
         }
-        if let State::Flying { due, .. } | State::Resting { due } = state {
+        if let State::Flying { due, .. } | State::Deferred { due } | State::Resting { due } = state
+        {
             self.timers.remove(&(due, id));
         }
-        if let State::Flying { .. } = state {
-            self.link(link).windows[window].in_flight -= 1;
+        if let State::Flying { .. } | State::Deferred { .. } = state {
+            let freed = self.link(link);
+            freed.windows[window].in_flight -= 1;
+            freed.waiters.drain(..).for_each(Waker::wake);
             self.fill(now, link, window);
         }
         mailbox
@@ -351,15 +456,24 @@ impl Links {
             };
             window.in_flight += 1;
             let wait = link.pace.timeout(call.sends);
-            let body = Request::clone(&call.request);
-            self.outbox.push_back((call.peer, Message::Request { id, group: call.group, body }));
-            self.stats.requests += 1;
-            self.stats.retransmissions += u64::from(call.sends > 0);
-            let due = self.set_timer(now, wait, id);
-            self.calls.entry(id).and_modify(|call| {
-                call.state = State::Flying { sent_at: now, due };
-                call.sends = call.sends.saturating_add(1);
-            });
+            self.send(now, id, wait);
         }
+    }
+
+    /// Sends a call that has a place in its window.
+    fn send(&mut self, now: Time, id: u64, wait: Duration) {
+        let due = self.set_timer(now, wait, id);
+        let Some(call) = self.calls.get_mut(&id) else { return };
+        let is_large = || borsh::object_length(&*call.request).unwrap_or(0) > UNFRAGMENTED_BYTES;
+        let waited_ms = call.unanswered_waited_ms.filter(|_| is_large()).unwrap_or_else(|| {
+            (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX)
+        });
+        let (group, body) = (call.group, Request::clone(&call.request));
+        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, body }));
+        self.stats.requests += 1;
+        self.stats.retransmissions += u64::from(call.sends > 0);
+        call.sends = call.sends.saturating_add(u32::from(call.state == State::Queued));
+        call.state = State::Flying { sent_at: now, due };
+        call.unanswered_waited_ms = Some(waited_ms);
     }
 }

@@ -19,6 +19,12 @@ const FIRST_WINDOW: usize = 128;
 const LEAST_WINDOW: usize = 32;
 const LARGEST_WINDOW: usize = 512;
 
+/// Silence may be mere loss, but a node that says it is busy may be shared by thousands of clients.
+const LEAST_BUSY_WINDOW: usize = 2;
+
+/// From a send that a busy node refused until the next. It grows by half with each refusal.
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(400);
+
 /// Timely replies that widen a full window by one.
 const REPLIES_PER_WIDENING: usize = 8;
 
@@ -43,6 +49,13 @@ impl RoundTrip {
     }
 }
 
+/// It depends on nothing else, so that a request returns to all members of its group together.
+pub(crate) fn busy_pause(earlier_refusals: u32) -> Duration {
+    (0..earlier_refusals.min(8))
+        .fold(FIRST_BUSY_PAUSE, |pause, _| pause * 3 / 2)
+        .min(LONGEST_TIMEOUT)
+}
+
 /// The timer and the congestion window for one kind of request to one node.
 pub(crate) struct Pace {
     round_trip: RoundTrip,
@@ -51,13 +64,21 @@ pub(crate) struct Pace {
     doublings: u32,
     window: usize,
     timely_replies: usize,
-    slowed_at: Option<Time>,
+    timed_out_at: Option<Time>,
+    busy_at: Option<Time>,
 }
 
 impl Pace {
     /// Most nodes are met only once, so a new one starts from what was seen of the others.
     pub fn new(round_trip: RoundTrip) -> Self {
-        Self { round_trip, doublings: 0, window: FIRST_WINDOW, timely_replies: 0, slowed_at: None }
+        Self {
+            round_trip,
+            doublings: 0,
+            window: FIRST_WINDOW,
+            timely_replies: 0,
+            timed_out_at: None,
+            busy_at: None,
+        }
     }
 
     pub fn window(&self) -> usize {
@@ -70,22 +91,37 @@ impl Pace {
             .min(LONGEST_TIMEOUT)
     }
 
-    pub fn answered(&mut self, sample: Duration, others_wait: bool) {
+    pub fn answered(&mut self, sample: Duration, is_full: bool) {
         self.round_trip.record(sample);
         self.doublings = 0;
-        self.timely_replies += usize::from(others_wait);
+        self.timely_replies += usize::from(is_full);
         if self.timely_replies == REPLIES_PER_WIDENING {
             self.timely_replies = 0;
             self.window = (self.window + 1).min(LARGEST_WINDOW);
         }
     }
 
-    /// A request timed out or met a busy node. All that were in flight together count as one event.
-    pub fn slow_down(&mut self, sent_at: Time, now: Time) {
-        if self.slowed_at.is_none_or(|slowed_at| sent_at > slowed_at) {
-            self.slowed_at = Some(now);
-            self.window = (self.window / 2).max(LEAST_WINDOW);
+    pub fn timed_out(&mut self, sent_at: Time, now: Time) {
+        if is_new_event(&mut self.timed_out_at, sent_at, now) {
+            self.window = (self.window / 2).max(LEAST_WINDOW).min(self.window);
             self.doublings = self.doublings.saturating_add(1);
         }
     }
+
+    /// The node held the request for as long as it holds any, so the wait is a sample too.
+    pub fn met_busy(&mut self, sent_at: Time, now: Time, in_flight: usize) {
+        self.round_trip.record(now - sent_at);
+        if is_new_event(&mut self.busy_at, sent_at, now) {
+            self.window = (self.window.min(in_flight) / 2).max(LEAST_BUSY_WINDOW);
+        }
+    }
+}
+
+/// All requests that were in flight together count as one event.
+fn is_new_event(last: &mut Option<Time>, sent_at: Time, now: Time) -> bool {
+    let is_new = last.is_none_or(|last| sent_at > last);
+    if is_new {
+        *last = Some(now);
+    }
+    is_new
 }

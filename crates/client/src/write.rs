@@ -54,7 +54,7 @@ impl Client {
         let request = Request::Write { spend: Box::new(spend.clone()), wait_for_parents };
         let fits = |bytes| bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES;
         let result = if borsh::object_length(&request).is_ok_and(fits) {
-            self.in_turn(request, async |request| write.run(request, on_saved).await).await
+            write.run(request, on_saved).await
         } else {
             Err(Error::Refused(Refusal::Oversized))
         };

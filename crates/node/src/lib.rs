@@ -11,6 +11,7 @@
 //! | `replication` | Copying from neighbours, and dropping what was released |
 //! | `duties`, `courtesy` | Joins the roster, the handover and the copying |
 
+mod backlog;
 mod config;
 mod courtesy;
 mod draws;

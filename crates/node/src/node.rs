@@ -86,6 +86,7 @@ impl Node {
             pacer: Pacer::new(config.repair_entries_per_s),
             handover: None,
             counters: Counters::default(),
+            writes_in_flight: 0,
             network,
             secret,
             payout,
@@ -171,8 +172,9 @@ impl Node {
     fn route(&mut self, from: Peer, message: Message) -> Result {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
-            Message::Request { id, group, body } => {
-                requests.take(shared, Asker { peer: from, id, group }, body);
+            Message::Request { id, group, waited_ms, body } => {
+                let waited = Duration::from_millis(waited_ms.into());
+                requests.take(shared, Asker { peer: from, id, group }, waited, body);
             }
             Message::Reply { id, body: Reply::Draw(reply), .. } => {
                 self.openings.hear(shared, from, id, *reply)?
@@ -197,6 +199,8 @@ impl Node {
             self.tick()?;
         }
         self.duties.advance(&mut self.shared)?;
+        self.shared.writes_in_flight = self.spends.in_flight();
+        self.requests.begin_turn(&mut self.shared);
         // A step can feed an earlier one: a parent's group may include this very node.
         loop {
             while let Some((from, message)) = self.shared.outbox.poll_looped() {
@@ -320,6 +324,6 @@ impl Machine for Node {
     }
 
     fn trusts(&self, peer: &Peer) -> bool {
-        self.roster().get(&peer.key).is_some_and(|seat| seat.address == peer.address)
+        self.shared.is_node(peer)
     }
 }

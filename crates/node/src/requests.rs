@@ -1,6 +1,7 @@
 //! Serves requests: one batch of signature checks a turn, and answers only where sealed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
 use thistle_money::{Address, Checked, SpendError};
@@ -9,6 +10,7 @@ use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VAL
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{Refusal, Reply, Request, Time, position_of};
 
+use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
 use crate::outbox::Asker;
 use crate::pacer::Pacer;
@@ -17,8 +19,10 @@ use crate::shared::Shared;
 use crate::spends::Spends;
 use crate::{Result, draws, scan, slots};
 
-/// The most requests served in one turn.
+/// The most parent checks that one turn takes ahead of the backlog.
 const MAX_ARRIVED: usize = 8192;
+/// Half of the room for writes in progress. The other half is for subnets that ask little.
+const CROWDED_WRITES: usize = 4096;
 /// The most bytes of requests held for cells that are changing hands.
 const MAX_HELD_BYTES: usize = 4 << 20;
 const REMEMBERED_SIGNATURES: usize = 1024;
@@ -43,6 +47,7 @@ struct Inspection {
 }
 
 pub(crate) struct Requests {
+    backlog: Backlog,
     arrived: Vec<Arrival>,
     held: VecDeque<(Time, usize, Arrival)>,
     held_bytes: usize,
@@ -54,6 +59,7 @@ pub(crate) struct Requests {
 impl Requests {
     pub fn new() -> Self {
         Self {
+            backlog: Backlog::default(),
             arrived: Vec::new(),
             held: VecDeque::new(),
             held_bytes: 0,
@@ -62,11 +68,25 @@ impl Requests {
         }
     }
 
-    pub fn take(&mut self, shared: &mut Shared, asker: Asker, request: Request) {
-        if self.arrived.len() >= MAX_ARRIVED {
-            return shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
+    pub fn take(&mut self, shared: &mut Shared, asker: Asker, waited: Duration, request: Request) {
+        // Another node's parent check is part of a write that has had its turn there.
+        let is_begun = matches!(request, Request::Check { .. }) && shared.is_node(&asker.peer);
+        if is_begun && self.arrived.len() < MAX_ARRIVED {
+            self.arrived.push(Arrival { asker, address: request.address(), request });
+        } else if !self.backlog.push(shared.now, asker, waited, request) {
+            shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
         }
-        self.arrived.push(Arrival { asker, address: request.address(), request });
+    }
+
+    /// Takes from the backlog what this turn will serve.
+    pub fn begin_turn(&mut self, shared: &mut Shared) {
+        let is_crowded = shared.writes_in_flight >= CROWDED_WRITES;
+        let serve = |asker, request: Request| {
+            self.arrived.push(Arrival { asker, address: request.address(), request });
+        };
+        for asker in self.backlog.take_turn(shared.now, is_crowded, serve) {
+            shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
+        }
     }
 
     /// Tries the held requests again.
@@ -83,7 +103,8 @@ impl Requests {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        if self.arrived.is_empty() { self.held.front().map(|held| held.0) } else { Some(Time(0)) }
+        let is_idle = self.arrived.is_empty() && self.backlog.is_empty();
+        if is_idle { self.held.front().map(|held| held.0) } else { Some(Time(0)) }
     }
 
     pub fn serve(

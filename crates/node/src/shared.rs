@@ -8,7 +8,7 @@ use thistle_crypto::{PublicKey, SecretKey};
 use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
-use thistle_overlay::{Group, GroupId, Roster};
+use thistle_overlay::{Group, GroupId, Peer, Roster};
 use thistle_protocol::{Network, Refusal, Reply, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
@@ -32,11 +32,18 @@ pub(crate) struct Shared {
     pub pacer: Pacer,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
+    /// When this turn began.
+    pub writes_in_flight: usize,
 }
 
 impl Shared {
     pub fn roster(&self) -> &Roster {
         self.membership.roster()
+    }
+
+    /// Whether the roster has this key at this address.
+    pub fn is_node(&self, peer: &Peer) -> bool {
+        self.roster().get(&peer.key).is_some_and(|seat| seat.address == peer.address)
     }
 
     pub fn request_id(&mut self) -> u64 {

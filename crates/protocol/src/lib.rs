@@ -15,6 +15,7 @@ mod record;
 mod refusal;
 pub mod replication;
 pub mod slot;
+mod subnet;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use machine::{Fatal, Machine, Time};
@@ -22,6 +23,7 @@ pub use message::{DecodeError, Message, Reply, Request, Vote};
 pub use network::{Network, NetworkError, Rules};
 pub use record::{Held, Record, Scanned, SpendState};
 pub use refusal::Refusal;
+pub use subnet::Subnet;
 pub use thistle_overlay::Peer;
 
 /// Where an address lies in the overlay.

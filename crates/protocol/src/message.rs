@@ -23,6 +23,9 @@ pub enum Message {
         id: u64,
         /// The group that the sender believes in. A node that disagrees also sends its zone.
         group: GroupId,
+        /// For how long the sender has wanted this. Members that cannot serve everything serve the
+        /// oldest, and so they all serve the same.
+        waited_ms: u32,
         /// What is asked.
         body: Request,
     },
@@ -235,6 +238,11 @@ pub enum DecodeError {
 }
 
 impl Message {
+    /// A request that has not had to wait.
+    pub fn request(id: u64, group: GroupId, body: Request) -> Self {
+        Self::Request { id, group, waited_ms: 0, body }
+    }
+
     /// Appends the message's bytes to `buffer`.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         self.serialize(buffer).expect("encoding into memory cannot fail");

@@ -236,6 +236,7 @@ impl Samples {
         messages.extend(self.requests().into_iter().map(|body| Message::Request {
             id: 1,
             group,
+            waited_ms: 2,
             body,
         }));
         messages.extend(self.replies().into_iter().map(|body| Message::Reply {

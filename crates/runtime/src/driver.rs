@@ -16,7 +16,8 @@ use crate::{
 
 const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES);
 
-/// How long a turn may spend on strangers, each of whom may cost a Diffie-Hellman.
+/// How long a turn may spend on strangers, each of whom may cost a Diffie-Hellman. After a long
+/// turn they get half as long as it took: the machine refuses better than this drops.
 const STRANGER_TIME: Duration = Duration::from_millis(5);
 /// A long burst is put on the wire in parts of this size, which keeps the outbox small.
 const FLUSH_BYTES: usize = 512 * 1024;
@@ -29,6 +30,8 @@ pub struct Driver {
     waker: Waker,
     encoded: Vec<u8>,
     statistics: Statistics,
+    /// How long the machine took over its last turn.
+    last_work: Duration,
 }
 
 impl Driver {
@@ -63,6 +66,7 @@ impl Driver {
             waker: Waker::new()?,
             encoded: Vec::new(),
             statistics: Statistics::default(),
+            last_work: Duration::ZERO,
         })
     }
 
@@ -114,10 +118,12 @@ impl Driver {
             self.receive(machine)?;
         }
         self.deliver(machine);
-        machine.advance(now());
+        let start = now();
+        machine.advance(start);
         self.transmit(machine);
         machine.commit().map_err(RuntimeError::Machine)?;
         self.transmit(machine);
+        self.last_work = now() - start;
         self.statistics.turns += 1;
         Ok(())
     }
@@ -135,12 +141,12 @@ impl Driver {
 
     fn deliver(&mut self, machine: &mut (impl Machine + ?Sized)) {
         let start = now();
-        self.intake.release(start);
+        self.intake.begin_turn(start);
         for _ in 0..TRUSTED_PER_TURN {
             let Some(arrival) = self.intake.pop_trusted() else { break };
             self.open(machine, start, arrival);
         }
-        let end = now() + STRANGER_TIME;
+        let end = now() + STRANGER_TIME.max(self.last_work / 2);
         for _ in 0..STRANGERS_PER_TURN {
             let Some(arrival) = self.intake.pop_stranger(start) else { break };
             self.open(machine, start, arrival);

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use thistle_protocol::{Peer, Time};
+use thistle_protocol::{Peer, Subnet, Time};
 use thistle_transport::limits::DATAGRAM_BYTES;
 
 /// The lab's stand-in for a real network. It is asked about each incoming datagram, and returns
@@ -19,15 +19,17 @@ pub type Link = Box<dyn FnMut(&Peer) -> Option<Duration> + Send>;
 
 /// The most datagrams that one turn takes from trusted peers, and from strangers.
 pub(crate) const TRUSTED_PER_TURN: usize = 2_048;
-pub(crate) const STRANGERS_PER_TURN: usize = 256;
-/// The most datagrams that wait, from each kind of peer: about 12 MiB and 3 MiB.
+pub(crate) const STRANGERS_PER_TURN: usize = 2_048;
+/// The most that it takes from one lane, so that a flood does not make every turn long.
+const LANE_PER_TURN: usize = 128;
+/// The most datagrams that wait, from each kind of peer: about 12 MiB each.
 const TRUSTED_WAITING: usize = 8_192;
-const STRANGERS_WAITING: usize = 2_048;
+const STRANGERS_WAITING: usize = 8_192;
 /// The most datagrams that a [`Link`] delays at once.
 const DELAYED: usize = 262_144;
-/// When strangers have sent more than a turn takes, datagrams older than this are dropped: their
-/// senders are about to repeat them. A slow fsync alone drops nothing.
-const STALE: Duration = Duration::from_millis(100);
+/// When a lane holds more than a turn takes, datagrams older than this are dropped: their senders
+/// are about to repeat them. A slow fsync alone drops nothing.
+const STALE: Duration = Duration::from_millis(250);
 /// Strangers' addresses are hashed into this many queues, which take turns.
 const LANES: usize = u64::BITS as usize;
 /// After this many equal delays in a row, a [`Link`] is taken to delay everything alike.
@@ -53,6 +55,8 @@ pub(crate) struct Intake {
     /// A bit for each lane that is not empty.
     busy_lanes: u64,
     next_lane: u32,
+    /// How often this turn has gone round the lanes.
+    rounds: usize,
     strangers: usize,
     hasher: RandomState,
     spare: Vec<Vec<u8>>,
@@ -70,6 +74,7 @@ impl Intake {
             lanes: std::array::from_fn(|_| VecDeque::new()),
             busy_lanes: 0,
             next_lane: 0,
+            rounds: 0,
             strangers: 0,
             hasher: RandomState::new(),
             spare: Vec::new(),
@@ -98,7 +103,8 @@ impl Intake {
     }
 
     /// Admits the delayed datagrams that are due.
-    pub fn release(&mut self, now: Time) {
+    pub fn begin_turn(&mut self, now: Time) {
+        self.rounds = 0;
         while let Some(due) = self.delayed.first_entry().filter(|entry| entry.key().0 <= now) {
             let arrival = due.remove();
             self.admit(arrival);
@@ -123,7 +129,7 @@ impl Intake {
             self.trusted.push_back(arrival);
             (self.trusted.len() > TRUSTED_WAITING).then(|| self.trusted.pop_front())
         } else {
-            let lane = self.hasher.hash_one(arrival.from.address.ip()) as usize % LANES;
+            let lane = self.hasher.hash_one(Subnet::of(&arrival.from)) as usize % LANES;
             self.lanes[lane].push_back(arrival);
             self.busy_lanes |= 1 << lane;
             self.strangers += 1;
@@ -142,11 +148,12 @@ impl Intake {
     }
 
     pub fn pop_stranger(&mut self, now: Time) -> Option<Arrival> {
-        while self.busy_lanes != 0 {
+        while self.busy_lanes != 0 && self.rounds < LANE_PER_TURN {
             let skipped = self.busy_lanes.rotate_right(self.next_lane).trailing_zeros();
             let lane = (self.next_lane + skipped) % u64::BITS;
             let arrival = self.pop_lane(lane as usize)?;
-            if self.strangers < STRANGERS_PER_TURN || now - arrival.time <= STALE {
+            if self.lanes[lane as usize].len() < LANE_PER_TURN || now - arrival.time <= STALE {
+                self.rounds += usize::from(self.busy_lanes >> lane <= 1);
                 self.next_lane = (lane + 1) % u64::BITS;
                 return Some(arrival);
             }
@@ -190,13 +197,29 @@ mod tests {
     }
 
     fn strangers(intake: &mut Intake, now: Time) -> Vec<Arrival> {
-        from_fn(|| intake.pop_stranger(now)).collect()
+        from_fn(|| {
+            intake.begin_turn(now);
+            intake.pop_stranger(now)
+        })
+        .collect()
+    }
+
+    #[test]
+    fn one_ipv6_site_has_one_lane_and_one_lane_only_part_of_a_turn() {
+        let mut intake = Intake::new();
+        for number in 0..1000 {
+            let address = ([0x2001, 0xdb8, 1, number, 0, 0, 0, number], 1).into();
+            intake.push(Peer { address, ..peer(1) }, false, Time(0), b"flood");
+        }
+        intake.begin_turn(Time(0));
+        assert_eq!(from_fn(|| intake.pop_stranger(Time(0))).count(), LANE_PER_TURN);
+        assert_eq!(intake.next_deadline(), Some(Time(0)));
     }
 
     #[test]
     fn a_flood_loses_its_own_oldest_datagrams_and_nobody_elses() {
         let mut intake = Intake::new();
-        let lane = |number| intake.hasher.hash_one(peer(number).address.ip()) as usize % LANES;
+        let lane = |number| intake.hasher.hash_one(Subnet::of(&peer(number))) as usize % LANES;
         let bystander = peer((2..).find(|&number| lane(number) != lane(1)).unwrap());
         intake.push(peer(0), true, Time(0), b"member");
         intake.push(bystander, false, Time(0), b"wallet");
@@ -216,8 +239,8 @@ mod tests {
     #[test]
     fn stale_datagrams_are_dropped_only_under_overload() {
         let (mut intake, late) = (Intake::new(), Time(0) + 5 * STALE);
-        (0..STRANGERS_PER_TURN).for_each(|_| intake.push(peer(1), false, Time(0), b"old"));
-        assert_eq!(strangers(&mut intake, late).len(), STRANGERS_PER_TURN);
+        (0..LANE_PER_TURN).for_each(|_| intake.push(peer(1), false, Time(0), b"old"));
+        assert_eq!(strangers(&mut intake, late).len(), LANE_PER_TURN);
         (0..500).for_each(|_| intake.push(peer(1), false, Time(0), b"old"));
         (0..500).for_each(|_| intake.push(peer(1), false, late, b"new"));
         let served = strangers(&mut intake, late);
@@ -231,9 +254,9 @@ mod tests {
             Some(Box::new(|from| (*from == peer(1)).then_some(Duration::from_micros(40))));
         intake.push(peer(1), true, Time(100), b"delayed");
         intake.push(peer(2), true, Time(100), b"dropped");
-        intake.release(Time(139));
+        intake.begin_turn(Time(139));
         assert_eq!(intake.next_deadline(), Some(Time(140)));
-        intake.release(Time(140));
+        intake.begin_turn(Time(140));
         assert_eq!(intake.pop_trusted().unwrap().bytes, b"delayed");
         assert_eq!(intake.next_deadline(), None);
     }
@@ -250,7 +273,7 @@ mod tests {
         assert!(after(40, 1));
         assert!(!after(0, STEADY_DELAYS));
         assert!(after(10, STEADY_DELAYS));
-        intake.release(Time(40_000));
+        intake.begin_turn(Time(40_000));
         assert!(!intake.is_next_known());
     }
 }

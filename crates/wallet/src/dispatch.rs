@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use thistle_client::Ballot;
+use thistle_client::{Ballot, Place};
 use thistle_crypto::Hash;
 use thistle_money::{Amount, Coin};
 use thistle_protocol::Time;
@@ -98,8 +98,10 @@ impl Wallet {
         let since = queue.dispatched_at.map_or(TRANSACTION_GAP, |time| self.since(time));
         self.spawn(async move |wallet| {
             wallet.client().sleep(TRANSACTION_GAP.saturating_sub(since)).await;
+            let is_idle = wallet.0.queue.borrow().requests.is_empty();
+            let place = if is_idle { None } else { Some(wallet.client().await_place().await) };
             wallet.0.queue.borrow_mut().dispatch_is_due = false;
-            wallet.dispatch()
+            place.map_or_else(|| wallet.tend_coins(), |place| wallet.dispatch(place))
         });
     }
 
@@ -115,10 +117,7 @@ impl Wallet {
         }
     }
 
-    fn dispatch(&self) -> Result<(), WalletError> {
-        if self.0.queue.borrow().requests.is_empty() {
-            return self.tend_coins();
-        }
+    fn dispatch(&self, place: Place) -> Result<(), WalletError> {
         let candidates = self.0.pool.borrow().candidates(self.now());
         let mut batch = self.take_batch(choose::budget(&candidates));
         let waiting = std::mem::take(&mut batch.waiting);
@@ -126,7 +125,7 @@ impl Wallet {
             self.0.queue.borrow_mut().dispatched_at = Some(self.now());
             // While a large payment waits for large coins, cutting them up would starve it.
             let may_split = waiting.iter().all(|units| *units <= batch.units);
-            self.start_batch(batch, &candidates, may_split)?;
+            self.start_batch(batch, &candidates, may_split, place)?;
             self.coins_changed();
         }
         if !waiting.is_empty() {
@@ -179,6 +178,7 @@ impl Wallet {
         batch: Batch,
         candidates: &[Candidate],
         may_split: bool,
+        place: Place,
     ) -> Result<(), WalletError> {
         let typical = batch.units / batch.requests.len() as u64;
         let wanted = if may_split { self.coins_wanted(&batch, candidates, typical) } else { 0 };
@@ -196,7 +196,7 @@ impl Wallet {
             .map(|request| ((request.order, request.opening), request.reply))
             .unzip();
         let (intent, ballots) = self.draft(coins, orders, change)?;
-        self.spawn(async move |wallet| {
+        let pay = async move |wallet: Wallet| {
             let Some(built) = wallet.conduct(intent, ballots).await? else {
                 replies.into_iter().for_each(|reply| drop(reply.send(Ok(None))));
                 return Ok(());
@@ -208,7 +208,8 @@ impl Wallet {
                     reply.send(if is_saved { Ok(Some(receipt)) } else { Err(SendError::Burnt) });
             }
             Ok(())
-        });
+        };
+        self.spawn(async move |wallet| place.hold_for(pay(wallet)).await);
         Ok(())
     }
 

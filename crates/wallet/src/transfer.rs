@@ -220,8 +220,10 @@ impl Wallet {
                 return Err(WalletError::Unavailable);
             };
             let spend = keys.sign(&built.assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
-            // The coin may be change whose transaction is still on its way.
-            match client.write_with(&spend, true, |_| ()).await {
+            // The coin may be change whose transaction is still on its way. Any other write must not
+            // queue behind the settles that wait for it.
+            let waits = !self.0.pool.borrow().is_saved(&key);
+            match client.write_with(&spend, waits, |_| ()).await {
                 Ok(_) => Ok(true),
                 Err(Error::Burnt(_)) => Ok(false),
                 Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),

@@ -360,9 +360,9 @@ impl Wallet {
         &self,
         attempt: impl AsyncFn(Client) -> Result<T, WalletError>,
     ) -> Result<T, WalletError> {
-        let mut backoff = self.client().backoff();
+        let (mut backoff, start) = (self.client().backoff(), self.now());
         loop {
-            match attempt(self.client()).await {
+            match attempt(self.client().wanted_since(start)).await {
                 Err(WalletError::Unavailable) => backoff.wait().await,
                 result => return result,
             }

@@ -101,7 +101,7 @@ impl Machine for Liar {
                 }
                 return;
             }
-            (Message::Request { id, group, body }, _) => scene.request(*id, *group, body),
+            (Message::Request { id, group, body, .. }, _) => scene.request(*id, *group, body),
             (Message::Vote(vote), _) => scene.vote(vote),
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),

@@ -98,7 +98,7 @@ impl Scene<'_> {
         let members = self.roster.group(position_of(&address));
         let message = if self.tactic == Tactic::Misreport {
             let body = Request::Commit(Box::new(self.false_certificate(address, tx)));
-            Message::Request { id: self.plot.roll(&tx), group: members.id(), body }
+            Message::request(self.plot.roll(&tx), members.id(), body)
         } else {
             Message::Vote(Vote { address, tx, group, is_reminder: false })
         };

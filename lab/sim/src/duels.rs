@@ -238,7 +238,7 @@ impl Trial {
         self.world.send(
             self.duels.cheats[0],
             to,
-            Message::Request { id: self.random.random(), group, body },
+            Message::request(self.random.random(), group, body),
         );
     }
 

@@ -236,7 +236,7 @@ impl Trial {
             self.run_for(SCENE / 3)?;
             for node in &honest {
                 let body = Request::Draw(Box::new(DrawRequest::Reveal(ticket.clone())));
-                self.world.send(client, *node, Message::Request { id, group: GroupId::NONE, body });
+                self.world.send(client, *node, Message::request(id, GroupId::NONE, body));
             }
         }
         self.run_for(SCENE / 3)?;

@@ -118,6 +118,7 @@ impl World {
             genesis: founding.genesis.clone(),
             config: plan.config.clone(),
             longest_fsync: plan.longest_fsync,
+            message_times: Default::default(),
             random,
             now: Duration::ZERO,
             agenda: Default::default(),

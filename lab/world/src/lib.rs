@@ -19,6 +19,7 @@ mod trace;
 mod turns;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -58,6 +59,8 @@ pub struct World {
     genesis: Arc<GenesisTree>,
     config: thistle_node::Config,
     longest_fsync: Duration,
+    /// What each message costs the nodes whose work takes time.
+    message_times: BTreeMap<Id, Duration>,
     random: ChaCha8Rng,
     now: Duration,
     agenda: Agenda,

@@ -135,6 +135,8 @@ impl World {
     fn work(&mut self, id: Id) {
         let process = &mut self.processes[id.0];
         let now = process.clock.read(self.now);
+        let message_time = self.message_times.get(&id).copied().unwrap_or_default();
+        let busy_until = self.now + message_time * process.arrived.len() as u32;
         let machine = process.program.as_mut().expect("only a running machine wakes").machine();
         for envelope in process.arrived.drain(..) {
             machine.handle(now, envelope.sender, envelope.message);
@@ -143,13 +145,14 @@ impl World {
         self.send_all(id);
 
         let process = &mut self.processes[id.0];
-        if !process.directory.as_ref().is_some_and(|directory| directory.disk.is_dirty()) {
+        let is_dirty = process.directory.as_ref().is_some_and(|it| it.disk.is_dirty());
+        if !is_dirty && busy_until == self.now {
             self.commit(id);
         } else if process.dies_before_commit {
             self.crash(id);
         } else {
             process.is_syncing = true;
-            let synced_at = self.now + self.up_to(self.longest_fsync);
+            let synced_at = busy_until + self.up_to(self.longest_fsync);
             self.wake_by(id, synced_at);
         }
     }
@@ -195,6 +198,11 @@ impl World {
         } else if let Some(due) = due {
             self.wake_by(id, due.max(self.now + TURN));
         }
+    }
+
+    /// Gives a node a capacity: each message that it gets makes its turn this much longer.
+    pub fn set_message_time(&mut self, id: Id, time: Duration) {
+        self.message_times.insert(id, time);
     }
 
     /// Each node that stopped with a fatal error, and that error.

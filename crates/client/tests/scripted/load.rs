@@ -1,12 +1,15 @@
 //! Far more operations than the members can take at once.
 
+use std::future::pending;
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::{Client, Error, Reading};
 use thistle_crypto::{PublicKey, hash};
 use thistle_money::OneTimeKey;
-use thistle_protocol::{Refusal, Reply};
+use thistle_protocol::{Refusal, Reply, Request};
 
+use crate::member::Member;
 use crate::stage::{ROUND_TRIP, Stage, warm};
 
 fn key(number: u32) -> OneTimeKey {
@@ -100,4 +103,80 @@ fn a_lossy_run_repeats_exactly() {
         (stage.timed(async |client| read_all(client, 2000).await), stage.host.stats())
     };
     assert_eq!(run(), run());
+}
+
+#[test]
+fn fast_members_do_not_run_ahead_of_the_fifth() {
+    let (mut stage, ..) = warm();
+    stage.members.values_mut().take(3).for_each(|member| member.service = Duration::from_millis(2));
+    stage.client().spawn(read_all(stage.client(), 10_000));
+    stage.pass(Duration::from_secs(4));
+    let heard = Vec::from_iter(stage.members.values().map(|member| member.heard.len()));
+    // The slow ones have had time for 2,000.
+    assert!(heard.iter().all(|count| (1900..2600).contains(count)), "{heard:?}");
+}
+
+#[test]
+fn a_refused_request_keeps_its_place_and_returns_to_all_members_together() {
+    let (mut stage, ..) = warm();
+    for (member, delay_ms) in stage.members.values_mut().zip((0..).step_by(5)) {
+        member.heard.clear();
+        member.delay += Duration::from_millis(delay_ms);
+        member.lie(|_, _| vec![Reply::Refused(Refusal::Busy)]);
+    }
+    stage.client().spawn(read_all(stage.client(), 1000));
+    for _ in 0..100 {
+        stage.pass(Duration::from_millis(70));
+        let reads = |member: &Member| {
+            member.heard.iter().filter(|request| matches!(request, Request::Read(_))).count()
+        };
+        let counts = Vec::from_iter(stage.members.values().map(reads));
+        assert!(counts.iter().all(|count| *count == counts[0]), "{counts:?}");
+    }
+    let late = Vec::from_iter((256..1000).map(|number| Request::Read(key(number).address())));
+    assert_eq!(stage.heard(|request| late.contains(request)), 0);
+}
+
+#[test]
+fn payments_start_no_faster_than_their_steps_get_through() {
+    let (mut stage, ..) = warm();
+    assert_eq!(stage.timed(async |client| drop(client.await_place().await)).1, Duration::ZERO);
+    // Members that take 50 a second, and say when they are busy, leave room for very few at once.
+    let clock = stage.client();
+    for member in stage.members.values_mut() {
+        let (clock, mut free_at) = (clock.clone(), clock.now());
+        member.lie(move |_, honest| {
+            if free_at > clock.now() + Duration::from_millis(250) {
+                return vec![Reply::Refused(Refusal::Busy)];
+            }
+            free_at = free_at.max(clock.now()) + Duration::from_millis(20);
+            honest
+        });
+    }
+    let (spend, under_way) = (stage.spend(1, 1), Rc::new(()));
+    for _ in 0..1000 {
+        let (client, spend, counter) = (stage.client(), spend.clone(), Rc::downgrade(&under_way));
+        stage.client().spawn(async move {
+            let place = client.await_place().await;
+            let _counted = counter.upgrade();
+            place.hold_for(client.write(&spend)).await
+        });
+    }
+    stage.pass(Duration::from_secs(10));
+    assert!((2..64).contains(&Rc::strong_count(&under_way)), "{}", Rc::strong_count(&under_way));
+}
+
+#[test]
+fn stuck_payments_keep_others_out_for_only_a_while() {
+    let (mut stage, ..) = warm();
+    for _ in 0..128 {
+        let client = stage.client();
+        stage
+            .client()
+            .spawn(async move { client.await_place().await.hold_for(pending::<()>()).await });
+    }
+    assert_eq!(
+        stage.timed(async |client| drop(client.await_place().await)).1,
+        Duration::from_secs(3)
+    );
 }

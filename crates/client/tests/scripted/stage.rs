@@ -164,7 +164,7 @@ impl Stage {
         while let Some(next) = self.in_transit.first_entry().filter(|next| next.key().0 <= self.now)
         {
             match next.remove() {
-                (to, Message::Request { id, group, body }) => {
+                (to, Message::Request { id, group, body, .. }) => {
                     let Some(member) = self.members.get_mut(&to.key) else { continue };
                     if member.is_down || member.busy_until - self.now > LONGEST_QUEUE {
                         continue;

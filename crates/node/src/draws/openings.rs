@@ -154,7 +154,7 @@ impl Errand {
         for key in askable.difference(&self.keepers) {
             if let Some(peer) = shared.roster().get(key).map(|seat| seat.peer()) {
                 let body = Request::Draw(Box::new(DrawRequest::Reveal(ticket.clone())));
-                let request = Message::Request { id: self.request_id, group: GroupId::NONE, body };
+                let request = Message::request(self.request_id, GroupId::NONE, body);
                 shared.outbox.send_now(peer, request);
             }
         }

@@ -27,6 +27,9 @@ pub(super) const POSTPONED_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a parent check can take, so that every member that is up has answered by then.
 const FORWARD_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_REMINDER_PAUSE: Duration = Duration::from_secs(2);
+/// Many writes in progress mean members that are behind, not votes that were lost. Each lengthens
+/// the pause by this much, so that reminders cannot crowd out the work that they wait for.
+const REMINDER_PAUSE_PER_WRITE: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
@@ -169,10 +172,7 @@ impl Attempt {
                 for seat in shared.roster().group(position_of(address)).members() {
                     let body =
                         Request::Write { spend: self.spend.clone(), wait_for_parents: false };
-                    shared.outbox.send_now(
-                        seat.peer(),
-                        Message::Request { id: *id, group: GroupId::NONE, body },
-                    );
+                    shared.outbox.send_now(seat.peer(), Message::request(*id, GroupId::NONE, body));
                 }
                 true
             }
@@ -223,7 +223,9 @@ impl Attempt {
         if let Some(pause) = pause {
             // In a new group the others may have saved it already, and will not vote unasked.
             self.send_vote(shared, address, group, self.voted_in().is_some());
-            self.step = Step::Voted { group: group.id(), remind_at: shared.now + pause, pause };
+            let remind_at =
+                shared.now + pause.max(REMINDER_PAUSE_PER_WRITE * shared.writes_in_flight as u32);
+            self.step = Step::Voted { group: group.id(), remind_at, pause };
             votes.retain(|(voter, ..)| *voter != shared.key);
             votes.reserve_exact(group.members().len().saturating_sub(votes.len()));
             votes.push((shared.key, self.tx(), group.id()));

@@ -75,7 +75,7 @@ impl Read {
                 } else {
                     Request::Check { address, wait }
                 };
-                shared.outbox.send_now(seat.peer(), Message::Request { id, group, body });
+                shared.outbox.send_now(seat.peer(), Message::request(id, group, body));
             }
         }
     }
@@ -117,7 +117,7 @@ impl Read {
                     let (id, group) = (self.id, self.newest().id());
                     for seat in self.newest().members() {
                         let body = Request::Burn(proof.clone());
-                        shared.outbox.send_now(seat.peer(), Message::Request { id, group, body });
+                        shared.outbox.send_now(seat.peer(), Message::request(id, group, body));
                     }
                 }
                 return;

@@ -7,6 +7,7 @@ mod kept;
 mod leaving;
 mod long_cells;
 mod outages;
+mod overload;
 mod slots;
 mod spends;
 
@@ -56,7 +57,7 @@ impl Scene {
     fn send_write(&mut self, node: Id, spend: &Spend) {
         let group = self.world.roster().group(position_of(&spend.address())).id();
         let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
-        self.world.send(self.client, node, Message::Request { id: 1, group, body });
+        self.world.send(self.client, node, Message::request(1, group, body));
         self.world.run_for(Duration::from_millis(10));
     }
 

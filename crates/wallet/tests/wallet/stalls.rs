@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use thistle_money::Address;
+use thistle_money::{Address, Effect, Transaction};
 use thistle_protocol::Request;
 use thistle_wallet::{Payment, WalletError};
-use thistle_world::{Filter, Verdict};
+use thistle_world::{Filter, Purse, Verdict};
 
 use crate::town::{Town, named, plain, recipient, request, settled};
 
@@ -72,4 +72,22 @@ fn payments_made_during_an_outage_are_final_soon_after_it() {
     town.wait_for(&shop, 100);
     assert!(town.world.now() - start < Duration::from_secs(45), "{:?}", town.world.now() - start);
     town.drain(&payer, 900);
+}
+
+#[test]
+fn a_payers_write_does_not_queue_behind_settles_that_wait_for_their_parents() {
+    let mut town = Town::new(1, 7, &[(1, 900)]);
+    let (alice, shop) = (town.create(1), town.create(2));
+    let (input, _) = town.world.genesis().output(0).unwrap();
+    let effect = Effect::Pay(vec![Purse::output(1, input.amount)]);
+    let network = town.world.network().id();
+    let unsigned = Transaction { inputs: vec![input], effect }.assemble(network).unwrap();
+    let unpaid = Purse::paid_by(network, &unsigned, 0, 1);
+    for _ in 0..200 {
+        let (client, settle) = (town.world.client(alice.id), unpaid.pay(2).0);
+        town.world.spawn(alice.id, async move { client.write_with(&settle, true, |_| ()).await });
+    }
+    let start = town.world.now();
+    town.send(&alice, plain(&shop, 40)).unwrap();
+    assert!(town.world.now() - start < Duration::from_secs(1));
 }

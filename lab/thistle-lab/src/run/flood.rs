@@ -223,6 +223,8 @@ impl Machine for Hose {
             let message = Message::Request {
                 id: rand::random(),
                 group: self.target.group.id(),
+                // It claims the best place in every queue.
+                waited_ms: u32::MAX,
                 body: self.request(),
             };
             self.outbox.extend(

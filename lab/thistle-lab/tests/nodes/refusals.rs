@@ -218,7 +218,7 @@ fn truncated_and_oversized_messages() {
     let mut rig = Rig::start(7, 0);
     let coin = rig.coin();
     let spend = child(&rig, &coin);
-    let request = |body| Message::Request { id: 1, group: GroupId::NONE, body }.encode();
+    let request = |body| Message::request(1, GroupId::NONE, body).encode();
     let whole = request(Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false });
     let mut broken: Vec<Vec<u8>> =
         (1..whole.len()).step_by(7).map(|length| whole[..length].to_vec()).collect();

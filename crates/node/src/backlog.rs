@@ -1,0 +1,297 @@
+//! Clients' requests that wait for their turn, and which are refused when there are too many.
+//!
+//! The order has two aims. A subnet that asks much must not delay one that asks little, so the one
+//! that has had least goes first. And the members of a group must choose alike, since a request that
+//! only some of them serve is wasted work. So among equals the oldest goes first, by an age that its
+//! sender tells them all. A false age gains nothing beyond the sender's own share.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use thistle_crypto::PublicKey;
+use thistle_protocol::{Request, Subnet, Time};
+
+use crate::outbox::Asker;
+
+/// The work of checking a signature and writing, in units of one read.
+const SIGNED_COST: u32 = 8;
+/// What a request's size adds: one unit for so many bytes.
+const BYTES_PER_COST: usize = 1024;
+/// The most that one turn takes: enough to share an fsync well, in about 20 ms.
+const TURN_COST: u32 = 320 * SIGNED_COST;
+/// The most that it takes from one subnet while others are about, since they wait out each turn.
+const SUBNET_TURN_COST: u32 = 48 * SIGNED_COST;
+/// What a subnet has had is forgotten this often.
+const PERIOD: Duration = Duration::from_millis(250);
+/// Subnets that have had about the same, to within this much, are equals. It is one payment's worth.
+const EQUAL_COST: u32 = 4 * SIGNED_COST;
+/// While half the room for writes is taken, a subnet that has had this much starts no more.
+const CROWDED_COST: u32 = 32 * SIGNED_COST;
+/// A request that has not been reached by then is refused.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_BYTES: usize = 16 << 20;
+/// A request that may finish a payment counts as this much older than one that begins a payment.
+const HEAD_START: Duration = Duration::from_secs(60);
+
+/// When a request was first wanted, on this node's clock, and its number on arrival.
+type Rank = (i64, u64);
+
+struct Waiting {
+    asker: Asker,
+    request: Request,
+    arrived_at: Time,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    requests: BTreeMap<Rank, Waiting>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    queues: BTreeMap<Subnet, Queue>,
+    bytes: usize,
+    arrivals: u64,
+    /// Those that came while others waited, so that a resend does not queue behind itself.
+    names: HashSet<(PublicKey, u64)>,
+    is_behind: bool,
+    /// What each subnet has had in this period.
+    costs: HashMap<Subnet, u32>,
+    /// More than one subnet was served in the last period.
+    was_shared: bool,
+    period_ends: Time,
+    sweep_at: Time,
+}
+
+impl Backlog {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// Queues a request that its sender has wanted for `waited`. Returns false if there is no room:
+    /// a subnet may hold only as much as is left free, so a few cannot fill it.
+    #[must_use]
+    pub fn push(&mut self, now: Time, asker: Asker, waited: Duration, request: Request) -> bool {
+        let subnet = Subnet::of(&asker.peer);
+        let bytes = size_of::<Waiting>() + borsh::object_length(&request).unwrap_or(0);
+        let held = self.queues.get(&subnet).map_or(0, |queue| queue.bytes);
+        if self.names.contains(&name(&asker)) {
+            return true;
+        } else if self.bytes + held + bytes > MAX_BYTES {
+            return false;
+        } else if self.is_behind {
+            self.names.insert(name(&asker));
+        }
+        let age = waited + if begins_work(&request) { Duration::ZERO } else { HEAD_START };
+        self.arrivals += 1;
+        let rank = (now.0 as i64 - age.as_micros() as i64, self.arrivals);
+        let queue = self.queues.entry(subnet).or_default();
+        queue.requests.insert(rank, Waiting { asker, request, arrived_at: now, bytes });
+        queue.bytes += bytes;
+        self.bytes += bytes;
+        true
+    }
+
+    /// Passes one turn's requests to `serve`, and returns the askers who are to be refused.
+    pub fn take_turn(
+        &mut self,
+        now: Time,
+        are_writes_crowded: bool,
+        mut serve: impl FnMut(Asker, Request),
+    ) -> Vec<Asker> {
+        if self.period_ends <= now {
+            (self.period_ends, self.was_shared) = (now + PERIOD, self.costs.len() > 1);
+            self.costs = HashMap::default();
+        }
+        let is_shared = self.was_shared || self.costs.len().max(self.queues.len()) > 1;
+        let subnet_limit = if is_shared { SUBNET_TURN_COST } else { TURN_COST };
+        let mut next: BinaryHeap<_> =
+            self.queues.keys().filter_map(|subnet| self.claim(*subnet, 0)).collect();
+        let (mut turn_cost, mut refused) = (0, Vec::new());
+        while turn_cost < TURN_COST
+            && let Some(Reverse((_, rank, subnet, taken))) = next.pop()
+            && let Some(Waiting { asker, request, bytes, .. }) = self.remove(subnet, rank)
+        {
+            let (had, mut cost) = (self.costs.entry(subnet).or_default(), 1);
+            let is_write = matches!(request, Request::Write { .. });
+            if is_write && are_writes_crowded && *had >= CROWDED_COST {
+                refused.push(asker);
+            } else {
+                cost = cost_of(&request) + (bytes / BYTES_PER_COST) as u32;
+                serve(asker, request);
+            }
+            *had += cost;
+            turn_cost += cost;
+            next.extend(self.claim(subnet, taken + cost).filter(|_| taken + cost < subnet_limit));
+        }
+        if self.sweep_at <= now {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.sweep(now, &mut refused);
+        }
+        self.is_behind = !self.is_empty();
+        if !self.is_behind {
+            self.names = HashSet::default();
+        }
+        refused
+    }
+
+    /// A subnet's place in this turn's order, when the turn has `taken` so much from it.
+    fn claim(&self, subnet: Subnet, taken: u32) -> Option<Reverse<(u32, Rank, Subnet, u32)>> {
+        let (rank, _) = self.queues.get(&subnet)?.requests.first_key_value()?;
+        let had = self.costs.get(&subnet).copied().unwrap_or(0);
+        Some(Reverse((had / EQUAL_COST, *rank, subnet, taken)))
+    }
+
+    fn remove(&mut self, subnet: Subnet, rank: Rank) -> Option<Waiting> {
+        let queue = self.queues.get_mut(&subnet)?;
+        let waiting = queue.requests.remove(&rank)?;
+        queue.bytes -= waiting.bytes;
+        self.bytes -= waiting.bytes;
+        if queue.requests.is_empty() {
+            self.queues.remove(&subnet);
+        }
+        self.names.remove(&name(&waiting.asker));
+        Some(waiting)
+    }
+
+    fn sweep(&mut self, now: Time, refused: &mut Vec<Asker>) {
+        let mut overdue = Vec::new();
+        for (subnet, queue) in &self.queues {
+            let old = queue.requests.iter().filter(|(_, it)| now - it.arrived_at >= LONGEST_WAIT);
+            overdue.extend(old.map(|(rank, _)| (*subnet, *rank)));
+        }
+        for (subnet, rank) in overdue {
+            refused.extend(self.remove(subnet, rank).map(|waiting| waiting.asker));
+        }
+    }
+}
+
+fn name(asker: &Asker) -> (PublicKey, u64) {
+    (asker.peer.key, asker.id)
+}
+
+/// Whether nothing is lost by putting the request off: it opens a payment, or tidies up after one.
+fn begins_work(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Prepare { .. } | Request::Accept { .. } | Request::Post { .. } | Request::Clear(_)
+    )
+}
+
+fn cost_of(request: &Request) -> u32 {
+    match request {
+        Request::Read(_) | Request::Check { .. } | Request::Peek(_) | Request::Payout => 1,
+        Request::Commit(certificate) => SIGNED_COST * certificate.acknowledgements.len() as u32 + 1,
+        Request::Burn(_) => 3 * SIGNED_COST,
+        Request::Take { ids, .. } => SIGNED_COST + ids.len() as u32,
+        _ => SIGNED_COST,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use thistle_crypto::Hash;
+    use thistle_money::{Address, Note};
+    use thistle_overlay::{GroupId, Peer};
+    use thistle_world::{Plan, World};
+
+    use super::*;
+
+    const START: Time = Time(1000);
+    const OLD: Duration = Duration::from_secs(3600);
+
+    /// Every asker has a key of its own, since keys are free.
+    fn asker(address: &str, id: u64) -> Asker {
+        let key = PublicKey(thistle_crypto::hash("key", &id).0);
+        let peer = Peer { key, address: SocketAddr::new(address.parse().unwrap(), id as u16) };
+        Asker { peer, id, group: GroupId::NONE }
+    }
+
+    fn post() -> Request {
+        let note = Box::new(Note(std::array::from_fn(|_| 0)));
+        Request::Post { inbox: Address(Hash::default()), note, nonce: 0 }
+    }
+
+    fn write() -> Request {
+        let outputs = thistle_world::Purse::outputs(1);
+        let world = World::found(Plan { nodes: 7, outputs, ..Plan::default() });
+        Request::Write { spend: Box::new(world.purse(0).pay(1).0), wait_for_parents: false }
+    }
+
+    /// The ids that one turn serves, and those that it refuses.
+    fn turn(backlog: &mut Backlog, now: Time, is_crowded: bool) -> (Vec<u64>, Vec<u64>) {
+        let mut served = Vec::new();
+        let refused = backlog.take_turn(now, is_crowded, |asker, _| served.push(asker.id));
+        (served, refused.iter().map(|asker| asker.id).collect())
+    }
+
+    #[test]
+    fn a_flood_with_many_keys_addresses_and_false_ages_gets_one_share_and_only_half_the_room() {
+        let mut backlog = Backlog::default();
+        let flooder = |id: u64| asker(&format!("2001:db8:1:{id:x}::1"), id);
+        let taken = (1..60_000).take_while(|id| backlog.push(START, flooder(*id), OLD, post()));
+        assert!(taken.count() > 1000 && backlog.bytes <= MAX_BYTES / 2 + 2048);
+        assert!(backlog.push(START, asker("2001:db8:2::1", 0), Duration::ZERO, post()));
+        let (served, refused) = turn(&mut backlog, START, false);
+        assert!(served[..=4].contains(&0) && refused.is_empty());
+        assert!(served.len() <= 1 + (SUBNET_TURN_COST / SIGNED_COST) as usize);
+    }
+
+    #[test]
+    fn members_that_get_requests_in_different_orders_serve_the_same_and_refuse_the_rest() {
+        let member = |ids: &mut dyn Iterator<Item = u64>| {
+            let mut backlog = Backlog::default();
+            for id in ids {
+                let asker = asker(&format!("10.0.{}.{}", id / 256, id % 256), id);
+                assert!(backlog.push(START, asker, Duration::from_millis(id), post()));
+            }
+            let outcome = turn(&mut backlog, START + LONGEST_WAIT, false);
+            assert!(backlog.is_empty() && backlog.bytes == 0);
+            outcome
+        };
+        let (served, refused) = member(&mut (0..1000));
+        assert_eq!((served[0], served.len() + refused.len()), (999, 1000));
+        assert!(refused.len() > 500);
+        assert_eq!(member(&mut (0..1000).rev()), (served, refused));
+    }
+
+    #[test]
+    fn a_write_goes_before_an_older_request_that_would_begin_a_payment() {
+        let mut backlog = Backlog::default();
+        assert!(backlog.push(START, asker("10.0.0.1", 1), Duration::from_secs(10), post()));
+        assert!(backlog.push(START, asker("10.0.0.2", 2), Duration::ZERO, write()));
+        assert_eq!(turn(&mut backlog, START, false), (vec![2, 1], vec![]));
+    }
+
+    #[test]
+    fn the_last_room_for_writes_is_kept_for_subnets_that_ask_little() {
+        let (mut backlog, write) = (Backlog::default(), write());
+        for id in 1..=40 {
+            assert!(backlog.push(START, asker("10.0.0.1", id), OLD, write.clone()));
+        }
+        assert!(backlog.push(START, asker("10.0.0.2", 0), Duration::ZERO, write));
+        let (served, refused) = turn(&mut backlog, START, true);
+        assert!(served.contains(&0));
+        assert_eq!(refused, Vec::from_iter(33..=40));
+    }
+
+    #[test]
+    fn a_resend_does_not_queue_behind_itself() {
+        let mut backlog = Backlog::default();
+        let push = |backlog: &mut Backlog, id| {
+            assert!(backlog.push(START, asker("10.0.0.1", id), Duration::ZERO, post()));
+        };
+        (1..400).for_each(|id| push(&mut backlog, id));
+        turn(&mut backlog, START, false);
+        (0..3).for_each(|_| push(&mut backlog, 0));
+        let (served, _) = turn(&mut backlog, START, false);
+        assert_eq!(served.iter().filter(|id| **id == 0).count(), 1);
+    }
+}

@@ -1,0 +1,77 @@
+//! Far more work than the nodes can do. Here each message takes a node some virtual time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_overlay::GroupId;
+use thistle_protocol::{Message, Request, position_of};
+use thistle_world::{Plan, Purse};
+
+use crate::Scene;
+
+const MESSAGE_TIMES_US: [u64; 7] = [25, 30, 35, 40, 50, 55, 60];
+/// A spend is 19 messages at each member, and the fifth fastest sets the pace.
+const CAPACITY_PER_S: u32 = (1_000_000 / (19 * MESSAGE_TIMES_US[4])) as u32;
+
+fn slow_group(coins: u32) -> Scene {
+    let mut scene = Scene::of(Plan { nodes: 7, outputs: Purse::outputs(coins), ..Plan::default() });
+    for (node, time) in scene.world.nodes().into_iter().zip(MESSAGE_TIMES_US) {
+        scene.world.set_message_time(node, Duration::from_micros(time));
+    }
+    scene
+}
+
+/// Starts `clients`, each with so many chains of spends. Gives the count of committed spends.
+fn load(scene: &mut Scene, clients: u32, chains: u32) -> Rc<Cell<u32>> {
+    let committed = Rc::new(Cell::new(0));
+    for first in (0..clients).map(|number| number * chains) {
+        let id = scene.world.add_client();
+        for index in first..first + chains {
+            let (client, mut purse) = (scene.world.client(id), scene.world.purse(index));
+            let committed = Rc::clone(&committed);
+            scene.world.spawn(id, async move {
+                for name in u64::from(index + 1) << 32.. {
+                    let (spend, next) = purse.pay(name);
+                    let client = client.wanted_since(client.now());
+                    while client.write(&spend).await.is_err() {}
+                    committed.update(|count| count + 1);
+                    purse = next;
+                }
+            });
+        }
+    }
+    committed
+}
+
+#[test]
+fn a_crowd_of_clients_gets_nine_tenths_of_what_the_group_can_do() {
+    let mut scene = slow_group(3000);
+    let committed = load(&mut scene, 100, 30);
+    // Genesis coins have no parents to check, and would flatter the rate.
+    assert!(scene.world.run_until(crate::SOON, |_| committed.get() >= 3000));
+    committed.set(0);
+    scene.world.run_for(Duration::from_secs(3));
+    assert!(committed.get() >= 3 * CAPACITY_PER_S * 9 / 10, "{}", committed.get());
+}
+
+#[test]
+fn a_flood_of_junk_spends_beyond_the_groups_capacity_delays_an_honest_write_only_by_turns() {
+    let mut scene = slow_group(12);
+    let (flooder, nodes) = (scene.world.add_client(), scene.world.nodes());
+    // Its parent is never written.
+    let unpaid = |name| scene.world.purse(0).pay(name).1.pay(0).0;
+    let junk = Vec::from_iter((101..=2100).map(unpaid));
+    for (round, spends) in junk.chunks(200).enumerate() {
+        for spend in spends {
+            let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
+            let id = position_of(&spend.address()).0;
+            let message = Message::Request { id, group: GroupId::NONE, waited_ms: u32::MAX, body };
+            nodes.iter().for_each(|node| scene.world.send(flooder, *node, message.clone()));
+        }
+        let (spend, start) = (scene.world.purse(1 + round as u32).pay(10_000).0, scene.world.now());
+        scene.write(&spend).unwrap();
+        let took = scene.world.now() - start;
+        assert!(took < Duration::from_millis(150), "{took:?} in round {round}");
+    }
+}
