@@ -18,6 +18,71 @@ Runs on real processes then found four more paths, and a cost.
 **Wrong guess.** The second fix sent the spend four times and gave up, on the idea that a node which learns of its
 eviction has its network back. The third case shows a non-member that is still cut off.
 
-**Not built: a record for every signed spend.** It would close all of these at once, and survive a restart too. But
-signatures are free, so it would let anyone fill the disks. The limit that remains is that a half is lost if every
-node that heard it restarts before it can be checked. Nobody has acknowledged it by then, so no money depends on it.
+**Not built: a record for every signed spend.** It would close all of these at once, but signatures are free, so it would
+let anyone fill the disks.
+
+## Surviving a restart
+
+After those fixes a half was still lost if every node that heard it restarted first. The simulator could not see that. It
+asked for a burn only when both halves had records, and all its contested keys were genesis coins, which have no parents
+to be out of reach. Both were changed, and the mutant `forget-on-restart` keeps them so.
+
+The answer is a small table of fixed size. The question was when a spend goes into it. Only the last option was built.
+
+| When | Judgement |
+|---|---|
+| On arrival | Loses nothing, but every payment would pay a write and a delete, and junk an fsync. |
+| When the parents are found out of reach | Misses unsealed members and non-members, which get no such verdict. |
+| After 1 s | A settle whose parent is missing waits 3 s for its refusal. Such junk could fill the table of a healthy network. |
+| **After 3 s, whatever it waits for** | Every parent check has ended by then. One rule covers all three cases, and replaces the old "postponed" flag. |
+
+A crash in those 3 s still loses the half. No member has answered by then, so to its sender that is a lost message.
+
+Writing the tests showed one more path. A node that comes back may learn that the half's parent has burnt before it has
+copied the other half. It then dropped its half as refused, although the key had a record elsewhere. A kept half now
+outlasts a refusal by 60 s.
+
+## Burning soon
+
+Burns had taken 15-36 s after outages longer than the eviction grace, on a starved disk. We guessed at the pause between
+parent checks, and at returning nodes taking turns. It was neither. On a virtual network of 30 nodes, with 12 killed for
+60 s, the last burn came after 6.1 s in all of 20 seeds. That is when a quiet log is next read: votes carry a payment to
+the other members, but nothing carried a burn.
+
+| Last burn after healing | Polling only | With `Changed` |
+|---|---|---|
+| Virtual, 12 of 30 killed; 20 and 30 seeds | 6.1 s | 1.1-2.8 s |
+| Virtual, 9 of 30 cut off; 20 and 30 seeds | 1.6-5.3 s | 1.1-2.8 s |
+| Real processes, `long-outage`, one run each | 8.9 s | 3.5 s |
+| Real processes, `long-split`, one run each | 7.7 s | 6.1 s |
+
+The real runs shared a busy machine, and the later two a much busier one. Polling faster would cost every idle node for
+ever. Sending the proof itself would cost each member 12 signature checks, and a member without the record must refuse it.
+So a node only says that its log has changed.
+
+One simulated seed took 11 s. So many nodes had been evicted that no group was left, and each waited 8 s for a base that
+nobody could have. They now return at once.
+
+The five seeds that had failed `slow_burn` were not about conflicts. In each, honest nodes disagreed for good about a
+[roster fact](facts.md), so a cell never sealed.
+
+## Marks that too few hold
+
+Six seeds in 100,000 failed because a saved mark did not reach every member. We read them, and two more from a later search.
+All were of burnt keys, which get no more votes.
+
+| Seeds | What happened |
+|---|---|
+| 7 | `f+1` members had marked the spend. One then lost its disk or vanished, before the mark had spread. |
+| 1 | The `f+1` were never in one group: one had got its mark as a standby, and entered as the other left. |
+
+No rule can spread such a mark, since the words that are left look exactly like those of `f` liars. Keeping each
+certificate would, at 5 signatures to verify and store for every spend, and only for as long as its group is known.
+Nothing rests on such a mark: a commit and a parent check both need a majority, of which `f+1` remain. So the check was
+wrong, and now counts words as nodes must. In exchange it also covers marks that nobody had asked about.
+
+The same lone marks made leavers idle. Members asked about a doubt 12 times, for 150 s, before they would release the
+node that had raised it. They now ask everyone who was in a group with it, and stop waiting when too few are left to
+second it. A shorter timer would have been simpler, but a silent member may hold the second word of a mark that a final
+payment rests on. For the same reason, a burnt key's word is no longer deleted while a second may come: the audit needs
+the mark of a burnt ancestor.
