@@ -24,6 +24,52 @@ Rules were taken out one at a time to see whether the tests notice:
 | `f+1` vouches or holders, not `f` | `two_jurors_can_plant_nothing` |
 | `f+1` seeds, not `f` | None at first, because only one lying seed gave a false digest. `two_seeds_alone_are_not_believed` was added. |
 
+## When too few hold a fact
+
+Bracha's argument is for one fixed group. Here the jury changes while it votes, and honest jurors stop pressing once they
+adopt, are pushed out, or exit. In 100,000 simulated seeds 23 ended stuck, and five more burnt late. Twelve of the stuck ones
+still replayed at `4025be8`. In seven, some honest nodes held a fact that the others never confirmed, and two more looked like
+the same for a move. One node was far behind, one fleet had shrunk to two, and one stall was [the handover's](handover.md).
+
+| Option | Verdict |
+|---|---|
+| Ask one more group, at random (`927b3eb`) | Tried, and no better. The holders were too few for any group. |
+| Make the jury exactly the group, seat included | Rejected on paper. It does nothing for a lone holder after the jury has changed, and a dead seat would use up a fault, so three dead neighbours could no longer be evicted. The seat now votes, and the next member still does. |
+| Let the holder force a newer fact, such as a new incarnation | Rejected on paper. Nobody can tell the holder from a liar, who could then make its neighbours flap. |
+| Let a node check a certificate against any subset of the facts that it holds | Rejected on paper. Liars would pick the subset, and the premise covers only rosters that a node really had. |
+| Certify whole views in a chain | Rejected on paper. It is the only option with a full proof, but juries overlap all round the space, so the chain would order every change. |
+| The holder keeps the certificate, and `f+1` signers from a group that the doubter has had prove the fact | Chosen. Signatures outlast a liar's silence and a leaver's exit. |
+
+One honest signature already makes a fact true. The other `f` were only ever there to carry the jury, and a kept certificate
+does that too. Far nodes keep none, so they still need all `2f+1`.
+
+Past groups had lived in memory only. They are now on disk for the neighbourhood. That also serves a fleet that raced down to
+two members, one of them a liar: its former members vote, counted in a group that they once formed. We had rejected former
+members as possible liars, which is true only if they are counted in a group that never was.
+
+| Rule left out | Tests that fail |
+|---|---|
+| Showing the certificate | `a_lone_holder_convinces_all_after_the_signers_left_and_everyone_restarted`, and one more |
+| The past on disk | The same, and `a_fleet_with_one_working_member_left_is_refilled_by_its_former_members` |
+| Counting `f+1` in the group, not the jury | `three_liars_in_a_jury_but_in_no_group_can_plant_nothing` |
+
+The simulator had excused stranded nodes, and juries with `f+1` faulty members. With both excuses gone, all 22,554 storms of up
+to 9 founders in the same 100,000 seeds ended with one roster (`ca59888`).
+
+## Forgetting left facts
+
+Every node keeps every left fact, which at full scale is 2.8 MB of memory a day. Only a seat's neighbours need it for their views.
+But everywhere else it is also what refuses an old certificate, since a certificate has no date. None of these was built:
+
+| Option | What stands in the way |
+|---|---|
+| Drop far left facts after a while | A liar replays the seat's certificates, which stay good while 5 of their signers remain. It can then fill a node's far groups with dead keys, and that node checks parents there. A new node never had the left facts at all. |
+| Keep them on disk only | Safe, and memory stays flat. But a first roster still grows by 600 MB a year, and comparing rosters would scan the disk. |
+| Confirm each far arrival with its own group | 40,000 strangers ask the same 7 nodes at every join. |
+| Give each fact an era, which advances after so many departures. Drop left facts that are two eras old, and refuse arrivals that old | It refuses every replay, and all nodes drop the same facts. It needs a new field in stored facts, a second sum for neighbours, a fresh roster for a node that missed two eras, and a way for an evicted and wiped node to find its seat. No seat that a stored view names may be dropped, or that view could go back. |
+
+The last is the one to build. The simulator's fleets are each one neighbourhood, so it also needs tests of its own.
+
 ## Spreading
 
 A replacement is three facts (seated, live, left), so 3% churn an hour at 40,000 nodes is one fact a
@@ -57,18 +103,16 @@ pages of 128 facts. With two seeds down, 10 facts a second and 90 ms round trips
   each sent its votes to the other's old address, for ever. Neighbours now ask a mover directly.
 - That jurors could keep a fleet from shrinking below one group. The simulator found three juries that
   each allowed the last departure, after which no jury had a majority to let anyone back. A short jury
-  now lets a node in with fewer votes. Filling it with departed nodes was rejected: they may be liars.
+  now lets a node in with fewer votes.
 - That a jury is as good as a group. For a live seat it takes in the eighth nearest node, so it can hold
   3 liars while every group holds 2. An independent check on real processes caught such liars planting
-  a seat and evicting an honest node. Every count of `f+1` is now made in a true group. The price is
-  that the farthest juror's vouch no longer helps to carry the rest.
+  a seat and evicting an honest node. Every count of `f+1` is now made in a true group.
 - That a budget for each second would do against floods. A flood across the end of a second got two
   budgets. Each sender now has a debt that time pays off.
 
 ## Still open
 
+- A certificate convinces only a node that has had `f+1` of its signers in one group. Enough changes at once, seen in
+  different orders, could still strand a holder.
 - A liar can feed a node that is far behind only the departures, which are all true, and so thin out
   one of its groups. The premise covers such rosters, but it is a stronger premise for that.
-- Whether a draw was fair is judged by the jury at the drawn position, from the groups that it knows.
-  A ticket that is kept until most of its dealers have been replaced is lost. Checking the dealers
-  when the ticket is saved would remove that limit.

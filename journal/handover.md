@@ -65,6 +65,10 @@ incarnation by the same path as one that returns.
 exchange of facts, and the report follows as soon as the views are equal. The fence is the same: no report
 leaves before its view is on disk.
 
+**A view that lasted less than a turn is not owed.** A node that took two facts in one turn used to owe the view between them.
+In one seed that view named two lost members, though no roster that anyone acted on did, and its cell stalled for good. The node
+had neither voted nor reported there, so it may as well have heard of both facts at once.
+
 [copying.md](copying.md) has what changes when a report and its records no longer travel together, and
 [simulator.md](simulator.md) has what the simulator then found.
 
