@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use thistle_crypto::{Hash, PublicKey, Signature, verify_batch};
+use thistle_crypto::{Claim, verify_batch};
 use thistle_money::{Address, Checked, SpendError};
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
@@ -30,8 +30,6 @@ const REMEMBERED_SIGNATURES: usize = 1024;
 /// of their own, in items read.
 const STRANGERS_ITEMS_PER_S: u32 = 400_000;
 const DRAW_COST_ITEMS: usize = 2000;
-
-type Claim = (PublicKey, Hash, Signature);
 
 struct Arrival {
     asker: Asker,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use thistle_money::{Address, Spend};
-use thistle_protocol::position_of;
-use thistle_world::{Id, Plan, Purse, World};
+use thistle_protocol::{Message, position_of, replication};
+use thistle_world::{Id, Links, Plan, Purse, World};
 
 use crate::{SOON, Scene, is_burnt, record};
 
@@ -72,4 +72,21 @@ fn conflicts_burn_within_seconds_of_a_restart_of_12_nodes_in_30() {
 fn conflicts_burn_within_seconds_of_the_return_of_9_evicted_nodes_in_30() {
     let waited = time_burns(4, 9, true);
     assert!(waited < LIMIT, "{waited:?}");
+}
+
+#[test]
+fn a_stream_of_announced_changes_does_not_stop_a_slow_link_from_copying() {
+    let mut scene = Scene::new(7);
+    let (nodes, spend) = (scene.world.nodes(), scene.world.purse(0).pay(100).0);
+    let (source, reader) = (nodes[0], nodes[1]);
+    scene.world.run_for(SOON);
+    scene.world.partition(&nodes[..2], &nodes[2..]);
+    scene.world.set_links(Links { delay: Duration::from_millis(500), ..Links::default() });
+    scene.send_write(source, &spend);
+    let end = scene.world.now() + SOON;
+    while record(&scene.world, reader, spend.address()).is_none() {
+        assert!(scene.world.now() < end);
+        scene.world.deliver(source, reader, Message::Replication(replication::Message::Changed));
+        scene.world.run_for(Duration::from_millis(250));
+    }
 }
