@@ -27,8 +27,8 @@ sees them. Opening each secret costs 32 bytes a dealing, and needs no proof of k
 dealing that 5 members approve has 3 honest holders. Publicly verifiable sharing would save the round
 trip, at the price of more cryptography of our own; a join is in no hurry.
 
-**All approved dealings, not 3.** Three are enough for secrecy. But a jury needs 3 dealers in a group
-that it knows, so with exactly 3, one eviction or one closer newcomer could void a paid ticket. A draw
+**All approved dealings, not 3.** Three are enough for secrecy. But 3 dealers must be in a known group,
+so with exactly 3, one eviction or one closer newcomer could spoil the draw. A draw
 now has 5 to 7. `two_members_that_crash_at_any_step_do_not_void_the_ticket` has two members evicted
 before the admission is shown.
 
@@ -39,8 +39,46 @@ spend is saved, and the join refused any key that had signed, so
 slot now belongs to a key derived from the node key. It costs about 6 KB at 7 nodes for good, once a
 ticket.
 
+## Churn voided paid tickets
+
+The first release tied a draw to the group of its moment, and left the rest to the joiner. I had judged a fix
+not worth a second protocol. The simulator then lost 454 of 61,068 tickets, in two ways: the holders of the
+shares went before the joiner opened the draw, or the dealers before the jury saw it. Worse, I taught the
+simulator to excuse that.
+
+Only the last of these was built. The others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Draw again if the first draw cannot be opened | One honest share is enough for a joiner with 2 colluders. It looks, keeps quiet, waits for churn, and has a second pick. |
+| Pay first, and fix a draw afterwards by ballots among the members | It needs two phases with certificates, a replicated lock, and its own mark for fairness. After all that, a draw that may have been fixed must still be opened by its holders, so the window remains. It opens at 3 honest members in the place of 1. |
+| Re-share at each handover | The successors must agree on whose sub-shares to use, which is the consensus that handover avoids. And it must start before the ticket is saved, for draws that nobody has paid for. |
+| Members seat the joiner themselves, at once | It changes what a jury accepts, for a node that cannot answer at its address. A stalled jury still outlasts the dealers. |
+| The ticket holds its draw, and its group checks, opens and keeps it | Chosen. The rule against a second pick is the old one, a key's one saved spend. The saved mark already outlives every group, so it can carry the verdict on the dealers too. |
+
+**A new kind of ticket, not a new digest.** Old nodes save any digest unchecked. Had the new ticket been told
+apart only by its hash, one that was saved before an upgrade would have passed for checked.
+
+**Replacing a stale ticket is a second signature.** A joiner that died just after deciding cannot know whether its
+ticket left. If the draw is stale, no member will take that ticket, so the choice is between a sure loss and a
+small risk of a burn. Three things keep the risk small. The joiner does not send the stale ticket, since that would
+hand it to the present liars. It waits 15 s for a lone member's copy to spread. And a burn after the save no longer
+matters to a jury. Stale means 3 members replaced, not 1: with 1, any change of view during the write would have
+forced a second signature while liars held the first.
+
+**A second wallet is refused, not helped.** A payment to a bare key leaves nothing at that key to look for. Paying
+through a wallet derived from the node key would leave a note, at the cost of two more transactions. But a payment
+that the first wallet has decided and not yet written would still be made twice. A slot that names the payer stops
+both.
+
+**The cost** is about 6 KB for the ticket and 1.2 KB for the admission at 7 nodes, for good.
+
+One mutant, a ticket that holds another draw than it commits to, survived its script at first. The cheat asked for
+the same position as in its previous try, so the jurors went on with that case and never read the new admission.
+
 ## What is left
 
-A draw is tied to the group of its moment, and is not handed over. A joiner that signs and then stays
-away until most of that group has gone loses the price. Re-sharing at every handover would fix it, and
-was judged not worth a second protocol.
+Someone must be the first to reveal a share, and from then on the draw can be neither replaced nor opened
+without its holders. That window used to be the joiner's absence. It is now the group's own write and one
+exchange, unless the group is stalled. `docs/tickets.md` lists the three cases. Publicly verifiable sharing would
+remove the one with bad shares.

@@ -190,6 +190,14 @@ impl NodeDirectory {
         self.write_network(network)
     }
 
+    /// Takes the seeds of a newer file of the node's own network.
+    pub fn renew_seeds(&self, newer: &Network) -> Result<(), DaemonError> {
+        let same = (self.network()?.id() == newer.id()).then_some(());
+        same.ok_or("it is for another network than the file that was given")
+            .map_err(DaemonError::malformed(&self.path.join(NETWORK_FILE)))?;
+        self.write_network(newer)
+    }
+
     pub(crate) fn admission(&self) -> Result<Option<Admission>, DaemonError> {
         let path = self.path.join(ADMISSION_FILE);
         if !files::exists(&path)? {

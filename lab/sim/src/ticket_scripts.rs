@@ -48,7 +48,9 @@ pub fn own_dealers(trial: &mut Trial) -> Checked {
     group.iter().for_each(|id| trial.offer(*id, &spend));
     trial.deny_seat(&joiner, &admission, "its own dealers")?;
 
-    let (disguised, shown) = trial.disguise(&joiner, &rigged, &trial.fair_ticket(&joiner, &group));
+    // Another position, or the jury would go on with the case that it has.
+    let hidden = joiner.ticket(rigged.draw.dealings[..2].to_vec());
+    let (disguised, shown) = trial.disguise(&joiner, &hidden, &trial.fair_ticket(&joiner, &group));
     group.iter().for_each(|id| trial.offer(*id, &disguised));
     trial.deny_seat(&joiner, &shown, "a draw that the ticket does not hold")?;
 

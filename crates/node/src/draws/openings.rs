@@ -17,6 +17,9 @@ use crate::shared::Shared;
 /// Long enough for the other holders to have marked the ticket saved too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// A joiner can buy a draw that never opens. After this long, it costs only a rare round.
+const EAGER_FOR: Duration = Duration::from_secs(900);
+const RARE_PAUSE: Duration = Duration::from_secs(300);
 /// How long a holder goes on once it has handed the ticket over. A leaver stays for as long.
 const HOLDERS_PATIENCE: Duration = Duration::from_secs(120);
 /// Beyond this many, only saved tickets are followed. Each of those has cost the price, whereas a
@@ -31,6 +34,7 @@ struct Errand {
     keepers: BTreeSet<PublicKey>,
     /// When this node last had the ticket's record.
     held_at: Time,
+    eager_until: Time,
     due: Time,
     pause: Duration,
 }
@@ -69,9 +73,9 @@ impl Openings {
     /// Starts on the ticket at `address`, or hurries. Returns whether it is followed.
     fn follow(&mut self, shared: &mut Shared, address: Address) -> Result<bool> {
         let Some(record) = shared.records.spend(&address)? else { return Ok(false) };
-        let due = shared.now + FIRST_PAUSE;
+        let (due, eager_until) = (shared.now + FIRST_PAUSE, shared.now + EAGER_FOR);
         if let Some(errand) = self.errands.get_mut(&address).filter(|it| it.tx == record.tx) {
-            (errand.due, errand.pause) = (due, FIRST_PAUSE);
+            (errand.eager_until, errand.due, errand.pause) = (eager_until, due, FIRST_PAUSE);
             return Ok(true);
         }
         let compact = record.held.compact();
@@ -87,6 +91,7 @@ impl Openings {
             request_id: shared.request_id(),
             keepers: BTreeSet::new(),
             held_at: shared.now,
+            eager_until,
             due,
             pause: FIRST_PAUSE,
         };
@@ -125,7 +130,8 @@ impl Openings {
 impl Errand {
     /// Asks whoever may help. Returns whether there is more to do.
     fn run(&mut self, shared: &mut Shared, address: &Address) -> Result<bool> {
-        self.pause = LONGEST_PAUSE.min(self.pause * 2);
+        let longest = if shared.now < self.eager_until { LONGEST_PAUSE } else { RARE_PAUSE };
+        self.pause = longest.min(self.pause * 2);
         self.due = shared.now + self.pause;
         let (ticket, group) = (self.opening.ticket(), shared.roster().group(position_of(address)));
         let mut askable = ticket.draw.holders();

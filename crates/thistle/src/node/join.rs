@@ -26,7 +26,7 @@ const MOST_SEATING: Duration = Duration::from_secs(60);
 Example:
   thistle node join --dir node --wallet wallet --listen 192.0.2.1:7400
 
-If it is interrupted, run it again: it does not pay twice.")]
+If it is interrupted, run it again, however much later: it does not pay twice.")]
 pub struct Args {
     /// The wallet that pays for the ticket
     #[arg(long, value_name = "DIR")]
@@ -48,7 +48,13 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         Some(node) if *node.config() != config => {
             bail!("{} has other settings; repeat them, or edit its node.toml", directory.display())
         }
-        Some(node) if node.has_seat()? => node,
+        Some(node) if node.has_seat()? => {
+            // After a long pause, the seeds that the join began with may all have gone.
+            if let Some(file) = &args.network {
+                node.renew_seeds(&read_network(file)?)?;
+            }
+            node
+        }
         node => buy_ticket(directory, node, &config, args)?,
     };
     let status = match control::status(directory) {

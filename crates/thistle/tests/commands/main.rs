@@ -6,6 +6,7 @@ mod devnet;
 #[cfg(target_os = "linux")]
 mod disk_faults;
 mod holder;
+mod joining;
 mod old_files;
 mod operator;
 mod refusals;

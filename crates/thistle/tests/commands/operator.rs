@@ -1,17 +1,16 @@
 //! The operators' guide, step by step.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 
-const NETWORK: &str = "launch/network.toml";
+pub const NETWORK: &str = "launch/network.toml";
 
 /// Makes a network from founders that show only their public keys.
 pub fn found(folder: &Folder, count: usize) {
@@ -23,11 +22,11 @@ pub fn found(folder: &Folder, count: usize) {
     }
 }
 
-fn start(folder: &Folder, node: &str) -> Process {
+pub fn start(folder: &Folder, node: &str) -> Process {
     folder.start(&format!("node run --json --dir {node}"), &format!("{node}.log"))
 }
 
-fn start_all(folder: &Folder, count: usize) -> Vec<Process> {
+pub fn start_all(folder: &Folder, count: usize) -> Vec<Process> {
     let nodes = (0..count).map(|index| start(folder, &format!("n{index}"))).collect();
     (0..count).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
     nodes
@@ -196,34 +195,4 @@ fn a_newcomer_joins_in_two_commands_and_a_founder_retires() {
     assert_eq!(folder.synced_balance("bob"), 50 * TOKEN);
     let audit = folder.json(&format!("audit --network {NETWORK}"));
     assert_eq!(audit["destroyed"], 100 * TOKEN);
-}
-
-#[test]
-fn a_join_that_is_refused_or_killed_at_each_step_pays_once() {
-    let folder = Folder::new();
-    found(&folder, 7);
-    let _nodes = start_all(&folder, 7);
-    let alice = folder.create_wallet("alice", NETWORK);
-    let address = free_address();
-    let join = format!("node join --dir new --wallet alice --listen {address}");
-    folder.refuses(&join, "100");
-    folder.run(&format!("wallet --dir launch/treasury send {alice} 250"));
-    let squatter = UdpSocket::bind(address).unwrap();
-    folder.refuses(&join, "cannot listen");
-    drop(squatter);
-    assert_eq!(folder.synced_balance("alice"), 250 * TOKEN);
-
-    for step in ["paying", "agreeing", "writing", "opening", "presenting"] {
-        let mut command = folder.command(&join);
-        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-        // A run that was killed late leaves the next one fewer steps.
-        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-        lines.find(|line| line.as_ref().unwrap().starts_with(step));
-        child.kill().unwrap();
-        child.wait().unwrap();
-    }
-    folder.run(&join);
-    let _newcomer = start(&folder, "new");
-    folder.wait_until_sealed("new");
-    assert_eq!(folder.synced_balance("alice"), 150 * TOKEN);
 }

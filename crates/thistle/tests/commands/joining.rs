@@ -1,0 +1,115 @@
+//! Joins that are killed, and run again.
+
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::process::Stdio;
+use std::thread;
+
+use thistle_daemon::{NodeDirectory, read_network};
+
+use crate::operator::{NETWORK, found, start, start_all};
+use crate::support::{Folder, Process, TOKEN, free_address};
+
+const STEPS: [&str; 5] = ["paying", "agreeing", "writing", "opening", "presenting"];
+
+fn kill_at(folder: &Folder, join: &str, step: &str) {
+    let mut command = folder.command(join);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    lines.find(|line| line.as_ref().unwrap().starts_with(step));
+    child.kill().unwrap();
+    child.wait().unwrap();
+}
+
+#[test]
+fn a_join_that_is_refused_or_killed_at_each_step_pays_once() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let alice = folder.create_wallet("alice", NETWORK);
+    let address = free_address();
+    let join = format!("node join --dir new --wallet alice --listen {address}");
+    folder.refuses(&join, "100");
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 250"));
+    let squatter = UdpSocket::bind(address).unwrap();
+    folder.refuses(&join, "cannot listen");
+    drop(squatter);
+    assert_eq!(folder.synced_balance("alice"), 250 * TOKEN);
+
+    // A run that was killed late leaves the next one fewer steps.
+    STEPS.into_iter().for_each(|step| kill_at(&folder, &join, step));
+    folder.run(&join);
+    let _newcomer = start(&folder, "new");
+    folder.wait_until_sealed("new");
+    assert_eq!(folder.synced_balance("alice"), 150 * TOKEN);
+}
+
+/// Seven newcomers take over from the founders. Gives them, and writes them to `fresh.toml` as seeds.
+fn replace_founders(folder: &Folder) -> Vec<Process> {
+    let (mut network, mut heirs) = (read_network(&folder.path(NETWORK)).unwrap(), Vec::new());
+    for (index, seed) in network.seeds.iter_mut().enumerate() {
+        let (heir, address) = (format!("heir{index}"), free_address());
+        folder.run(&format!("node join --dir {heir} --wallet launch/treasury --listen {address}"));
+        heirs.push(start(folder, &heir));
+        folder.wait_until_sealed(&heir);
+        *seed = NodeDirectory::open(&folder.path(heir)).unwrap().peer();
+    }
+    for index in 0..7 {
+        assert_eq!(folder.json(&format!("node retire --dir n{index}"))["retired"], true);
+    }
+    // A restart makes them forget the groups that there have been.
+    for (index, heir) in heirs.iter_mut().enumerate() {
+        heir.kill();
+        *heir = start(folder, &format!("heir{index}"));
+    }
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("heir{index}")));
+    folder.write("fresh.toml", &network.to_toml());
+    heirs
+}
+
+#[test]
+#[ignore = "takes half a minute or more; the same runs in virtual time in thistle-join"]
+fn joins_killed_at_each_step_outlive_every_node_while_payments_go_on() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _founders = start_all(&folder, 7);
+    let [payer, payee] = ["payer", "payee"].map(|name| folder.create_wallet(name, NETWORK));
+    folder.run(&format!("wallet --dir launch/treasury send {payer} 1000"));
+    let joins = STEPS.map(|step| {
+        let address = folder.create_wallet(&format!("for-{step}"), NETWORK);
+        folder.run(&format!("wallet --dir launch/treasury send {address} 250"));
+        let join =
+            format!("node join --dir {step} --wallet for-{step} --listen {}", free_address());
+        kill_at(&folder, &join, step);
+        join
+    });
+
+    let mut sent = 0;
+    let _nodes = thread::scope(|scope| {
+        let churn = scope.spawn(|| {
+            let mut nodes = replace_founders(&folder);
+            for (step, join) in STEPS.iter().zip(&joins) {
+                folder.run(&format!("{join} --network fresh.toml"));
+                nodes.push(start(&folder, step));
+                folder.wait_until_sealed(step);
+            }
+            nodes
+        });
+        while !churn.is_finished() {
+            folder.run(&format!("wallet --dir payer send {payee} 0.01"));
+            sent += TOKEN / 100;
+            assert_eq!(folder.synced_balance("payee"), sent);
+        }
+        churn.join().unwrap()
+    });
+    for step in STEPS {
+        // A wallet that was idle meanwhile knows no node that is left.
+        folder.write(&format!("for-{step}/network.toml"), &folder.read("fresh.toml"));
+        assert_eq!(folder.synced_balance(&format!("for-{step}")), 150 * TOKEN, "{step}");
+    }
+    assert_eq!(
+        folder.json("audit --network fresh.toml --genesis launch/genesis.bin")["destroyed"],
+        (7 + 5) * 100 * TOKEN
+    );
+    eprintln!("{} payments went on meanwhile", sent / (TOKEN / 100));
+}
