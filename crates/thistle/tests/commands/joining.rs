@@ -52,7 +52,7 @@ fn replace_founders(folder: &Folder) -> Vec<Process> {
         folder.run(&format!("node join --dir {heir} --wallet launch/treasury --listen {address}"));
         heirs.push(start(folder, &heir));
         folder.wait_until_sealed(&heir);
-        *seed = NodeDirectory::open(&folder.path(heir)).unwrap().peer();
+        *seed = NodeDirectory::open(folder.path(heir)).unwrap().peer();
     }
     for index in 0..7 {
         assert_eq!(folder.json(&format!("node retire --dir n{index}"))["retired"], true);
