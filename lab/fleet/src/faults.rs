@@ -81,13 +81,11 @@ impl Fleet {
         Ok(Struck { nodes, wanted, broken_groups: self.find_broken_groups() })
     }
 
-    /// Strikes every running node of `count` random sites, whatever that does to their groups.
+    /// Strikes every running node of the first `count` doomed sites, whatever that does to their groups.
     pub fn strike_machines(&self, kind: FaultKind, count: usize) -> Result<Struck> {
-        let sites = self.0.plan.sites.len();
-        let mut ranks = Vec::from_iter(0..sites);
-        ranks.shuffle(&mut lock(&self.0.standing).random);
         let nodes: Vec<PublicKey> = {
             let state = self.state();
+            let (ranks, sites) = (&state.doomed, state.sites);
             let is_running = |number: &Number| {
                 use Condition::{Gone, Killed, Paused};
                 state.members[*number].is_started
@@ -174,7 +172,9 @@ impl Fleet {
         } else if is_bound {
             let positions =
                 sound.iter().filter_map(|number| state.seat(*number)).map(|seat| seat.position);
-            let picked = state.premise(&seeds, &[]).pick(&Vec::from_iter(positions), wanted);
+            let present = state.premise(&seeds, &[]);
+            let positions = Vec::from_iter(positions.filter(|node| present.has_room(*node)));
+            let picked = state.premise_after_doom(&seeds, &[]).pick(&positions, wanted);
             let picked = picked.into_iter().filter_map(|position| state.roster.at(position));
             // Striking a node that already counts as faulty adds nothing to its groups.
             let again =
@@ -281,6 +281,7 @@ fn choose_retirees(state: &State, sound: &[Number], wanted: usize, is_bound: boo
     let broken = |leaving: &[Number]| {
         if is_bound {
             state.premise(&[], leaving).broken_groups()
+                + state.premise_after_doom(&[], leaving).broken_groups()
         } else {
             state.captured_groups(leaving)
         }

@@ -1,7 +1,6 @@
 //! Starting a fleet, connecting clients to it, and looking at it.
 
 use std::{
-    collections::HashMap,
     net::SocketAddr,
     ops::Range,
     path::PathBuf,
@@ -14,6 +13,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use thistle_client::Host;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_daemon::{Founding, NodeDirectory};
@@ -63,6 +64,8 @@ pub struct Plan {
     pub directory: PathBuf,
     /// Run the nodes at these sites, not on this machine. See [`NodeSite`](crate::NodeSite).
     pub sites: Vec<SocketAddr>,
+    /// How many of the sites [`Fleet::strike_machines`] may strike.
+    pub doomed_sites: usize,
     /// The secret that the sites ask for.
     pub token: String,
     /// Gets the history's events.
@@ -84,6 +87,7 @@ impl Plan {
             program: std::env::current_exe().unwrap_or_default(),
             directory: std::env::temp_dir(),
             sites: Vec::new(),
+            doomed_sites: 0,
             token: String::new(),
             history: None,
         }
@@ -164,19 +168,16 @@ impl Fleet {
         };
         sites.order(&order, &Vec::from_iter(0..plan.nodes))?;
 
-        let mut state = State {
-            members: Vec::new(),
-            numbers: HashMap::new(),
-            roster: Arc::new(Roster::new(plan.quorum, founding.founders.iter().copied())),
-            conditions: Conditions {
-                delay: plan.round_trip / 2,
-                is_hasty: plan.is_hasty,
-                ..Conditions::default()
-            },
-            crashes: Vec::new(),
-            outages: Vec::new(),
-            broken_rosters: Vec::new(),
+        let mut doomed = Vec::from_iter(0..plan.sites.len());
+        doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
+        doomed.truncate(plan.doomed_sites);
+        let roster = Roster::new(plan.quorum, founding.founders.iter().copied());
+        let conditions = Conditions {
+            delay: plan.round_trip / 2,
+            is_hasty: plan.is_hasty,
+            ..Conditions::default()
         };
+        let mut state = State::new(roster, conditions, plan.sites.len().max(1), doomed);
         members.into_iter().for_each(|member| _ = state.add(member));
         let fleet = Self(Arc::new(Shared {
             standing: Mutex::new(Standing::new(plan.seed)),

@@ -27,6 +27,9 @@ use crate::{
 
 /// How often a node looks whether it has news for the lab.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
+/// The same while it serves and its roster stands still. In a large fleet most turns of a node are idle,
+/// and looking would be a good part of their cost.
+const CALM_LOOK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Liars pick a tactic for each address from this, so that they all pick the same.
 const PLOT_SEED: u64 = 1;
@@ -81,8 +84,11 @@ pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
         std::process::exit(1);
     });
     let (network, secret) = (directory.network()?, directory.secret().clone());
-    let (dial, told, looked) = (Dial::open(dial)?, Status::default(), Instant::now());
-    thistle_daemon::run(&directory, Lab { network, secret, links, roles, dial, told, looked })?;
+    let (dial, told, looked) = (Dial::open(dial)?, Status::default(), (Instant::now(), 0));
+    thistle_daemon::run(
+        &directory,
+        Lab { network, secret, links, roles, dial, told, looked, dialled: looked.0 },
+    )?;
     Ok(())
 }
 
@@ -93,7 +99,9 @@ struct Lab {
     roles: Receiver<Role>,
     dial: Dial,
     told: Status,
-    looked: Instant,
+    /// When, and at which version of the roster.
+    looked: (Instant, u64),
+    dialled: Instant,
 }
 
 impl Hooks for Lab {
@@ -125,9 +133,14 @@ impl Hooks for Lab {
                 ))),
             }
         }
-        if self.looked.elapsed() >= LOOK_PERIOD {
-            self.looked = Instant::now();
+        let (now, version) = (Instant::now(), Self::node(machine).roster().version());
+        if now - self.dialled >= LOOK_PERIOD {
+            self.dialled = now;
             self.dial.set(Traffic::of(driver));
+        }
+        let is_calm = self.told.is_sealed && version == self.looked.1;
+        if now - self.looked.0 >= if is_calm { CALM_LOOK_PERIOD } else { LOOK_PERIOD } {
+            self.looked = (now, version);
             let status = self.status(Self::node(machine));
             if status != self.told {
                 println!("{}", serde_json::to_string(&status).expect("a status is valid JSON"));

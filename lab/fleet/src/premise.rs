@@ -88,6 +88,11 @@ impl Premise {
         picked
     }
 
+    /// Whether all groups of `node` can take one more faulty member.
+    pub fn has_room(&self, node: Position) -> bool {
+        self.worst_group(node) < self.quorum.faults()
+    }
+
     fn worst_group(&self, node: Position) -> usize {
         self.groups_of
             .get(&node)

@@ -92,6 +92,10 @@ impl Member {
 }
 
 pub struct State {
+    /// Nodes are dealt out to so many sites in turn.
+    pub sites: usize,
+    /// The ranks of the sites that a fault may strike whole.
+    pub doomed: Vec<usize>,
     pub members: Vec<Member>,
     pub numbers: HashMap<PublicKey, Number>,
     /// The union of what the nodes say of their neighbourhoods.
@@ -104,6 +108,20 @@ pub struct State {
 }
 
 impl State {
+    pub fn new(roster: Roster, conditions: Conditions, sites: usize, doomed: Vec<usize>) -> Self {
+        Self {
+            sites,
+            doomed,
+            members: Vec::new(),
+            numbers: HashMap::new(),
+            roster: Arc::new(roster),
+            conditions,
+            crashes: Vec::new(),
+            outages: Vec::new(),
+            broken_rosters: Vec::new(),
+        }
+    }
+
     pub fn add(&mut self, member: Member) -> Number {
         self.numbers.insert(member.peer.key, self.members.len());
         self.members.push(member);
@@ -258,9 +276,20 @@ impl State {
 
     /// The groups that faults must leave with at most `f` faulty members, were `retiring` to go too.
     pub fn premise(&self, seeds: &[Peer], retiring: &[Number]) -> Premise {
+        self.premise_without(&[], seeds, retiring)
+    }
+
+    /// The same, once the nodes of the doomed sites have been evicted. That brings others together, and
+    /// a view that has had more than `f` liars or leavers stalls for good, even if those nodes return.
+    pub fn premise_after_doom(&self, seeds: &[Peer], retiring: &[Number]) -> Premise {
+        self.premise_without(&self.doomed, seeds, retiring)
+    }
+
+    fn premise_without(&self, sites: &[usize], seeds: &[Peer], retiring: &[Number]) -> Premise {
         let (mut members, mut faulty) = (BTreeSet::new(), BTreeSet::new());
         for (number, member) in self.members.iter().enumerate() {
-            let Some(seat) = self.seat(number) else { continue };
+            let is_there = !sites.contains(&(number % self.sites));
+            let Some(seat) = self.seat(number).filter(|_| is_there) else { continue };
             let is_fresh = member.seat_changed.is_some();
             if self.is_faulty(number) {
                 // One that was evicted but is not gone will be back.
@@ -287,4 +316,39 @@ impl State {
 
 pub fn seat_event(seat: &Seat, at_us: u64) -> Event {
     Event::Roster { at_us, node: seat.key, position: seat.position, stage: seat.stage }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::SecretKey;
+    use thistle_overlay::Quorum;
+    use thistle_protocol::Rules;
+
+    use super::*;
+    use crate::site::key_seed;
+
+    /// How many groups have too many liars after site 3 of 10 is evicted.
+    fn captured_after_loss(doomed: Vec<usize>) -> usize {
+        let members = Vec::from_iter((0..1000).map(|node| {
+            let (seed, address) = (key_seed(1, node), ([127, 0, 0, 1], 1).into());
+            Member::new(seed, Peer { key: SecretKey::from_seed(&seed).public(), address })
+        }));
+        let seats = Rules::seat_founders(&Vec::from_iter(members.iter().map(|it| it.peer)));
+        let roster = Roster::new(Quorum::default(), seats.iter().copied());
+        let mut state = State::new(roster, Conditions::default(), 10, doomed);
+        members.into_iter().for_each(|member| _ = state.add(member));
+        let candidates = Vec::from_iter(seats.iter().map(|seat| seat.position));
+        let liars = state.premise_after_doom(&[], &[]).pick(&candidates, 100);
+        assert_eq!(liars.len(), 100);
+        for (member, seat) in state.members.iter_mut().zip(&seats) {
+            member.set(Condition::Lying, liars.contains(&seat.position));
+        }
+        state.captured_groups(&Vec::from_iter((3..1000).step_by(10)))
+    }
+
+    #[test]
+    fn the_eviction_of_a_doomed_site_brings_no_third_liar_into_a_group() {
+        assert!(captured_after_loss(Vec::new()) > 0);
+        assert_eq!(captured_after_loss(vec![3]), 0);
+    }
 }

@@ -170,6 +170,7 @@ pub fn run(args: &Args) -> Result<Report> {
         is_hasty: args.hasty,
         directory: args.directory(),
         sites: args.sites.concat(),
+        doomed_sites: machines,
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)
     };
