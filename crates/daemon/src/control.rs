@@ -8,6 +8,8 @@ use std::io::{self, BufReader, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,9 @@ use crate::{DaemonError, Status};
 /// The socket's folder keeps other users out from the moment the socket exists.
 const FOLDER: &str = "control";
 const SOCKET: &str = "socket";
+/// More than a ping is given, and less than [`PATIENCE`].
+const LONGEST_PROBE: Duration = Duration::from_secs(3);
+const PROBE_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -34,11 +39,18 @@ enum Command {
     Status,
     Retire,
     Members,
+    Probe,
 }
 
 /// How the node in `directory` is doing.
 pub fn status(directory: &Path) -> Result<Status, DaemonError> {
     ask(directory, Command::Status)
+}
+
+/// Has the node ping the members of its cells, and returns once they have answered or had their
+/// time. Until then [`status`] may not know yet that one has died.
+pub fn probe(directory: &Path) -> Result<(), DaemonError> {
+    ask(directory, Command::Probe)
 }
 
 /// Tells the node to give up its seat for good. It exits once others hold its records.
@@ -96,6 +108,14 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
             reporter.remote.call(|node, _| node.retire())?;
             // This waits for the next turn, whose commit makes the decision durable.
             send(socket, &reporter.status()?)
+        }
+        Command::Probe => {
+            let end = Instant::now() + LONGEST_PROBE;
+            reporter.remote.call(|node, _| node.probe())?;
+            while reporter.remote.call(|node, _| node.is_probing())? && Instant::now() < end {
+                sleep(PROBE_POLL);
+            }
+            send(socket, &())
         }
         Command::Members => {
             send(socket, &reporter.remote.call(|node, _| node.roster().live().to_vec())?)

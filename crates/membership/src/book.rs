@@ -25,8 +25,10 @@ pub struct Book {
     /// The node whose neighbourhood the chronicle is about.
     owner: Option<PublicKey>,
     chronicle: Chronicle,
-    /// Adopted since the last [`Self::save`].
+    /// Adopted since the last [`Self::take_adopted`].
     adopted: Vec<Fact>,
+    /// Adopted since the last [`Self::save`].
+    unsaved: Vec<Fact>,
 }
 
 fn bucket(position: Position) -> usize {
@@ -59,6 +61,7 @@ impl Book {
             owner: None,
             chronicle: Chronicle::default(),
             adopted: Vec::new(),
+            unsaved: Vec::new(),
         })
     }
 
@@ -148,6 +151,7 @@ impl Book {
             self.chronicle.add(scope, member_before, fact, certificate.clone());
         }
         self.adopted.push(fact);
+        self.unsaved.push(fact);
     }
 
     /// Reaches a seat at another address, without changing its fact. Returns whether that is news.
@@ -166,11 +170,18 @@ impl Book {
         facts.map(|fact| fact.seat.peer()).collect()
     }
 
-    /// Saves the facts adopted since the last call, and returns them.
-    pub fn save(&mut self, store: &mut dyn Store) -> Vec<Fact> {
-        self.adopted.iter().for_each(|fact| save_fact(store, fact));
-        self.chronicle.save(store);
+    pub fn take_adopted(&mut self) -> Vec<Fact> {
         std::mem::take(&mut self.adopted)
+    }
+
+    /// Whether anything near has changed since the last [`Self::save`].
+    pub fn must_save(&self) -> bool {
+        self.chronicle.has_unsaved()
+    }
+
+    pub fn save(&mut self, store: &mut dyn Store) {
+        self.unsaved.drain(..).for_each(|fact| save_fact(store, &fact));
+        self.chronicle.save(store);
     }
 
     pub fn facts_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {

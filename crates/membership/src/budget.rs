@@ -33,6 +33,7 @@ fn cost_us(message: &Message) -> u32 {
         Message::Sighted(_) => 500,
         Message::Fetch { .. } => 150,
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
+        Message::News { certificate, .. } if !certificate.is_empty() => 300,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,
         Message::Facts(facts) | Message::Ask { facts, .. } => 20 + facts.len() as u32,
         Message::Prove(facts) => 50 + 30 * facts.len().min(FEW_FACTS) as u32,

@@ -65,6 +65,10 @@ impl Chronicle {
         self.unsaved += 1;
     }
 
+    pub fn has_unsaved(&self) -> bool {
+        self.unsaved > 0
+    }
+
     /// A new entry overwrites the one that it displaced.
     pub fn save(&mut self, store: &mut dyn Store) {
         for entry in self.entries.iter().rev().take(std::mem::take(&mut self.unsaved)) {

@@ -88,20 +88,30 @@ impl Watch {
     pub fn alerted(&mut self, context: &mut Context, from: &PublicKey, position: Position) {
         let Some(seat) = context.book.roster().at(position).copied() else { return };
         if seat.stage.is_live()
-            && seat.key != context.key
-            && self.watched.len() < MAX_WATCHED
             && self.watched.iter().all(|watched| watched.seat.key != seat.key)
             && context.book.is_juror(from, position)
         {
-            context.send(seat.peer(), &Message::Ping { nonce: 0 });
-            let first_unanswered_ping = Some(context.now);
-            let ticks = PING_AFTER_TICKS;
-            self.watched.push(Watched {
-                ticks,
-                first_unanswered_ping,
-                ..Watched::new(seat, false)
-            });
+            self.probe(context, seat);
         }
+    }
+
+    /// Pings a member now, and goes on until it answers.
+    pub fn probe(&mut self, context: &mut Context, seat: Seat) {
+        let is_new = self.watched.iter().all(|watched| watched.seat.key != seat.key);
+        if is_new && seat.key != context.key && self.watched.len() < MAX_WATCHED {
+            self.watched.push(Watched { ticks: PING_AFTER_TICKS, ..Watched::new(seat, false) });
+        }
+        if let Some(watched) = self.watched.iter_mut().find(|watched| watched.seat.key == seat.key)
+        {
+            context.send(seat.peer(), &Message::Ping { nonce: 0 });
+            watched.first_unanswered_ping.get_or_insert(context.now);
+        }
+    }
+
+    /// Whether some ping is unanswered, and too young for that to mean anything.
+    pub fn is_probing(&self, now: Time) -> bool {
+        let mut pings = self.watched.iter().filter_map(|watched| watched.first_unanswered_ping);
+        pings.any(|at| now < at + ANSWER_WITHIN)
     }
 
     pub fn echoed(&mut self, from: &PublicKey, nonce: u64) {

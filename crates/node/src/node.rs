@@ -1,5 +1,6 @@
 //! Routes each message to the part that it is for, and runs the parts in order.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,6 +115,20 @@ impl Node {
     /// The node's state now.
     pub fn status(&self) -> Status {
         Status::of(&self.shared, &self.duties, self.spends.in_flight(), self.has_retired())
+    }
+
+    /// Pings the members of its cells, so that [`Self::status`] names all that have died once
+    /// [`Self::is_probing`] ends.
+    pub fn probe(&mut self) {
+        let members = self.status().cells.into_iter().flat_map(|cell| cell.members);
+        for key in members.map(|peer| peer.key).collect::<BTreeSet<_>>() {
+            self.shared.membership.probe(self.shared.now, &key);
+        }
+    }
+
+    /// Whether an answer to a ping may still come in time.
+    pub fn is_probing(&self) -> bool {
+        self.shared.membership.is_probing(self.shared.now)
     }
 
     /// Every seat that the node knows of.
@@ -284,6 +299,9 @@ impl Node {
     fn sync(&mut self) -> Result {
         let shared = &mut self.shared;
         save_handover(shared);
+        if shared.records.store().is_dirty() {
+            shared.membership.save_roster(shared.records.store_mut());
+        }
         shared.records.sync()?;
         shared.membership.progress(shared.records.progress());
         shared.outbox.release(shared.network.id(), &shared.secret);

@@ -168,6 +168,19 @@ impl Membership {
         self.watch.is_silent(now, key)
     }
 
+    /// Pings a member, so that [`Self::is_silent`] is up to date once [`Self::is_probing`] ends.
+    pub fn probe(&mut self, now: Time, key: &PublicKey) {
+        self.context.now = now;
+        if let Some(seat) = self.roster().get(key).copied() {
+            self.watch.probe(&mut self.context, seat);
+        }
+    }
+
+    /// Whether an answer to a ping may still come in time.
+    pub fn is_probing(&self, now: Time) -> bool {
+        self.watch.is_probing(now)
+    }
+
     /// Notes any authenticated message. It is cheap.
     pub fn heard_from(&mut self, _now: Time, key: PublicKey) {
         self.watch.heard_from(&key);
@@ -211,6 +224,12 @@ impl Membership {
     pub fn report(&mut self, now: Time, first: Acknowledgement, second: Acknowledgement) {
         self.context.now = now;
         self.reports.file(&self.context, [first, second]);
+    }
+
+    /// Writes the far facts, which otherwise wait for the next tick: an idle node would spend an
+    /// fsync on each. The host must call this whenever it stores anything that rests on the roster.
+    pub fn save_roster(&mut self, store: &mut dyn Store) {
+        self.context.book.save(store);
     }
 
     /// The next thing for the host to do.
@@ -282,6 +301,7 @@ impl Membership {
         self.petitions.tick(&self.context);
         self.watch.tick(&mut self.context, &mut self.votes);
         self.keeper.save(store);
+        self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
         sightings::tick(&mut self.context);
         // Neighbours need no new session key, and others carry facts from afar.
@@ -321,7 +341,7 @@ impl Membership {
     /// Draws the consequences of whatever was adopted, and writes it all to `store`.
     fn settle(&mut self, store: &mut dyn Store) {
         loop {
-            while self.follow_adopted(store) {}
+            while self.follow_adopted() {}
             if !std::mem::take(&mut self.is_unsettled) || self.bootstrap.is_some() {
                 break;
             }
@@ -330,15 +350,18 @@ impl Membership {
             self.life.save(store);
         }
         self.votes.save(&self.context, store);
+        if self.context.book.must_save() || store.is_dirty() {
+            self.save_roster(store);
+        }
     }
 
     /// Returns whether anything had been adopted.
-    fn follow_adopted(&mut self, store: &mut dyn Store) -> bool {
+    fn follow_adopted(&mut self) -> bool {
         let context = &mut self.context;
         for (fact, certificate) in self.votes.take_certified() {
             self.spread.certified(context, fact, certificate);
         }
-        let adopted = context.book.save(store);
+        let adopted = context.book.take_adopted();
         if adopted.is_empty() {
             return false;
         }

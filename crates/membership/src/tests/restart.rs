@@ -1,7 +1,7 @@
 //! Starting from an intact, an old or an empty disk.
 
 use thistle_crypto::Hash;
-use thistle_overlay::{Peer, Stage};
+use thistle_overlay::{Peer, Position, Stage};
 
 use super::fleet::Fleet;
 use super::wire::{address, millis, seconds};
@@ -246,4 +246,20 @@ fn a_leaver_that_cannot_be_spared_still_has_its_move_voted_on() {
     fleet.start(0);
     let mover = fleet.nodes[3].peer;
     assert_eq!(fleet.node(0).roster().get(&mover.key).unwrap().peer(), mover);
+}
+
+#[test]
+fn a_near_fact_is_stored_at_once_and_a_far_one_within_a_tick() {
+    let mut fleet = Fleet::found(200, 20);
+    let position = fleet.seat(10).position;
+    let near = fleet.jury(10)[0];
+    let far = fleet.numbers_of(&fleet.roster().nearest(Position(!position.0), 1))[0];
+    fleet.act(10, |node, now| node.retire(now));
+    fleet.run_until(seconds(1), |fleet| fleet.all_see(10, |stage| !stage.is_live()));
+    for (number, wait) in [(near, seconds(0)), (far, seconds(5))] {
+        fleet.run_for(wait);
+        fleet.kill(number);
+        fleet.start(number);
+        assert!(!fleet.stage_at(number, 10).is_live());
+    }
 }

@@ -36,7 +36,7 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
         node => node?,
     };
     let quorum = node.network()?.quorum();
-    let status = match control::status(directory) {
+    let status = match control::probe(directory).and_then(|()| control::status(directory)) {
         Ok(status) => status,
         Err(error) if format.json => {
             let running = matches!(error, DaemonError::NoAnswer(_));

@@ -126,6 +126,7 @@ fn a_node_that_is_cut_off_says_so_and_names_its_stalled_cells() {
     folder.wait_until_sealed("n0");
 
     nodes[1..].iter().for_each(|node| node.signal(Signal::STOP));
+    assert!(folder.run("node status --dir n0").contains("is stalled"));
     wait_until("it advises", || {
         let text = folder.run("node status --dir n0");
         text.contains("not reached")
