@@ -36,6 +36,9 @@ The answer is a small table of fixed size. The question was when a spend goes in
 | After 1 s | A settle whose parent is missing waits 3 s for its refusal. Such junk could fill the table of a healthy network. |
 | **After 3 s, whatever it waits for** | Every parent check has ended by then. One rule covers all three cases, and replaces the old "postponed" flag. |
 
+On 30 real processes at 40 payments a second, we cut 3 off, sent double spends to both sides, killed and restarted every
+node, and healed. Before, 14 of 18 keys had not burnt after 60 s. After, all had within 1.9 s.
+
 A crash in those 3 s still loses the half. No member has answered by then, so to its sender that is a lost message.
 
 Writing the tests showed one more path. A node that comes back may learn that the half's parent has burnt before it has
