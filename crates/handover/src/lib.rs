@@ -59,7 +59,8 @@ pub trait Copies {
     fn has_copied(&self, peer: &PublicKey, cell: Cell, cursor: Cursor) -> bool;
     /// The most drops that `peer` has owned to while being copied.
     fn drops_of(&self, peer: &PublicKey) -> u64;
-    /// Whether `peer` calls a spend in `cell` saved that this node has not marked.
+    /// Whether `peer` calls a spend in `cell` saved that this node has not marked, or has shares of
+    /// a draw there that this node has not opened.
     fn doubts(&self, peer: &PublicKey, cell: Cell) -> bool;
 }
 

@@ -150,10 +150,7 @@ impl Node {
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;
-        self.openings.is_idle()
-            && self
-                .released_at
-                .is_some_and(|since| self.spends.in_flight() == 0 || has_waited(since))
+        self.released_at.is_some_and(|since| self.spends.in_flight() == 0 || has_waited(since))
     }
 
     /// Totals since it started.
@@ -229,6 +226,7 @@ impl Node {
             if stirred.seals {
                 requests.wake(shared);
                 spends.wake(shared)?;
+                self.openings.wake(shared.now);
             }
             requests.serve(shared, spends, inboxes)?;
             spends.advance(shared)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_money::{Effect, Outcome, Spend, Transaction};
 use thistle_overlay::GroupId;
-use thistle_protocol::replication::{Item, Key};
+use thistle_protocol::replication::{self, Item, Key};
 use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::Store;
 use thistle_ticket::{
@@ -81,10 +81,8 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
     trial.deny_shares(&joiner, &first, "a ticket that is not saved")?;
     trial.deny_seat(&joiner, &admission, "a ticket that is not saved")?;
 
-    // The holders are released before they can have opened the draw, and the joiner is away.
-    let no_shares = trial.drop_messages(|message| {
-        matches!(message, Message::Request { body: Request::Draw(_), .. })
-    });
+    // The holders ask to go before they can have opened the draw, and the joiner is away.
+    let no_shares = trial.drop_messages(is_about_draw);
     trial.lift(no_votes);
     trial.run_for(SCENE)?;
     trial.silence_liars();
@@ -103,12 +101,7 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
     trial.deny_shares(&joiner, &second, "a second ticket")?;
     trial.deny_seat(&joiner, &trial.open(&second), "a second ticket")?;
 
-    let key = Key::of_admission(spend.address(), spend.signed().expect("it is well formed").tx);
-    for id in &group[1..] {
-        let kept = trial.world.node(*id).and_then(|node| node.item(&key).ok().flatten());
-        let is_kept = kept == Some(Item::Admission(Box::new(admission.clone())));
-        require!("lost_ticket", is_kept, "{id:?} lacks the admission");
-    }
+    trial.require_admission(&group[1..], &spend, &admission)?;
     trial.require_seat(&joiner, admission)
 }
 
@@ -132,6 +125,37 @@ pub fn stale_draw(trial: &mut Trial) -> Checked {
     let purchase = trial.world.redeem(joiner.client, joiner.fare.clone());
     let admission = trial.world.finish(purchase);
     trial.require_seat(&joiner, admission)
+}
+
+/// One of the two honest holders that are left retires, without ever having seen the ticket.
+pub fn unaware_holder(trial: &mut Trial) -> Checked {
+    let [one, liar, unaware, gone, next, _] = trial.cast();
+    let joiner = trial.joiner()?;
+    let ticket = trial.fair_ticket(&joiner, &[one, liar, unaware, gone]);
+    trial.retire_node(gone);
+    trial.await_exit(gone)?;
+
+    let spend = trial.sign_ticket(&joiner, &ticket);
+    let no_copies = trial.add_filter(move |envelope| match envelope.message {
+        Message::Replication(replication::Message::Answer { .. }) if envelope.to == unaware => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let no_shares = trial.drop_messages(is_about_draw);
+    [one, liar, next].iter().for_each(|id| trial.offer(*id, &spend));
+    trial.run_for(SCENE)?;
+    trial.retire_node(unaware);
+    trial.run_for(4 * SCENE)?;
+    let held = trial.world.node(unaware).and_then(|node| record(node, spend.address()));
+    require!("script", held.is_none(), "{unaware:?} has seen the ticket");
+    [no_copies, no_shares].into_iter().for_each(|filter| trial.lift(filter));
+    trial.await_exit(unaware)?;
+    trial.require_admission(&[one, next], &spend, &trial.open(&ticket))
+}
+
+fn is_about_draw(message: &Message) -> bool {
+    matches!(message, Message::Request { body: Request::Draw(_), .. })
 }
 
 impl Joiner {
@@ -253,6 +277,17 @@ impl Trial {
         self.world.crash(joiner.node);
         let is_seated = self.world.roster().get(&admission.node).is_some();
         require!("picked_seat", !is_seated, "a joiner got a seat with {what}");
+        Ok(())
+    }
+
+    fn require_admission(&self, members: &[Id], ticket: &Spend, admission: &Admission) -> Checked {
+        let key =
+            Key::of_admission(ticket.address(), ticket.signed().expect("it is well formed").tx);
+        for id in members {
+            let kept = self.world.node(*id).and_then(|node| node.item(&key).ok().flatten());
+            let is_kept = kept == Some(Item::Admission(Box::new(admission.clone())));
+            require!("lost_ticket", is_kept, "{id:?} lacks the admission");
+        }
         Ok(())
     }
 

@@ -1,4 +1,8 @@
 //! Opens the draw of each saved ticket, with no help from its joiner.
+//!
+//! Until it has, a member releases no holder of shares from the cell. A release needs a majority
+//! of sealed members, and those know every ticket that may be saved. So a holder cannot retire too
+//! early, even if it has never seen the ticket.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,24 +21,19 @@ use crate::shared::Shared;
 /// Long enough for the other holders to have marked the ticket saved too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
-/// A joiner can buy a draw that never opens. After this long, it costs only a rare round.
-const EAGER_FOR: Duration = Duration::from_secs(900);
-const RARE_PAUSE: Duration = Duration::from_secs(300);
-/// How long a holder goes on once it has handed the ticket over. A leaver stays for as long.
-const HOLDERS_PATIENCE: Duration = Duration::from_secs(120);
+/// A joiner can buy a draw that never opens. So holders are kept back, and asked often, only until
+/// the node has been sealed and undisturbed for this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+const RARE_PAUSE: Duration = Duration::from_secs(60);
 /// Beyond this many, only saved tickets are followed. Each of those has cost the price, whereas a
 /// lying neighbour can plant the others for nothing.
 const MAX_FOLLOWED: usize = 64;
 
 struct Errand {
     opening: Opening,
+    holders: BTreeSet<PublicKey>,
     tx: TxId,
     request_id: u64,
-    /// Those that have shown the admission.
-    keepers: BTreeSet<PublicKey>,
-    /// When this node last had the ticket's record.
-    held_at: Time,
-    eager_until: Time,
     due: Time,
     pause: Duration,
 }
@@ -42,16 +41,18 @@ struct Errand {
 #[derive(Default)]
 pub(crate) struct Openings {
     errands: BTreeMap<Address, Errand>,
+    patient_until: Time,
 }
 
 impl Openings {
-    /// Whether no draw needs this node's shares.
-    pub fn is_idle(&self) -> bool {
-        self.errands.is_empty()
-    }
-
     pub fn next_deadline(&self) -> Option<Time> {
         self.errands.values().map(|errand| errand.due).min()
+    }
+
+    /// A view has changed or a cell has sealed, so holders may be about to go.
+    pub fn wake(&mut self, now: Time) {
+        self.patient_until = now + PATIENCE;
+        self.errands.values_mut().for_each(|errand| errand.hurry(now));
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
@@ -60,39 +61,42 @@ impl Openings {
                 self.finish(shared, &address);
             }
         }
-        let mut finished = Vec::new();
-        for (address, errand) in &mut self.errands {
-            if errand.due <= shared.now && !errand.run(shared, address)? {
+        let (now, mut finished) = (shared.now, Vec::new());
+        for (address, errand) in self.errands.iter_mut().filter(|(_, it)| it.due <= now) {
+            if shared.is_member(address) && shared.sealed_group(address).is_none() {
+                self.patient_until = shared.now + PATIENCE;
+            }
+            let longest = if shared.now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
+            errand.pause = longest.min(errand.pause * 2);
+            errand.due = shared.now + errand.pause;
+            if !errand.run(shared, address)? {
                 finished.push(*address);
             }
         }
         finished.iter().for_each(|address| self.finish(shared, address));
+        let unopened = self.errands.iter().filter(|_| shared.now < self.patient_until);
+        let awaited = unopened.map(|(address, errand)| (*address, errand.holders.clone()));
+        shared.records.await_shares(awaited.collect());
         Ok(())
     }
 
     /// Starts on the ticket at `address`, or hurries. Returns whether it is followed.
     fn follow(&mut self, shared: &mut Shared, address: Address) -> Result<bool> {
         let Some(record) = shared.records.spend(&address)? else { return Ok(false) };
-        let (due, eager_until) = (shared.now + FIRST_PAUSE, shared.now + EAGER_FOR);
         if let Some(errand) = self.errands.get_mut(&address).filter(|it| it.tx == record.tx) {
-            (errand.eager_until, errand.due, errand.pause) = (eager_until, due, FIRST_PAUSE);
+            errand.hurry(shared.now);
             return Ok(true);
         }
         let compact = record.held.compact();
         let ticket = compact.transaction().and_then(|it| ticket_in(&shared.network, it));
-        let Some(ticket) = ticket else { return Ok(false) };
-        let is_holder = ticket.draw.holders().contains(&shared.key);
-        if !record.is_saved() && (!is_holder || self.errands.len() >= MAX_FOLLOWED) {
-            return Ok(false);
-        }
+        let has_room = record.is_saved() || self.errands.len() < MAX_FOLLOWED;
+        let Some(ticket) = ticket.filter(|_| has_room) else { return Ok(false) };
         let errand = Errand {
+            holders: ticket.draw.holders(),
             opening: Opening::new(ticket),
             tx: record.tx,
             request_id: shared.request_id(),
-            keepers: BTreeSet::new(),
-            held_at: shared.now,
-            eager_until,
-            due,
+            due: shared.now + FIRST_PAUSE,
             pause: FIRST_PAUSE,
         };
         self.errands.insert(address, errand);
@@ -106,62 +110,42 @@ impl Openings {
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, reply: DrawReply) -> Result {
         let errand = self.errands.iter_mut().find(|(_, errand)| errand.request_id == id);
-        let Some((address, errand)) = errand else { return Ok(()) };
-        if errand.keepers.contains(&from.key) {
-            return Ok(());
-        }
-        let (network, is_keeper) = (&shared.network, matches!(reply, DrawReply::Opened(_)));
-        let (genesis, price) = (network.genesis(), network.rules().ticket_price);
-        let Some(admission) =
-            errand.opening.hear(&from.key, reply, genesis, network.quorum(), price)
-        else {
-            return Ok(());
-        };
-        errand.keepers.extend(is_keeper.then_some(from.key));
-        // A node that has been released from the cell keeps nothing there.
-        if shared.records.is_saved(address)? {
-            let key = Key::of_admission(*address, errand.tx);
-            shared.records.add_admission(key, Box::new(admission))?;
+        let Some((&address, errand)) = errand else { return Ok(()) };
+        let (genesis, quorum) = (shared.network.genesis(), shared.network.quorum());
+        let price = shared.network.rules().ticket_price;
+        // The record may have been dropped since the question, and nothing is kept without it.
+        if let Some(admission) = errand.opening.hear(&from.key, reply, genesis, quorum, price)
+            && shared.records.is_saved(&address)?
+        {
+            shared
+                .records
+                .add_admission(Key::of_admission(address, errand.tx), admission.into())?;
+            self.finish(shared, &address);
         }
         Ok(())
     }
 }
 
 impl Errand {
-    /// Asks whoever may help. Returns whether there is more to do.
-    fn run(&mut self, shared: &mut Shared, address: &Address) -> Result<bool> {
-        let longest = if shared.now < self.eager_until { LONGEST_PAUSE } else { RARE_PAUSE };
-        self.pause = longest.min(self.pause * 2);
-        self.due = shared.now + self.pause;
-        let (ticket, group) = (self.opening.ticket(), shared.roster().group(position_of(address)));
-        let mut askable = ticket.draw.holders();
-        let is_holder = askable.contains(&shared.key);
-        let is_opened = shared.records.admission(address, self.tx)?.is_some();
-        // A holder's shares may be needed until the admission is safe with the group.
-        let is_safe =
-            group.count(|key| self.keepers.contains(key)) >= shared.network.quorum().majority();
-        if if is_holder { is_safe } else { is_opened } {
+    fn hurry(&mut self, now: Time) {
+        (self.due, self.pause) = (self.due.min(now + FIRST_PAUSE), FIRST_PAUSE);
+    }
+
+    /// Asks the holders and the group, if the ticket is saved. Returns whether there is more to do.
+    fn run(&self, shared: &mut Shared, address: &Address) -> Result<bool> {
+        let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
+        if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
         }
-        match shared.records.spend_version(address)? {
-            None if !is_holder || shared.now - self.held_at >= HOLDERS_PATIENCE => {
-                return Ok(false);
-            }
-            None => {}
-            Some(version) if version.tx != self.tx => return Ok(false),
-            Some(version) => {
-                self.held_at = shared.now;
-                if !version.is_saved {
-                    return Ok(true);
-                }
-            }
-        }
-        askable.extend(group.members().iter().map(|seat| seat.key));
-        for key in askable.difference(&self.keepers) {
-            if let Some(peer) = shared.roster().get(key).map(|seat| seat.peer()) {
-                let body = Request::Draw(Box::new(DrawRequest::Reveal(ticket.clone())));
-                let request = Message::request(self.request_id, GroupId::NONE, body);
-                shared.outbox.send_now(peer, request);
+        if version.is_some_and(|version| version.is_saved) {
+            let group = shared.roster().group(position_of(address));
+            let members = group.members().iter().map(|seat| seat.key).collect();
+            for key in self.holders.union(&members) {
+                let Some(peer) = shared.roster().get(key).map(|seat| seat.peer()) else { continue };
+                let body = Request::Draw(DrawRequest::Reveal(self.opening.ticket().clone()).into());
+                shared
+                    .outbox
+                    .send_now(peer, Message::request(self.request_id, GroupId::NONE, body));
             }
         }
         Ok(true)

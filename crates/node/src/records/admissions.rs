@@ -1,10 +1,13 @@
 //! Opened draws, and the list of tickets whose draws may still need opening.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
+use thistle_overlay::Cell;
 use thistle_protocol::replication::{Item, Key};
-use thistle_protocol::{Held, Record};
+use thistle_protocol::{Held, Record, position_of};
 use thistle_store::{Table, decode};
 use thistle_ticket::Admission;
 
@@ -13,6 +16,15 @@ use crate::Result;
 
 /// The addresses of tickets that [`crate::draws`] has not finished with.
 const UNOPENED: Table = Table(9);
+
+/// What the copying and the opening of draws have to tell each other.
+#[derive(Default)]
+pub(super) struct Tickets {
+    /// Listed or changed, and not looked at since.
+    new: Vec<Address>,
+    /// Unopened, each with the holders of its shares.
+    awaited: Vec<(Address, BTreeSet<PublicKey>)>,
+}
 
 impl Records {
     pub fn admission(&self, address: &Address, ticket: TxId) -> Result<Option<Box<Admission>>> {
@@ -40,13 +52,24 @@ impl Records {
         };
         if transaction.is_some_and(|transaction| matches!(transaction.effect, Effect::Draw(..))) {
             self.store.put(UNOPENED, &address.0.0, Vec::new());
-            self.new_tickets.push(*address);
+            self.tickets.new.push(*address);
         }
     }
 
     /// The tickets that were listed or changed since this was last called. At first it is all.
     pub fn take_new_tickets(&mut self) -> Vec<Address> {
-        std::mem::take(&mut self.new_tickets)
+        std::mem::take(&mut self.tickets.new)
+    }
+
+    pub fn await_shares(&mut self, awaited: Vec<(Address, BTreeSet<PublicKey>)>) {
+        self.tickets.awaited = awaited;
+    }
+
+    /// Whether a draw in `cell` may still need the shares of `holder`.
+    pub fn awaits_shares(&self, holder: &PublicKey, cell: Cell) -> bool {
+        let Tickets { new, awaited } = &self.tickets;
+        let held = awaited.iter().filter(|(_, holders)| holders.contains(holder));
+        held.map(|(address, _)| address).chain(new).any(|at| cell.contains(position_of(at)))
     }
 
     pub fn strike_ticket(&mut self, address: &Address) {
@@ -59,7 +82,7 @@ impl Records {
             keys.push(decode(UNOPENED, key));
             ControlFlow::Continue(())
         })?;
-        self.new_tickets = keys.into_iter().collect::<Result<_>>()?;
+        self.tickets.new = keys.into_iter().collect::<Result<_>>()?;
         Ok(())
     }
 }

@@ -64,7 +64,7 @@ pub(crate) struct Records {
     changes: Vec<Entry>,
     /// What the chunk that is being taken says of the item that is being merged.
     in_chunk: Option<Entry>,
-    new_tickets: Vec<Address>,
+    tickets: admissions::Tickets,
 }
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
@@ -89,7 +89,7 @@ impl Records {
             unsynced: HashSet::default(),
             changes: Vec::new(),
             in_chunk: None,
-            new_tickets: Vec::new(),
+            tickets: Default::default(),
         };
         records.load_tickets()?;
         Ok(records)

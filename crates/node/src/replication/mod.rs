@@ -273,5 +273,6 @@ impl Copies for Copied<'_> {
     fn doubts(&self, peer: &PublicKey, cell: Cell) -> bool {
         // A failed read stops the node at its next use of the store. Until then, claim nothing.
         self.replicator.common.doubts.any_from(self.records, peer, cell).unwrap_or(true)
+            || self.records.awaits_shares(peer, cell)
     }
 }

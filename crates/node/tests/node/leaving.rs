@@ -65,6 +65,8 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
     nodes[2..6].iter().for_each(|near| scene.world.restart(*near));
     let have_dropped =
         |world: &World| nodes[6..8].iter().all(|far| record(world, *far, address).is_none());
+    // The members keep holders back for 2 minutes, and no longer, while the draw is unopened.
+    assert!(!scene.world.run_until(12 * SOON, have_dropped));
     assert!(scene.world.run_until(6 * SOON, have_dropped));
     // Of the four holders of shares, only the two displaced ones may answer.
     let stayers = nodes[..2].to_vec();
