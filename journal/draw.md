@@ -66,6 +66,17 @@ hand it to the present liars. It waits 15 s for a lone member's copy to spread. 
 matters to a jury. Stale means 3 members replaced, not 1: with 1, any change of view during the write would have
 forced a second signature while liars held the first.
 
+The simulator's `honest_burn` rule fails on that second signature, about once in 3,000 seeds, and the rule is right.
+I left it as it is. The way out is to destroy the price with no draw, and to buy each draw with a dust coin at a key
+of its own. Holders would reveal only after reading that no other draw of that joiner is saved. Then no key signs twice.
+I did not build it: it loses the seat in the same cases, only without a burn, and a ticket would no longer cost
+exactly the price.
+
+**The members hold a leaver back, not the leaver itself.** At first a holder stayed until it had seen the admission
+with the group. Seed 1366 at `2edde98` lost a ticket to a holder that was cut off, never saw the ticket, and retired.
+Those who confirm a release are sealed, and so know every ticket that may be saved. Letting them refuse also took
+the leaver's bookkeeping away.
+
 **A second wallet is refused, not helped.** A payment to a bare key leaves nothing at that key to look for. Paying
 through a wallet derived from the node key would leave a note, at the cost of two more transactions. But a payment
 that the first wallet has decided and not yet written would still be made twice. A slot that names the payer stops
