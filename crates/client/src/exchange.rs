@@ -27,6 +27,9 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 /// it and those that lack it can each be `f+1`, and would send a client to and fro at full speed.
 const PROMPT_REGROUPS: u32 = 2;
 
+/// Answers to one request arrive within about this share of a timeout of each other.
+const DOUBTS_PER_TIMEOUT: u32 = 8;
+
 /// A reply from someone who was a member when asked.
 pub(crate) struct Answer {
     pub from: Peer,
@@ -57,6 +60,8 @@ pub(crate) struct Exchange {
     refreshed: Option<Pin<Box<dyn Future<Output = ()>>>>,
     deadline: Time,
     alarm: Option<Time>,
+    /// When to ask those again who have answered, since another member names a different group.
+    doubts_at: Option<Time>,
     tick: Duration,
     next_tick: Time,
     timer: Option<(Time, Sleep)>,
@@ -84,6 +89,7 @@ impl Exchange {
             refreshed: None,
             deadline,
             alarm: None,
+            doubts_at: None,
             tick,
             next_tick: client.now() + tick,
             timer: None,
@@ -209,7 +215,7 @@ impl Exchange {
                 continue;
             }
             let is_short = self.answered() < self.client.quorum().majority();
-            let due = [self.alarm, is_short.then_some(self.next_tick)]
+            let due = [self.alarm, self.doubts_at, is_short.then_some(self.next_tick)]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Time::min);
@@ -227,6 +233,10 @@ impl Exchange {
     fn wake(&mut self, is_short: bool) -> Result<(), Error> {
         let now = self.client.now();
         self.alarm = self.alarm.filter(|alarm| *alarm > now);
+        if self.doubts_at.take_if(|due| *due <= now).is_some() {
+            let answered = self.members.iter().filter(|member| member.named == self.group.id());
+            answered.for_each(|member| member.call.repeat_now());
+        }
         if is_short && self.is_held_back() {
             // Were the wait in our own queue to count, a long enough queue would send every
             // request just as its caller gave up.
@@ -279,7 +289,13 @@ impl Exchange {
         if !is_plausible(&zone, self.position(), quorum) {
             return;
         }
-        self.members[index].zone = None;
+        // The rest may have answered just before they heard of a change. Then too few are left
+        // to finish in the old group, and too few have spoken of the new one.
+        let is_first_word = self.members[index].zone.take().is_none();
+        if is_first_word && zone.group(self.position(), quorum) != *self.group {
+            let pause = self.client.links().timeout(Lane::Read) / DOUBTS_PER_TIMEOUT;
+            self.doubts_at.get_or_insert(self.client.now() + pause);
+        }
         let others =
             self.members.iter().filter(|member| member.zone.as_ref() == Some(&zone)).count();
         if others + 1 >= quorum.witnesses() {
@@ -301,7 +317,7 @@ impl Exchange {
         else {
             return false;
         };
-        self.regroups += 1;
+        (self.regroups, self.doubts_at) = (self.regroups + 1, None);
         self.members.retain(|member| {
             let stays = group.members().iter().any(|seat| seat.peer() == member.peer);
             stays && !member.is_redirected

@@ -12,8 +12,9 @@ use thistle_overlay::{Peer, Prefix, Roster, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Claim, Message, PastView, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
+use thistle_protocol::replication::Cursor;
 
-use crate::territory::Territory;
+use crate::territory::{Patch, Territory};
 use crate::{Action, Context, Me};
 
 /// How long an asker is told of changes. It asks again before this is over.
@@ -34,6 +35,8 @@ struct Asker {
 #[derive(Default)]
 pub(crate) struct Answering {
     askers: BTreeMap<PublicKey, BTreeMap<Prefix, Asker>>,
+    /// The territory's version, and where the log ended when it was first seen.
+    changed_at: Option<(u64, Cursor)>,
 }
 
 /// Whether the roster has the left fact that a leaver's ask names.
@@ -79,6 +82,9 @@ impl Answering {
             !zones.is_empty()
         });
         let Some(since) = me.since else { return };
+        self.changed_at.take_if(|(version, _)| *version != territory.version());
+        let (_, changed_at) =
+            *self.changed_at.get_or_insert((territory.version(), context.copies.log_end()));
         for asker in self.askers.values_mut().flat_map(BTreeMap::values_mut) {
             let state = Some((territory.version(), context.copies.own_drops()));
             let depends_on_more = asker.ask.handing_over.is_some() || asker.ask.left.is_some();
@@ -91,7 +97,12 @@ impl Answering {
             {
                 continue;
             }
-            let report = report(context, since, territory, view, asker);
+            let mut report = report(context, since, territory, view, asker);
+            // The node has answered nobody in this zone since then. The rest of its log is about
+            // other zones or is copied, and may have missed the page that the asker has just read.
+            if !territory.in_zone(asker.ask.zone).any(Patch::is_sealed) {
+                report.cursor = changed_at;
+            }
             let news = Some((report.drops, report.claims.clone()));
             if asker.told != news {
                 asker.told = news;

@@ -21,6 +21,9 @@ use crate::{Action, Context, Me, is_within};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(2);
+/// A release voids this node's report. If liars made up the majority, an honest newcomer may still
+/// be copying on the strength of it.
+const RELEASE_PAUSE: Duration = Duration::from_millis(700);
 
 /// Judging costs about the square of the views owed. When changes outrun seals, reports are left to
 /// gather, or judging each one would slow the seals down further.
@@ -46,6 +49,9 @@ struct Round {
     /// The end of this node's log once it had stopped voting in earlier views.
     log_end: Cursor,
     hearings: BTreeMap<Position, Hearing>,
+    /// The first report of each node that has since sent another. It counts until the later one
+    /// does, or each neighbour that sealed would send this node back to copying.
+    first_hearings: BTreeMap<Position, Hearing>,
     /// Those asked since the last retry.
     asked: BTreeMap<Position, Peer>,
     retry_at: Time,
@@ -144,7 +150,9 @@ impl Asking {
         if !is_unchanged {
             let Report { since, cursor, drops, .. } = *report;
             let hearing = Hearing { key: from.key, since, cursor, drops, debts };
-            round.hearings.insert(from.position, hearing);
+            if let Some(earlier) = round.hearings.insert(from.position, hearing) {
+                round.first_hearings.entry(from.position).or_insert(earlier);
+            }
             round.has_news = true;
         }
     }
@@ -198,6 +206,7 @@ impl Asking {
                 started: earlier.map(|(_, started)| *started).min().unwrap_or(context.now),
                 log_end: context.copies.log_end(),
                 hearings: BTreeMap::new(),
+                first_hearings: BTreeMap::new(),
                 asked: BTreeMap::new(),
                 retry_at: context.now + FIRST_RETRY,
                 retry_after: FIRST_RETRY,
@@ -264,11 +273,17 @@ impl Round {
             return false;
         }
         let voices = |counts: &dyn Fn(&Hearing) -> bool| -> Vec<Voice> {
-            let hearings = self.hearings.iter().filter(|(_, hearing)| counts(hearing));
-            hearings.map(|(position, one)| voice(*position, one.since, &one.debts)).collect()
+            let newest = self.hearings.iter().filter_map(|(position, latest)| {
+                let mut both = [latest].into_iter().chain(self.first_hearings.get(position));
+                both.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
+            });
+            newest.collect()
         };
         if !patch.is_member {
             let was_custodian = patch.duty.is_custodian;
+            if was_custodian && context.now < self.started + RELEASE_PAUSE {
+                return false;
+            }
             let judge = Judge { quorum, view, owed, past: &[] };
             let parts = judge.releasable(patch.cell, voices(&|_| true), was_custodian);
             for part in &parts {

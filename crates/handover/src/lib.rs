@@ -113,6 +113,7 @@ pub struct Handover {
     actions: VecDeque<Action>,
     /// Something happened that may let a cell seal, or change a report.
     is_stirred: bool,
+    sealed_at: Time,
 }
 
 impl Handover {
@@ -144,6 +145,7 @@ impl Handover {
             farewells: Farewells::new(network, secret, kept),
             actions: VecDeque::new(),
             is_stirred: true,
+            sealed_at: Time(0),
         })
     }
 
@@ -210,6 +212,9 @@ impl Handover {
         self.asking.advance(context, *me, territory, farewells, actions);
         self.answering.advance(context, *me, territory, actions);
         farewells.advance(context, *me, territory, actions);
+        if actions.contains(&Action::Sealed) {
+            self.sealed_at = context.now;
+        }
         // The reports just made do not count the drop that the caller is about to note.
         self.is_stirred = self.actions.contains(&Action::Released { was_custodian: true });
     }
@@ -240,6 +245,11 @@ impl Handover {
     /// The group at `position`, if this node is a sealed member of it.
     pub fn sealed_group(&self, position: Position) -> Option<&Arc<Group>> {
         self.territory.at(position).filter(|patch| patch.is_sealed()).map(|patch| &patch.group)
+    }
+
+    /// When it last sealed any cell.
+    pub fn sealed_at(&self) -> Time {
+        self.sealed_at
     }
 
     /// Whether this node is a member at `position`, sealed or not.

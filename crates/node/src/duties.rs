@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
-use thistle_overlay::{Cell, Peer, Position, Prefix, cells};
-use thistle_protocol::{Message, Time, handover, replication};
+use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Seat, cells};
+use thistle_protocol::{Message, Notice, Time, handover, replication};
 
 use crate::Result;
 use crate::courtesy::Courtesy;
 use crate::replication::{Replicator, Sweeper};
 use crate::shared::Shared;
+use crate::standbys::{Leavers, Standbys};
 
 /// A node that is not ready announces itself all the same once it has copied nothing for this
 /// long. What it lacks is then in a stalled cell, which may be waiting for this very node.
@@ -35,6 +36,9 @@ pub(crate) struct Duties {
     /// Since when it has had a seat without being a member.
     outside_since: Option<Time>,
     courtesy: Courtesy,
+    leavers: Leavers,
+    /// Present from the wish to retire until the membership is asked.
+    standbys: Option<Standbys>,
     /// The membership has been asked for the change, and is seeing it through.
     has_announced: bool,
     has_resigned: bool,
@@ -110,14 +114,14 @@ impl Duties {
     }
 
     /// Holds the cells in which this node is a member, would be one if it announced itself, or
-    /// would be one if its silent neighbours were evicted. The last two are copying ahead.
+    /// would be one if its silent and retiring neighbours left. The last two are copying ahead.
     fn choose_cells(&mut self, shared: &mut Shared) {
         let (Some(me), Some(handover)) = (self.me, &shared.handover) else { return };
         let mut held = Vec::new();
         if !me.is_retiring || self.is_live(shared) {
             for zone in handover.zones() {
                 let found = cells(
-                    &likely_members(shared, me, zone),
+                    &likely_members(shared, me, zone, &self.leavers),
                     shared.network.quorum().size(),
                     zone.cell(),
                 );
@@ -126,8 +130,7 @@ impl Duties {
             }
         }
         let mut neighbours = BTreeSet::new();
-        for cell in &held {
-            let group = shared.roster().group(cell.first());
+        for (_, group) in held.iter().flat_map(|cell| present_groups(shared, *cell)) {
             neighbours.extend(group.members().iter().map(|seat| seat.key));
         }
         neighbours.remove(&shared.key);
@@ -142,6 +145,26 @@ impl Duties {
             let copies = self.replicator.copies(&shared.records);
             let roster = shared.membership.roster();
             handover.handle(Context { now: shared.now, roster, copies: &copies }, from, message);
+        }
+    }
+
+    pub fn hear_notice(&mut self, shared: &mut Shared, from: Peer, notice: Notice) {
+        let is_live = shared.roster().get(&from.key).is_some_and(|seat| seat.stage.is_live());
+        match (notice, &mut self.standbys) {
+            (Notice::Leaving, _) if is_live => {
+                if self.leavers.add(shared.now, from.key) {
+                    self.choose_cells(shared);
+                }
+                let is_ready = self.has_copies(shared);
+                if is_ready {
+                    self.replicator.expect_hearing(shared.now);
+                }
+                shared.outbox.send(from, Message::Notice(Notice::StandingBy { is_ready }));
+            }
+            (Notice::StandingBy { is_ready }, Some(standbys)) => {
+                standbys.hear(shared.now, &from.key, is_ready)
+            }
+            _ => {}
         }
     }
 
@@ -175,11 +198,12 @@ impl Duties {
                 copies: &copies,
             });
         }
+        self.replicator.answer_urgent(shared)?;
         let has_released = self.carry_out_handover(shared);
         if has_released {
             self.choose_cells(shared);
         }
-        let is_due = self.courtesy.next_deadline().is_some_and(|due| due <= shared.now);
+        let is_due = self.next_decision().is_some_and(|due| due <= shared.now);
         if has_grown || has_released || is_due {
             self.come_or_go(shared);
         }
@@ -219,8 +243,8 @@ impl Duties {
             (self.outside_since, self.has_announced) = (None, false);
         }
         if shared.records.is_retiring() {
-            if !self.has_resigned && (!is_live || self.courtesy.is_my_turn(shared)) {
-                self.has_resigned = true;
+            if !self.has_resigned && (!is_live || self.may_resign(shared)) {
+                (self.has_resigned, self.standbys) = (true, None);
                 shared.membership.retire(shared.now);
             }
             if self.has_resigned {
@@ -228,25 +252,53 @@ impl Duties {
             }
         } else if is_live || !self.is_ready(shared) {
             self.courtesy.cancel();
-        } else if self.has_announced || self.courtesy.is_my_turn(shared) {
-            self.has_announced = true;
-            shared.membership.announce(shared.now);
+        } else {
+            if !self.has_announced {
+                self.replicator.expect_hearing(shared.now);
+                self.has_announced = self.courtesy.is_my_turn(shared);
+            }
+            if self.has_announced {
+                shared.membership.announce(shared.now);
+            }
         }
+    }
+
+    fn may_resign(&mut self, shared: &mut Shared) -> bool {
+        let standbys = self.standbys.get_or_insert_with(|| Standbys::new(shared.now));
+        if self.me.is_some_and(|me| !standbys.are_ready(shared, me.position)) {
+            self.courtesy.cancel();
+            return false;
+        }
+        self.courtesy.is_my_turn(shared)
+    }
+
+    /// When [`Self::come_or_go`] is next due.
+    fn next_decision(&self) -> Option<Time> {
+        let notice = self.standbys.as_ref().map(Standbys::next_deadline);
+        notice.into_iter().chain(self.courtesy.next_deadline()).min()
+    }
+
+    /// Whether it has a base and a copy in every cell that it holds.
+    fn has_copies(&self, shared: &Shared) -> bool {
+        let Some(handover) = &shared.handover else { return false };
+        let mut parts = self.replicator.held().iter().flat_map(|it| present_groups(shared, *it));
+        parts.all(|(cell, group)| {
+            let copied = group.count(|key| self.replicator.covers(key, cell))
+                + usize::from(handover.is_member(cell.first()));
+            handover.has_base(cell) && copied >= shared.network.quorum().majority()
+        })
     }
 
     /// A joiner gets its bases and its copies first, so that its cells pause only briefly.
     fn is_ready(&mut self, shared: &Shared) -> bool {
-        let Some(handover) = &shared.handover else { return false };
-        let is_ready = |cell: &Cell| {
-            let group = shared.roster().group(cell.first());
-            let copied = group.count(|key| self.replicator.covers(key, *cell));
-            handover.has_base(*cell) && copied >= shared.network.quorum().majority()
-        };
+        if shared.handover.is_none() {
+            return false;
+        }
         let since = *self.outside_since.get_or_insert(shared.now);
         let is_stuck = shared.now - since.max(self.replicator.last_copied()) >= ANNOUNCE_PATIENCE;
         // Nothing seals in a fleet that is short of a group, so there is no base to wait for.
         let is_needed = shared.roster().live().len() < shared.network.quorum().size();
-        is_needed || is_stuck || self.replicator.held().iter().all(is_ready)
+        is_needed || is_stuck || self.has_copies(shared)
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
@@ -264,7 +316,7 @@ impl Duties {
         [
             handover,
             at_once,
-            self.courtesy.next_deadline(),
+            self.next_decision(),
             self.replicator.next_deadline(shared),
             self.sweeper.next_deadline(shared),
         ]
@@ -283,15 +335,27 @@ pub(crate) fn save_handover(shared: &mut Shared) {
     }
 }
 
-/// The members around `zone`, with this node and without a few silent ones.
-fn likely_members(shared: &Shared, me: Me, zone: Prefix) -> Vec<Position> {
+/// The groups that share `cell` now. A cell that is copied ahead can have several.
+fn present_groups(shared: &Shared, cell: Cell) -> Vec<(Cell, Group)> {
+    let roster = shared.roster();
+    let parts = roster.zones_over(cell).into_iter().flat_map(|zone| {
+        let part = cell.intersection(zone.cell());
+        part.map(|part| roster.view(zone.first()).cells(roster.quorum(), part)).unwrap_or_default()
+    });
+    parts.map(|(part, _)| (part, roster.group(part.first()))).collect()
+}
+
+/// The members around `zone`, with this node and without a few that are silent or retiring.
+fn likely_members(shared: &Shared, me: Me, zone: Prefix, leavers: &Leavers) -> Vec<Position> {
     let around = shared.roster().live_under(zone.widened(3));
-    let is_silent =
-        |seat: &&thistle_overlay::Seat| shared.membership.is_silent(shared.now, &seat.key);
+    let is_going = |seat: &&Seat| {
+        shared.membership.is_silent(shared.now, &seat.key)
+            || leavers.contains(shared.now, &seat.key)
+    };
     // When many are silent, it is more likely this node that is cut off.
     let is_partitioned =
-        around.iter().filter(is_silent).count() > shared.network.quorum().majority();
-    let likely = around.iter().filter(|seat| is_partitioned || !is_silent(seat));
+        around.iter().filter(is_going).count() > shared.network.quorum().majority();
+    let likely = around.iter().filter(|seat| is_partitioned || !is_going(seat));
     let mut positions: Vec<Position> =
         likely.map(|seat| seat.position).chain([me.position]).collect();
     positions.sort_unstable();

@@ -29,6 +29,7 @@ mod scan;
 mod shared;
 mod slots;
 mod spends;
+mod standbys;
 mod status;
 mod toll;
 

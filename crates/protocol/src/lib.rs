@@ -19,7 +19,7 @@ mod subnet;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use machine::{Fatal, Machine, Time};
-pub use message::{DecodeError, Message, Reply, Request, Vote};
+pub use message::{DecodeError, Message, Notice, Reply, Request, Vote};
 pub use network::{Network, NetworkError, Rules};
 pub use record::{Held, Record, Scanned, SpendState};
 pub use refusal::Refusal;

@@ -47,6 +47,20 @@ pub enum Message {
     Handover(handover::Message),
     /// Roster upkeep, in the encoding of `thistle-membership`.
     Membership(Vec<u8>),
+    /// Between a node that is about to retire and those that will take its place.
+    Notice(Notice),
+}
+
+/// It only prompts copying ahead. No rule of the handover rests on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// The sender is about to retire.
+    Leaving,
+    /// The answer.
+    StandingBy {
+        /// The sender has copied the cells that it would enter.
+        is_ready: bool,
+    },
 }
 
 /// Says that the sender, sealed in `group`, has durably acknowledged `tx` at `address`.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use thistle_overlay::Cell;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
-use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry};
+use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Kind};
 use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreExt, decode};
 
@@ -140,10 +140,15 @@ impl Records {
                     && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES)
             })?;
         }
-        // A vote and its saved mark are usually in one page, and the later one says it all.
+        // An intent, a vote and its saved mark are usually in one page, and the last says it all.
         let mut listed = HashSet::default();
         entries.reverse();
-        entries.retain(|entry| listed.insert(entry.key));
+        entries.retain(|Entry { key, version }| {
+            if version.spend().is_some_and(|spend| spend.is_saved) {
+                listed.insert(Key { kind: Kind::Slot, ..*key });
+            }
+            listed.insert(*key)
+        });
         let end = Cursor { entries: reached, ..end };
         Ok(Answer::Tail { entries, chunks, end, more: reached < goal })
     }

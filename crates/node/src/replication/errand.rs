@@ -32,6 +32,8 @@ pub(super) struct Errand {
     to_fetch: Vec<Key>,
     items: Option<Vec<Option<Item>>>,
     items_at: Time,
+    /// When it started, if a seal waits for it.
+    urgent_since: Option<Time>,
     /// The spends among the entries, each with its current group and the source's word.
     spends: Vec<(Address, Group, SpendVersion)>,
     witnesses: Vec<(PublicKey, Option<Vec<Option<SpendVersion>>>)>,
@@ -43,6 +45,7 @@ impl Errand {
         common: &mut Common,
         source: PublicKey,
         entries: Vec<Entry>,
+        is_urgent: bool,
     ) -> Result<Self> {
         let (mut to_fetch, mut spends, mut keys) = (Vec::new(), Vec::new(), BTreeSet::new());
         for Entry { key, version } in &entries {
@@ -64,12 +67,16 @@ impl Errand {
         let members = spends.iter().flat_map(|(_, group, _)| group.members());
         keys.extend(members.map(|seat| seat.key));
         keys.retain(|key| ![source, shared.key].contains(key));
+        if is_urgent && to_fetch.is_empty() {
+            keys.clear();
+        }
         let errand = Self {
             id: shared.request_id(),
             source,
             entries,
             items: to_fetch.is_empty().then(Vec::new),
             items_at: shared.now,
+            urgent_since: is_urgent.then_some(shared.now),
             to_fetch,
             spends,
             witnesses: keys.into_iter().map(|key| (key, None)).collect(),
@@ -134,7 +141,11 @@ impl Errand {
         };
         let is_ready = self.witnesses.iter().all(|(_, versions)| versions.is_some())
             || self.spends.iter().enumerate().all(is_settled);
-        Some(if is_ready { shared.now } else { self.items_at + WITNESS_PATIENCE })
+        // At a hearing the witnesses' own pages are being read too, and bring their words.
+        let patience = self
+            .urgent_since
+            .map_or(WITNESS_PATIENCE, |since| WITNESS_PATIENCE.min((self.items_at - since) / 8));
+        Some(if is_ready { shared.now } else { self.items_at + patience })
     }
 
     pub fn release(&self, common: &mut Common) {
@@ -152,7 +163,12 @@ impl Errand {
         let unsent = self.to_fetch.split_off(items.len());
         let is_held =
             |address: &Address| common.held.iter().any(|cell| cell.contains(position_of(address)));
-        let fetched = self.to_fetch.iter().zip(items).filter(|(key, _)| is_held(&key.address));
+        // Another lane may have brought the same, and then it need not be verified again.
+        let mut wanted = BTreeSet::new();
+        for entry in self.entries.iter().filter(|entry| is_held(&entry.key.address)) {
+            wanted.extend(shared.records.lacks(entry)?.then_some(entry.key));
+        }
+        let fetched = self.to_fetch.iter().zip(items).filter(|(key, _)| wanted.contains(key));
         let fetched = fetched.filter_map(|(key, item)| match item? {
             item @ Item::Spend(_) => Some((Key { kind: Kind::Spend, ..*key }, item)),
             item => Some((*key, item)),

@@ -1,5 +1,7 @@
 //! One stream of pages from one neighbour: ask for a page, fetch what it shows is lacking, go on.
 
+use std::time::Duration;
+
 use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
 use thistle_protocol::limits::MAX_PAGE_ENTRIES;
@@ -16,6 +18,10 @@ use crate::shared::Shared;
 const LEAST_HAULED: usize = MAX_PAGE_ENTRIES / 4;
 /// A lane that only asks about marks again gives up on a silent source after this many tries.
 const RECONSIDER_TRIES: u32 = 3;
+/// After a page this long, or when a hearing is near, the log is read again sooner. What is not
+/// copied before a hearing must be copied while the cell pauses.
+const LONG_PAGE_ENTRIES: u64 = MAX_PAGE_ENTRIES as u64 / 3;
+const CLOSE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(super) enum Task {
@@ -38,7 +44,7 @@ pub(super) enum Progress {
 
 /// What holds once a page is copied.
 enum Goal {
-    Tail { end: Cursor, chunks: Vec<Chunk>, more: bool, is_urgent: bool, is_busy: bool },
+    Tail { end: Cursor, chunks: Vec<Chunk>, more: bool, is_urgent: bool, entries_read: u64 },
     Scan { through: Option<Key> },
     None,
 }
@@ -54,11 +60,22 @@ pub(super) struct Lane {
     step: Step,
     due: Time,
     tries: u32,
+    /// Someone waits for the page that is under way.
+    is_awaited: bool,
+    /// The log counts as busy until then. One empty page says little, as a cell may have paused.
+    busy_until: Time,
 }
 
 impl Lane {
     pub fn new(task: Task) -> Self {
-        Self { task, step: Step::Resting, due: Time(0), tries: 0 }
+        Self {
+            task,
+            step: Step::Resting,
+            due: Time(0),
+            tries: 0,
+            is_awaited: false,
+            busy_until: Time(0),
+        }
     }
 
     pub fn reconsidering(now: Time, entries: Vec<Entry>) -> Self {
@@ -92,11 +109,12 @@ impl Lane {
         }
     }
 
-    /// Asks at once, unless an urgent page is already on its way or being copied.
+    /// Asks at once, unless an awaited page is already on its way or being copied.
     pub fn hurry(&mut self, now: Time) {
         match &self.step {
-            Step::Copying(..) => {}
-            Step::Asking { query: Query::Tail { is_urgent: true, .. }, .. } if self.tries <= 1 => {}
+            Step::Copying(..) if self.is_awaited => {}
+            Step::Copying(..) => self.due = now,
+            Step::Asking { .. } if self.is_awaited && self.tries <= 1 => {}
             _ => (self.step, self.due, self.tries) = (Step::Resting, now, 0),
         }
     }
@@ -108,12 +126,11 @@ impl Lane {
         }
     }
 
-    /// Forgets the question that is under way, and returns whether it was urgent.
+    /// Forgets the question that is under way, and returns whether it was awaited.
     pub fn ask_afresh(&mut self, now: Time) -> bool {
-        let Step::Asking { query, .. } = &self.step else { return false };
-        let was_urgent = matches!(query, Query::Tail { is_urgent: true, .. });
+        let Step::Asking { .. } = &self.step else { return false };
         (self.step, self.due) = (Step::Resting, now);
-        was_urgent
+        self.is_awaited
     }
 
     pub fn wake_page(&mut self, now: Time) {
@@ -150,9 +167,10 @@ impl Lane {
                 },
                 Answer::Tail { entries, mut chunks, end, more },
             ) if entries.len() + chunks.len() <= MAX_PAGE_ENTRIES && end.log == after.log => {
-                let is_busy = end.entries > after.entries;
+                let entries_read = end.entries.saturating_sub(after.entries);
                 chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
-                let goal = Goal::Tail { end, chunks, more: more && is_busy, is_urgent, is_busy };
+                let more = more && entries_read > 0;
+                let goal = Goal::Tail { end, chunks, more, is_urgent, entries_read };
                 self.begin_page(now, entries, goal);
             }
             (
@@ -198,6 +216,13 @@ impl Lane {
         if self.due > shared.now {
             return Ok(None);
         }
+        // The next page lists all that this one does.
+        if *is_hurried
+            && !self.is_awaited
+            && matches!(self.step, Step::Copying(_, Goal::Tail { .. }))
+        {
+            std::mem::replace(self, Self::new(self.task)).abandon(common);
+        }
         match (&self.step, self.task) {
             (Step::Copying(..), _) => return self.copy(shared, common, peer, is_hurried),
             (Step::Resting, Task::Scan(scan)) => {
@@ -217,7 +242,8 @@ impl Lane {
                 self.step = Step::Asking { id: shared.request_id(), query: scan.query(shared)? };
             }
             (Step::Resting, _) => {
-                let is_urgent = std::mem::take(is_hurried);
+                self.is_awaited = std::mem::take(is_hurried);
+                let is_urgent = self.is_awaited || shared.now < common.hearing_by;
                 let query = Query::Tail { after: cursor, cells: common.held.clone(), is_urgent };
                 self.step = Step::Asking { id: shared.request_id(), query };
             }
@@ -265,7 +291,7 @@ impl Lane {
         }
         let lacking = page.sift(shared, common)?;
         if lacking == 0 {
-            return Ok(self.reach(shared, is_hurried));
+            return Ok(self.reach(shared, common, is_hurried));
         }
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
             && lacking >= LEAST_HAULED
@@ -273,7 +299,7 @@ impl Lane {
         {
             return Ok(Some(Progress::Deferred(scan)));
         }
-        page.fetch(shared, common, peer)?;
+        page.fetch(shared, common, peer, is_urgent)?;
         let Some(errand) = &page.errand else {
             self.due = page.patient_until;
             return Ok(None);
@@ -283,13 +309,25 @@ impl Lane {
         Ok(None)
     }
 
-    fn reach(&mut self, shared: &Shared, is_hurried: &mut bool) -> Option<Progress> {
+    fn reach(
+        &mut self,
+        shared: &Shared,
+        common: &Common,
+        is_hurried: &mut bool,
+    ) -> Option<Progress> {
         self.tries = 0;
         match (std::mem::replace(&mut self.step, Step::Resting), self.task) {
-            (Step::Copying(_, Goal::Tail { end, chunks, more, is_urgent, is_busy }), _) => {
-                *is_hurried |= more && is_urgent;
-                self.due =
-                    if more || *is_hurried { shared.now } else { next_poll(shared, is_busy) };
+            (Step::Copying(_, Goal::Tail { end, chunks, more, entries_read, .. }), _) => {
+                *is_hurried |= more && self.is_awaited;
+                if entries_read > 0 {
+                    self.busy_until = shared.now + shared.config.poll_interval / 2;
+                }
+                let is_at_once = more || *is_hurried;
+                self.due = if is_at_once {
+                    shared.now
+                } else {
+                    self.next_poll(shared, common, entries_read)
+                };
                 Some(Progress::Followed(end, chunks))
             }
             (Step::Copying(_, Goal::Scan { through }), Task::Scan(scan)) => {
@@ -300,14 +338,15 @@ impl Lane {
             _ => Some(Progress::Finished),
         }
     }
-}
 
-/// Quiet neighbours are all polled at the same moments, since waking up is most of what a poll costs.
-fn next_poll(shared: &Shared, is_busy: bool) -> Time {
-    let interval = shared.config.poll_interval;
-    if is_busy {
-        return shared.now + interval / 3;
+    /// Quiet neighbours are all polled at the same moments, since waking up is most of what a poll costs.
+    fn next_poll(&self, shared: &Shared, common: &Common, entries_read: u64) -> Time {
+        let interval = shared.config.poll_interval;
+        if shared.now < self.busy_until {
+            let is_close = entries_read >= LONG_PAGE_ENTRIES || shared.now < common.hearing_by;
+            return shared.now + if is_close { CLOSE_POLL.min(interval / 3) } else { interval / 3 };
+        }
+        let period_us = (Time(0) + interval * 2).0.max(1);
+        Time((shared.now.0 / period_us + 1) * period_us)
     }
-    let period_us = (Time(0) + interval * 2).0.max(1);
-    Time((shared.now.0 / period_us + 1) * period_us)
 }

@@ -114,6 +114,10 @@ impl Link {
     /// would let none be answered.
     pub fn hear_change(&mut self, now: Time) {
         self.is_hurried = true;
+        self.poll_now(now);
+    }
+
+    pub fn poll_now(&mut self, now: Time) {
         self.lanes[0].ask_now(now);
     }
 

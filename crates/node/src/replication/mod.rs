@@ -40,6 +40,8 @@ use crate::shared::Shared;
 const LINGER: Duration = Duration::from_secs(20);
 /// Cursors are saved this often. A restart reads at most this much of each log again.
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
+/// Enough for a fact to be made and to spread.
+const HEARING_WITHIN: Duration = Duration::from_secs(2);
 const MAX_LINKS: usize = 512;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 const LAST_RESEND: Duration = Duration::from_secs(2);
@@ -68,6 +70,8 @@ struct Common {
     /// An errand has ended, which others may have waited for.
     has_fetched: bool,
     last_copied: Time,
+    /// Until then this node expects to enter a group at any moment.
+    hearing_by: Time,
     hauls: Hauls,
 }
 
@@ -139,6 +143,14 @@ impl Replicator {
         }
     }
 
+    /// Follows the logs closely for a while, since this node is about to enter a group.
+    pub fn expect_hearing(&mut self, now: Time) {
+        if std::mem::replace(&mut self.common.hearing_by, now + HEARING_WITHIN) <= now {
+            self.links.values_mut().for_each(|link| link.poll_now(now));
+            self.due = Some(now);
+        }
+    }
+
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
         match message {
             Message::Query(id, query) => return self.server.take(shared, from, id, query),
@@ -197,6 +209,12 @@ impl Replicator {
             self.due = Some(shared.now);
         }
         Ok(())
+    }
+
+    /// Comes after the turn's reports. A page that ended short of its report's cursor would cost
+    /// the asker another round trip.
+    pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
+        self.server.answer_urgent(shared)
     }
 
     /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_protocol::replication::Entry;
+use thistle_money::NOTE_BYTES;
+use thistle_protocol::replication::{Entry, Kind};
 use thistle_protocol::{Time, position_of};
 
 use super::Common;
 use super::errand::{self, Errand};
+use super::serve::ANSWER_BYTES;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -43,14 +45,34 @@ impl Page {
     }
 
     /// Starts the next errand, unless other lanes are fetching all that is lacking.
-    pub fn fetch(&mut self, shared: &mut Shared, common: &mut Common, peer: PublicKey) -> Result {
-        let is_patient = shared.now < self.patient_until;
-        let is_free = |entry: &mut Entry| !is_patient || !common.fetching.contains(&entry.key);
-        let batch: Vec<Entry> =
-            self.entries.extract_if(.., is_free).take(errand::MAX_ENTRIES).collect();
+    pub fn fetch(
+        &mut self,
+        shared: &mut Shared,
+        common: &mut Common,
+        peer: PublicKey,
+        is_urgent: bool,
+    ) -> Result {
+        // Another lane's source may lie, or hold a different version, and each such turn would
+        // cost a seal one more round trip.
+        let is_one_answer = self.entries.iter().map(likely_bytes).sum::<usize>() <= ANSWER_BYTES;
+        let is_patient = shared.now < self.patient_until && !(is_urgent && is_one_answer);
+        let mut bytes = 0;
+        let is_taken = |entry: &mut Entry| {
+            let is_free = !is_patient || !common.fetching.contains(&entry.key);
+            bytes += if is_free { likely_bytes(entry) } else { 0 };
+            is_free && bytes <= ANSWER_BYTES
+        };
+        let batch: Vec<Entry> = self.entries.extract_if(.., is_taken).collect();
         if !batch.is_empty() {
-            self.errand = Some(Errand::start(shared, common, peer, batch)?);
+            self.errand = Some(Errand::start(shared, common, peer, batch, is_urgent)?);
         }
         Ok(())
+    }
+}
+
+fn likely_bytes(entry: &Entry) -> usize {
+    match entry.key.kind {
+        Kind::Note(_) => NOTE_BYTES,
+        _ => ANSWER_BYTES / errand::MAX_ENTRIES,
     }
 }

@@ -15,7 +15,7 @@ use crate::shared::Shared;
 /// it, and must not be able to list its inboxes.
 const LISTING_BITS: u8 = 5;
 /// An answer ends with the item that passes this size.
-const ANSWER_BYTES: usize = 48 * 1024;
+pub(super) const ANSWER_BYTES: usize = 48 * 1024;
 /// A question about this few items is part of a seal or a vote, and skips the queue of repairs.
 pub(super) const SMALL_QUERY: usize = 16;
 /// Reading and hashing this much costs about as much as listing an entry, and so does sending it.
@@ -26,6 +26,8 @@ const MAX_QUEUED: usize = 512;
 #[derive(Default)]
 pub(super) struct Server {
     queue: VecDeque<(Peer, u64, Query)>,
+    /// This turn's questions for the newest page of the log.
+    urgent: Vec<(Peer, u64, Query)>,
 }
 
 impl Server {
@@ -45,7 +47,10 @@ impl Server {
             Query::Describe(addresses) => addresses.len(),
             Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } => return Ok(()),
         };
-        if size <= SMALL_QUERY {
+        if matches!(query, Query::Tail { is_urgent: true, .. }) {
+            self.urgent.push((from, id, query));
+            return Ok(());
+        } else if size <= SMALL_QUERY {
             return answer(shared, from, id, query);
         }
         let theirs = || self.queue.iter().filter(|(peer, ..)| peer.key == from.key);
@@ -55,6 +60,10 @@ impl Server {
             self.queue.push_back((from, id, query));
         }
         Ok(())
+    }
+
+    pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
+        self.urgent.drain(..).try_for_each(|(from, id, query)| answer(shared, from, id, query))
     }
 
     /// Answers the oldest bulk question, and returns whether there was one.

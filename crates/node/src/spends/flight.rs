@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
-use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Time};
+use thistle_protocol::limits::HOLD;
+use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Time, position_of};
 
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Waiter};
 use super::kept::{Kept, Row};
@@ -149,6 +150,12 @@ impl Flight {
         let (now, group) = (shared.now, shared.sealed_group(address));
         if let Some(group) = &group {
             self.decide(shared, address, group, votes, parents)?;
+        } else if shared.is_member(address) {
+            // Told now, a writer reaches the new members while the cell is still sealing.
+            let coming = shared.roster().group(position_of(address)).id();
+            for waiter in self.attempts.iter_mut().flat_map(|attempt| &mut attempt.waiters) {
+                shared.correct(&mut waiter.asker, address, coming);
+            }
         }
         if group.is_some() || shared.is_member(address) {
             self.attempts
@@ -194,10 +201,13 @@ impl Flight {
             SpendState::Saved(tx) => Reply::Confirmed(tx),
             SpendState::Absent | SpendState::Pending => return Ok(()),
         };
+        let is_new_group =
+            shared.handover.as_ref().is_some_and(|it| shared.now < it.sealed_at() + HOLD);
         for mut attempt in self.attempts.drain(..) {
             if let Reply::Confirmed(_) = reply {
                 // The votes that made the mark may have come from liars who told no one else.
-                if !was_saved && attempt.voted_in() != Some(group.id()) {
+                // After a handover the others need a vote in the new group, even for an old mark.
+                if (!was_saved || is_new_group) && attempt.voted_in() != Some(group.id()) {
                     attempt.send_vote(shared, address, group, false);
                 }
                 attempt.acknowledge(shared, address, group);

@@ -3,7 +3,7 @@
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer};
-use thistle_protocol::{Message, Record, Reply, Request, SpendState, position_of};
+use thistle_protocol::{Message, Record, Refusal, Reply, Request, SpendState, position_of};
 
 use crate::shared::Shared;
 
@@ -49,13 +49,16 @@ pub(super) struct Read {
     words: Vec<(PublicKey, GroupId, Word)>,
     is_burnt: bool,
     has_reconciled: bool,
+    /// A bit for each member of the newest group that was asked again after it had refused.
+    retried: u64,
 }
 
 impl Read {
     pub fn start(shared: &mut Shared, id: u64, subject: Subject) -> Self {
         let groups = vec![shared.roster().group(position_of(&subject.address))];
         let words = Vec::with_capacity(groups[0].members().len());
-        let read = Self { subject, id, groups, words, is_burnt: false, has_reconciled: false };
+        let read =
+            Self { subject, id, groups, words, is_burnt: false, has_reconciled: false, retried: 0 };
         read.ask(shared, subject.wait);
         read
     }
@@ -66,18 +69,18 @@ impl Read {
 
     /// Asks the members that have not said "saved".
     pub fn ask(&self, shared: &mut Shared, wait: bool) {
-        let (id, group) = (self.id, self.newest().id());
         for seat in self.newest().members() {
-            if !self.words.contains(&(seat.key, group, Word::Saved)) {
-                let Subject { address, is_ticket, .. } = self.subject;
-                let body = if is_ticket {
-                    Request::Read(address)
-                } else {
-                    Request::Check { address, wait }
-                };
-                shared.outbox.send_now(seat.peer(), Message::request(id, group, body));
+            if !self.words.contains(&(seat.key, self.newest().id(), Word::Saved)) {
+                self.ask_one(shared, seat.peer(), wait);
             }
         }
+    }
+
+    fn ask_one(&self, shared: &mut Shared, member: Peer, wait: bool) {
+        let Subject { address, is_ticket, .. } = self.subject;
+        let body =
+            if is_ticket { Request::Read(address) } else { Request::Check { address, wait } };
+        shared.outbox.send_now(member, Message::request(self.id, self.newest().id(), body));
     }
 
     /// Goes on with the roster's new group, if it has one.
@@ -88,7 +91,7 @@ impl Read {
                 self.groups.remove(0);
             }
             self.groups.push(group);
-            self.has_reconciled = false;
+            (self.has_reconciled, self.retried) = (false, 0);
             self.ask(shared, self.subject.wait);
         }
     }
@@ -119,6 +122,15 @@ impl Read {
                         let body = Request::Burn(proof.clone());
                         shared.outbox.send_now(seat.peer(), Message::request(id, group, body));
                     }
+                }
+                return;
+            }
+            // A newcomer hears that it is a member half a round trip after its jury does.
+            Reply::Refused(Refusal::NotSealed) => {
+                let bit = self.newest().index_of(&from.key).map_or(0, |index| 1 << index);
+                if bit & !self.retried != 0 {
+                    self.retried |= bit;
+                    self.ask_one(shared, from, self.subject.wait);
                 }
                 return;
             }

@@ -1,6 +1,7 @@
 //! Wallets against production nodes, on the virtual network.
 
 mod copies;
+mod handovers;
 mod hostile;
 mod paying;
 mod restoring;
