@@ -41,3 +41,28 @@ impl Pacer {
         self.free_at = self.free_at.max(earliest) + cost;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many pieces of 100 microseconds a turn does, when turns start `gap_us` apart.
+    fn pieces_in_a_turn(gap_us: u64) -> usize {
+        let (mut pacer, mut pieces) = (Pacer::new(1_000_000), 0);
+        for turn in 1..=100 {
+            let now = Time(1_000_000 + turn * gap_us);
+            pacer.begin_turn(now);
+            // The work arrives only for the last turn.
+            while turn == 100 && pacer.is_free(now) {
+                pacer.charge(now, 100);
+                pieces += 1;
+            }
+        }
+        pieces
+    }
+
+    #[test]
+    fn a_quiet_node_saves_up_no_burst_and_a_busy_one_keeps_its_share() {
+        assert_eq!([50, 1_050, 10_050].map(pieces_in_a_turn), [1, 11, 101]);
+    }
+}

@@ -21,6 +21,8 @@ use crate::{Coin, Figures, backfill};
 const BACKLOG_S: usize = 4;
 const WARM_UP: Duration = Duration::from_secs(1);
 const CALM: Duration = Duration::from_secs(30);
+/// What IPv4 and UDP add to a datagram.
+const HEADER_BYTES: u64 = 28;
 const STEP: Duration = Duration::from_secs(10);
 const LIMIT: Duration = Duration::from_micros(REPAIR_LIMIT_US);
 
@@ -77,6 +79,9 @@ pub struct Report {
     pub calm: Figures,
     /// The fullest store's size after filling, over its records.
     pub disk_bytes_per_record: f64,
+    /// All that the nodes sent until the sample was repaired, over the records lost. That includes
+    /// the load's traffic, so it is the repair's own cost only at a low `--rate`.
+    pub wire_bytes_per_record: f64,
     /// From starting all the filled nodes until all were sealed.
     pub restart_s: f64,
     /// The largest resident size of any node.
@@ -111,10 +116,10 @@ pub fn run(args: &Args) -> Result<Report> {
     let (records_checked, records_lost) =
         (lost.len(), spends * lost.len() as u64 / keys.len() as u64);
     eprintln!("Destroying a node with {records_lost} records, after {CALM:?} of calm");
-    let (calm, during, times) =
+    let (calm, during, sent, times) =
         generator.drive(Pace::Open { spends_per_s: args.rate.into() }, |meter| {
             let calm = Window::steady(&fleet, meter, WARM_UP, CALM)?;
-            let start = Instant::now();
+            let (before, start) = (fleet.usage()?, Instant::now());
             let since = |is_done: bool| is_done.then(|| rounded(start.elapsed().as_secs_f64()));
             let (during, (evicted_s, sample_s)) = Window::around(&fleet, meter, || {
                 fleet.strike(FaultKind::Leave, &[victim])?;
@@ -127,7 +132,9 @@ pub fn run(args: &Args) -> Result<Report> {
                     lost.iter().step_by(lost.len().div_ceil(SAMPLE_RECORDS)).copied().collect();
                 Ok((evicted_s, since(is_replicated(&fleet, sample, start)?)))
             })?;
-            Ok((calm, during, [evicted_s, sample_s, since(is_replicated(&fleet, lost, start)?)]))
+            let sent = fleet.usage()?.since(before).sent;
+            let all_s = since(is_replicated(&fleet, lost, start)?);
+            Ok((calm, during, sent, [evicted_s, sample_s, all_s]))
         })?;
 
     let [evicted_s, sample_repaired_s, repair_s_max] = times;
@@ -151,6 +158,9 @@ pub fn run(args: &Args) -> Result<Report> {
         during: during.figures(&generator),
         saved_p99_ms_by_10_s: during.saved_p99_ms_by(STEP, &generator),
         disk_bytes_per_record: rounded(disk_bytes / records_lost as f64),
+        wire_bytes_per_record: rounded(
+            (sent.bytes + sent.datagrams * HEADER_BYTES) as f64 / records_lost as f64,
+        ),
         restart_s,
         calm: calm.figures(&generator),
         node_rss_mib_max: fleet.usage()?.rss_mib_max,

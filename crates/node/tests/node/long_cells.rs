@@ -84,7 +84,7 @@ fn unmarked(record: Record) -> Record {
     Record { held: Held::Bare(record.held.compact()), ..record }
 }
 
-fn old_spend(network: NetworkId, number: u64) -> Record {
+pub fn old_spend(network: NetworkId, number: u64) -> Record {
     let secret = Purse::secret(1000 + number);
     let output = Output { key: OneTimeKey(secret.public()), amount: Amount(1) };
     let transaction = Transaction {

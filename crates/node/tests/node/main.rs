@@ -6,6 +6,7 @@ mod inboxes;
 mod kept;
 mod leaving;
 mod long_cells;
+mod long_storms;
 mod outages;
 mod overload;
 mod slots;
