@@ -138,13 +138,19 @@ fn a_new_neighbour_that_lacks_little_is_sent_little() {
 
 #[test]
 fn two_members_with_one_story_neither_plant_nor_hide_anything_in_a_chunk() {
-    let (mut world, nodes, addresses) =
-        filled_with(4000, |node, number, record| match ([1, 2].contains(&node), number % 50) {
-            (true, 0) | (false, 1) => None,
-            (true, 1 | 2) => Some(with_false_signature(record)),
-            (false, 3) => Some(unmarked(record)),
-            _ => Some(record),
-        });
+    withstands(|_| None, Some);
+    withstands(|record| Some(with_false_signature(record)), |_| None);
+    withstands(|record| Some(with_false_signature(record)), Some);
+    withstands(Some, |record| Some(unmarked(record)));
+}
+
+/// In place of some records, two quick members hold `story` and the others hold `truth`.
+fn withstands(story: fn(Record) -> Option<Record>, truth: fn(Record) -> Option<Record>) {
+    let (mut world, nodes, addresses) = filled_with(1000, |node, number, record| match node {
+        _ if number % 50 > 0 => Some(record),
+        1 | 2 => story(record),
+        _ => truth(record),
+    });
     let liars = [nodes[1], nodes[2]];
     world.filter(move |envelope| match liars.contains(&envelope.from) {
         true => Verdict::Pass,
@@ -153,8 +159,10 @@ fn two_members_with_one_story_neither_plant_nor_hide_anything_in_a_chunk() {
     world.wipe(nodes[0]);
     world.settle();
     world.run_for(SOON);
-    for address in addresses {
-        assert_eq!(record(&world, nodes[0], address), record(&world, nodes[3], address));
+    for (number, address) in (0..).zip(addresses) {
+        let old = old_spend(world.network().id(), number);
+        let expected = if number % 50 > 0 { Some(old) } else { truth(old) };
+        assert_eq!(record(&world, nodes[0], address), expected);
     }
 }
 

@@ -59,14 +59,17 @@ impl Storm {
         *nodes.choose(&mut self.random).unwrap()
     }
 
-    /// Whoever would answer a read of a saved spend holds it.
+    /// Whoever would answer a read of an old spend holds it. A new one was written to a majority, so
+    /// only `f` members may answer without it.
     fn check_sealed(&self) {
-        for (id, node) in self.scene.world.honest_nodes() {
-            for address in &self.saved {
-                let is_sealed = node.sealed_group(position_of(address)).is_some();
-                let is_held = || record(&self.scene.world, id, *address).is_some();
-                assert!(!is_sealed || is_held(), "seed {}: {id:?} lacks {address}", self.seed);
-            }
+        let world = &self.scene.world;
+        for (number, address) in (0..).zip(&self.saved) {
+            let lacking = world.honest_nodes().filter(|(id, node)| {
+                node.sealed_group(position_of(address)).is_some()
+                    && record(world, *id, *address).is_none()
+            });
+            let allowed = if number < RECORDS { 0 } else { world.network().quorum().faults() };
+            assert!(lacking.count() <= allowed, "seed {}: spend {number} is lacking", self.seed);
         }
     }
 
