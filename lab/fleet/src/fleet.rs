@@ -283,8 +283,7 @@ impl Fleet {
 
     /// Whether no node is joining, recovering or retiring, and all that work are sealed members.
     pub fn is_settled(&self) -> bool {
-        let state = self.state();
-        (0..state.members.len()).all(|number| state.is_settled(number))
+        self.state().is_all_settled()
     }
 
     /// Describes the nodes that keep [`Self::is_settled`] from holding.

@@ -59,6 +59,10 @@ impl Fleet {
         state.forget_sealed_changes();
         let (broken, roster) =
             (state.premise(&[], &[]).broken_addresses(), Arc::clone(&state.roster));
+        if broken.is_empty() && state.is_all_settled() {
+            // Nothing is owed to those rosters any more, so later losses must not add up against them.
+            state.broken_rosters.clear();
+        }
         if !broken.is_empty() && !state.broken_rosters.iter().any(|kept| Arc::ptr_eq(kept, &roster))
         {
             state.broken_rosters.truncate(MAX_BROKEN_ROSTERS - 1);

@@ -158,6 +158,10 @@ impl State {
         }
     }
 
+    pub fn is_all_settled(&self) -> bool {
+        (0..self.members.len()).all(|number| self.is_settled(number))
+    }
+
     /// The liars, and the seeds of their keys.
     pub fn liars(&self) -> (Vec<Number>, Vec<[u8; 32]>) {
         let liars =
