@@ -32,6 +32,8 @@ const DESCRIBED_VIOLATIONS: u64 = 10;
 pub(crate) enum Pace {
     /// As soon as the last of their chain is committed, on this many chains. Each makes at least one.
     Closed { chains: usize },
+    /// The same, but all chains take turns, so that parents are as old as behind a long backlog.
+    InTurn { chains: usize },
     /// At a fixed rate. One that finds every chain busy is shed.
     Open { spends_per_s: f64 },
 }
@@ -152,7 +154,9 @@ impl Generator {
                 ended: Notify::new(),
             });
             match pace {
-                Pace::Closed { chains: count } => chains.run_closed(count.div_ceil(threads)),
+                Pace::Closed { chains: count } | Pace::InTurn { chains: count } => {
+                    chains.run_closed(count.div_ceil(threads), pace)
+                }
                 Pace::Open { spends_per_s } => chains.run_open(spends_per_s / threads as f64).await,
             }
             while Rc::strong_count(&chains) > 1 {
@@ -207,9 +211,9 @@ impl Chains {
         self.meter.is_stopping.load(Ordering::Relaxed)
     }
 
-    fn run_closed(self: &Rc<Self>, count: usize) {
+    fn run_closed(self: &Rc<Self>, count: usize, pace: Pace) {
         for _ in 0..count {
-            self.launch(self.client.now(), true);
+            self.launch(self.client.now(), pace);
         }
     }
 
@@ -220,23 +224,27 @@ impl Chains {
             if self.is_stopping() {
                 return;
             }
-            if !self.launch(due, false) {
+            if !self.launch(due, Pace::Open { spends_per_s }) {
                 self.meter.shed.fetch_add(1, Ordering::Relaxed);
             }
         }
     }
 
     /// Extends an idle chain, if there is one: by one spend, or until the phase ends.
-    fn launch(self: &Rc<Self>, mut due: Time, goes_on: bool) -> bool {
+    fn launch(self: &Rc<Self>, mut due: Time, pace: Pace) -> bool {
         let Some(mut coin) = self.share.borrow_mut().idle.pop_front() else { return false };
         let chains = Rc::clone(self);
         self.client.spawn(async move {
             while let Some(next) = chains.extend(&coin, due).await {
-                if !goes_on || chains.is_stopping() {
+                if matches!(pace, Pace::Open { .. }) || chains.is_stopping() {
                     chains.share.borrow_mut().idle.push_back(next);
                     break;
                 }
                 (coin, due) = (next, chains.client.now());
+                let idle = &mut chains.share.borrow_mut().idle;
+                if let Some(oldest) = idle.pop_front_if(|_| matches!(pace, Pace::InTurn { .. })) {
+                    idle.push_back(std::mem::replace(&mut coin, oldest));
+                }
             }
             chains.ended.notify_all();
         });

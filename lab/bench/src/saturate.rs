@@ -70,6 +70,11 @@ pub struct Offered {
     pub offered_per_s: f64,
     /// Its throughput, as a share of the best.
     pub share_of_best: f64,
+    /// The same, as a share of `control`.
+    pub share_of_control: f64,
+    /// A last stretch with no overload, but with parents as old and stores as full. In the first
+    /// stretch every parent is still in the nodes' caches.
+    pub control: Figures,
     /// The rest.
     #[serde(flatten)]
     pub figures: Figures,
@@ -98,7 +103,15 @@ pub fn run(args: &Args) -> Result<Report> {
         let spends_per_s = best.spends_per_s * multiple;
         let figures = measure(&mut generator, Pace::Open { spends_per_s })?;
         let share_of_best = rounded(figures.spends_per_s / best.spends_per_s);
-        anyhow::Ok(Offered { offered_per_s: rounded(spends_per_s), share_of_best, figures })
+        let control = measure(&mut generator, Pace::InTurn { chains: args.chains as usize })?;
+        let share_of_control = rounded(figures.spends_per_s / control.spends_per_s);
+        anyhow::Ok(Offered {
+            offered_per_s: rounded(spends_per_s),
+            share_of_best,
+            share_of_control,
+            control,
+            figures,
+        })
     });
     let offered = offered.transpose()?;
     let [repeats, requests] = [&generator.meter.retransmissions, &generator.meter.requests]

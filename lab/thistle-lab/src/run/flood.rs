@@ -1,9 +1,13 @@
 //! Abusive clients, each aimed at one cell of the run's own fleet.
 
-use std::{cell::Cell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use rayon::prelude::*;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use thistle_client::Client;
 use thistle_crypto::{Hash, SecretKey, hash, puzzle};
@@ -30,6 +34,8 @@ pub const AIM: Position = Position(0);
 const LANES: u64 = 256;
 /// Junk spends reuse this many keys, each time with a new made-up parent.
 const JUNK_KEYS: usize = 256;
+/// Beyond these, self-payments find their keys as they go.
+const MAX_GROUND_KEYS: usize = 50_000;
 const INBOXES: usize = 8;
 /// The most requests made in one turn, so that a flood that cannot keep up still ends on time.
 const BURST: u64 = 64;
@@ -87,8 +93,20 @@ pub fn reserve_cores() -> Result<Option<CpuSet>> {
     Ok((reserved.count() > 0).then_some(reserved))
 }
 
+/// Finds keys in the cell for a flood to use. That takes too long to do while it runs.
+pub fn grind_keys(flood: &Flood, roster: &Roster) -> Vec<SecretKey> {
+    let payments = (flood.length.as_secs_f64() * f64::from(flood.per_second)) as usize;
+    let count = match flood.kind {
+        FloodKind::JunkSpends => JUNK_KEYS,
+        FloodKind::SelfPayments => (LANES as usize + payments).min(MAX_GROUND_KEYS),
+        FloodKind::Reads | FloodKind::Notes => 0,
+    };
+    let target = Target::of(roster);
+    (0..count).into_par_iter().map(|_| target.secret()).collect()
+}
+
 /// Runs one flood of the trace, and notes how much it really sent.
-pub fn pour(game: &Game, index: usize, cores: Option<CpuSet>) -> Result<()> {
+pub fn pour(game: &Game, index: usize, keys: Vec<SecretKey>, cores: Option<CpuSet>) -> Result<()> {
     let flood = game.trace.floods[index];
     let start = game.start + flood.at;
     let (mut driver, mut host) = game.fleet.connect(Side::Main)?;
@@ -102,10 +120,10 @@ pub fn pour(game: &Game, index: usize, cores: Option<CpuSet>) -> Result<()> {
             place.and_then(|place| genesis.output(place as u32)).expect("genesis pays every flood");
         driver.block_on(
             &mut host,
-            pay_self(client, target, (funds_secret(index), coin), flood, end),
+            pay_self(client, (target, RefCell::new(keys)), (funds_secret(index), coin), flood, end),
         )?
     } else {
-        let mut hose = Hose::new(game.fleet.network().id(), target, flood, start);
+        let mut hose = Hose::new(game.fleet.network().id(), target, keys, flood, start);
         while now() < end {
             driver.turn(&mut hose, POLL_PERIOD)?;
         }
@@ -129,16 +147,19 @@ fn transfer(network: NetworkId, input: Input, to: &[SecretKey]) -> Assembled {
     transaction.assemble(network).expect("the shares add up")
 }
 
+/// Where new keys must lie, and some that do.
+type Keys = (Target, RefCell<Vec<SecretKey>>);
 type Funds = (SecretKey, (Input, Origin));
 
 /// Pays a coin in equal shares to new keys in the cell. Returns the new coins once it is saved.
 async fn move_on(
     client: &Client,
-    target: &Target,
+    (target, ground): &Keys,
     (secret, (input, origin)): Funds,
     shares: u64,
 ) -> Vec<Funds> {
-    let secrets: Vec<SecretKey> = (0..shares).map(|_| target.secret()).collect();
+    let secrets: Vec<SecretKey> =
+        (0..shares).map(|_| ground.borrow_mut().pop().unwrap_or_else(|| target.secret())).collect();
     let assembled = transfer(client.network().id(), input, &secrets);
     let spend = assembled.spend(&secret, origin).expect("the key is the input");
     let mut backoff = client.backoff();
@@ -148,18 +169,17 @@ async fn move_on(
     secrets.into_iter().zip((0..).map_while(|index| assembled.output(index))).collect()
 }
 
-async fn pay_self(client: Client, target: Target, funds: Funds, flood: Flood, end: Time) -> u64 {
+async fn pay_self(client: Client, keys: Keys, funds: Funds, flood: Flood, end: Time) -> u64 {
     let (count, start) = (Cell::new(0), client.now());
     let lane = async |mut funds: Funds| {
         loop {
             let turn = count.replace(count.get() + 1);
             client.sleep_until(start + Duration::from_secs(turn) / flood.per_second.max(1)).await;
-            funds = move_on(&client, &target, funds, 1).await.remove(0);
+            funds = move_on(&client, &keys, funds, 1).await.remove(0);
         }
     };
-    let all = async {
-        join_all(move_on(&client, &target, funds, LANES).await.into_iter().map(lane)).await
-    };
+    let all =
+        async { join_all(move_on(&client, &keys, funds, LANES).await.into_iter().map(lane)).await };
     let _: Option<Vec<()>> = client.timeout(end - start, all).await;
     count.get().saturating_sub(LANES)
 }
@@ -177,9 +197,13 @@ struct Hose {
 }
 
 impl Hose {
-    fn new(network: NetworkId, target: Target, flood: Flood, start: Time) -> Self {
-        let count = if flood.kind == FloodKind::JunkSpends { JUNK_KEYS } else { 0 };
-        let keys = (0..count).map(|_| target.secret()).collect();
+    fn new(
+        network: NetworkId,
+        target: Target,
+        keys: Vec<SecretKey>,
+        flood: Flood,
+        start: Time,
+    ) -> Self {
         let inboxes = (0..INBOXES).map(|_| target.address()).collect();
         Self { network, target, flood, start, keys, inboxes, made: 0, outbox: Vec::new() }
     }

@@ -207,6 +207,8 @@ fn play(
     let ((near, near_errands), (far, far_errands)) = (unbounded(), unbounded());
     let (score, before) = (Mutex::new(Score::new(&trace)), fleet.usage()?);
     troupe.cue_all(|| Cue::Measure);
+    let flood_keys =
+        Vec::from_iter(trace.floods.iter().map(|it| flood::grind_keys(it, &fleet.roster())));
     let game = Arc::new(Game {
         probes: trace.double_spends.len().into(),
         trace,
@@ -238,8 +240,8 @@ fn play(
     });
     let witnesses = [(Side::Main, near_errands), (Side::Far, far_errands)]
         .map(|(side, errands)| spawn(&game, move |game| witness::serve(game, side, errands)));
-    let floods: Vec<_> = (0..game.trace.floods.len())
-        .map(|index| spawn(&game, move |game| flood::pour(&game, index, flood_cores)))
+    let floods: Vec<_> = (flood_keys.into_iter().enumerate())
+        .map(|(index, keys)| spawn(&game, move |game| flood::pour(&game, index, keys, flood_cores)))
         .collect();
 
     let mut director = Director::new(&game, args.beyond_premise, before);
