@@ -13,8 +13,9 @@ use thistle_protocol::{Network, Peer, Reply, Request, Time};
 
 use crate::exchange::Exchange;
 use crate::host::Shared;
-use crate::links::{Links, Mailbox};
+use crate::links::Links;
 use crate::lookup::Router;
+use crate::mailbox::Mailbox;
 use crate::routes::Routes;
 use crate::{Error, Report, RoutesError, Sleep, Task};
 

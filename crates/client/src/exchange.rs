@@ -16,8 +16,9 @@ use thistle_overlay::{Group, GroupId, Position, Zone};
 use thistle_protocol::{Peer, Reply, Request, Time, position_of};
 
 use crate::client::OpenCall;
-use crate::links::{Delivery, Lane, Mailbox};
+use crate::lane::Lane;
 use crate::lookup::is_plausible;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::{Client, Error, Sleep};
 
 /// The longest that an exchange without its quorum goes without looking for a newer route.
@@ -242,7 +243,7 @@ impl Exchange {
             // request just as its caller gave up.
             self.extend();
         } else if now >= self.deadline {
-            return Err(if Lane::of(&self.request) == Lane::Read {
+            return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable
             } else {
                 Error::Unknown

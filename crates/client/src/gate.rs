@@ -14,7 +14,7 @@ use futures_util::future::{Either, select};
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId};
 
-use crate::links::Lane;
+use crate::lane::Lane;
 use crate::pace::LONGEST_TIMEOUT;
 use crate::sync::Semaphore;
 use crate::{Client, Error};

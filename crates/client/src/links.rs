@@ -2,7 +2,6 @@
 //!
 //! Every step costs a lookup in a table, never a pass over the calls.
 
-use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -15,6 +14,8 @@ use thistle_overlay::{Group, GroupId, Peer};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
+use crate::lane::Lane;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::pace::{LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
 
 /// Idle links are forgotten when there are this many. They hold nothing but timing.
@@ -22,74 +23,6 @@ const SWEEP_AT_LINKS: usize = 16_384;
 
 /// A larger request may travel in fragments, which only a resend of the same bytes completes.
 const UNFRAGMENTED_BYTES: usize = 1300;
-
-/// Replies that one operation may have unread. Only a flood of them comes near it.
-const MAILBOX_REPLIES: usize = 4096;
-
-/// Requests that take alike long, and so share a timer and a window at each node.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Lane {
-    /// Apart from reads, or a backlog in one zone would keep all others from being found.
-    Lookup,
-    /// Answered from memory or disk.
-    Read,
-    /// Answered after an fsync.
-    Store,
-    /// Answered after a parent check and an fsync.
-    Write,
-    /// Held until another write is saved. In one window with it, these could keep that write out.
-    Wait,
-}
-
-impl Lane {
-    pub fn of(request: &Request) -> Self {
-        match request {
-            Request::Locate(_) => Self::Lookup,
-            Request::Write { wait_for_parents: true, .. } => Self::Wait,
-            Request::Write { .. } => Self::Write,
-            Request::Commit(_)
-            | Request::Burn(_)
-            | Request::Prepare { .. }
-            | Request::Accept { .. }
-            | Request::Post { .. }
-            | Request::Clear(_) => Self::Store,
-            _ => Self::Read,
-        }
-    }
-}
-
-pub(crate) struct Delivery {
-    pub call: u64,
-    pub group: GroupId,
-    pub reply: Reply,
-}
-
-/// Where the replies to one operation's calls wait for it.
-#[derive(Clone, Default)]
-pub(crate) struct Mailbox(Rc<RefCell<(VecDeque<Delivery>, Option<Waker>)>>);
-
-impl Mailbox {
-    fn deliver(&self, delivery: Delivery) {
-        let (replies, waker) = &mut *self.0.borrow_mut();
-        if replies.len() < MAILBOX_REPLIES {
-            replies.push_back(delivery);
-        }
-        if let Some(waker) = waker.take() {
-            waker.wake();
-        }
-    }
-
-    pub fn poll(&self, context: &Context<'_>) -> Poll<Delivery> {
-        let (replies, waker) = &mut *self.0.borrow_mut();
-        replies.pop_front().map_or_else(
-            || {
-                *waker = Some(context.waker().clone());
-                Poll::Pending
-            },
-            Poll::Ready,
-        )
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -125,15 +58,23 @@ struct Call {
     sends: u32,
     deferrals: u32,
     wanted_since: Time,
+    /// Orders calls of one age alike at all members.
+    serial: u64,
     /// What its last send said, if that got no reply.
     unanswered_waited_ms: Option<u32>,
+}
+
+impl Call {
+    fn was_sent(&self) -> bool {
+        self.sends > 0 || self.deferrals > 0
+    }
 }
 
 #[derive(Default)]
 struct Window {
     in_flight: usize,
-    /// May hold calls that have since been closed or answered.
-    queue: VecDeque<u64>,
+    /// Oldest first. May hold calls that have since been closed or answered.
+    queue: VecDeque<((Time, u64), u64)>,
 }
 
 struct Link {
@@ -156,8 +97,9 @@ pub(crate) struct Links {
     calls: HashMap<u64, Call>,
     links: HashMap<(PublicKey, Lane), Link>,
     sweep_at: usize,
+    opened: u64,
     timers: BTreeSet<(Time, u64)>,
-    round_trips: [RoundTrip; 5],
+    round_trips: [RoundTrip; Lane::COUNT],
     outbox: VecDeque<(Peer, Message)>,
     random: ChaCha8Rng,
     pub stats: Stats,
@@ -169,6 +111,7 @@ impl Links {
             calls: HashMap::new(),
             links: HashMap::new(),
             sweep_at: SWEEP_AT_LINKS,
+            opened: 0,
             timers: BTreeSet::new(),
             round_trips: Default::default(),
             outbox: VecDeque::new(),
@@ -204,7 +147,9 @@ impl Links {
             }
         };
         let (request, mailbox) = (Rc::clone(request), Some(mailbox.clone()));
+        self.opened += 1;
         let call = Call {
+            serial: self.opened,
             peer,
             lane,
             group,
@@ -300,17 +245,20 @@ impl Links {
 
     /// Whether the call has yet to be sent, behind others that its node is working through.
     pub fn awaits_its_turn(&self, now: Time, id: u64) -> bool {
-        self.calls.get(&id).filter(|call| call.sends == 0).is_some_and(|call| {
-            let heard_at =
-                self.links.get(&(call.peer.key, call.lane)).and_then(|link| link.heard_at);
-            heard_at.is_some_and(|heard_at| now - heard_at < LONGEST_TIMEOUT)
-        })
+        self.calls
+            .get(&id)
+            .filter(|call| call.state == State::Queued && call.sends == 0)
+            .is_some_and(|call| {
+                let heard_at =
+                    self.links.get(&(call.peer.key, call.lane)).and_then(|link| link.heard_at);
+                heard_at.is_some_and(|heard_at| now - heard_at < LONGEST_TIMEOUT)
+            })
     }
 
     pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
         let id = delivery.call;
         let Some(call) =
-            self.calls.get_mut(&id).filter(|call| call.peer.key == *from && call.sends > 0)
+            self.calls.get_mut(&id).filter(|call| call.peer.key == *from && call.was_sent())
         else {
             return;
         };
@@ -330,7 +278,7 @@ impl Links {
                 }
                 _ if is_first_send => {
                     link.heard_at = Some(now);
-                    link.pace.answered(now - sent_at, !link.has_room());
+                    link.pace.answered(sent_at, now, link.windows[0].in_flight);
                     self.round_trips[lane as usize].record(now - sent_at);
                 }
                 _ => link.heard_at = Some(now),
@@ -349,7 +297,8 @@ impl Links {
             self.timers.remove(&(due, id));
             let due = sent_at + busy_pause(call.deferrals);
             self.timers.insert((due, id));
-            (call.state, call.deferrals) = (State::Deferred { due }, call.deferrals + 1);
+            (call.state, call.deferrals) =
+                (State::Deferred { due }, call.deferrals.saturating_add(1));
             let link = self.link(link);
             link.pace.met_busy(sent_at, now, link.windows[0].in_flight);
         }
@@ -369,10 +318,12 @@ impl Links {
             match call.state {
                 State::Flying { sent_at, .. } => self.link(link).pace.timed_out(sent_at, now),
                 State::Deferred { .. } => {
+                    // The window may have shrunk, so it competes for its own place by age.
+                    let window = usize::from(call.sends > 1);
                     self.timers.pop_first();
-                    let earlier_sends = call.sends - 1;
-                    let wait = self.link(link).pace.timeout(earlier_sends);
-                    self.send(now, id, wait);
+                    self.link(link).windows[window].in_flight -= 1;
+                    self.calls.entry(id).and_modify(|call| call.sends -= 1);
+                    self.enqueue(now, id);
                     continue;
                 }
                 _ => {}
@@ -438,7 +389,10 @@ impl Links {
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.state = State::Queued;
         let (link, window) = ((call.peer.key, call.lane), usize::from(call.sends > 0));
-        self.link(link).windows[window].queue.push_back(id);
+        // Repeats take turns, or those to a stalled cell would be the oldest for ever.
+        let rank = if window == 0 { (call.wanted_since, call.serial) } else { (now, u64::MAX) };
+        let queue = &mut self.link(link).windows[window].queue;
+        queue.insert(queue.partition_point(|(other, _)| *other <= rank), (rank, id));
         self.fill(now, link, window);
     }
 
@@ -450,8 +404,10 @@ impl Links {
             if window.in_flight >= link.pace.window() {
                 return;
             }
-            let Some(id) = window.queue.pop_front() else { return };
-            let Some(call) = self.calls.get(&id).filter(|call| call.state == State::Queued) else {
+            let Some((_, id)) = window.queue.pop_front() else { return };
+            let is_here =
+                |call: &&Call| call.state == State::Queued && usize::from(call.sends > 0) == index;
+            let Some(call) = self.calls.get(&id).filter(is_here) else {
                 continue;
             };
             window.in_flight += 1;
@@ -471,8 +427,8 @@ impl Links {
         let (group, body) = (call.group, Request::clone(&call.request));
         self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, body }));
         self.stats.requests += 1;
-        self.stats.retransmissions += u64::from(call.sends > 0);
-        call.sends = call.sends.saturating_add(u32::from(call.state == State::Queued));
+        self.stats.retransmissions += u64::from(call.was_sent());
+        call.sends = call.sends.saturating_add(1);
         call.state = State::Flying { sent_at: now, due };
         call.unanswered_waited_ms = Some(waited_ms);
     }

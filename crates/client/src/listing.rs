@@ -15,7 +15,7 @@ use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_NOTES_TAKEN};
 use thistle_protocol::{Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
-use crate::links::Lane;
+use crate::lane::Lane;
 use crate::{Client, Error};
 
 /// Pages read from one member: a million notes. It bounds what a liar can make a client hold.

@@ -17,7 +17,8 @@ use thistle_protocol::limits::MAX_ZONE_SEATS;
 use thistle_protocol::{Peer, Reply, Request, position_of};
 
 use crate::client::OpenCall;
-use crate::links::{Delivery, Lane, Mailbox};
+use crate::lane::Lane;
+use crate::mailbox::{Delivery, Mailbox};
 use crate::routes::Routes;
 use crate::sync::Notify;
 use crate::{Client, Error};

@@ -22,10 +22,13 @@ const LARGEST_WINDOW: usize = 512;
 /// Silence may be mere loss, but a node that says it is busy may be shared by thousands of clients.
 const LEAST_BUSY_WINDOW: usize = 2;
 
+/// How long a window stays small after its node was last busy.
+const BUSY_MEMORY: Duration = Duration::from_secs(10);
+
 /// From a send that a busy node refused until the next. It grows by half with each refusal.
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(400);
 
-/// Timely replies that widen a full window by one.
+/// Timely replies that widen a well-used window by one.
 const REPLIES_PER_WIDENING: usize = 8;
 
 /// A smoothed round trip and its variation, as in RFC 6298.
@@ -91,10 +94,14 @@ impl Pace {
             .min(LONGEST_TIMEOUT)
     }
 
-    pub fn answered(&mut self, sample: Duration, is_full: bool) {
-        self.round_trip.record(sample);
+    pub fn answered(&mut self, sent_at: Time, now: Time, in_flight: usize) {
+        self.round_trip.record(now - sent_at);
+        if self.busy_at.take_if(|busy_at| now - *busy_at >= BUSY_MEMORY).is_some() {
+            self.window = self.window.max(FIRST_WINDOW);
+        }
         self.doublings = 0;
-        self.timely_replies += usize::from(is_full);
+        // Replies come in batches, and the window is filled again only after each.
+        self.timely_replies += usize::from(2 * in_flight >= self.window);
         if self.timely_replies == REPLIES_PER_WIDENING {
             self.timely_replies = 0;
             self.window = (self.window + 1).min(LARGEST_WINDOW);

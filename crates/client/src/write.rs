@@ -9,7 +9,7 @@ use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::{Acknowledgement, Certificate, Refusal, Reply, Request, Statement, Time};
 
 use crate::exchange::{Answer, Exchange};
-use crate::links::Lane;
+use crate::lane::Lane;
 use crate::tally::{Refusals, Tally};
 use crate::{Client, Error, Operation, Report};
 

@@ -27,8 +27,13 @@ const SUBNET_TURN_COST: u32 = 48 * SIGNED_COST;
 const PERIOD: Duration = Duration::from_millis(250);
 /// Subnets that have had about the same, to within this much, are equals. It is one payment's worth.
 const EQUAL_COST: u32 = 4 * SIGNED_COST;
-/// While half the room for writes is taken, a subnet that has had this much starts no more.
-const CROWDED_COST: u32 = 32 * SIGNED_COST;
+/// A subnet that has had this much starts no more writes while it is to blame for much junk, or
+/// while half the room for writes is taken.
+const RATIONED_COST: u32 = 32 * SIGNED_COST;
+/// A write whose parents fail has cost another group its reads for nothing. It takes this many
+/// other writes to make up for that. Blame halves each period.
+const BLAME_PER_JUNK: u32 = 8;
+const TOLERATED_BLAME: u32 = 32 * BLAME_PER_JUNK;
 /// A request that has not been reached by then is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -62,6 +67,7 @@ pub(crate) struct Backlog {
     is_behind: bool,
     /// What each subnet has had in this period.
     costs: HashMap<Subnet, u32>,
+    blame: HashMap<Subnet, u32>,
     /// More than one subnet was served in the last period.
     was_shared: bool,
     period_ends: Time,
@@ -97,6 +103,12 @@ impl Backlog {
         true
     }
 
+    /// Notes that the parents of a write from `subnet` have failed.
+    pub fn blame(&mut self, subnet: Subnet) {
+        let blame = self.blame.entry(subnet).or_default();
+        *blame = blame.saturating_add(BLAME_PER_JUNK);
+    }
+
     /// Passes one turn's requests to `serve`, and returns the askers who are to be refused.
     pub fn take_turn(
         &mut self,
@@ -105,6 +117,13 @@ impl Backlog {
         mut serve: impl FnMut(Asker, Request),
     ) -> Vec<Asker> {
         if self.period_ends <= now {
+            let periods =
+                ((now - self.period_ends).div_duration_f32(PERIOD) as u32).saturating_add(1);
+            self.blame.retain(|_, blame| {
+                *blame = blame.unbounded_shr(periods);
+                *blame > 0
+            });
+            self.blame.shrink_to_fit();
             (self.period_ends, self.was_shared) = (now + PERIOD, self.costs.len() > 1);
             self.costs = HashMap::default();
         }
@@ -119,9 +138,12 @@ impl Backlog {
         {
             let (had, mut cost) = (self.costs.entry(subnet).or_default(), 1);
             let is_write = matches!(request, Request::Write { .. });
-            if is_write && are_writes_crowded && *had >= CROWDED_COST {
+            let blame = self.blame.get_mut(&subnet).filter(|_| is_write);
+            let is_blamed = blame.as_deref().is_some_and(|blame| *blame > TOLERATED_BLAME);
+            if is_write && (are_writes_crowded || is_blamed) && *had >= RATIONED_COST {
                 refused.push(asker);
             } else {
+                blame.into_iter().for_each(|blame| *blame = blame.saturating_sub(1));
                 cost = cost_of(&request) + (bytes / BYTES_PER_COST) as u32;
                 serve(asker, request);
             }

@@ -111,6 +111,7 @@ impl Requests {
         spends: &mut Spends,
         inboxes: &mut Inboxes,
     ) -> Result {
+        spends.take_junk_senders().into_iter().for_each(|subnet| self.backlog.blame(subnet));
         while let Some((_, bytes, mut arrival)) =
             self.held.pop_front_if(|held| held.0 <= shared.now)
         {

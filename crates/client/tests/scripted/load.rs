@@ -180,3 +180,19 @@ fn stuck_payments_keep_others_out_for_only_a_while() {
         Duration::from_secs(3)
     );
 }
+
+#[test]
+fn a_window_that_busy_members_shrank_is_whole_again_once_they_are_calm() {
+    let (mut stage, ..) = warm();
+    for member in stage.members.values_mut() {
+        let mut is_busy = true;
+        member.lie(move |_, honest| match std::mem::take(&mut is_busy) {
+            true => vec![Reply::Refused(Refusal::Busy)],
+            false => honest,
+        });
+    }
+    stage.run(async |client| read_all(client, 1).await);
+    assert!(stage.timed(async |client| read_all(client, 20).await).1 > 4 * ROUND_TRIP);
+    stage.pass(Duration::from_secs(10));
+    assert_eq!(stage.timed(async |client| read_all(client, 100).await).1, 2 * ROUND_TRIP);
+}

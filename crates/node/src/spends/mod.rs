@@ -17,8 +17,8 @@ use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Certificate, CertificateError, Held, Message, Record, Refusal, Reply, SpendState, Time, Vote,
-    position_of,
+    Certificate, CertificateError, Held, Message, Record, Refusal, Reply, SpendState, Subnet, Time,
+    Vote, position_of,
 };
 use thistle_store::StoreError;
 
@@ -54,6 +54,9 @@ pub(crate) struct Spends {
     votes: Recent<Address, Votes>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
+    /// Who last sent each write, and the senders of those whose parents have just failed.
+    senders: Recent<Address, Subnet>,
+    junk_senders: Vec<Subnet>,
     herald: Herald,
     pub parents: ParentChecks,
 }
@@ -71,6 +74,8 @@ impl Spends {
             votes: Recent::new(REMEMBERED_VOTES),
             saved_tickets: Recent::new(REMEMBERED_TICKETS),
             held_checks: HeldChecks::default(),
+            senders: Recent::new(MAX_FLIGHTS),
+            junk_senders: Vec::new(),
             herald: Herald::default(),
             parents: ParentChecks::default(),
         };
@@ -95,6 +100,11 @@ impl Spends {
         self.flights.len()
     }
 
+    /// The sender of each write that its parents have failed since this was last asked.
+    pub fn take_junk_senders(&mut self) -> Vec<Subnet> {
+        std::mem::take(&mut self.junk_senders)
+    }
+
     /// Takes a write whose signature and sums are good.
     pub fn write(
         &mut self,
@@ -114,6 +124,7 @@ impl Spends {
             shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
             return Ok(());
         }
+        self.senders.insert(address, Subnet::of(&asker.peer));
         let mut flight = self.take_flight(&address);
         flight.join(shared, Some(asker), spend, checked, wait_for_parents);
         self.fly(shared, address, flight)
@@ -371,6 +382,11 @@ impl Spends {
         verdict: std::result::Result<(), Refusal>,
     ) -> Result {
         let mut flight = self.take_flight(&address);
+        if verdict.as_ref().is_err_and(Refusal::is_lasting) {
+            self.junk_senders.extend(self.senders.get(&address));
+        } else {
+            self.senders.remove(&address);
+        }
         let has_healed =
             flight.is_stranded(shared.now) && verdict != Err(Refusal::ParentUnreachable);
         flight.checked(shared, &address, check, verdict, PAUSE_PER_KEPT * self.kept.len() as u32);
@@ -386,6 +402,7 @@ impl Spends {
 
     pub fn age_votes(&mut self) {
         self.votes.age();
+        self.senders.age();
         self.forwards.age();
     }
 

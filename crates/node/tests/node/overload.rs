@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, position_of};
-use thistle_world::{Plan, Purse};
+use thistle_world::{Plan, Purse, Verdict};
 
 use crate::Scene;
 
@@ -56,12 +56,20 @@ fn a_crowd_of_clients_gets_nine_tenths_of_what_the_group_can_do() {
 }
 
 #[test]
-fn a_flood_of_junk_spends_beyond_the_groups_capacity_delays_an_honest_write_only_by_turns() {
+fn a_flood_of_junk_spends_is_rationed_and_delays_an_honest_write_only_by_turns() {
     let mut scene = slow_group(12);
     let (flooder, nodes) = (scene.world.add_client(), scene.world.nodes());
     // Its parent is never written.
     let unpaid = |name| scene.world.purse(0).pay(name).1.pay(0).0;
     let junk = Vec::from_iter((101..=2100).map(unpaid));
+    let checks = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&checks);
+    scene.world.filter(move |envelope| {
+        if matches!(envelope.message, Message::Request { body: Request::Check { .. }, .. }) {
+            counter.update(|count| count + 1);
+        }
+        Verdict::Pass
+    });
     for (round, spends) in junk.chunks(200).enumerate() {
         for spend in spends {
             let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
@@ -74,4 +82,6 @@ fn a_flood_of_junk_spends_beyond_the_groups_capacity_delays_an_honest_write_only
         let took = scene.world.now() - start;
         assert!(took < Duration::from_millis(150), "{took:?} in round {round}");
     }
+    // Each would have made seven members ask a whole group.
+    assert!(checks.get() < 500 * 7 * 6, "{}", checks.get());
 }

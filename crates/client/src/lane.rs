@@ -1,0 +1,40 @@
+//! The kinds of request.
+
+use thistle_protocol::Request;
+
+/// Requests that take alike long, and so share a timer and a window at each node.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Lane {
+    /// Apart from reads, or a backlog in one zone would keep all others from being found.
+    Lookup,
+    /// Answered from memory or disk.
+    Read,
+    /// Answered after an fsync.
+    Store,
+    /// Answered after a parent check and an fsync.
+    Write,
+    /// Held until another write is saved. In one window with it, these could keep that write out.
+    Wait,
+    /// Has a budget of its own at the node, so a busy answer says nothing about other requests.
+    Rationed,
+}
+
+impl Lane {
+    pub const COUNT: usize = Self::Rationed as usize + 1;
+
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Locate(_) => Self::Lookup,
+            Request::Write { wait_for_parents: true, .. } => Self::Wait,
+            Request::Write { .. } => Self::Write,
+            Request::Commit(_)
+            | Request::Burn(_)
+            | Request::Prepare { .. }
+            | Request::Accept { .. }
+            | Request::Post { .. }
+            | Request::Clear(_) => Self::Store,
+            Request::Scan { .. } | Request::Draw(_) | Request::Accuse(_) => Self::Rationed,
+            _ => Self::Read,
+        }
+    }
+}
