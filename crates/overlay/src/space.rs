@@ -135,6 +135,19 @@ impl Cell {
         self.mask.count_ones()
     }
 
+    /// The share of all positions that lie inside.
+    pub fn share(self) -> f64 {
+        1.0 / (1_u128 << self.fixed_bits()) as f64
+    }
+
+    /// The share of all positions that lie inside and below `position`.
+    pub fn share_below(self, position: Position) -> f64 {
+        // They agree with `position` down to some bit, which is 1 there and 0 in them.
+        let parting = (0..64).filter(|bit| (position.0 >> bit) & 1 == 1);
+        let lower = parting.map(|bit| Self::new(u64::MAX << bit, position.0 ^ (1 << bit)));
+        lower.filter_map(|cell| cell.intersection(self)).map(Self::share).sum()
+    }
+
     /// The longest prefix that holds the whole cell.
     pub fn prefix(self) -> Prefix {
         Prefix::of(self.first(), self.mask.leading_ones() as u8)

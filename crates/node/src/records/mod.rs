@@ -21,7 +21,6 @@ use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
 pub use self::cells::{plant, plant_sorted};
-pub(crate) use self::chunks::CHUNK_BYTES;
 use self::log::Log;
 use self::memo::Memo;
 use crate::Result;

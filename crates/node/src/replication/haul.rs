@@ -20,7 +20,7 @@ const MAJORITY_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a source is asked. The second answer fills the gaps that loss left in the first.
 const TRIES: u32 = 3;
 /// What storing an item costs in listed entries, and what checking its signature adds.
-const STORING_COST: usize = 4;
+const STORING_COST: usize = 6;
 const VERIFYING_COST: usize = 16;
 
 pub(super) enum Outcome {
@@ -111,6 +111,10 @@ impl Haul {
     /// The members that named `chunk`.
     pub fn holders(&self, chunk: Chunk) -> impl Iterator<Item = PublicKey> {
         self.words.iter().filter(move |(_, word)| *word == Some(chunk)).map(|(member, _)| *member)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.items.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
     pub fn unheard(&self) -> impl Iterator<Item = PublicKey> {

@@ -13,16 +13,11 @@ use thistle_protocol::replication::{Chunk, Key};
 use thistle_protocol::{Time, position_of};
 
 use super::haul::{Haul, Outcome};
+use super::schedule::Schedule;
 use super::window::Window;
 use crate::Result;
-use crate::pacer::Pacer;
-use crate::records::CHUNK_BYTES;
 use crate::shared::Shared;
 
-/// At this pace payments hardly notice, and ten million records take about three minutes.
-const GENTLE_BYTES_PER_S: u32 = 16 << 20;
-/// A repair that has lasted this long goes on as fast as the node's budget allows.
-const GENTLE_FOR: Duration = Duration::from_secs(240);
 /// Hauling stops at a chunk of which less than one item in this many was new.
 const LEAST_NEW_SHARE: usize = 8;
 /// It also stops at a range that has failed this often. The scans then copy that item by item.
@@ -62,6 +57,7 @@ impl Part {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Hauls {
     parts: BTreeMap<Cell, Part>,
     /// Running parts that wait for room in the window.
@@ -73,27 +69,10 @@ pub(super) struct Hauls {
     window: Window,
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
-    pace: Pacer,
-    /// When the first chunk was asked for, and the latest.
-    active: Option<(Time, Time)>,
+    schedule: Schedule,
+    active_at: Time,
     /// Some part has stopped since this was last taken.
     pub has_ended: bool,
-}
-
-impl Default for Hauls {
-    fn default() -> Self {
-        Self {
-            parts: BTreeMap::new(),
-            queue: VecDeque::new(),
-            under_way: Vec::new(),
-            stored: VecDeque::new(),
-            window: Window::default(),
-            passed: Vec::new(),
-            pace: Pacer::new(GENTLE_BYTES_PER_S),
-            active: None,
-            has_ended: false,
-        }
-    }
 }
 
 impl Hauls {
@@ -104,6 +83,7 @@ impl Hauls {
         if !part.is_running && !part.is_exhausted && (is_new || after > part.after) {
             (part.after, part.is_running, part.failures) = (after, true, 0);
             self.queue.push_back(cell);
+            self.schedule.plan(cell, after);
         }
         part.is_running
     }
@@ -141,8 +121,11 @@ impl Hauls {
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
     pub fn keep_to(&mut self, now: Time, held: &[Cell]) {
         let is_idle = self.queue.is_empty() && self.under_way.is_empty();
-        if is_idle && self.active.is_some_and(|(_, latest)| now - latest >= MEMORY) {
+        if is_idle && now - self.active_at >= MEMORY {
             *self = Self { has_ended: self.has_ended, ..Self::default() };
+        }
+        if is_idle {
+            self.schedule = Schedule::default();
         }
         let count = self.parts.len();
         self.parts.retain(|cell, _| cell.without(held.iter().copied()).is_empty());
@@ -186,10 +169,12 @@ impl Hauls {
             return Ok(false);
         };
         let (cell, mut haul) = self.under_way.remove(index);
+        let bytes = haul.bytes();
         let Some((new, total)) = haul.store(shared)? else {
             self.fail(shared, cell, &haul);
             return Ok(true);
         };
+        self.schedule.note_stored(&chunk, bytes);
         if new > 0 {
             *last_copied = shared.now;
         }
@@ -235,9 +220,9 @@ impl Hauls {
         for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
             self.fail(shared, cell, &haul);
         }
-        self.pace.begin_turn(shared.now);
+        self.schedule.pacer.begin_turn(shared.now);
         while self.has_room()
-            && self.pace.is_free(shared.now)
+            && self.schedule.pacer.is_free(shared.now)
             && let Some(cell) = self.queue.pop_front()
         {
             match self.next_haul(shared, cell) {
@@ -265,11 +250,10 @@ impl Hauls {
             let load = self.under_way.iter().filter(|(_, haul)| haul.source == **member).count();
             (self.passed.contains(member), !part.agreeing.contains(member), load)
         })?;
-        let first = self.active.map_or(shared.now, |(first, _)| first);
-        self.active = Some((first, shared.now));
+        self.active_at = shared.now;
         // A group that is short of a second member cannot wait.
-        if shared.now - first < GENTLE_FOR && members.len() + 1 >= size {
-            self.pace.charge(shared.now, CHUNK_BYTES);
+        if members.len() + 1 >= size {
+            self.schedule.note_asked(shared.now);
         }
         Some(Haul::start(shared, (cell, part.after), &members, source))
     }
@@ -280,7 +264,8 @@ impl Hauls {
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,
         };
-        let next = (self.has_room() && !self.queue.is_empty()).then(|| self.pace.free_at());
+        let next =
+            (self.has_room() && !self.queue.is_empty()).then(|| self.schedule.pacer.free_at());
         self.under_way.iter().map(due).chain(next).chain(self.has_ended.then_some(shared.now)).min()
     }
 }

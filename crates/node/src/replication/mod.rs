@@ -13,6 +13,7 @@ mod lane;
 mod link;
 mod page;
 mod scan;
+mod schedule;
 mod serve;
 mod sweep;
 mod window;

@@ -1,0 +1,95 @@
+//! Spreads a long copy over the time that it may take, since payments feel every byte a second.
+//!
+//! Addresses are hashes, so the first chunks tell how long the rest of the cells is.
+
+use std::time::Duration;
+
+use thistle_overlay::Cell;
+use thistle_protocol::replication::{Chunk, Key};
+use thistle_protocol::{Time, position_of};
+
+use crate::pacer::Pacer;
+
+/// With the time that it takes to notice a loss, this is within three minutes.
+const DURATION: Duration = Duration::from_secs(150);
+/// Payments do not notice this much, so a short copy need not wait.
+const LEAST_BYTES_PER_S: f64 = 4e6;
+const MICROS_PER_S: u32 = 1_000_000;
+
+pub(super) struct Schedule {
+    pub pacer: Pacer,
+    /// The share of all addresses that is to be copied, and the share that has been.
+    planned: f64,
+    covered: f64,
+    bytes: f64,
+    chunks: f64,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self {
+            pacer: Pacer::new(MICROS_PER_S),
+            planned: 0.0,
+            covered: 0.0,
+            bytes: 0.0,
+            chunks: 0.0,
+        }
+    }
+}
+
+impl Schedule {
+    pub fn plan(&mut self, cell: Cell, after: Option<Key>) {
+        self.planned += share(cell, after, None);
+    }
+
+    pub fn note_stored(&mut self, chunk: &Chunk, bytes: usize) {
+        self.covered += share(chunk.cell, chunk.after, chunk.through);
+        self.bytes += bytes as f64;
+        self.chunks += 1.0;
+    }
+
+    /// Puts the next chunk off, by the time that this one is due.
+    pub fn note_asked(&mut self, now: Time) {
+        if self.covered > 0.0 {
+            let on_time_s = DURATION.as_secs_f64() * self.covered / self.planned;
+            let each_s = on_time_s.min(self.bytes / LEAST_BYTES_PER_S) / self.chunks;
+            self.pacer.charge(now, (each_s * f64::from(MICROS_PER_S)) as usize);
+        }
+    }
+}
+
+fn share(cell: Cell, after: Option<Key>, through: Option<Key>) -> f64 {
+    let below = |key: Key| cell.share_below(position_of(&key.address));
+    through.map_or(cell.share(), below) - after.map_or(0.0, below)
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::Hash;
+    use thistle_money::Address;
+    use thistle_protocol::replication::Kind;
+
+    use super::*;
+
+    /// How long a copy of so many chunks of 50,000 bytes takes, if nothing else limits it.
+    fn seconds_for(chunks: u64) -> u64 {
+        let key = |number: u64| {
+            let mut bytes = [0; 32];
+            bytes[..8].copy_from_slice(&(u64::MAX / chunks * number).to_be_bytes());
+            Some(Key { address: Address(Hash(bytes)), kind: Kind::Spend })
+        };
+        let (mut schedule, cell) = (Schedule::default(), Cell::new(1 << 3, 0));
+        schedule.plan(cell, None);
+        for number in 0..chunks {
+            schedule.note_asked(schedule.pacer.free_at());
+            let (after, through, digest) = (key(number), key(number + 1), Hash([0; 32]));
+            schedule.note_stored(&Chunk { cell, after, through, digest }, 50_000);
+        }
+        (schedule.pacer.free_at() - Time(0)).as_secs_f64().round() as u64
+    }
+
+    #[test]
+    fn a_short_copy_goes_at_the_least_rate_and_no_long_one_is_late() {
+        assert_eq!([800, 20_000, 100_000].map(seconds_for), [10, 150, 150]);
+    }
+}
