@@ -146,19 +146,26 @@ fn two_members_with_one_story_neither_plant_nor_hide_anything_in_a_chunk() {
 
 /// In place of some records, two quick members hold `story` and the others hold `truth`.
 fn withstands(story: fn(Record) -> Option<Record>, truth: fn(Record) -> Option<Record>) {
-    let (mut world, nodes, addresses) = filled_with(1000, |node, number, record| match node {
+    let (mut world, nodes, addresses) = filled_with(2000, |node, number, record| match node {
         _ if number % 50 > 0 => Some(record),
         1 | 2 => story(record),
         _ => truth(record),
     });
     let liars = [nodes[1], nodes[2]];
-    world.filter(move |envelope| match liars.contains(&envelope.from) {
-        true => Verdict::Pass,
-        false => Verdict::Delay(Duration::from_millis(20)),
+    let has_told = Rc::new(Cell::new(false));
+    let tap = Rc::clone(&has_told);
+    world.filter(move |envelope| match &envelope.message {
+        _ if !liars.contains(&envelope.from) => Verdict::Delay(Duration::from_millis(20)),
+        Message::Replication(Copying::Answer { body: Answer::Chunk { items, .. }, .. }) => {
+            tap.set(tap.get() || items.is_some());
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
     });
     world.wipe(nodes[0]);
     world.settle();
     world.run_for(SOON);
+    assert!(has_told.get(), "the two were never asked for a chunk");
     for (number, address) in (0..).zip(addresses) {
         let old = old_spend(world.network().id(), number);
         let expected = if number % 50 > 0 { Some(old) } else { truth(old) };
