@@ -46,7 +46,7 @@ not worth a second protocol. The simulator then lost 454 of 61,068 tickets, in t
 shares went before the joiner opened the draw, or the dealers before the jury saw it. Worse, I taught the
 simulator to excuse that.
 
-Only the last of these was built. The others were rejected on paper.
+The last two of these were built. The others were rejected on paper.
 
 | Option | Why not |
 |---|---|
@@ -54,23 +54,19 @@ Only the last of these was built. The others were rejected on paper.
 | Pay first, and fix a draw afterwards by ballots among the members | It needs two phases with certificates, a replicated lock, and its own mark for fairness. After all that, a draw that may have been fixed must still be opened by its holders, so the window remains. It opens at 3 honest members in the place of 1. |
 | Re-share at each handover | The successors must agree on whose sub-shares to use, which is the consensus that handover avoids. And it must start before the ticket is saved, for draws that nobody has paid for. |
 | Members seat the joiner themselves, at once | It changes what a jury accepts, for a node that cannot answer at its address. A stalled jury still outlasts the dealers. |
-| The ticket holds its draw, and its group checks, opens and keeps it | Chosen. The rule against a second pick is the old one, a key's one saved spend. The saved mark already outlives every group, so it can carry the verdict on the dealers too. |
+| The ticket holds its draw, and its group checks, opens and keeps it | Built as `d032d6f`. A ticket that reached nobody and went stale had to be replaced, so the node key signed twice. I thought that harmless. The simulator's `honest_burn` failed on it in about one seed in 3,000, and was right. |
+| The same, but the ticket is fixed for good, and the draw is its child: a spend of nothing, by another key | Chosen. Only a key without money ever signs twice. The rule against a second pick is the old one, a key's one saved spend. The saved mark already outlives every group, so it can carry the verdict on the dealers too. |
 
-**A new kind of ticket, not a new digest.** Old nodes save any digest unchecked. Had the new ticket been told
+**A new kind of spend, not a new digest.** Old nodes save any digest unchecked. Had the draw been told
 apart only by its hash, one that was saved before an upgrade would have passed for checked.
 
-**Replacing a stale ticket is a second signature.** A joiner that died just after deciding cannot know whether its
-ticket left. If the draw is stale, no member will take that ticket, so the choice is between a sure loss and a
-small risk of a burn. Three things keep the risk small. The joiner does not send the stale ticket, since that would
-hand it to the present liars. It waits 15 s for a lone member's copy to spread. And a burn after the save no longer
-matters to a jury. Stale means 3 members replaced, not 1: with 1, any change of view during the write would have
-forced a second signature while liars held the first.
-
-The simulator's `honest_burn` rule fails on that second signature, about once in 3,000 seeds, and the rule is right.
-I left it as it is. The way out is to destroy the price with no draw, and to buy each draw with a dust coin at a key
-of its own. Holders would reveal only after reading that no other draw of that joiner is saved. Then no key signs twice.
-I did not build it: it loses the seat in the same cases, only without a burn, and a ticket would no longer cost
-exactly the price.
+**Replacing a stale draw is still a conflict.** A joiner that died just after deciding cannot know whether its
+draw left. If that is stale, no member will take it, so the choice is between a sure loss and a small risk that
+the two block each other. Three things keep the risk small. The joiner does not send the stale draw, since that would
+hand it to the present liars. It waits 15 s for a lone member's copy to spread. And a rival after the save does not
+matter to a jury. Stale means 3 members replaced, not 1: with 1, any change of view during the write would have
+forced a second draw while liars held the first. Moving the draw off the money's key keeps the promise about
+burns. It does not shrink the cases in which the seat is lost.
 
 **The members hold a leaver back, not the leaver itself.** At first a holder stayed until it had seen the admission
 with the group. Seed 1366 at `2edde98` lost a ticket to a holder that was cut off, never saw the ticket, and retired.
@@ -82,7 +78,7 @@ through a wallet derived from the node key would leave a note, at the cost of tw
 that the first wallet has decided and not yet written would still be made twice. A slot that names the payer stops
 both.
 
-**The cost** is about 6 KB for the ticket and 1.2 KB for the admission at 7 nodes, for good.
+**The cost** is one more write, and about 6 KB for the draw and 1.2 KB for the admission at 7 nodes, for good.
 
 One mutant, a ticket that holds another draw than it commits to, survived its script at first. The cheat asked for
 the same position as in its previous try, so the jurors went on with that case and never read the new admission.

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
-use thistle_money::{Input, OneTimeKey, Output, Source, Transaction};
+use thistle_money::{Effect, Input, OneTimeKey, Output, Source, Transaction};
 use thistle_store::StoreError;
 
 use crate::{
@@ -104,7 +104,8 @@ impl Walker {
         };
         let (tx, transaction) = match self.require(parent).await? {
             Some(Saved { tx, transaction: Some(transaction) })
-                if pays(transaction.outputs(), input) =>
+                if pays(transaction.outputs(), input)
+                    || input.is_of_draw() && matches!(transaction.effect, Effect::Ticket(_)) =>
             {
                 (tx, transaction)
             }

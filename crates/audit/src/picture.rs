@@ -173,7 +173,8 @@ fn describe(
         format!("{tx:.12}"),
         format!("{value}: {} in, {} out", transaction.inputs.len(), transaction.outputs().len()),
         match transaction.effect {
-            Effect::Ticket(_) | Effect::Draw(..) => "destroyed for a ticket".to_owned(),
+            Effect::Ticket(_) => "destroyed for a ticket".to_owned(),
+            Effect::Draw(..) => "the draw of a ticket".to_owned(),
             Effect::Pay(_) => format!("{} unspent", total(unspent)),
         },
     ];

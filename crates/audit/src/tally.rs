@@ -28,9 +28,8 @@ impl Walker {
                     Effect::Pay(outputs) => {
                         count_outputs(&cache, &inputs, &outputs, &entry.spent, audit)?
                     }
-                    Effect::Ticket(_) | Effect::Draw(..) => {
-                        add(&mut audit.tickets, inputs[0].amount)
-                    }
+                    Effect::Ticket(_) => add(&mut audit.tickets, inputs[0].amount),
+                    Effect::Draw(..) => {}
                 }
             }
         }

@@ -4,10 +4,10 @@ use std::{fmt, time::Duration};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
-use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, TxId};
-use thistle_protocol::{Peer, Refusal};
+use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Transaction, TxId};
+use thistle_protocol::Refusal;
 use thistle_store::Store;
-use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin};
+use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin, draw_secret, payment};
 use thistle_wallet::Wallet;
 
 use crate::{
@@ -22,10 +22,10 @@ use crate::{
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
 /// that much longer, as liars may have answered in the place of slow honest members.
 const GRACE: Duration = Duration::from_millis(400);
-/// The wait before a stale ticket is replaced. If any member has it, the others have copied it by
-/// then, and it is finished instead: a second signature would burn it.
+/// The wait before a stale draw is replaced. If any member has it, the others have copied it by
+/// then, and it is finished instead: with two, neither could be saved.
 const COPYING: Duration = Duration::from_secs(15);
-/// How long a burnt key is watched for a ticket that was saved first.
+/// How long a burnt key is watched for a spend that was saved first.
 const MARKING: Duration = Duration::from_secs(120);
 
 /// What a join is doing. A step is reported again each time it is retried.
@@ -33,9 +33,9 @@ const MARKING: Duration = Duration::from_secs(120);
 pub enum Step {
     /// The wallet pays the price to the node key.
     Paying,
-    /// The ticket's group deals and approves.
+    /// The drawing group deals and approves.
     Drawing,
-    /// The ticket is written, which destroys the price.
+    /// The ticket is written, which destroys the price, and then its draw.
     Buying,
     /// The group reveals the position.
     Opening,
@@ -90,7 +90,7 @@ struct Journey<'a> {
     report: &'a mut dyn FnMut(Step),
 }
 
-/// What the node key's address shows.
+/// What a key's address shows.
 enum Standing {
     Unsigned,
     Pending(TxId),
@@ -109,10 +109,10 @@ impl Journey<'_> {
             Some(
                 Progress::Funded(funds)
                 | Progress::OrderedDigest(funds, ..)
-                | Progress::OrderedWhole(funds, ..),
+                | Progress::OrderedApart(funds, ..),
             ) => funds,
             None => {
-                let standing = self.look(Step::Paying).await?;
+                let standing = self.look(self.key(), Step::Paying).await?;
                 let funds = match (self.orders.latest(), standing) {
                     (Some(order), _) => order.funds(),
                     (None, Standing::Unsigned) => fund().await?,
@@ -131,12 +131,12 @@ impl Journey<'_> {
         OneTimeKey(self.secret.public())
     }
 
-    /// Reads the key, and then the orders: whatever it had signed is then among them. The read
-    /// also brings the routes to the drawing group up to date.
-    async fn look(&mut self, step: Step) -> Result<Standing, JoinError> {
+    /// Reads `key`, and then the orders: whatever it had signed is then among them. The read
+    /// also brings the routes to its group up to date.
+    async fn look(&mut self, key: OneTimeKey, step: Step) -> Result<Standing, JoinError> {
         loop {
             (self.report)(step);
-            let Some(reading) = unless_final(self.client.read(self.key()).await)? else { continue };
+            let Some(reading) = unless_final(self.client.read(key).await)? else { continue };
             if self.orders.catch_up().await? {
                 let tx = |spend: Compact| spend.signed(self.client.network().id()).tx;
                 return Ok(match reading {
@@ -151,15 +151,25 @@ impl Journey<'_> {
         }
     }
 
-    /// Goes on from whatever the network shows, one step at a time.
+    /// Gets the ticket saved, and then opens its draw. Each round starts from what the network shows.
     async fn buy(&mut self, funds: &Funds) -> Result<Admission, JoinError> {
+        let (network, drawer) = (self.client.network().id(), draw_secret(self.secret));
+        let (draw_key, payment) =
+            (OneTimeKey(drawer.public()), payment(funds.coin, &drawer.public()));
+        let paid = payment.id(network).map_err(AdmissionError::Ticket)?;
         let (mut backoff, mut grace, mut step) = (self.client.backoff(), GRACE, Step::Drawing);
-        let (mut has_waited, mut burnt_since) = (false, None);
+        let (mut has_waited, mut burnt_since, mut is_paid) = (false, None, false);
         loop {
-            let standing = self.look(step).await?;
+            let key = if is_paid { draw_key } else { self.key() };
+            let standing = self.look(key, step).await?;
             let is_saved = matches!(standing, Standing::Saved(_));
+            let is_apart = self.orders.latest().is_some_and(|it| it.ticket.form == Form::Apart);
             let order = match standing {
-                Standing::Pending(tx) | Standing::Saved(tx) => {
+                Standing::Saved(tx) if tx == paid => {
+                    is_paid = true;
+                    continue;
+                }
+                Standing::Pending(tx) | Standing::Saved(tx) if tx != paid => {
                     self.orders.with_ticket(tx).ok_or(JoinError::KeyUsed)?
                 }
                 // A saved mark can take a while to reach enough members to show.
@@ -170,37 +180,38 @@ impl Journey<'_> {
                     backoff.wait().await;
                     continue;
                 }
-                Standing::Unsigned => {
-                    let Ok(Located { group, peers }) =
-                        self.client.locate(self.key().address()).await
-                    else {
-                        continue;
-                    };
-                    let quorum = self.client.network().quorum();
-                    match self.orders.latest() {
-                        Some(order) if order.ticket.draw.is_fresh(&group, quorum) => order,
-                        // A stale ticket is not sent: a liar could use it to burn the next one.
-                        Some(_) if !std::mem::replace(&mut has_waited, true) => {
-                            self.client.sleep(COPYING).await;
-                            continue;
-                        }
-                        _ => {
-                            if self.order_draw(funds, peers, grace).await? {
-                                has_waited = false;
-                            } else {
-                                grace += GRACE;
-                                backoff.wait().await;
-                            }
-                            continue;
-                        }
-                    }
+                // The order comes first, since it is how the node key alone finds the coin again.
+                _ if is_apart && !is_paid => {
+                    step = Step::Buying;
+                    (self.report)(step);
+                    is_paid = self.write(payment.clone(), self.secret, &funds.origin).await?;
+                    continue;
                 }
+                _ => match self.orders.latest() {
+                    Some(order) if self.is_fresh(order).await => order,
+                    // A stale draw is not sent: a liar could use it to block the next one.
+                    Some(_) if !std::mem::replace(&mut has_waited, true) => {
+                        self.client.sleep(COPYING).await;
+                        continue;
+                    }
+                    _ => {
+                        if self.order_draw(funds, draw_key, grace).await? {
+                            has_waited = false;
+                        } else {
+                            grace += GRACE;
+                            backoff.wait().await;
+                        }
+                        continue;
+                    }
+                },
             };
             step = Step::Buying;
-            if !is_saved {
-                (self.report)(step);
-            }
-            if is_saved || self.write(order).await? {
+            let (signer, origin) = match order.ticket.form {
+                Form::Digest => (self.secret, Ok(order.origin.clone())),
+                Form::Apart => (&drawer, order.ticket.draw_origin()),
+            };
+            let origin = origin.map_err(AdmissionError::Ticket)?;
+            if is_saved || self.write(order.ticket.transaction(network), signer, &origin).await? {
                 step = Step::Opening;
                 (self.report)(step);
                 if let Some(admission) = rounds::open(self.client, order).await {
@@ -212,29 +223,53 @@ impl Journey<'_> {
         }
     }
 
+    async fn is_fresh(&self, order: &Order) -> bool {
+        let (draw, quorum) = (&order.ticket.draw, self.client.network().quorum());
+        loop {
+            if let Ok(Located { group, .. }) =
+                self.client.locate(OneTimeKey(draw.key).address()).await
+            {
+                return draw.is_fresh(&group, quorum);
+            }
+        }
+    }
+
     /// Returns whether another order has been decided: this draw, or a rival's.
     async fn order_draw(
         &mut self,
         funds: &Funds,
-        holders: Vec<Peer>,
+        key: OneTimeKey,
         grace: Duration,
     ) -> Result<bool, JoinError> {
-        let Some(draw) = rounds::draw(self.client, self.key().0, &holders, grace).await else {
+        // The read brings the routes to the drawing group up to date.
+        let (Ok(_), Ok(Located { peers: holders, .. })) =
+            (self.client.read(key).await, self.client.locate(key.address()).await)
+        else {
             return Ok(false);
         };
-        let ticket = Ticket { draw, coin: funds.coin, form: Form::Whole };
+        let Some(draw) = rounds::draw(self.client, key.0, &holders, grace).await else {
+            return Ok(false);
+        };
+        let ticket = Ticket { draw, coin: funds.coin, form: Form::Apart };
         self.orders.propose(&Order { ticket, origin: funds.origin.clone(), holders }.encode()).await
     }
 
-    /// Returns whether the ticket is saved.
-    async fn write(&self, order: &Order) -> Result<bool, JoinError> {
-        let network = self.client.network().id();
-        let spend = (order.ticket.transaction(network).assemble(network))
-            .and_then(|ticket| ticket.spend(self.secret, order.origin.clone()))
+    /// Returns whether the transaction is saved.
+    async fn write(
+        &self,
+        transaction: Transaction,
+        signer: &SecretKey,
+        origin: &Origin,
+    ) -> Result<bool, JoinError> {
+        let spend = (transaction.assemble(self.client.network().id()))
+            .and_then(|assembled| assembled.spend(signer, origin.clone()))
             .map_err(AdmissionError::Ticket)?;
+        let is_draw = spend.inputs()[0].is_of_draw();
         match self.client.write(&spend).await {
             // The next look at the key tells what follows from these.
             Err(Error::Burnt(_) | Error::Refused(Refusal::UnfitDraw)) => Ok(false),
+            // The ticket's saved mark has yet to reach a majority of its group.
+            Err(Error::Refused(Refusal::ParentUnsaved)) if is_draw => Ok(false),
             result => Ok(unless_final(result)?.is_some()),
         }
     }

@@ -1,8 +1,8 @@
-//! Buying a seat: pay the price to the node's own key, agree on a draw, sign the ticket, open it.
+//! Buying a seat: pay the price to the node's own key, agree on a draw, sign the ticket and the draw, open it.
 //!
 //! [`join`] may be dropped or killed at any point and called again. The payment happens once
-//! (`paying`). The draw is decided in the overlay before its ticket is signed (`orders`). From then
-//! on the ticket's group needs no help, and keeps the result for as long as it takes.
+//! (`paying`). The draw is decided in the overlay before it is signed (`orders`). From then
+//! on the drawing group needs no help, and keeps the result for as long as it takes.
 
 mod error;
 mod journey;

@@ -1,4 +1,4 @@
-//! The draws that a node key may sign for, kept in the overlay so that the key alone finds them.
+//! The draws that a joiner may sign, kept in the overlay so that the node key alone finds them.
 //!
 //! Each lies in a slot of its own, and is decided before it is signed. There is a second only if
 //! the first went stale before any member had it.
@@ -24,6 +24,7 @@ impl<'a> Orders<'a> {
         self.decided.last()
     }
 
+    /// The order whose draw `tx` fixes.
     pub fn with_ticket(&self, tx: TxId) -> Option<&Order> {
         let network = self.client.network().id();
         self.decided.iter().find(|order| order.ticket.transaction(network).id(network) == Ok(tx))

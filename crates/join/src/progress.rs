@@ -33,7 +33,7 @@ impl Order {
     pub fn encode(&self) -> Vec<u8> {
         let variant = match self.ticket.form {
             Form::Digest => Progress::OrderedDigest,
-            Form::Whole => Progress::OrderedWhole,
+            Form::Apart => Progress::OrderedApart,
         };
         let progress = variant(self.funds(), self.ticket.draw.clone(), self.holders.clone());
         borsh::to_vec(&progress).expect("encoding into memory cannot fail")
@@ -42,7 +42,7 @@ impl Order {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (form, Funds { coin, origin }, draw, holders) = match borsh::from_slice(bytes).ok()? {
             Progress::OrderedDigest(funds, draw, holders) => (Form::Digest, funds, draw, holders),
-            Progress::OrderedWhole(funds, draw, holders) => (Form::Whole, funds, draw, holders),
+            Progress::OrderedApart(funds, draw, holders) => (Form::Apart, funds, draw, holders),
             Progress::Funded(_) | Progress::Admitted(_) => return None,
         };
         Some(Self { ticket: Ticket { draw, coin, form }, origin, holders })
@@ -56,7 +56,7 @@ pub(crate) enum Progress {
     Funded(Funds),
     OrderedDigest(Funds, Draw, Vec<Peer>),
     Admitted(Admission),
-    OrderedWhole(Funds, Draw, Vec<Peer>),
+    OrderedApart(Funds, Draw, Vec<Peer>),
 }
 
 impl Progress {
@@ -96,7 +96,7 @@ mod tests {
         let outputs = vec![Output { key: OneTimeKey(node), amount: Amount(3) }];
         let (coin, origin) = GenesisTree::new(Hash([1; 32]), outputs).unwrap().output(0).unwrap();
         let holders = vec![Peer { key: PublicKey([4; 32]), address: ([192, 0, 2, 1], 5).into() }];
-        let draw = Draw { node, dealings: Vec::new() };
+        let draw = Draw { key: node, dealings: Vec::new() };
         let mut order =
             Order { ticket: Ticket { draw, coin, form: Form::Digest }, origin, holders };
         let bytes = order.encode();
@@ -105,7 +105,7 @@ mod tests {
             "34e9f2a8cb67331a1a70714db498fe677bf5a53e899de504745e740db6a14201"
         );
         assert_eq!(Order::decode(&bytes).unwrap().encode(), bytes);
-        order.ticket.form = Form::Whole;
+        order.ticket.form = Form::Apart;
         assert_eq!(order.encode(), [&[3], &bytes[1..]].concat());
         assert_eq!(Order::decode(&order.encode()).unwrap().ticket, order.ticket);
     }

@@ -52,17 +52,17 @@ async fn gather(
 /// outlives any `f` of its dealers.
 pub(crate) async fn draw(
     client: &Client,
-    node: PublicKey,
+    key: PublicKey,
     group: &[Peer],
     grace: Duration,
 ) -> Option<Draw> {
     let (network, quorum) = (client.network().id(), client.network().quorum());
     let keys: Vec<PublicKey> = group.iter().map(|peer| peer.key).collect();
     let mut dealings = Vec::new();
-    gather(client, group, DrawRequest::Deal { node }, grace, |member, reply| {
+    gather(client, group, DrawRequest::Deal { key }, grace, |member, reply| {
         if let DrawReply::Dealt(dealing) = reply
             && dealing.dealer == *member
-            && dealing.is_well_formed(network, quorum, &node, &keys)
+            && dealing.is_well_formed(network, quorum, &key, &keys)
         {
             dealings.push(dealing);
         }
@@ -74,7 +74,7 @@ pub(crate) async fn draw(
     }
 
     let mut approvals = vec![0; dealings.len()];
-    let request = DrawRequest::Approve(Draw { node, dealings: dealings.clone() });
+    let request = DrawRequest::Approve(Draw { key, dealings: dealings.clone() });
     gather(client, group, request, grace, |_, reply| {
         if let DrawReply::Approved(verdicts) = reply {
             approvals
@@ -88,12 +88,12 @@ pub(crate) async fn draw(
     let approved =
         dealings.into_iter().zip(approvals).filter(|(_, count)| *count >= quorum.majority());
     let dealings: Vec<_> = approved.map(|(dealing, _)| dealing).collect();
-    (dealings.len() >= quorum.majority()).then_some(Draw { node, dealings })
+    (dealings.len() >= quorum.majority()).then_some(Draw { key, dealings })
 }
 
 /// Gets a saved ticket's admission from its group, or else from the shares of its holders.
 pub(crate) async fn open(client: &Client, order: &Order) -> Option<Admission> {
-    let (network, address) = (client.network(), Address::of(&order.ticket.draw.node));
+    let (network, address) = (client.network(), Address::of(&order.ticket.draw.key));
     let mut peers = client.locate(address).await.map(|group| group.peers).unwrap_or_default();
     let nearby = client.zone(address).await.map(|zone| zone.seats).unwrap_or_default();
     for holder in &order.holders {

@@ -56,4 +56,7 @@ pub enum SpendError {
     /// Too many hints.
     #[error("a spend may list at most {MAX_SHORTCUTS} shortcuts, and no trail")]
     TooManyHints,
+    /// A draw that would move money.
+    #[error("a draw must have one worthless input, whose source is its ticket")]
+    DrawInput,
 }

@@ -42,6 +42,28 @@ impl Origin {
         Ok(Some((summary.id(genesis.id()), summary.keys.clone())))
     }
 
+    /// The origin of [`Input::of_draw`].
+    pub fn of_draw(ticket: Summary) -> Self {
+        Self { summary: Some(ticket), proof: Proof(Vec::new()), trail: Trail::default() }
+    }
+
+    /// [`Origin::check`] for the input of a draw. It is apart, so that no coin can have such an origin.
+    pub(crate) fn check_draw(
+        &self,
+        input: &Input,
+        genesis: &Genesis,
+    ) -> Result<Parents, SpendError> {
+        match &self.summary {
+            _ if self.source() != Some(input.source) => Err(SpendError::UnrelatedOrigin),
+            Some(ticket @ Summary { keys, outcome: Outcome::Ticket(_), .. })
+                if keys.len() == 1 && self.proof.0.is_empty() =>
+            {
+                Ok((ticket.id(genesis.id()), keys.clone()))
+            }
+            _ => Err(SpendError::FalseProof),
+        }
+    }
+
     /// How inputs name this origin. `None` if its summary has no inputs, which is never valid.
     pub fn source(&self) -> Option<Source> {
         match &self.summary {

@@ -140,7 +140,10 @@ impl Spend {
         if (position == 0) != matches!(self.body, Body::Lead(_)) {
             return Err(SpendError::MisplacedOutputs);
         }
-        let parents = self.origin.check(&self.inputs()[position], genesis)?;
+        let parents = match &self.inputs()[position] {
+            input if input.is_of_draw() => Some(self.origin.check_draw(input, genesis)?),
+            input => self.origin.check(input, genesis)?,
+        };
         Ok(Checked { signed, parents })
     }
 

@@ -53,7 +53,8 @@ pub enum Effect {
     Pay(Vec<Output>),
     /// Destroys the single input, to buy the seat that this digest describes.
     Ticket(Hash),
-    /// The same, with the draw itself beside its digest, so that the group can check and open it.
+    /// Moves no money: it fixes the draw of a ticket, by its digest and its bytes. Its one input is
+    /// [`Input::of_draw`], so its parent is that ticket.
     Draw(Hash, Box<[u8]>),
 }
 
@@ -101,6 +102,16 @@ pub struct Summary {
 }
 
 impl Input {
+    /// The worthless input with which `key` signs the draw of the ticket that `payer` signed.
+    pub fn of_draw(key: OneTimeKey, payer: OneTimeKey) -> Input {
+        Input { key, source: Source::Lead(payer), index: 0, amount: Amount::ZERO }
+    }
+
+    /// Whether it has the form of [`Input::of_draw`].
+    pub fn is_of_draw(&self) -> bool {
+        matches!(self.source, Source::Lead(payer) if *self == Self::of_draw(self.key, payer))
+    }
+
     /// The output that this claims to be.
     pub fn output(&self) -> Output {
         Output { key: self.key, amount: self.amount }
@@ -115,7 +126,7 @@ impl Output {
 }
 
 impl Transaction {
-    /// The outputs. A ticket has none.
+    /// The outputs. A ticket or a draw has none.
     pub fn outputs(&self) -> &[Output] {
         match &self.effect {
             Effect::Pay(outputs) => outputs,
@@ -153,7 +164,11 @@ impl Summary {
     pub fn new(inputs: &[Input], outcome: Outcome) -> Result<Summary, SpendError> {
         let keys: Vec<OneTimeKey> = inputs.iter().map(|input| input.key).collect();
         check_input_keys(&keys)?;
-        if inputs.iter().any(|input| input.amount == Amount::ZERO) {
+        let is_draw = matches!(outcome, Outcome::Draw(_));
+        if is_draw && !matches!(inputs, [input] if input.is_of_draw()) {
+            return Err(SpendError::DrawInput);
+        }
+        if !is_draw && inputs.iter().any(|input| input.amount == Amount::ZERO) {
             return Err(SpendError::ZeroAmount);
         }
         let sum = Amount::checked_sum(inputs.iter().map(|input| input.amount))
@@ -162,9 +177,7 @@ impl Summary {
             Outcome::Pay(root) if root.sum != sum => {
                 Err(SpendError::Unbalanced { inputs: sum, outputs: root.sum })
             }
-            Outcome::Ticket(_) | Outcome::Draw(_) if inputs.len() != 1 => {
-                Err(SpendError::TicketInputs)
-            }
+            Outcome::Ticket(_) if inputs.len() != 1 => Err(SpendError::TicketInputs),
             _ => Ok(Summary { keys, inputs: hash("thistle/inputs", inputs), outcome }),
         }
     }

@@ -93,7 +93,7 @@ impl Samples {
             Request::Take { pass, ids: vec![NoteId([2; 16])] },
             Request::Clear(Box::new(self.clearance.clone())),
             Request::Payout,
-            Request::Draw(Box::new(DrawRequest::Deal { node: owner })),
+            Request::Draw(Box::new(DrawRequest::Deal { key: owner })),
             Request::Scan {
                 prefix: Prefix::of(Position(u64::MAX), 3),
                 after: Some(address),

@@ -4,10 +4,16 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, Signature, hash, verify_batch};
-use thistle_money::{Address, Amount, Genesis, Input, Outcome, SpendError, Summary, TxId};
+use thistle_money::{
+    Address, Amount, Genesis, Input, OneTimeKey, Outcome, SpendError, Summary, TxId,
+};
 use thistle_overlay::{Position, Quorum};
 
-use crate::{Share, dealing::signed_digest, ticket::draw_digest};
+use crate::{
+    Share,
+    dealing::signed_digest,
+    ticket::{draw_digest, record_digest},
+};
 
 /// A ticket with its draw opened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,17 +22,17 @@ pub struct Admission {
     pub node: PublicKey,
     pub(crate) coin: Input,
     pub(crate) dealings: Vec<Revealed>,
-    /// Stands for the draw that the ticket holds, if it holds one.
-    pub(crate) draw_hash: Option<Hash>,
+    /// If the draw has a record of its own: its key, and the hash of its bytes.
+    pub(crate) record: Option<(PublicKey, Hash)>,
 }
 
-/// Release 0.1.0 stored admissions without a `draw_hash` or a version. An empty list of dealings,
+/// Release 0.1.0 stored admissions without a `record` or a version. An empty list of dealings,
 /// which was never valid, marks the longer format.
 impl BorshSerialize for Admission {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.node, self.coin).serialize(writer)?;
-        if let Some(draw_hash) = self.draw_hash {
-            (Vec::<Revealed>::new(), draw_hash).serialize(writer)?;
+        if let Some(record) = self.record {
+            (Vec::<Revealed>::new(), record).serialize(writer)?;
         }
         self.dealings.serialize(writer)
     }
@@ -36,10 +42,10 @@ impl BorshDeserialize for Admission {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (node, coin, dealings): (_, _, Vec<_>) = BorshDeserialize::deserialize_reader(reader)?;
         if !dealings.is_empty() {
-            return Ok(Self { node, coin, dealings, draw_hash: None });
+            return Ok(Self { node, coin, dealings, record: None });
         }
-        let (draw_hash, dealings) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { node, coin, dealings, draw_hash: Some(draw_hash) })
+        let (record, dealings) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { node, coin, dealings, record: Some(record) })
     }
 }
 
@@ -61,13 +67,13 @@ pub(crate) struct Revealed {
 pub struct Admitted {
     /// The place that was drawn.
     pub position: Position,
-    /// Where the ticket's spend is kept.
+    /// Where the draw is fixed.
     pub address: Address,
-    /// The ticket.
+    /// The transaction that fixes it.
     pub tx: TxId,
     /// Distinct keys, from `f+1` to `3f+1` of them.
     pub dealers: Vec<PublicKey>,
-    /// The ticket holds its draw, so the members that saved it have checked the dealers.
+    /// The draw has its own record, so those who saved it have checked the dealers and the payment.
     pub is_vetted: bool,
 }
 
@@ -128,9 +134,9 @@ impl Admission {
         {
             return Err(AdmissionError::Dealers);
         }
-        let network = genesis.id();
+        let (network, draw_key) = (genesis.id(), self.record.map_or(self.node, |(key, _)| key));
         let signed = |Revealed { dealer, secret, body, signature }: &Revealed| {
-            let digest = signed_digest(network, &self.node, dealer, &secret.commitment()?, body);
+            let digest = signed_digest(network, &draw_key, dealer, &secret.commitment()?, body);
             Some((*dealer, digest, *signature))
         };
         let signed: Option<Vec<_>> = self.dealings.iter().map(signed).collect();
@@ -138,14 +144,19 @@ impl Admission {
             .filter(|signed| !verify_batch(signed).contains(&false))
             .ok_or(AdmissionError::FalseSecret)?;
         let digest = draw_digest(signed.iter().map(|(_, digest, _)| *digest));
-        let outcome =
-            self.draw_hash.map_or(Outcome::Ticket(digest), |draw| Outcome::of_draw(digest, draw));
+        let (input, outcome) = match self.record {
+            None => (self.coin, Outcome::Ticket(digest)),
+            Some((key, bytes)) => (
+                Input::of_draw(OneTimeKey(key), self.coin.key),
+                Outcome::of_draw(record_digest(self.coin, digest), bytes),
+            ),
+        };
         Ok(Admitted {
             position: self.position(),
-            address: self.coin.key.address(),
-            tx: Summary::new(&[self.coin], outcome)?.id(network),
+            address: input.key.address(),
+            tx: Summary::new(&[input], outcome)?.id(network),
             dealers,
-            is_vetted: self.draw_hash.is_some(),
+            is_vetted: self.record.is_some(),
         })
     }
 }

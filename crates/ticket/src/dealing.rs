@@ -21,24 +21,24 @@ pub struct Dealing {
     pub commitments: Vec<Commitment>,
     /// Each holder, in key order, with its share encrypted to it.
     pub shares: Vec<(PublicKey, SealedShare)>,
-    /// The dealer's signature of all this, the network and the joiner's key.
+    /// The dealer's signature of all this, the network and the draw's key.
     pub signature: Signature,
 }
 
 /// What a dealer signs. `body` stands for the commitments and shares, which an admission leaves out.
 pub(crate) fn signed_digest(
     network: NetworkId,
-    node: &PublicKey,
+    draw_key: &PublicKey,
     dealer: &PublicKey,
     secret: &Commitment,
     body: &Hash,
 ) -> Hash {
-    hash("thistle/draw/dealing/1", &(network, node, dealer, secret, body))
+    hash("thistle/draw/dealing/1", &(network, draw_key, dealer, secret, body))
 }
 
-/// The joiner's key is part of it, so that a share cannot be opened by a ticket for another key.
-fn share_key(network: NetworkId, node: &PublicKey, dealer: &PublicKey, shared: &Hash) -> Hash {
-    hash("thistle/draw/share", &(network, node, dealer, shared))
+/// The draw's key is part of it, so that a share cannot be opened by a ticket for another key.
+fn share_key(network: NetworkId, draw_key: &PublicKey, dealer: &PublicKey, shared: &Hash) -> Hash {
+    hash("thistle/draw/share", &(network, draw_key, dealer, shared))
 }
 
 fn sorted(group: &[PublicKey]) -> Vec<PublicKey> {
@@ -53,17 +53,17 @@ impl Dealing {
         secret: &SecretKey,
         network: NetworkId,
         quorum: Quorum,
-        node: &PublicKey,
+        draw_key: &PublicKey,
         group: &[PublicKey],
     ) -> Self {
         let (dealer, holders) = (secret.public(), sorted(group));
         // With another group comes another secret: the liars of two groups must not pool shares.
-        let seed = secret.derive("thistle/draw/polynomial", &(network, node, &holders));
+        let seed = secret.derive("thistle/draw/polynomial", &(network, draw_key, &holders));
         let polynomial = Polynomial::derive(&seed, quorum.witnesses());
         let seal = |(index, holder): (usize, PublicKey)| {
             // A holder whose key is unusable gets no share, and counts as one of the faulty.
             let sealed = secret.shared(&holder).and_then(|shared| {
-                let key = share_key(network, node, &dealer, &shared);
+                let key = share_key(network, draw_key, &dealer, &shared);
                 sealed::seal(&key, &polynomial.share(index).0).try_into().ok()
             });
             (holder, sealed.unwrap_or([0; _]))
@@ -71,23 +71,23 @@ impl Dealing {
         let shares = holders.into_iter().enumerate().map(seal).collect();
         let commitments = polynomial.commitments();
         let mut dealing = Self { dealer, commitments, shares, signature: Signature([0; 64]) };
-        dealing.signature = secret.sign(&dealing.digest(network, node));
+        dealing.signature = secret.sign(&dealing.digest(network, draw_key));
         dealing
     }
 
-    /// Whether a member of `group` dealt this, to that group, for `node`. Only its holder can tell
+    /// Whether a member of `group` dealt this, to that group, for `draw_key`. Only its holder can tell
     /// whether a share is good.
     pub fn is_well_formed(
         &self,
         network: NetworkId,
         quorum: Quorum,
-        node: &PublicKey,
+        draw_key: &PublicKey,
         group: &[PublicKey],
     ) -> bool {
         self.has_shape(quorum)
             && self.holders().eq(sorted(group))
             && group.contains(&self.dealer)
-            && self.dealer.verify(&self.digest(network, node), &self.signature)
+            && self.dealer.verify(&self.digest(network, draw_key), &self.signature)
     }
 
     pub(crate) fn has_shape(&self, quorum: Quorum) -> bool {
@@ -106,9 +106,9 @@ impl Dealing {
         hash("thistle/draw/body", &(&self.commitments, &self.shares))
     }
 
-    pub(crate) fn digest(&self, network: NetworkId, node: &PublicKey) -> Hash {
+    pub(crate) fn digest(&self, network: NetworkId, draw_key: &PublicKey) -> Hash {
         let secret = self.commitments.first().copied().unwrap_or_default();
-        signed_digest(network, node, &self.dealer, &secret, &self.body())
+        signed_digest(network, draw_key, &self.dealer, &secret, &self.body())
     }
 
     /// The share of the owner of `secret`, if it has one that matches the commitments.
@@ -116,10 +116,10 @@ impl Dealing {
         &self,
         secret: &SecretKey,
         network: NetworkId,
-        node: &PublicKey,
+        draw_key: &PublicKey,
     ) -> Option<Share> {
         let index = self.index_of(&secret.public())?;
-        let key = share_key(network, node, &self.dealer, &secret.shared(&self.dealer)?);
+        let key = share_key(network, draw_key, &self.dealer, &secret.shared(&self.dealer)?);
         let share = Share(sealed::open(&key, &self.shares[index].1)?.try_into().ok()?);
         share.matches(index, &self.commitments).then_some(share)
     }

@@ -11,12 +11,13 @@ use crate::{
     Admission, Dealing, DrawReply, Form, Share, Ticket, admission::Revealed, sharing::recover,
 };
 
-/// The dealings that one node key's ticket commits to.
+/// The dealings that decide one node's position.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Draw {
-    /// The joiner.
-    pub node: PublicKey,
-    /// From distinct dealers. `f+1` of them must be in the group that saves the ticket, so taking
+    /// The key that signs for it, and at whose address it is made. In release 0.1.0 that was the
+    /// node key.
+    pub key: PublicKey,
+    /// From distinct dealers. `f+1` of them must be in the group that saves the draw, so taking
     /// more lets the draw outlive some of its dealers.
     pub dealings: Vec<Dealing>,
 }
@@ -95,8 +96,8 @@ impl Opening {
         };
         let Ticket { draw, coin, form } = &self.ticket;
         let dealings = draw.dealings.iter().zip(&self.shares).map(open).collect::<Option<_>>()?;
-        let draw_hash =
-            (*form == Form::Whole).then(|| Outcome::hash_draw(&self.ticket.dealing_bytes()));
-        Some(Admission { node: draw.node, coin: *coin, dealings, draw_hash })
+        let record =
+            (*form == Form::Apart).then(|| (draw.key, Outcome::hash_draw(&self.ticket.bytes())));
+        Some(Admission { node: coin.key.0, coin: *coin, dealings, record })
     }
 }

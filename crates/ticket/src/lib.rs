@@ -1,17 +1,18 @@
 //! The draw that gives a paying node a position which it can neither predict nor pick.
 //!
-//! It is run by the group at the address of the joiner's node key:
+//! It is run by the group at the address of the joiner's [`draw_secret`]:
 //!
 //! 1. **Deal.** Each member shares a secret among the group, so that any `f+1` can recover it.
 //! 2. **Approve.** Each member says which [`Dealing`]s gave it a good share. The joiner keeps those
 //!    that `2f+1` approve, as its [`Draw`]: `f` faulty members cannot stop them from opening.
-//! 3. **Pay.** The node key signs a [`Ticket`] that holds the draw and destroys the price. Members
-//!    vote for it only if the draw is fair.
-//! 4. **Reveal.** A member that knows the ticket is saved gives up its shares. Each member collects
+//! 3. **Pay.** The node key signs the [`payment`], which destroys the price and names the draw's key.
+//! 4. **Fix.** That key signs the draw, as a spend that holds no money: see [`Ticket`]. Members vote
+//!    for it only if it is paid for and fair.
+//! 5. **Reveal.** A member that knows the draw is saved gives up its shares. Each member collects
 //!    them in an [`Opening`], and keeps the [`Admission`]. The position is a hash of the secrets.
 //!
-//! A key has at most one saved spend, so it has at most one position. Members keep no state for a
-//! draw that is not paid for: see [`answer`].
+//! A key has at most one saved spend, so a payment has at most one position. Members keep no state
+//! for a draw that is not paid for: see [`answer`].
 
 mod admission;
 mod dealing;
@@ -25,4 +26,4 @@ pub use dealing::Dealing;
 pub use draw::{Draw, Opening};
 pub use member::{DrawRefusal, DrawReply, DrawRequest, Member, answer};
 pub use sharing::Share;
-pub use ticket::{Form, Ticket};
+pub use ticket::{Form, Ticket, draw_secret, payment};

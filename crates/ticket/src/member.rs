@@ -7,17 +7,17 @@ use thistle_overlay::Quorum;
 
 use crate::{Admission, Dealing, Draw, Share, Ticket};
 
-/// What a joiner asks of the group at its node key's address.
+/// What a joiner asks of the group at its draw key's address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DrawRequest {
     /// Asks for the member's dealing.
     Deal {
-        /// The joiner.
-        node: PublicKey,
+        /// The draw's key.
+        key: PublicKey,
     },
     /// Asks which of these dealings give the member a good share.
     Approve(Draw),
-    /// Asks for the member's shares, now that the ticket is saved.
+    /// Asks for the member's shares, now that the draw is saved.
     Reveal(Ticket),
 }
 
@@ -45,11 +45,11 @@ pub enum DrawRefusal {
     /// The draw is larger than any real one.
     #[error("the draw does not fit this network's group size")]
     Malformed,
-    /// It knows no saved spend of the node key.
-    #[error("this node does not know the ticket to be saved; finish writing it, then ask again")]
+    /// It knows no saved spend of the draw's key.
+    #[error("this node does not know the draw to be saved; finish writing it, then ask again")]
     NotSaved,
-    /// The saved spend of the node key is not the ticket for this draw.
-    #[error("the node key was spent on something other than this draw")]
+    /// The saved spend of the draw's key fixes another draw.
+    #[error("the key was spent on something other than this draw")]
     OtherTicket,
 }
 
@@ -65,16 +65,16 @@ pub struct Member<'a> {
     /// The group there, by the node's own roster, in any order.
     pub group: &'a [PublicKey],
     /// The transaction that the node knows to be *saved* there. A pending one will not do: the
-    /// joiner could learn its position, and then sign another ticket.
+    /// joiner could learn its position, and then sign another draw.
     pub saved: Option<TxId>,
 }
 
 impl DrawRequest {
-    /// The address of the joiner's node key, where its ticket is kept.
+    /// Where the draw is kept.
     pub fn address(&self) -> Address {
         match self {
-            Self::Deal { node } => Address::of(node),
-            Self::Approve(draw) | Self::Reveal(Ticket { draw, .. }) => Address::of(&draw.node),
+            Self::Deal { key } => Address::of(key),
+            Self::Approve(draw) | Self::Reveal(Ticket { draw, .. }) => Address::of(&draw.key),
         }
     }
 }
@@ -83,8 +83,8 @@ impl DrawRequest {
 pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
     let &Member { secret, network, quorum, group, saved } = member;
     let reply = match request {
-        DrawRequest::Deal { node } if group.contains(&secret.public()) => {
-            Ok(DrawReply::Dealt(Dealing::new(secret, network, quorum, node, group)))
+        DrawRequest::Deal { key } if group.contains(&secret.public()) => {
+            Ok(DrawReply::Dealt(Dealing::new(secret, network, quorum, key, group)))
         }
         DrawRequest::Deal { .. } => Err(DrawRefusal::NotInGroup),
         DrawRequest::Approve(draw) => shares(draw, member)
@@ -101,9 +101,9 @@ pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
 }
 
 fn shares(draw: &Draw, member: &Member) -> Result<Vec<Option<Share>>, DrawRefusal> {
-    let Draw { node, dealings } = draw;
+    let Draw { key, dealings } = draw;
     if !draw.has_shape(member.quorum) {
         return Err(DrawRefusal::Malformed);
     }
-    Ok(dealings.iter().map(|dealing| dealing.open(member.secret, member.network, node)).collect())
+    Ok(dealings.iter().map(|dealing| dealing.open(member.secret, member.network, key)).collect())
 }

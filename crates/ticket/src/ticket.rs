@@ -1,19 +1,21 @@
-//! The transaction that destroys the price, and the rules by which its group takes it.
+//! The ticket that destroys the price, the record of its draw, and the rules by which a group takes that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, Effect, Input, NetworkId, Transaction};
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
+use thistle_money::{
+    Amount, Effect, Input, NetworkId, OneTimeKey, Origin, SpendError, Transaction,
+};
 use thistle_overlay::{Group, Quorum};
 
-use crate::{Dealing, Draw, check_coin};
+use crate::{Dealing, Draw};
 
-/// How a ticket's transaction holds its draw.
+/// Where a ticket's draw is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Form {
-    /// Only a digest, as in release 0.1.0. Its group can neither check nor open the draw.
+    /// By a digest in the ticket, as in release 0.1.0. Its group can neither check nor open it.
     Digest,
-    /// All of it.
-    Whole,
+    /// In a record of its own that holds no money, at a key that the ticket names.
+    Apart,
 }
 
 /// A draw, and the coin that pays for it.
@@ -23,46 +25,74 @@ pub struct Ticket {
     pub draw: Draw,
     /// It was paid to the node key.
     pub coin: Input,
-    /// How the transaction holds the draw.
+    /// Where the draw is fixed.
     pub form: Form,
 }
 
-/// What a ticket commits to, given the digests that its dealers signed.
+/// The key that signs the draw of a node's ticket.
+pub fn draw_secret(node: &SecretKey) -> SecretKey {
+    SecretKey::from_seed(&node.derive("thistle/draw/key", &()).0)
+}
+
+/// The one transaction that a node key signs. Nothing in it can go stale.
+pub fn payment(coin: Input, draw_key: &PublicKey) -> Transaction {
+    Transaction {
+        inputs: vec![coin],
+        effect: Effect::Ticket(hash("thistle/draw/ticket/2", draw_key)),
+    }
+}
+
+/// Stands for a draw, given the digests that its dealers signed.
 pub(crate) fn draw_digest(dealings: impl Iterator<Item = Hash>) -> Hash {
     hash("thistle/draw/ticket/1", &dealings.collect::<Vec<_>>())
 }
 
+/// With the coin in it, an admission cannot name another than the one that its group checked.
+pub(crate) fn record_digest(coin: Input, draw: Hash) -> Hash {
+    hash("thistle/draw/record", &(coin, draw))
+}
+
 impl Ticket {
-    /// The transaction for the node key to sign.
+    /// The transaction that fixes the draw, for the draw's key to sign.
     pub fn transaction(&self, network: NetworkId) -> Transaction {
-        let Draw { node, dealings } = &self.draw;
-        let digest = draw_digest(dealings.iter().map(|dealing| dealing.digest(network, node)));
-        let effect = match self.form {
-            Form::Digest => Effect::Ticket(digest),
-            Form::Whole => Effect::Draw(digest, self.dealing_bytes()),
+        let Draw { key, dealings } = &self.draw;
+        let digest = draw_digest(dealings.iter().map(|dealing| dealing.digest(network, key)));
+        let (input, effect) = match self.form {
+            Form::Digest => (self.coin, Effect::Ticket(digest)),
+            Form::Apart => (
+                Input::of_draw(OneTimeKey(*key), self.coin.key),
+                Effect::Draw(record_digest(self.coin, digest), self.bytes()),
+            ),
         };
-        Transaction { inputs: vec![self.coin], effect }
+        Transaction { inputs: vec![input], effect }
     }
 
-    pub(crate) fn dealing_bytes(&self) -> Box<[u8]> {
-        borsh::to_vec(&self.draw.dealings).expect("encoding into memory cannot fail").into()
+    /// The witness of a draw that is kept [`Form::Apart`]: its parent is the [`payment`].
+    pub fn draw_origin(&self) -> Result<Origin, SpendError> {
+        Ok(Origin::of_draw(payment(self.coin, &self.draw.key).summary()?))
     }
 
-    /// The ticket that `transaction` is, if it pays the price and holds the very draw that it
-    /// commits to. The dealers' signatures are left to [`Admission::verify`](crate::Admission::verify).
+    pub(crate) fn bytes(&self) -> Box<[u8]> {
+        let contents = (self.coin, &self.draw.dealings);
+        borsh::to_vec(&contents).expect("encoding into memory cannot fail").into()
+    }
+
+    /// The ticket whose draw `transaction` fixes, if its coin is worth the price and it holds the very
+    /// draw that it commits to. The dealers' signatures are left to
+    /// [`Admission::verify`](crate::Admission::verify).
     pub fn of(
         transaction: &Transaction,
         network: NetworkId,
         quorum: Quorum,
         price: Amount,
     ) -> Option<Self> {
-        let (Effect::Draw(_, bytes), &[coin]) = (&transaction.effect, &transaction.inputs[..])
+        let (Effect::Draw(_, bytes), [input]) = (&transaction.effect, &transaction.inputs[..])
         else {
             return None;
         };
-        let draw = Draw { node: coin.key.0, dealings: borsh::from_slice(bytes).ok()? };
-        let ticket = Self { draw, coin, form: Form::Whole };
-        let is_sound = check_coin(&coin, &coin.key.0, price).is_ok()
+        let (coin, dealings): (Input, _) = borsh::from_slice(bytes).ok()?;
+        let ticket = Self { draw: Draw { key: input.key.0, dealings }, coin, form: Form::Apart };
+        let is_sound = coin.amount >= price
             && ticket.draw.has_shape(quorum)
             && ticket.transaction(network) == *transaction;
         is_sound.then_some(ticket)
@@ -76,7 +106,7 @@ impl Draw {
     }
 
     /// Whether `group` has `f+1` of the dealers. One of them is then honest, so the joiner cannot
-    /// have known the position before paying.
+    /// have known the position before fixing the draw.
     pub fn is_fair(&self, group: &Group, quorum: Quorum) -> bool {
         group.count(|key| self.dealings.iter().any(|dealing| dealing.dealer == *key))
             >= quorum.witnesses()

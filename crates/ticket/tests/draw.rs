@@ -16,11 +16,11 @@ fn secret(number: usize) -> SecretKey {
 }
 
 fn coin(draw: &Draw) -> Input {
-    Input { key: OneTimeKey(draw.node), source: Source::Genesis, index: 0, amount: PRICE }
+    Input { key: OneTimeKey(draw.key), source: Source::Genesis, index: 0, amount: PRICE }
 }
 
 fn ticket(draw: &Draw) -> Ticket {
-    Ticket { draw: draw.clone(), coin: coin(draw), form: Form::Whole }
+    Ticket { draw: draw.clone(), coin: coin(draw), form: Form::Apart }
 }
 
 fn ticket_id(draw: &Draw) -> TxId {
@@ -44,12 +44,12 @@ impl Group {
     }
 
     fn deal(&self, joiner: usize, dealers: impl IntoIterator<Item = usize>) -> Draw {
-        let node = secret(joiner).public();
-        let deal = |dealer| match self.ask(dealer, &DrawRequest::Deal { node }, None) {
+        let key = secret(joiner).public();
+        let deal = |dealer| match self.ask(dealer, &DrawRequest::Deal { key }, None) {
             DrawReply::Dealt(dealing) => dealing,
             other => panic!("{other:?}"),
         };
-        Draw { node, dealings: dealers.into_iter().map(deal).collect() }
+        Draw { key, dealings: dealers.into_iter().map(deal).collect() }
     }
 
     fn reveal(&self, holder: usize, draw: &Draw, saved: Option<TxId>) -> DrawReply {
@@ -84,7 +84,7 @@ fn any_witnesses_open_the_same_position_and_fewer_open_none() {
         let (group, f) = (Group::new(faults), usize::from(faults));
         let draw = group.deal(100, 0..=2 * f);
         let is_good = |dealing: &Dealing| {
-            dealing.is_well_formed(GENESIS.id(), group.quorum, &draw.node, &group.keys)
+            dealing.is_well_formed(GENESIS.id(), group.quorum, &draw.key, &group.keys)
         };
         assert!(draw.dealings.iter().all(is_good));
         let admission = group.open(&draw, 0..=f).unwrap();
@@ -115,7 +115,7 @@ fn nothing_is_revealed_before_payment_or_for_another_ticket() {
 #[test]
 fn a_ticket_for_one_key_opens_no_dealing_of_another() {
     let group = Group::new(2);
-    let decoy = Draw { node: secret(101).public(), ..group.deal(100, 0..3) };
+    let decoy = Draw { key: secret(101).public(), ..group.deal(100, 0..3) };
     assert_eq!(
         group.reveal(0, &decoy, Some(ticket_id(&decoy))),
         DrawReply::Revealed(vec![None; 3])
@@ -158,7 +158,7 @@ fn a_changed_group_gets_a_fresh_secret() {
 #[test]
 fn outsiders_do_not_deal_and_oversized_draws_are_refused() {
     let group = Group::new(2);
-    let deal = DrawRequest::Deal { node: secret(100).public() };
+    let deal = DrawRequest::Deal { key: secret(100).public() };
     assert_eq!(group.ask(50, &deal, None), DrawReply::Refused(DrawRefusal::NotInGroup));
     let oversized = DrawRequest::Approve(group.deal(100, [0; 8]));
     assert_eq!(group.ask(0, &oversized, None), DrawReply::Refused(DrawRefusal::Malformed));
@@ -205,7 +205,7 @@ fn the_formats_are_pinned() {
     // The first is that of release 0.1.0.
     for (form, pin) in [
         (Form::Digest, "aa2c9cd0b612cb12f3f86d376e365a036245de6c81d3af10c714f39dab306389"),
-        (Form::Whole, "e59c805ce61c0a961f9e0a0612912a35a1b94b90d51d4bcd317c9fdc8efb5c73"),
+        (Form::Apart, "290e5a3088c696e188080cdd9c96e86d0a72c7e1f5d5355e1fe7e4ac0996cab6"),
     ] {
         let mut opening = Opening::new(Ticket { form, ..ticket(&draw) });
         group.collect(&mut opening, &draw, 0..3);
@@ -215,12 +215,17 @@ fn the_formats_are_pinned() {
         let stored: Admission = borsh::from_slice(&borsh::to_vec(&admission).unwrap()).unwrap();
         let admitted = stored.verify(&GENESIS, group.quorum, PRICE).unwrap();
         assert_eq!(Ok(admitted.tx), opening.ticket().transaction(GENESIS.id()).id(GENESIS.id()));
-        assert_eq!(admitted.is_vetted, form == Form::Whole);
+        assert_eq!(admitted.is_vetted, form == Form::Apart);
     }
+    let paid = payment(coin(&draw), &draw_secret(&secret(100)).public()).id(GENESIS.id()).unwrap();
+    assert_eq!(
+        hash("pin", &(paid, ticket_id(&draw))).to_string(),
+        "6b07462c09185d82e975814732dd8d4a0ed01543737e238abf312799e88badbd"
+    );
 }
 
 #[test]
-fn a_ticket_must_pay_the_price_and_hold_the_draw_that_it_commits_to() {
+fn a_draw_must_name_the_price_and_hold_the_dealings_that_it_commits_to() {
     let group = Group::new(2);
     let (shown, hidden) = (ticket(&group.deal(100, 0..5)), ticket(&group.deal(100, 2..7)));
     let of = |transaction: &Transaction, price| {

@@ -87,9 +87,6 @@ pub struct Write {
     /// The digest of the seat that a ticket buys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ticket: Option<Hash>,
-    /// The draw that a ticket holds, in hex.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub draw: Option<String>,
     /// Only the spend of the first input carries them. A ticket's are empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outputs: Option<Vec<(PublicKey, u64)>>,

@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 
 use thistle_client::{Error, Operation, Reading, Report};
-use thistle_money::{Body, BurnProof, Effect, Input, NetworkId, Source, Spend, Subtree, TxId};
+use thistle_money::{
+    Body, BurnProof, Effect, Input, NetworkId, OneTimeKey, Source, Spend, Subtree, TxId,
+};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Network, Time};
 
@@ -18,6 +20,7 @@ pub struct Recorder {
     group_size: usize,
     is_far: bool,
     listed_groups: HashSet<GroupId>,
+    draw_keys: HashSet<OneTimeKey>,
 }
 
 impl Recorder {
@@ -31,6 +34,7 @@ impl Recorder {
             group_size: network.quorum().size(),
             is_far: false,
             listed_groups: HashSet::new(),
+            draw_keys: HashSet::new(),
         }
     }
 
@@ -55,6 +59,9 @@ impl Recorder {
 
     /// Gives `sink` the event for `report`, after its group's if that is new.
     pub fn record(&mut self, report: &Report<'_>, mut sink: impl FnMut(Event)) {
+        if self.is_about_draw(report) {
+            return;
+        }
         match &report.operation {
             Operation::Write { spend, tx, saved, result } => {
                 let mut write = self.write(report, spend, *tx, result.as_ref().err());
@@ -71,6 +78,24 @@ impl Recorder {
                 sink(Event::Read(Box::new(self.read(report, group, result.as_ref().ok()))))
             }
         }
+    }
+
+    /// A history is about money. A ticket's draw holds none, and is left out as slots are.
+    fn is_about_draw(&mut self, report: &Report<'_>) -> bool {
+        let transaction = match &report.operation {
+            Operation::Write { spend, .. } => spend.transaction(),
+            Operation::Read { result: Ok(Reading::Pending(spend) | Reading::Valid(spend)) }
+            | Operation::Read { result: Ok(Reading::Burnt { saved: Some(spend), .. }) } => {
+                spend.transaction()
+            }
+            Operation::Read { .. } => None,
+        };
+        let is_draw = transaction.is_some_and(|it| matches!(it.effect, Effect::Draw(..)));
+        if is_draw {
+            self.draw_keys.insert(report.key);
+        }
+        let is_read = matches!(report.operation, Operation::Read { .. });
+        is_draw || is_read && self.draw_keys.contains(&report.key)
     }
 
     fn list(&mut self, group: Option<&Group>, sink: impl FnMut(Event)) {
@@ -125,10 +150,6 @@ impl Recorder {
             sources: spend.inputs().iter().map(paid_by).collect(),
             root,
             ticket,
-            draw: spend.transaction().and_then(|transaction| match &transaction.effect {
-                Effect::Draw(_, bytes) => Some(hex::encode(bytes)),
-                _ => None,
-            }),
             outputs,
             result,
             cause,

@@ -103,7 +103,6 @@ impl History {
             sources: Vec::new(),
             root: None,
             ticket: None,
-            draw: None,
             start_us,
             end_us,
             key: key(name),

@@ -27,7 +27,7 @@ static PAIR: LazyLock<Pair> = LazyLock::new(|| {
     let [sender, receiver] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let shared = sender.shared(&receiver.public()).expect("the key is good");
     let key =
-        hash("thistle/transport/key", &(1u8, NETWORK, shared, sender.public(), receiver.public()));
+        hash("thistle/transport/key", &(2u8, NETWORK, shared, sender.public(), receiver.public()));
     Pair { sender, receiver, key: std::array::from_fn(|index| key.0[index]) }
 });
 

@@ -1,4 +1,4 @@
-//! Schedules for the draw. The joiner's key is the one that the cast is lined up at.
+//! Schedules for the draw. The draw's key is the one that the cast is lined up at.
 //!
 //! The simulator holds every key, so it can open any draw. That makes its cheat stronger than a
 //! real one, which learns only what honest holders reveal.
@@ -8,13 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey, SecretKey};
-use thistle_money::{Effect, Outcome, Spend, Transaction};
+use thistle_money::{Effect, Origin, Outcome, Spend, Transaction};
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::{self, Item, Key};
 use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::Store;
 use thistle_ticket::{
     Admission, Dealing, Draw, DrawReply, DrawRequest, Form, Member, Opening, Ticket, answer,
+    payment,
 };
 use thistle_world::{Filter, Id, Purse, Verdict};
 
@@ -28,14 +29,15 @@ const SCENE: Duration = Duration::from_secs(15);
 
 struct Joiner {
     fare: Purse,
+    drawer: SecretKey,
     node: Id,
     client: Id,
 }
 
-/// A joiner deals its own draw, with the liar's help, and so knows its position before it pays.
+/// A joiner deals its own draw, with the liar's help, and so knows its position in advance.
 pub fn own_dealers(trial: &mut Trial) -> Checked {
     let group @ [one, liar, other, last] = trial.cast();
-    let joiner = trial.joiner()?;
+    let joiner = trial.paid_joiner()?;
     let honest = [one, other, last];
     let deal = |dealer: &SecretKey| {
         let holders = honest.map(|id| trial.world.peer(id).key);
@@ -52,7 +54,7 @@ pub fn own_dealers(trial: &mut Trial) -> Checked {
     let hidden = joiner.ticket(rigged.draw.dealings[..2].to_vec());
     let (disguised, shown) = trial.disguise(&joiner, &hidden, &trial.fair_ticket(&joiner, &group));
     group.iter().for_each(|id| trial.offer(*id, &disguised));
-    trial.deny_seat(&joiner, &shown, "a draw that the ticket does not hold")?;
+    trial.deny_seat(&joiner, &shown, "dealings that the record does not hold")?;
 
     // Members copy any signed spend from the liar, since someone may have acknowledged it.
     let tx = spend.signed().expect("it is well formed").tx;
@@ -68,18 +70,18 @@ pub fn own_dealers(trial: &mut Trial) -> Checked {
     trial.deny_seat(&joiner, &admission, "its own dealers, by way of copying")
 }
 
-/// A joiner tries to see its position before it has paid, and for another one once the drawing
+/// A joiner tries to see its position before it has fixed its draw, and for another one once the drawing
 /// group has gone. It gets neither, and the first is still there for it.
 pub fn second_pick(trial: &mut Trial) -> Checked {
     let [one, liar, other, last, next, second_next, third_next] = trial.cast();
-    let (group, joiner) = ([one, liar, other, last], trial.joiner()?);
+    let (group, joiner) = ([one, liar, other, last], trial.paid_joiner()?);
     let first = trial.fair_ticket(&joiner, &group);
     let (spend, admission) = (trial.sign_ticket(&joiner, &first), trial.open(&first));
 
     let no_votes = trial.drop_messages(|message| matches!(message, Message::Vote(_)));
     group.iter().for_each(|id| trial.offer(*id, &spend));
-    trial.deny_shares(&joiner, &first, "a ticket that is not saved")?;
-    trial.deny_seat(&joiner, &admission, "a ticket that is not saved")?;
+    trial.deny_shares(&joiner, &first, "a draw that is not saved")?;
+    trial.deny_seat(&joiner, &admission, "a draw that is not saved")?;
 
     // The holders ask to go before they can have opened the draw, and the joiner is away.
     let no_shares = trial.drop_messages(is_about_draw);
@@ -98,17 +100,17 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
     let second = trial.fair_ticket(&joiner, &group);
     let rival = trial.sign_ticket(&joiner, &second);
     group.iter().for_each(|id| trial.offer(*id, &rival));
-    trial.deny_shares(&joiner, &second, "a second ticket")?;
-    trial.deny_seat(&joiner, &trial.open(&second), "a second ticket")?;
+    trial.deny_shares(&joiner, &second, "a second draw")?;
+    trial.deny_seat(&joiner, &trial.open(&second), "a second draw")?;
 
     trial.require_admission(&group[1..], &spend, &admission)?;
     trial.require_seat(&joiner, admission)
 }
 
-/// A ticket arrives after half of its group has gone, and the liar will not help to open it.
+/// A draw arrives after half of its group has gone, and the liar will not help to open it.
 pub fn stale_draw(trial: &mut Trial) -> Checked {
     let [one, liar, other, last, next, second_next] = trial.cast();
-    let joiner = trial.joiner()?;
+    let joiner = trial.paid_joiner()?;
     let stale = trial.sign_ticket(&joiner, &trial.fair_ticket(&joiner, &[one, liar, other, last]));
     for id in [other, last] {
         trial.retire_node(id);
@@ -120,17 +122,33 @@ pub fn stale_draw(trial: &mut Trial) -> Checked {
     trial.run_for(SCENE)?;
     for id in honest {
         let held = trial.world.node(id).and_then(|node| record(node, stale.address()));
-        require!("lost_ticket", held.is_none(), "{id:?} took a ticket that cannot be opened");
+        require!("lost_ticket", held.is_none(), "{id:?} took a draw that cannot be opened");
     }
-    let purchase = trial.world.redeem(joiner.client, joiner.fare.clone());
-    let admission = trial.world.finish(purchase);
-    trial.require_seat(&joiner, admission)
+    let fresh = trial.fair_ticket(&joiner, &[one, liar, next, second_next]);
+    let spend = trial.sign_ticket(&joiner, &fresh);
+    honest.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.require_seat(&joiner, trial.open(&fresh))
 }
 
-/// One of the two honest holders that are left retires, without ever having seen the ticket.
+/// A joiner tries a draw that it has not paid for, and then one beside the draw that it has.
+pub fn unpaid_draw(trial: &mut Trial) -> Checked {
+    let (group, joiner): ([Id; 4], _) = (trial.cast(), trial.joiner()?);
+    let ticket = trial.fair_ticket(&joiner, &group);
+    let (mut spend, admission) = (trial.sign_ticket(&joiner, &ticket), trial.open(&ticket));
+    group.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.deny_seat(&joiner, &admission, "no ticket")?;
+
+    let other = payment(joiner.fare.input, &Purse::secret(1).public());
+    spend.origin = Origin::of_draw(other.summary().expect("it is sound"));
+    trial.spend(&joiner.fare, other)?;
+    group.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.deny_seat(&joiner, &admission, "a ticket that names another draw's key")
+}
+
+/// One of the two honest holders that are left retires, without ever having seen the draw.
 pub fn unaware_holder(trial: &mut Trial) -> Checked {
     let [one, liar, unaware, gone, next, _] = trial.cast();
-    let joiner = trial.joiner()?;
+    let joiner = trial.paid_joiner()?;
     let ticket = trial.fair_ticket(&joiner, &[one, liar, unaware, gone]);
     trial.retire_node(gone);
     trial.await_exit(gone)?;
@@ -148,7 +166,7 @@ pub fn unaware_holder(trial: &mut Trial) -> Checked {
     trial.retire_node(unaware);
     trial.run_for(4 * SCENE)?;
     let held = trial.world.node(unaware).and_then(|node| record(node, spend.address()));
-    require!("script", held.is_none(), "{unaware:?} has seen the ticket");
+    require!("script", held.is_none(), "{unaware:?} has seen the draw");
     [no_copies, no_shares].into_iter().for_each(|filter| trial.lift(filter));
     trial.await_exit(unaware)?;
     trial.require_admission(&[one, next], &spend, &trial.open(&ticket))
@@ -160,8 +178,8 @@ fn is_about_draw(message: &Message) -> bool {
 
 impl Joiner {
     fn ticket(&self, dealings: Vec<Dealing>) -> Ticket {
-        let draw = Draw { node: self.fare.secret.public(), dealings };
-        Ticket { draw, coin: self.fare.input, form: Form::Whole }
+        let draw = Draw { key: self.drawer.public(), dealings };
+        Ticket { draw, coin: self.fare.input, form: Form::Apart }
     }
 }
 
@@ -169,10 +187,24 @@ impl Trial {
     /// Seats are voted on for real, so the gossip must flow.
     fn joiner(&mut self) -> Checked<Joiner> {
         self.raise_siege()?;
-        let fare = self.scripted_purse();
+        let (drawer, fare) = (self.scripted_purse().secret, self.scripted_purse());
         let node = self.world.add_node(fare.secret.clone());
         self.churn.gone.insert(node);
-        Ok(Joiner { fare, node, client: self.world.add_client() })
+        Ok(Joiner { fare, drawer, node, client: self.world.add_client() })
+    }
+
+    /// Has the key of `fare` sign `transaction`, and lets its group save that.
+    fn spend(&mut self, fare: &Purse, transaction: Transaction) -> Checked {
+        let spend =
+            fare.sign(&transaction.assemble(self.world.network().id()).expect("it is sound"));
+        self.world.group(spend.address()).into_iter().for_each(|id| self.offer(id, &spend));
+        self.run_for(SCENE / 3)
+    }
+
+    fn paid_joiner(&mut self) -> Checked<Joiner> {
+        let joiner = self.joiner()?;
+        self.spend(&joiner.fare, payment(joiner.fare.input, &joiner.drawer.public()))?;
+        Ok(joiner)
     }
 
     fn drop_messages(&mut self, is_dropped: fn(&Message) -> bool) -> Filter {
@@ -193,7 +225,7 @@ impl Trial {
     }
 
     fn deal(&self, joiner: &Joiner, dealer: &SecretKey, group: &[PublicKey]) -> Dealing {
-        match self.ask(dealer, group, &DrawRequest::Deal { node: joiner.fare.secret.public() }) {
+        match self.ask(dealer, group, &DrawRequest::Deal { key: joiner.drawer.public() }) {
             DrawReply::Dealt(dealing) => dealing,
             other => unreachable!("a member deals, but answered {other:?}"),
         }
@@ -220,13 +252,13 @@ impl Trial {
     }
 
     fn sign_ticket(&self, joiner: &Joiner, ticket: &Ticket) -> Spend {
-        self.sign(joiner, ticket.transaction(self.world.network().id()))
+        self.sign(joiner, ticket, ticket.transaction(self.world.network().id()))
     }
 
-    fn sign(&self, joiner: &Joiner, transaction: Transaction) -> Spend {
-        joiner
-            .fare
-            .sign(&transaction.assemble(self.world.network().id()).expect("it is well formed"))
+    fn sign(&self, joiner: &Joiner, ticket: &Ticket, transaction: Transaction) -> Spend {
+        let assembled = transaction.assemble(self.world.network().id());
+        let spend = assembled.and_then(|it| it.spend(&joiner.drawer, ticket.draw_origin()?));
+        spend.expect("it is well formed")
     }
 
     /// A ticket that commits to `hidden` but holds the draw of `shown`, and its admission.
@@ -239,9 +271,11 @@ impl Trial {
         let [Hash(own_hash), Hash(hash)] = [&own_bytes, &bytes].map(|it| Outcome::hash_draw(it));
         let at = admission.windows(32).position(|it| it == own_hash).expect("it names its draw");
         admission[at..][..32].copy_from_slice(&hash);
-        let transaction =
-            Transaction { inputs: vec![hidden.coin], effect: Effect::Draw(digest, bytes) };
-        (self.sign(joiner, transaction), borsh::from_slice(&admission).expect("it decodes"))
+        let transaction = Transaction {
+            inputs: hidden.transaction(self.world.network().id()).inputs,
+            effect: Effect::Draw(digest, bytes),
+        };
+        (self.sign(joiner, hidden, transaction), borsh::from_slice(&admission).expect("it decodes"))
     }
 
     fn deny_shares(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {

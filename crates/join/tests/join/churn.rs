@@ -8,10 +8,10 @@ use thistle_join::Step;
 use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::{Message, Request};
 use thistle_store::{Store, Table};
-use thistle_ticket::{Admitted, Draw, Form, Ticket};
+use thistle_ticket::{Admitted, Draw, DrawReply, DrawRequest, Form, Member, Ticket, answer};
 use thistle_world::{Id, Plan, Verdict};
 
-use crate::operator::{Operator, PRICE};
+use crate::operator::Operator;
 
 const LONG: Duration = Duration::from_secs(600);
 
@@ -30,12 +30,16 @@ enum Exit {
 }
 
 impl Operator {
-    /// Runs a join until it sends its ticket, which only the closest `reached` members get, and
-    /// kills it.
-    fn stop_at_ticket(&mut self, reached: usize) -> Spend {
-        let (sent, key) = (Rc::new(RefCell::new(None)), OneTimeKey(self.secret.public()));
+    fn node_key(&self) -> OneTimeKey {
+        OneTimeKey(self.secret.public())
+    }
+
+    /// Runs a join until it sends a spend of `key`, which only the closest `reached` members get,
+    /// and kills it.
+    fn stop_at(&mut self, key: OneTimeKey, reached: usize) -> Spend {
+        let sent = Rc::new(RefCell::new(None));
         let (seen, machine, reached) =
-            (sent.clone(), self.machine, self.group()[..reached].to_vec());
+            (sent.clone(), self.machine, self.world.group(key.address())[..reached].to_vec());
         let filter = self.world.filter(move |envelope| match &envelope.message {
             Message::Request { body: Request::Write { spend, .. }, .. }
                 if spend.key == key && envelope.from == machine =>
@@ -55,7 +59,10 @@ impl Operator {
 
     /// Afterwards no node has a share of the draw, or remembers a group with one of its dealers.
     fn replace_group(&mut self, exit: Exit) {
-        let group = self.group();
+        self.replace(self.group(), exit);
+    }
+
+    fn replace(&mut self, group: Vec<Id>, exit: Exit) {
         let stayers: Vec<Id> = self
             .world
             .nodes()
@@ -107,10 +114,10 @@ fn a_join_that_stops_at_any_step_outlives_its_drawing_group() {
 }
 
 #[test]
-fn a_ticket_that_reached_any_member_keeps_its_position_when_the_group_goes() {
+fn a_draw_that_reached_any_member_keeps_its_position_when_the_group_goes() {
     for (reached, exit) in [(1, Exit::Retire), (3, Exit::Vanish), (7, Exit::Retire)] {
         let mut operator = operator(2);
-        let ticket = operator.stop_at_ticket(reached).signed().unwrap().tx;
+        let ticket = operator.stop_at(operator.draw_key(), reached).signed().unwrap().tx;
         operator.replace_group(exit);
         assert_eq!(operator.resume().tx, ticket);
     }
@@ -125,9 +132,9 @@ fn an_admission_outlives_its_drawing_group() {
 }
 
 #[test]
-fn a_ticket_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
+fn a_draw_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
     let mut operator = operator(4);
-    let stale = operator.stop_at_ticket(0);
+    let stale = operator.stop_at(operator.draw_key(), 0);
     operator.replace_group(Exit::Retire);
     let write_stale = |operator: &mut Operator| {
         let (client, stale) = (operator.world.client(operator.machine), stale.clone());
@@ -142,27 +149,44 @@ fn a_ticket_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
 
     assert!(matches!(write_stale(&mut operator), Reading::Burnt { saved: Some(_), .. }));
     operator.crash();
-    operator.node_disk = Default::default();
-    let task = operator.start();
-    assert_eq!(operator.world.finish(task).unwrap().0, bought.0);
-    operator.assert_seated(bought);
+    assert_eq!(operator.resume(), bought.1);
+}
+
+#[test]
+fn a_ticket_that_reached_nobody_is_sent_again_unchanged() {
+    let mut operator = operator(4);
+    let ticket = operator.stop_at(operator.node_key(), 0);
+    operator.replace_group(Exit::Retire);
+    operator.resume();
+    let client = operator.world.client(operator.machine);
+    let write = async move { client.write(&ticket).await };
+    operator.world.block_on(operator.machine, write).expect("it is the one that is saved");
 }
 
 /// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs.
 fn begin_as_first_release(operator: &mut Operator) -> Spend {
-    // Another network with the same genesis makes the draw, and this one only the payment.
+    // Another network with the same genesis shows the coin that the wallet pays.
     let mut twin = self::operator(5);
-    let whole = twin.stop_at_ticket(0);
+    let paid = twin.stop_at(twin.node_key(), 0);
     let _task = operator.start();
     operator.reach(Step::Drawing);
     operator.crash();
 
     let (network, node) = (operator.world.network().clone(), operator.secret.public());
-    let ticket = Ticket::of(whole.transaction().unwrap(), network.id(), network.quorum(), PRICE);
-    let ticket = Ticket { form: Form::Digest, ..ticket.unwrap() };
-    let holders: Vec<_> = operator.group().iter().map(|id| operator.world.peer(*id)).collect();
-    let draw: &Draw = &ticket.draw;
-    let order = borsh::to_vec(&(1u8, ticket.coin, &whole.origin, draw, holders)).unwrap();
+    let group = operator.world.group(operator.node_key().address());
+    let holders: Vec<_> = group.iter().map(|id| operator.world.peer(*id)).collect();
+    let keys: Vec<_> = holders.iter().map(|holder| holder.key).collect();
+    let deal = |id: &Id| {
+        let (secret, quorum) = (operator.world.secret(*id), network.quorum());
+        let member = Member { secret, network: network.id(), quorum, group: &keys, saved: None };
+        match answer(&DrawRequest::Deal { key: node }, &member) {
+            DrawReply::Dealt(dealing) => dealing,
+            other => panic!("{other:?}"),
+        }
+    };
+    let draw = Draw { key: node, dealings: group.iter().map(deal).collect() };
+    let ticket = Ticket { draw, coin: paid.inputs()[0], form: Form::Digest };
+    let order = borsh::to_vec(&(1u8, ticket.coin, &paid.origin, &ticket.draw, holders)).unwrap();
     operator.node_disk.put(Table(63), &[network.id().0.0, node.0].concat(), order.clone());
     operator.node_disk.sync().unwrap();
     let owner =
@@ -171,7 +195,7 @@ fn begin_as_first_release(operator: &mut Operator) -> Spend {
     let decided = async move { client.decide(&owner, 0, None, &order).await };
     operator.world.block_on(operator.machine, decided).unwrap();
     let assembled = ticket.transaction(network.id()).assemble(network.id()).unwrap();
-    assembled.spend(&operator.secret, whole.origin).unwrap()
+    assembled.spend(&operator.secret, paid.origin).unwrap()
 }
 
 #[test]
@@ -193,6 +217,6 @@ fn a_join_of_the_first_release_resumes_with_its_own_ticket() {
 fn a_stale_draw_of_the_first_release_is_replaced() {
     let mut operator = operator(5);
     begin_as_first_release(&mut operator);
-    operator.replace_group(Exit::Retire);
+    operator.replace(operator.world.group(operator.node_key().address()), Exit::Retire);
     assert!(operator.resume().is_vetted);
 }

@@ -5,9 +5,9 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 use thistle_client::{Reading, Task};
 use thistle_crypto::SecretKey;
 use thistle_join::{JoinError, Step, join};
-use thistle_money::{Address, Amount, OneTimeKey, Source, WalletKeys};
+use thistle_money::{Amount, OneTimeKey, Source, WalletKeys};
 use thistle_store::MemoryStore;
-use thistle_ticket::{Admission, Admitted};
+use thistle_ticket::{Admission, Admitted, draw_secret, payment};
 use thistle_wallet::{Config, Seed, Wallet};
 use thistle_world::{Id, Plan, Purse, World};
 
@@ -83,8 +83,13 @@ impl Operator {
         self.world.restart(self.machine);
     }
 
+    pub fn draw_key(&self) -> OneTimeKey {
+        OneTimeKey(draw_secret(&self.secret).public())
+    }
+
+    /// The drawing group.
     pub fn group(&self) -> Vec<Id> {
-        self.world.group(Address::of(&self.secret.public()))
+        self.world.group(self.draw_key().address())
     }
 
     /// Runs a join to its end, and checks that one price bought one unburnt ticket.
@@ -98,6 +103,10 @@ impl Operator {
         let admitted = admission.verify(network.genesis(), network.quorum(), PRICE).unwrap();
         let (client, key) = (self.world.client(self.machine), OneTimeKey(self.secret.public()));
         match self.world.block_on(self.machine, async move { client.read(key).await }) {
+            Ok(Reading::Valid(spend)) if admitted.is_vetted => {
+                let ticket = spend.transaction().unwrap();
+                assert_eq!(*ticket, payment(ticket.inputs[0], &self.draw_key().0));
+            }
             Ok(Reading::Valid(spend)) => assert_eq!(spend.signed(network.id()).tx, admitted.tx),
             other => panic!("the ticket reads as {other:?}"),
         }

@@ -129,11 +129,11 @@ impl Fleet {
                 &Member { secret: &secret(number), network, quorum, group: &group, saved },
             )
         };
-        let deal = |number: &usize| match ask(*number, &DrawRequest::Deal { node }, None) {
+        let deal = |number: &usize| match ask(*number, &DrawRequest::Deal { key: node }, None) {
             DrawReply::Dealt(dealing) => dealing,
             other => panic!("{other:?}"),
         };
-        let draw = Draw { node, dealings: dealers.iter().map(deal).collect() };
+        let draw = Draw { key: node, dealings: dealers.iter().map(deal).collect() };
         let coin =
             Input { key: OneTimeKey(node), source: Source::Genesis, index: 0, amount: PRICE };
         let ticket = thistle_ticket::Ticket { draw, coin, form: thistle_ticket::Form::Digest };

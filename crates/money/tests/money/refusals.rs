@@ -346,6 +346,36 @@ fn a_ticket_has_one_input_and_pays_nobody() {
 }
 
 #[test]
+fn a_draw_moves_no_money_and_follows_only_a_ticket() {
+    let World { network, coins, genesis, .. } = &scene().world;
+    let (secret, coin) = (SecretKey::from_seed(&[7; 32]), coins[0].input);
+    let input = Input::of_draw(OneTimeKey(secret.public()), coin.key);
+    let with = |inputs: &[Input], effect: &Effect| Transaction {
+        inputs: inputs.to_vec(),
+        effect: effect.clone(),
+    };
+    let (draw, ticket) = (Effect::Draw(entropy(3), [1].into()), Effect::Ticket(entropy(3)));
+    for inputs in [&[coin][..], &[input, coin], &[Input { amount: Amount(1), ..input }]] {
+        assert_eq!(with(inputs, &draw).id(*network), Err(SpendError::DrawInput));
+    }
+    assert_eq!(with(&[input], &ticket).id(*network), Err(SpendError::ZeroAmount));
+
+    let after = |parent: Transaction| {
+        let origin = Origin::of_draw(parent.summary().unwrap());
+        assert!(origin.check(&input, genesis).is_err(), "it is no coin");
+        let spend = with(&[input], &draw).assemble(*network).unwrap().spend(&secret, origin);
+        spend.unwrap().verify(genesis).map(|checked| checked.parents)
+    };
+    let paid = with(&[coin], &ticket).id(*network).unwrap();
+    assert_eq!(after(with(&[coin], &ticket)), Ok(Some((paid, vec![coin.key]))));
+    assert_eq!(after(with(&[coins[1].input], &ticket)), Err(SpendError::UnrelatedOrigin));
+    assert_eq!(
+        after(with(&[coin], &Effect::Pay(vec![coin.output()]))),
+        Err(SpendError::FalseProof)
+    );
+}
+
+#[test]
 fn a_truncated_or_extended_spend_does_not_decode() {
     let mut bytes = borsh::to_vec(&scene().settle).unwrap();
     assert!((0..bytes.len()).all(|length| borsh::from_slice::<Spend>(&bytes[..length]).is_err()));

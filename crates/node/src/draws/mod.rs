@@ -19,22 +19,30 @@ fn ticket_in(network: &Network, transaction: &Transaction) -> Option<Ticket> {
     Ticket::of(transaction, network.id(), network.quorum(), network.rules().ticket_price)
 }
 
-fn claiming_draw(spend: &Spend) -> Option<&Transaction> {
-    spend.transaction().filter(|transaction| matches!(transaction.effect, Effect::Draw(..)))
+fn is_draw(spend: &Spend) -> bool {
+    spend.transaction().is_some_and(|transaction| matches!(transaction.effect, Effect::Draw(..)))
 }
 
-/// Whether `spend` says that it holds a draw, and is no sound ticket.
+/// The ticket of a draw's spend, if it is sound and the parent that gets checked is its payment.
+fn paid_ticket(network: &Network, spend: &Spend) -> Option<Ticket> {
+    let ticket = ticket_in(network, spend.transaction()?)?;
+    (ticket.draw_origin().ok()? == spend.origin).then_some(ticket)
+}
+
+/// Whether `spend` says that it is a draw, and is no sound one.
 pub(crate) fn is_malformed(network: &Network, spend: &Spend) -> bool {
-    claiming_draw(spend).is_some_and(|transaction| ticket_in(network, transaction).is_none())
+    is_draw(spend) && paid_ticket(network, spend).is_none()
 }
 
 /// Whether a member that is sealed in `group` must neither record `spend` nor vote for it.
 ///
-/// Juries rely on this: they take a saved ticket's draw to be fair, however old it is.
+/// Juries rely on this: they take a saved draw to be fair and paid for, however old it is.
 pub(crate) fn is_unfit(shared: &Shared, group: &Group, spend: &Spend, tx: TxId) -> Result<bool> {
-    let Some(transaction) = claiming_draw(spend) else { return Ok(false) };
+    if !is_draw(spend) {
+        return Ok(false);
+    }
     let (address, quorum) = (spend.address(), shared.network.quorum());
-    let Some(Ticket { draw, .. }) = ticket_in(&shared.network, transaction) else {
+    let Some(Ticket { draw, .. }) = paid_ticket(&shared.network, spend) else {
         return Ok(true);
     };
     Ok(match shared.records.spend_version(&address)? {

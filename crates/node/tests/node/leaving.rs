@@ -5,14 +5,18 @@ use std::time::Duration;
 use thistle_money::Address;
 use thistle_overlay::Position;
 use thistle_protocol::{Message, Record, Request, position_of, replication};
-use thistle_ticket::DrawRequest;
+use thistle_ticket::{DrawRequest, draw_secret};
 use thistle_world::{Envelope, Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene, record};
 
 /// Groups of 4, with the nodes in order of their distance from the address of purse 0.
 fn in_a_row(nodes: u64) -> (Scene, Vec<Id>) {
-    let target = position_of(&Purse::outputs(1)[0].key.address());
+    in_a_row_at(Purse::outputs(1)[0].key.address(), nodes)
+}
+
+fn in_a_row_at(address: Address, nodes: u64) -> (Scene, Vec<Id>) {
+    let target = position_of(&address);
     let positions = (1..=nodes).map(|rank| Position(target.0 ^ (rank << 59))).collect();
     let plan = Plan {
         nodes: nodes as usize,
@@ -47,7 +51,8 @@ fn gag(scene: &mut Scene, node: Id) -> Filter {
 
 #[test]
 fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
-    let (mut scene, nodes) = in_a_row(10);
+    let address = Address::of(&draw_secret(&Purse::secret(0)).public());
+    let (mut scene, nodes) = in_a_row_at(address, 10);
     for near in &nodes[2..6] {
         scene.world.crash(*near);
         run_until_evicted(&mut scene, *near);
@@ -58,8 +63,7 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
         .world
         .filter(move |envelope| if is_reveal(envelope) { Verdict::Drop } else { Verdict::Pass });
     let fare = scene.world.purse(0);
-    let (address, (_, purchase)) =
-        (fare.key().address(), scene.world.buy_ticket(scene.client, fare));
+    let (_, purchase) = scene.world.buy_ticket(scene.client, fare);
     scene.await_records(&nodes[6..8], address, Record::is_saved);
 
     nodes[2..6].iter().for_each(|near| scene.world.restart(*near));

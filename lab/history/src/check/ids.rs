@@ -56,11 +56,7 @@ fn rebuild(write: &Write, genesis: &Genesis) -> Spend {
     let body = match (&write.outputs, write.ticket, &write.root) {
         (None, _, Some(root)) => Body::Other { inputs, root: subtree(root) },
         (Some(outputs), Some(seat), _) if outputs.is_empty() => {
-            let effect = match &write.draw {
-                Some(draw) => Effect::Draw(seat, hex::decode(draw).unwrap_or_default().into()),
-                None => Effect::Ticket(seat),
-            };
-            Body::Lead(Transaction { inputs, effect })
+            Body::Lead(Transaction { inputs, effect: Effect::Ticket(seat) })
         }
         (outputs, ..) => {
             let effect = Effect::Pay(outputs.iter().flatten().map(output).collect());
