@@ -8,6 +8,7 @@ use aegis::aegis128l::Aegis128L;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_transport::{Endpoint, Remote, Role};
 
+const VERSION: u8 = 2;
 const NETWORK: Hash = Hash([3; 32]);
 const HEADER_BYTES: usize = 49;
 const TAG_BYTES: usize = 16;
@@ -26,8 +27,10 @@ struct Pair {
 static PAIR: LazyLock<Pair> = LazyLock::new(|| {
     let [sender, receiver] = [1, 2].map(|seed| SecretKey::from_seed(&[seed; 32]));
     let shared = sender.shared(&receiver.public()).expect("the key is good");
-    let key =
-        hash("thistle/transport/key", &(2u8, NETWORK, shared, sender.public(), receiver.public()));
+    let key = hash(
+        "thistle/transport/key",
+        &(VERSION, NETWORK, shared, sender.public(), receiver.public()),
+    );
     Pair { sender, receiver, key: std::array::from_fn(|index| key.0[index]) }
 });
 
@@ -37,7 +40,7 @@ fn socket(port: u16) -> SocketAddr {
 
 fn seal(counter: u32, frames: &[u8]) -> Vec<u8> {
     let nonce = (u128::from(counter) << 96).to_le_bytes();
-    let header = [&[1], &PAIR.sender.public().0[..], &nonce].concat();
+    let header = [&[VERSION], &PAIR.sender.public().0[..], &nonce].concat();
     let (sealed, tag) = Aegis128L::<TAG_BYTES>::new(&PAIR.key, &nonce).encrypt(frames, &header);
     [&header, &sealed, &tag[..]].concat()
 }
