@@ -31,7 +31,7 @@ fn cost_us(message: &Message) -> u32 {
     match message {
         Message::Petition { admission: Some(_), .. } => 2_000,
         Message::Sighted(_) => 500,
-        Message::Fetch { .. } => 150,
+        Message::Fetch { .. } | Message::WereGrouped { .. } | Message::Grouped { .. } => 150,
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
         Message::News { certificate, .. } if !certificate.is_empty() => 300,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,

@@ -24,6 +24,7 @@ mod membership;
 mod message;
 mod petitions;
 mod proof;
+mod references;
 mod sightings;
 mod spread;
 mod stamps;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, Signature};
+use thistle_crypto::{Hash, PublicKey, Signature};
 use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::Acknowledgement;
 use thistle_ticket::Admission;
@@ -100,6 +100,11 @@ pub enum Message {
 
     /// No group confirms these facts of yours. Send the certificates that you have.
     Prove(Vec<Fact>),
+
+    /// Has a group of yours at this position ever held `f+1` of these nodes?
+    WereGrouped { id: u64, position: Position, keys: Vec<PublicKey> },
+    /// Yes.
+    Grouped { id: u64 },
 }
 
 impl Message {

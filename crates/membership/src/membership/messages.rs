@@ -12,7 +12,7 @@ use crate::inquiry::Leeway;
 use crate::message::Message;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{Standing, bootstrap, proof, sightings};
+use crate::{Standing, bootstrap, proof, references, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -126,6 +126,12 @@ impl Membership {
                 }
             }
             Message::Prove(facts) => proof::show(context, from, &facts),
+            Message::WereGrouped { id, position, keys } => {
+                if let Some(yes) = references::answer(context, id, position, &keys) {
+                    context.send(from, &yes);
+                }
+            }
+            Message::Grouped { id } => self.references.confirmed(context, &from.key, id),
             Message::Fetch { id, span, with_facts } => {
                 context.send(from, &bootstrap::page(&context.book, id, span, with_facts));
             }

@@ -1,8 +1,9 @@
 //! The state machine that the node embeds. It only routes: each rule lives in a module of its own.
 
 mod messages;
+mod settle;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use crate::inquiry::Inquiries;
 use crate::life::{Life, Record};
 use crate::message::Need;
 use crate::petitions::{Petitions, admit};
+use crate::references::References;
 use crate::spread::Spread;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
@@ -61,6 +63,7 @@ pub struct Membership {
     spread: Spread,
     gossip: Gossip,
     inquiries: Inquiries,
+    references: References,
     watch: Watch,
     budget: Budget,
     next_tick: Time,
@@ -119,6 +122,7 @@ impl Membership {
             spread: Spread::default(),
             gossip: Gossip::default(),
             inquiries: Inquiries::default(),
+            references: References::default(),
             watch: Watch::default(),
             budget: Budget::default(),
             // Nodes that start together must not tick together.
@@ -179,6 +183,18 @@ impl Membership {
     /// Whether an answer to a ping may still come in time.
     pub fn is_probing(&self, now: Time) -> bool {
         self.watch.is_probing(now)
+    }
+
+    /// Whether neighbours have said that `f+1` of `keys` were in one group at `position`. If not
+    /// they are asked, so a later call may know more.
+    pub fn were_grouped(
+        &mut self,
+        now: Time,
+        position: Position,
+        keys: &BTreeSet<PublicKey>,
+    ) -> bool {
+        self.context.now = now;
+        self.references.vouch_for(&mut self.context, position, keys)
     }
 
     /// Notes any authenticated message. It is cheap.
@@ -336,61 +352,5 @@ impl Membership {
             let contact = self.context.contacts.concat().choose(&mut self.context.random).copied();
             self.compare(contact);
         }
-    }
-
-    /// Draws the consequences of whatever was adopted, and writes it all to `store`.
-    fn settle(&mut self, store: &mut dyn Store) {
-        loop {
-            while self.follow_adopted() {}
-            if !std::mem::take(&mut self.is_unsettled) || self.bootstrap.is_some() {
-                break;
-            }
-            // This node's vote on its own seat may be the last that a fact needed.
-            self.settle_own_seat();
-            self.life.save(store);
-        }
-        self.votes.save(&self.context, store);
-        if self.context.book.must_save() || store.is_dirty() {
-            self.save_roster(store);
-        }
-    }
-
-    /// Returns whether anything had been adopted.
-    fn follow_adopted(&mut self) -> bool {
-        let context = &mut self.context;
-        for (fact, certificate) in self.votes.take_certified() {
-            self.spread.certified(context, fact, certificate);
-        }
-        let adopted = context.book.take_adopted();
-        if adopted.is_empty() {
-            return false;
-        }
-        for fact in &adopted {
-            tracing::debug!(seat = ?fact.seat, "adopted a fact");
-            self.petitions.adopted(context, fact);
-            // News goes only to those whom its sender already knows as members.
-            if fact.seat.key == context.key {
-                self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
-            }
-        }
-        self.votes.roster_changed(context);
-        self.spread.roster_changed(context);
-        self.is_unsettled = true;
-        true
-    }
-
-    fn settle_own_seat(&mut self) {
-        let context = &mut self.context;
-        let life = self.life.record.id;
-        self.life.review(context);
-        if self.life.record.id != life {
-            self.stamper.forget_opening();
-        }
-        self.stamper.follow_jury(context);
-        self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
-        self.standing = match context.seat() {
-            Some(seat) if self.stamper.is_confirmed() => self.life.standing(seat.position),
-            _ => Standing::Starting,
-        };
     }
 }

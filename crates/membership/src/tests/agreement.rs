@@ -97,3 +97,39 @@ fn a_fleet_with_one_working_member_left_is_refilled_by_its_former_members() {
     restart_all(&mut fleet);
     fleet.run_until(seconds(20), |fleet| (1..8).all(|number| fleet.is_member(number)));
 }
+
+/// Asks `asker` twice, with time for answers in between.
+fn were_grouped(fleet: &mut Fleet, asker: usize, position: Position, nodes: &[usize]) -> bool {
+    let (keys, mut answer) = (nodes.iter().map(|it| fleet.nodes[*it].peer.key).collect(), false);
+    for _ in 0..2 {
+        fleet.act(asker, |node, now| answer = node.were_grouped(now, position, &keys));
+        fleet.run_for(seconds(1));
+    }
+    answer
+}
+
+#[test]
+fn neighbours_tell_a_node_of_a_group_that_it_missed_but_two_liars_cannot() {
+    let mut fleet = Fleet::found(20, 9);
+    let (position, row) = (fleet.seat(10).position, fleet.jury(10));
+    let far = fleet.numbers_of(&fleet.roster().nearest(position, 20))[19];
+    // The last of the row is in the group only after 10 has left, and the first only before it leaves.
+    for leaver in [10, row[0]] {
+        fleet.act(leaver, |node, now| node.retire(now));
+        fleet.run_until(seconds(5), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
+    }
+    fleet.wipe(row[1]);
+    fleet.run_until(seconds(20), |fleet| fleet.is_member(row[1]));
+    assert!(were_grouped(&mut fleet, row[1], position, &[row[0], row[2], row[6]]));
+
+    // These two are asked an easier question, so they say yes.
+    let keys_of_a_group: Vec<_> = row[2..5].iter().map(|it| fleet.nodes[*it].peer.key).collect();
+    let (asker, liars) = (row[1], [row[2], row[3]]);
+    fleet.filter = Some(Box::new(move |from, to, message| match message {
+        Message::WereGrouped { id, .. } if from == asker && liars.contains(&to) => {
+            Some(Message::WereGrouped { id, position, keys: keys_of_a_group.clone() })
+        }
+        other => Some(other),
+    }));
+    assert!(!were_grouped(&mut fleet, asker, position, &[row[2], row[3], far]));
+}

@@ -43,6 +43,9 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::Sighted(fact.seat.peer()),
         Message::Locate { nonce: 1 },
         Message::Located { nonce: 1, address: fact.seat.address },
+        Message::Prove(vec![fact]),
+        Message::WereGrouped { id: 9, position, keys: vec![fact.seat.key] },
+        Message::Grouped { id: 9 },
     ]
 }
 
@@ -57,7 +60,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "474ee3f5d2e0927e8d5c7ad54c26b0a4d74fb51cada0f515ca023f6574267cd9"
+        "41c64b407703e0de9095df573dc2b2f991899af12ec0e9d370a4787352741c26"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

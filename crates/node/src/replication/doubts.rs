@@ -131,7 +131,12 @@ impl Doubts {
             let mut speakers: BTreeSet<PublicKey> = words.iter().map(|(key, _)| *key).collect();
             speakers.extend(known.iter().flat_map(Group::members).map(|seat| seat.key));
             let backing = Backing::load(&shared.records, address, speakers, backs)?;
-            is_saved = backing.most_in_one_group(|_| false) >= needed;
+            is_saved = backing.most_in_one_group(|_| false) >= needed
+                || shared.membership.were_grouped(
+                    shared.now,
+                    position_of(address),
+                    &backing.backers,
+                );
 
             let handover = shared.handover.as_ref();
             let may_back = |key: &PublicKey| {

@@ -1,0 +1,64 @@
+//! What follows every message and timer.
+
+use thistle_store::Store;
+
+use super::{CATCH_UP_AFTER, Membership};
+use crate::Standing;
+
+impl Membership {
+    /// Draws the consequences of whatever was adopted, and writes it all to `store`.
+    pub(super) fn settle(&mut self, store: &mut dyn Store) {
+        loop {
+            while self.follow_adopted() {}
+            if !std::mem::take(&mut self.is_unsettled) || self.bootstrap.is_some() {
+                break;
+            }
+            // This node's vote on its own seat may be the last that a fact needed.
+            self.settle_own_seat();
+            self.life.save(store);
+        }
+        self.votes.save(&self.context, store);
+        if self.context.book.must_save() || store.is_dirty() {
+            self.save_roster(store);
+        }
+    }
+
+    /// Returns whether anything had been adopted.
+    fn follow_adopted(&mut self) -> bool {
+        let context = &mut self.context;
+        for (fact, certificate) in self.votes.take_certified() {
+            self.spread.certified(context, fact, certificate);
+        }
+        let adopted = context.book.take_adopted();
+        if adopted.is_empty() {
+            return false;
+        }
+        for fact in &adopted {
+            tracing::debug!(seat = ?fact.seat, "adopted a fact");
+            self.petitions.adopted(context, fact);
+            // News goes only to those whom its sender already knows as members.
+            if fact.seat.key == context.key {
+                self.catch_up.get_or_insert(context.now + CATCH_UP_AFTER);
+            }
+        }
+        self.votes.roster_changed(context);
+        self.spread.roster_changed(context);
+        self.is_unsettled = true;
+        true
+    }
+
+    fn settle_own_seat(&mut self) {
+        let context = &mut self.context;
+        let life = self.life.record.id;
+        self.life.review(context);
+        if self.life.record.id != life {
+            self.stamper.forget_opening();
+        }
+        self.stamper.follow_jury(context);
+        self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
+        self.standing = match context.seat() {
+            Some(seat) if self.stamper.is_confirmed() => self.life.standing(seat.position),
+            _ => Standing::Starting,
+        };
+    }
+}
