@@ -17,6 +17,8 @@ pub struct Churn {
     backups: BTreeMap<Id, MemoryStore>,
     pub retiring: BTreeSet<Id>,
     pub gone: BTreeSet<Id>,
+    /// How many incarnations each node had had when it left unannounced.
+    left_after: BTreeMap<Id, u32>,
 }
 
 impl Trial {
@@ -180,8 +182,26 @@ impl Trial {
     pub fn leave(&mut self) -> Option<()> {
         let id = self.victim(|trial, id| trial.is_expendable(id) && trial.can_spare_one())?;
         self.premise.add_loss(id);
+        self.churn.left_after.insert(id, self.incarnations(id));
         self.vanish(id);
         Some(())
+    }
+
+    fn incarnations(&self, id: Id) -> u32 {
+        self.world
+            .roster()
+            .get(&self.world.peer(id).key)
+            .map_or(0, |seat| seat.stage.incarnations())
+    }
+
+    /// A node that left just after it asked to go live becomes a member all the same. It is lost
+    /// to its new groups, however whole the network looked in between.
+    pub fn count_ghosts_as_lost(&mut self) {
+        for (&id, &count) in &self.churn.left_after {
+            if self.incarnations(id) > count {
+                self.premise.add_loss(id);
+            }
+        }
     }
 
     pub fn vanish(&mut self, id: Id) {

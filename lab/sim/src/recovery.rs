@@ -37,8 +37,7 @@ impl Trial {
         if self.shape.has_recovery && self.premise.promises_progress() {
             // A return or an eviction may yet make a group with too many lost members.
             let progress = self.require_progress();
-            // So may a node that vanished as it asked to go live, however whole the network was then.
-            self.churn.gone.iter().for_each(|id| self.premise.add_loss(*id));
+            self.count_ghosts_as_lost();
             match progress {
                 Err(Stop::Failed(failure))
                     if failure.is_of_progress() && !self.premise.promises_progress() => {}

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::failure::Failure;
 
-/// The most failures that a report lists. It counts them all.
+/// The most failures of one check that a report lists. It counts them all.
 const LISTED_FAILURES: usize = 100;
 
 /// How often each kind of thing happened.
@@ -101,9 +101,13 @@ impl Report {
         }
         if let Some(Failure { check, detail }) = outcome.failure {
             self.violations += 1;
-            self.failures.push(Failed { seed, check, detail });
+            self.failures.push(Failed { seed, check: check.clone(), detail });
             self.failures.sort_by_key(|failed| failed.seed);
-            self.failures.truncate(LISTED_FAILURES);
+            let mut listed = 0;
+            self.failures.retain(|failed| {
+                listed += usize::from(failed.check == check);
+                failed.check != check || listed <= LISTED_FAILURES
+            });
         }
     }
 }
