@@ -24,6 +24,8 @@ happens for a new neighbour, a rolled-back disk, or one that is over 524,288 ent
 - **A report and its records are one thing in the model, and two here.** A node could report, be released,
   drop its records, and then be "copied" with nothing left. That is the model's `CountReleased` flaw by
   another door. So every answer carries a count of drops, and a report counts only while it is unchanged.
+  We missed a third door, which seed 270562 found: the reporter was wiped between listing an item and being
+  asked for it, and its new disk's "I have none" completed the copy. Every answer now names its log.
 - **Short fingerprints.** A spender chooses both transactions, so it can find a collision of 128-bit
   fingerprints in 2^64 steps and hide a conflict from a handover. Entries carry the whole transaction id.
 - **Fingerprinting the signature** would be cheaper than storing the id. But under ZIP-215 a small-order key
@@ -32,7 +34,9 @@ happens for a new neighbour, a rolled-back disk, or one that is over 524,288 ent
   could then never walk past it. A version therefore says how much of the spend is held, and a word for a
   fuller copy does not mark a stripped one.
 - **Saved marks prove nothing.** They pass on 3 words from one known group. Words that fall short go to disk,
-  since the speaker may be gone before the others are heard.
+  since the speaker may be gone before the others are heard. That was not enough in seed 209308: three honest
+  members held a mark in a group that the next members skipped, by hearing two departures in the other order.
+  A node with enough words now asks its neighbours whether the speakers ever shared a group.
 
 ## Standbys
 

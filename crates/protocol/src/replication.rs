@@ -216,6 +216,8 @@ pub enum Message {
     Answer {
         /// The question's id.
         id: u64,
+        /// Names the sender's log. A new disk cannot make good what the old one listed.
+        log: u64,
         /// How many times the sender has dropped released records. What it reported before a
         /// drop can no longer be made good by copying from it.
         drops: u64,

@@ -180,7 +180,8 @@ impl Samples {
             Answer::Items(items.map(Some).to_vec()),
             Answer::Chunk { chunk, items: Some(vec![5, 6]) },
         ];
-        let answers = answers.map(|body| replication::Message::Answer { id: 1, drops: 2, body });
+        let answers =
+            answers.map(|body| replication::Message::Answer { id: 1, log: 3, drops: 2, body });
         queries
             .into_iter()
             .map(|query| replication::Message::Query(1, query))

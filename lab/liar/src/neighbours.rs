@@ -57,6 +57,7 @@ impl Scene<'_> {
             let body = self.false_answer(query);
             self.answer(Message::Replication(replication::Message::Answer {
                 id: *id,
+                log: self.log_end().log,
                 drops: 0,
                 body,
             }));

@@ -70,7 +70,7 @@ fn vouch(world: &mut World, forged: &Spend) {
             world.send(
                 liar,
                 asker,
-                Message::Replication(replication::Message::Answer { id, drops: 0, body }),
+                Message::Replication(replication::Message::Answer { id, log: 0, drops: 0, body }),
             );
         }
     }

@@ -90,6 +90,10 @@ impl Link {
         self.coverage.cursor.is_some_and(|own| own.log == goal.log && own.entries >= goal.entries)
     }
 
+    pub fn follows_another_log(&self, log: u64) -> bool {
+        self.coverage.cursor.is_some_and(|cursor| cursor.log != log)
+    }
+
     pub fn scans(&self) -> usize {
         self.unfinished().count()
     }
@@ -214,10 +218,19 @@ impl Link {
         shared: &mut Shared,
         common: &mut Common,
         id: u64,
+        log: u64,
         drops: u64,
         answer: Answer,
     ) {
+        let is_from_new_disk = self.follows_another_log(log);
         let Some(lane) = self.lanes.iter_mut().find(|lane| lane.awaits(id)) else { return };
+        if is_from_new_disk && !matches!(answer, Answer::Start(_)) {
+            // Its empty hands would pass for a copy of the old disk, whose report may yet count.
+            self.lanes.drain(..).for_each(|lane| lane.abandon(common));
+            self.lanes.push(Lane::new(Task::Tail));
+            (self.coverage, self.settled) = (Coverage::default(), None);
+            return self.waiting.clear();
+        }
         let progress = lane.hear(shared, answer);
         self.hear_drops(drops);
         let Some(Progress::Restart(cursor)) = progress else { return };

@@ -160,8 +160,10 @@ impl Replicator {
                     link.hear_versions(shared, from.key, id, &versions);
                 }
             }
-            Message::Answer { id, drops, body: Answer::Chunk { chunk, items } } => {
-                if self.common.hauls.hear(shared, from.key, id, chunk, items)
+            Message::Answer { id, log, drops, body: Answer::Chunk { chunk, items } } => {
+                // A chunk that a peer names is left out of the comparison with it.
+                if !self.links.get(&from.key).is_some_and(|link| link.follows_another_log(log))
+                    && self.common.hauls.hear(shared, from.key, id, chunk, items)
                     && let Some(link) = self.links.get_mut(&from.key)
                 {
                     link.hear_drops(drops);
@@ -173,9 +175,9 @@ impl Replicator {
                     link.hear_change(shared.now);
                 }
             }
-            Message::Answer { id, drops, body } => {
+            Message::Answer { id, log, drops, body } => {
                 if let Some(link) = self.links.get_mut(&from.key) {
-                    link.hear(shared, &mut self.common, id, drops, body);
+                    link.hear(shared, &mut self.common, id, log, drops, body);
                 }
             }
         }

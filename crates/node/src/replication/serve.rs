@@ -111,7 +111,8 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
         }
     };
     shared.pacer.charge(shared.now, cost);
-    let answer = replication::Message::Answer { id, drops: shared.records.drops(), body };
+    let (log, drops) = (shared.records.log_end().log, shared.records.drops());
+    let answer = replication::Message::Answer { id, log, drops, body };
     shared.outbox.send(to, Message::Replication(answer));
     Ok(())
 }

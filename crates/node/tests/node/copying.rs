@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Address;
-use thistle_protocol::replication::{self, Answer};
+use thistle_protocol::replication::{self, Answer, Query};
 use thistle_protocol::{Message, Record};
 use thistle_world::{Id, Verdict};
 
@@ -136,4 +136,39 @@ fn a_standby_copies_ahead_while_a_silent_member_is_still_in_the_roster() {
 
     scene.world.restart(group[0]);
     assert!(scene.world.run_until(3 * SOON, |world| record(world, standby, address).is_none()));
+}
+
+#[test]
+fn a_wiped_neighbour_cannot_finish_the_copy_of_its_old_disk() {
+    let mut scene = Scene::new(7);
+    let (source, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(100).0);
+    let (listed_end, is_wiped) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+    let (end_seen, wiped) = (listed_end.clone(), is_wiped.clone());
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Replication(replication::Message::Answer { body, .. })
+            if envelope.from == source && !wiped.get() =>
+        {
+            match body {
+                Answer::Tail { entries, end, .. } if !entries.is_empty() => {
+                    end_seen.set(Some(*end))
+                }
+                Answer::Items(_) => return Verdict::Drop,
+                _ => {}
+            }
+            Verdict::Pass
+        }
+        Message::Replication(replication::Message::Query(_, Query::Tail { after, .. })) => {
+            assert!(after.is_none() || *after != end_seen.get(), "the spend was never copied");
+            Verdict::Pass
+        }
+        Message::Request { .. } | Message::Vote(_) if envelope.from == source => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.offer(source, &spend);
+    assert!(scene.world.run_until(SOON, |_| listed_end.get().is_some()));
+    scene.world.run_for(Duration::from_millis(100));
+    scene.world.wipe(source);
+    is_wiped.set(true);
+    scene.world.settle();
+    scene.world.run_for(SOON);
 }
