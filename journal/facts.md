@@ -104,6 +104,10 @@ pages of 128 facts. With two seeds down, 10 facts a second and 90 ms round trips
 - That jurors could keep a fleet from shrinking below one group. The simulator found three juries that
   each allowed the last departure, after which no jury had a majority to let anyone back. A short jury
   now lets a node in with fewer votes.
+- That a short fleet always has someone to call back. In a fleet of 8 both liars were evicted at once, and stayed
+  away. A juror had endorsed one departure and then the other, because that one's position came first. It now waits for
+  the first endorsement to lapse, and the last spare needs so many votes that two such counts share an honest one.
+  Letting a group of 6 seal was rejected on paper: with 2 silent liars it could never be heard again.
 - That a jury is as good as a group. For a live seat it takes in the eighth nearest node, so it can hold
   3 liars while every group holds 2. An independent check on real processes caught such liars planting
   a seat and evicting an honest node. Every count of `f+1` is now made in a true group.

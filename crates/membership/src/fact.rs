@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, Signature, hash};
 use thistle_money::NetworkId;
-use thistle_overlay::{Position, Seat};
+use thistle_overlay::{Position, Seat, Stage};
 
 /// What is known of one seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,11 @@ impl Fact {
     pub fn supersedes(&self, held: &Self) -> bool {
         let rank = |fact: &Self| (fact.seat.stage, fact.moves, fact.seat.address);
         self.seat.key == held.seat.key && rank(self) > rank(held)
+    }
+
+    /// Whether it says that an incarnation left.
+    pub fn is_departure(&self) -> bool {
+        !self.seat.stage.is_live() && self.seat.stage != Stage::SEATED
     }
 
     /// The fact that this incarnation left.

@@ -5,7 +5,7 @@
 //! thus hold `f+1` liars, and every count of `f+1` is made in the group alone.
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Position, Prefix, Seat, Stage};
+use thistle_overlay::{Position, Prefix, Seat};
 
 use crate::book::Book;
 use crate::fact::Fact;
@@ -27,6 +27,18 @@ impl Book {
     /// Whether there are too few members for a group. Departures that race can bring that about.
     fn is_short(&self) -> bool {
         self.roster().live().len() < self.quorum().size()
+    }
+
+    /// How many members there are beyond one group, if `fact` would take one away.
+    pub fn spare_members(&self, fact: &Fact) -> Option<usize> {
+        let is_member = self.roster().at(fact.position()).is_some_and(|seat| seat.stage.is_live());
+        let spare = self.roster().live().len().saturating_sub(self.quorum().size());
+        (is_member && fact.is_departure()).then_some(spare)
+    }
+
+    /// How many of all members do not satisfy `has_voted`.
+    pub fn dissenters(&self, has_voted: impl Fn(&Seat) -> bool) -> usize {
+        self.roster().live().iter().filter(|seat| !has_voted(seat)).count()
     }
 
     /// Shows `visit` the group and the jury of `position`, as this roster yields them and then as
@@ -79,9 +91,8 @@ impl Book {
 
     /// Members of one known jury that all satisfy `has_voted`, if they are enough to decide `fact`.
     pub fn deciders(&self, fact: &Fact, has_voted: impl Fn(&Seat) -> bool) -> Option<Vec<Seat>> {
-        let is_departure = !fact.seat.stage.is_live() && fact.seat.stage != Stage::SEATED;
         // Nothing else could refill a short fleet.
-        if self.is_short() && !is_departure {
+        if self.is_short() && !fact.is_departure() {
             return self.witnesses(fact.position(), has_voted);
         }
         let needed = self.quorum().majority();

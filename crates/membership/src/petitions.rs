@@ -103,7 +103,7 @@ impl Petitions {
     }
 
     /// Whether a seat may go from `held` to `fact` now.
-    fn may_follow(&self, context: &Context, votes: &Votes, held: &Fact, fact: &Fact) -> bool {
+    fn may_follow(&self, context: &Context, votes: &mut Votes, held: &Fact, fact: &Fact) -> bool {
         let (before, after) = (held.seat.stage, fact.seat.stage);
         if fact.moves > held.moves.saturating_add(1) {
             return false;

@@ -7,7 +7,7 @@
 //! So a certificate means that `f+1` honest jurors are pressing for the fact, and they carry the
 //! rest. Liars cannot show a certificate to one node and keep the fact from all others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::{PublicKey, Signature, verify_batch};
@@ -47,6 +47,8 @@ struct Motion {
 #[derive(Default)]
 pub struct Votes {
     motions: BTreeMap<Fact, Motion>,
+    /// The members whose departure this node has lately had cause to endorse, each until that lapses.
+    leavers: BTreeMap<Position, Time>,
     /// Pledges to write (true) or to delete (false).
     unsaved: Vec<(Fact, bool)>,
     certified: Vec<(Fact, Certificate)>,
@@ -78,21 +80,26 @@ impl Votes {
             .then(|| self.motions.entry(fact).or_default())
     }
 
-    /// Whether this node may endorse that a member leaves: a whole group must remain.
-    pub fn can_spare(&self, context: &Context, position: Position) -> bool {
-        // Leavers go in order of position, or jurors could split their votes for good.
+    /// Whether this node may endorse that a member leaves: a whole group must remain, even if every
+    /// other departure that it has lately backed goes through too.
+    pub fn can_spare(&mut self, context: &Context, position: Position) -> bool {
+        self.leavers.insert(position, lapse(context));
         // A pledge that stays alone may never pass, so it holds others back only at first.
-        let is_young = |pledge: &Pledge| context.now < pledge.fresh_until;
-        let is_ahead = |(fact, motion): &(&Fact, &Motion)| {
-            let is_endorsed =
-                fact.position() < position && motion.endorsements.contains_key(&context.key);
-            (is_endorsed
-                || fact.position() != position && motion.pledge.as_ref().is_some_and(is_young))
-                && !fact.seat.stage.is_live()
-                && context.book.at(fact.position()).is_some_and(|held| held.seat.stage.is_live())
+        let is_backed = |motion: &Motion| {
+            motion.endorsements.get(&context.key).is_some_and(|end| context.now < *end)
+                || motion.pledge.as_ref().is_some_and(|pledge| context.now < pledge.fresh_until)
         };
-        let ahead = self.motions.iter().filter(is_ahead).count();
-        context.book.roster().live().len() > context.quorum().size() + ahead
+        let backed =
+            self.motions.iter().filter(|(fact, motion)| fact.is_departure() && is_backed(motion));
+        // Leavers go in order of position, or jurors could split their votes for good.
+        let earlier = self.leavers.range(..position).map(|(position, _)| *position);
+        let mut ahead: BTreeSet<_> =
+            backed.map(|(fact, _)| fact.position()).chain(earlier).collect();
+        let roster = context.book.roster();
+        ahead.retain(|other| {
+            *other != position && roster.at(*other).is_some_and(|it| it.stage.is_live())
+        });
+        roster.live().len() > context.quorum().size() + ahead.len()
     }
 
     /// This node has checked the evidence for `fact`.
@@ -106,7 +113,7 @@ impl Votes {
 
     /// Endorses a departure only if the fleet can spare the member.
     pub fn endorse_if_spared(&mut self, context: &mut Context, fact: Fact) {
-        if fact.seat.stage.is_live() || self.can_spare(context, fact.position()) {
+        if !fact.is_departure() || self.can_spare(context, fact.position()) {
             self.endorse(context, fact);
         }
     }
@@ -153,10 +160,18 @@ impl Votes {
                 || motion.vouches.contains_key(&seat.key)
         };
         let vouches = |seat: &Seat| motion.vouches.contains_key(&seat.key);
-        if motion.pledge.is_none()
-            && (book.deciders(&fact, endorses).is_some()
-                || book.witnesses(fact.position(), vouches).is_some())
-        {
+        let is_due = match book.spare_members(&fact) {
+            Some(0) => false,
+            // Two majorities of a jury may share only liars, and only one of the two may go.
+            Some(1) if book.dissenters(endorses) > context.quorum().faults() => {
+                book.witnesses(fact.position(), vouches).is_some()
+            }
+            _ => book
+                .deciders(&fact, endorses)
+                .or_else(|| book.witnesses(fact.position(), vouches))
+                .is_some(),
+        };
+        if motion.pledge.is_none() && is_due {
             self.pledge(context, fact);
         }
         self.certify(context, fact);
@@ -235,6 +250,7 @@ impl Votes {
     }
 
     pub fn tick(&mut self, now: Time) {
+        self.leavers.retain(|_, end| now < *end);
         self.motions.retain(|_, motion| {
             motion.endorsements.retain(|_, end| now < *end);
             motion.vouches.retain(|_, (_, end)| now < *end);

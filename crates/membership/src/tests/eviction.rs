@@ -222,3 +222,24 @@ fn a_node_that_retires_while_it_announces_itself_is_not_left_behind_as_a_member(
     fleet.run_for(seconds(1));
     assert!(fleet.is_settled());
 }
+
+#[test]
+fn two_liars_that_leave_at_once_cannot_take_the_fleet_below_one_group() {
+    let mut fleet = Fleet::found(8, 12);
+    let departures = [fleet.fact(6).left(), fleet.fact(7).left()];
+    fleet.kill(6);
+    fleet.kill(7);
+    // Half of the honest members hear each petition first, and the liars back both.
+    for turn in 0..2 {
+        for to in 0..6 {
+            let leaver = (to + turn) % 2;
+            let petition = Message::Petition { fact: departures[leaver], admission: None };
+            fleet.forge(6 + leaver, to, &petition);
+            departures.iter().for_each(|fact| fleet.forge(6 + turn, to, &Message::Endorse(*fact)));
+        }
+        fleet.run_for(millis(30));
+    }
+    fleet.run_for(seconds(200));
+    assert!(fleet.agrees());
+    assert_eq!(fleet.roster().live().len(), 7);
+}
