@@ -3,12 +3,15 @@
 //! A page is believed when `f+1` contacts of one list give the same digest for it. That proves it
 //! complete as well as true, which matters: a liar who could leave seats out could shape groups.
 //! Pages are small, so that a roster that keeps changing spoils only a few of them.
+//!
+//! The pages themselves come from *helpers*: members found on earlier pages, whom nobody need trust.
+//! Joins and the roster both grow with the fleet, so the seeds' traffic would grow with its square.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::Time;
@@ -22,6 +25,8 @@ use crate::message::{Message, Span};
 const PAGE_FACTS: usize = 128;
 /// How many pages are fetched at once. 40,000 facts then take about 30 round trips.
 const MAX_LANES: usize = 16;
+/// So many helpers may fail before any has helped. Then the contacts send all.
+const FIRST_CREDIT: i32 = 2;
 const FIRST_RETRY: Duration = Duration::from_millis(400);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
@@ -56,6 +61,7 @@ struct Lane {
     pages: BTreeMap<PublicKey, (Hash, Vec<Fact>)>,
     /// Those who have been asked for the page itself.
     providers: Vec<PublicKey>,
+    helper: Option<Peer>,
     retry: Retry,
 }
 
@@ -92,25 +98,48 @@ impl Lane {
 pub struct Bootstrap {
     lanes: Vec<Lane>,
     facts: Vec<Fact>,
+    /// The pages that helpers have sent, less those that they failed to. Each failure costs a wait.
+    credit: i32,
+}
+
+/// Who is first asked for a page.
+#[derive(Clone, Copy)]
+enum Source {
+    AllContacts,
+    Contact(PublicKey),
+    Helper(Peer),
 }
 
 impl Bootstrap {
     pub fn start(context: &mut Context) -> Self {
-        let mut bootstrap = Self { lanes: Vec::new(), facts: Vec::new() };
-        bootstrap.open(context, Span { first: Position(0), last: Position(u64::MAX) }, None);
+        let mut bootstrap = Self { lanes: Vec::new(), facts: Vec::new(), credit: FIRST_CREDIT };
+        bootstrap.open(
+            context,
+            Span { first: Position(0), last: Position(u64::MAX) },
+            Source::AllContacts,
+        );
         bootstrap
     }
 
-    fn open(&mut self, context: &mut Context, span: Span, provider: Option<PublicKey>) {
+    fn open(&mut self, context: &mut Context, span: Span, source: Source) {
         let mut lane = Lane {
             id: context.random.random(),
             span,
             digests: BTreeMap::new(),
             pages: BTreeMap::new(),
             providers: Vec::new(),
+            helper: None,
             retry: Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY),
         };
-        lane.ask(context, provider);
+        match source {
+            Source::AllContacts => lane.ask(context, None),
+            Source::Contact(key) => lane.ask(context, Some(key)),
+            Source::Helper(peer) => {
+                lane.helper = Some(peer);
+                lane.ask(context, Some(peer.key));
+                lane.ask_one(context, peer, true);
+            }
+        }
         self.lanes.push(lane);
     }
 
@@ -123,14 +152,17 @@ impl Bootstrap {
         digest: Hash,
         facts: Option<Vec<Fact>>,
     ) -> Option<Vec<Fact>> {
-        context.contacts.iter().flatten().find(|peer| peer.key == from.key)?;
         let index = self.lanes.iter().position(|lane| lane.id == id)?;
         let lane = &mut self.lanes[index];
+        context.contacts.iter().flatten().chain(&lane.helper).find(|peer| peer.key == from.key)?;
         lane.digests.insert(from.key, digest);
         if let Some(facts) = facts.filter(|facts| page_digest(lane.span, facts) == digest) {
             lane.pages.insert(from.key, (digest, facts));
         }
-        let backers = lane.backers(context, digest)?;
+        // A helper's word may be the last to come, and another than the one that has backers.
+        let backed = |digest: Hash| Some((digest, lane.backers(context, digest)?));
+        let (digest, backers) =
+            backed(digest).or_else(|| lane.digests.values().copied().find_map(backed))?;
         let Some((&provider, _)) = lane.pages.iter().find(|(_, (its, _))| *its == digest) else {
             // A page is larger than a digest and comes later, so give the provider a chance
             // until it has contradicted the rest.
@@ -142,21 +174,34 @@ impl Bootstrap {
         };
         let mut lane = self.lanes.swap_remove(index);
         let (_, facts) = lane.pages.remove(&provider)?;
+        let helper = lane.helper.filter(|helper| helper.key == provider);
+        self.credit += lane.helper.map_or(0, |_| if helper.is_some() { 1 } else { -1 });
         let rest = facts.get(PAGE_FACTS - 1).and_then(|fact| fact.position().0.checked_add(1));
         if let Some(first) = rest.map(Position).filter(|first| *first <= lane.span.last) {
-            self.go_on(context, Span { first, ..lane.span }, provider);
+            let source = helper.map_or(Source::Contact(provider), Source::Helper);
+            self.go_on(context, Span { first, ..lane.span }, source, &facts);
         }
         self.facts.extend(facts);
         self.lanes.is_empty().then(|| std::mem::take(&mut self.facts))
     }
 
-    fn go_on(&mut self, context: &mut Context, mut span: Span, provider: PublicKey) {
+    /// Fetches `span`, which follows the `page` that `source` has sent.
+    fn go_on(&mut self, context: &mut Context, mut span: Span, source: Source, page: &[Fact]) {
+        let may_try = self.credit > 0;
+        let fresh = |context: &mut Context| {
+            let is_contact = |key| context.contacts.iter().flatten().any(|peer| peer.key == key);
+            let members = page.iter().map(|fact| fact.seat).filter(|seat| {
+                may_try && seat.stage.is_live() && seat.key != context.key && !is_contact(seat.key)
+            });
+            members.choose(&mut context.random).map_or(source, |seat| Source::Helper(seat.peer()))
+        };
         if self.lanes.len() + 2 <= MAX_LANES && span.first < span.last {
-            let middle = span.first.0.midpoint(span.last.0);
-            self.open(context, Span { first: Position(middle + 1), ..span }, Some(provider));
+            let (middle, source) = (span.first.0.midpoint(span.last.0), fresh(context));
+            self.open(context, Span { first: Position(middle + 1), ..span }, source);
             span.last = Position(middle);
         }
-        self.open(context, span, Some(provider));
+        let source = if matches!(source, Source::Helper(_)) { source } else { fresh(context) };
+        self.open(context, span, source);
     }
 
     pub fn advance(&mut self, context: &mut Context) {

@@ -6,6 +6,7 @@ mod catching_up;
 mod eviction;
 mod fleet;
 mod formats;
+mod helpers;
 mod joining;
 mod liars;
 mod random;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use thistle_protocol::{Message, Reply, Request};
-use thistle_world::{Country, Verdict, World};
+use thistle_world::{Country, Id, Verdict, World};
 
 use super::town::Town;
 
@@ -34,12 +34,17 @@ pub struct Costs {
     pub by_purpose: BTreeMap<&'static str, Sent>,
 }
 
-/// What one district has sent, for each of [`PURPOSES`].
-pub type Counts = Rc<RefCell<[Sent; PURPOSES.len()]>>;
+/// What one district has sent.
+#[derive(Default)]
+pub struct Counts {
+    by_purpose: [Sent; PURPOSES.len()],
+    /// Since the last [`busiest_node_bytes`].
+    bytes_by_sender: BTreeMap<Id, u64>,
+}
 
 /// Counts all that `world` sends from now on.
-pub fn count(world: &mut World) -> Counts {
-    let counts = Counts::default();
+pub fn count(world: &mut World) -> Rc<RefCell<Counts>> {
+    let counts = Rc::<RefCell<Counts>>::default();
     let counted = counts.clone();
     world.filter(move |envelope| {
         let purpose = match &envelope.message {
@@ -50,19 +55,31 @@ pub fn count(world: &mut World) -> Counts {
             Message::Membership(_) => 4,
             _ => 1,
         };
-        let sent = &mut counted.borrow_mut()[purpose];
-        sent.messages += 1.0;
-        sent.bytes += borsh::object_length(&envelope.message).unwrap_or_default() as f64;
+        let bytes = borsh::object_length(&envelope.message).unwrap_or_default();
+        let counts = &mut *counted.borrow_mut();
+        counts.by_purpose[purpose].messages += 1.0;
+        counts.by_purpose[purpose].bytes += bytes as f64;
+        *counts.bytes_by_sender.entry(envelope.from).or_default() += bytes as u64;
         Verdict::Pass
     });
     counts
+}
+
+/// The most bytes that one honest node has sent since this was last called.
+pub fn busiest_node_bytes(country: &mut Country<Town>) -> u64 {
+    let most = country.each(|world, town| {
+        let mut senders = std::mem::take(&mut town.counts.borrow_mut().bytes_by_sender);
+        senders.retain(|id, _| *id != town.client && !world.is_lying(*id));
+        senders.into_values().max()
+    });
+    most.into_iter().flatten().max().unwrap_or_default()
 }
 
 impl Costs {
     fn so_far(country: &mut Country<Town>) -> Self {
         let cpu_us = country.cpu_time().as_micros() as f64;
         let mut costs = Self { cpu_us, ..Self::default() };
-        for counts in country.each(|_, town| *town.counts.borrow()) {
+        for counts in country.each(|_, town| town.counts.borrow().by_purpose) {
             for (purpose, sent) in PURPOSES.into_iter().zip(counts) {
                 for total in [&mut costs.sent, costs.by_purpose.entry(purpose).or_default()] {
                     total.messages += sent.messages;

@@ -24,7 +24,7 @@ use thistle_world::{Country, Links, PATIENCE, Plan, Purse};
 pub use costs::{Costs, Sent};
 pub use verdict::Waits;
 
-use costs::Meter;
+use costs::{Meter, busiest_node_bytes};
 use incidents::Incident;
 use town::{Order, Town};
 
@@ -80,6 +80,8 @@ pub struct Report {
     pub per_payment: Costs,
     /// For one node and one second of the churn, everything included.
     pub churn_per_node_s: Costs,
+    /// What the honest node that sent most during the churn sent.
+    pub busiest_node_bytes_per_s: u64,
     /// From an order to pay until its recipient shows the money.
     pub burst_final_ms: Waits,
     /// The same during the churn.
@@ -213,7 +215,9 @@ pub fn run(args: Args) -> Result<Report> {
     let length = Duration::from_secs(args.seconds.into());
     run.order_payments(args.payments.unwrap_or((nodes * hours) as u32), length);
     run.order_incidents(incidents, length);
+    busiest_node_bytes(&mut run.country);
     run.run_for(length, "churn");
+    let busiest = busiest_node_bytes(&mut run.country);
     let (churn, _) = meter.lap(&mut run.country);
 
     let ended = run.country.now();
@@ -231,6 +235,7 @@ pub fn run(args: Args) -> Result<Report> {
         upkeep_per_node_s: calm.divided(nodes * CALM.as_secs_f64()).rounded(),
         per_payment: net.divided(burst.into()).rounded(),
         churn_per_node_s: churn.divided(nodes * f64::from(args.seconds.max(1))).rounded(),
+        busiest_node_bytes_per_s: busiest / u64::from(args.seconds.max(1)),
         burst_final_ms: Waits::of(&outcome.waits[..burst as usize]),
         churn_final_ms: Waits::of(&outcome.waits[burst as usize..]),
         events,

@@ -56,7 +56,7 @@ pub struct Town {
     /// With their numbers in the country.
     pub wallets: Vec<(u32, Wallet)>,
     pub diary: Rc<RefCell<Diary>>,
-    pub counts: Counts,
+    pub counts: Rc<RefCell<Counts>>,
     /// The name of each thing that was done to the fleet.
     pub done: Vec<String>,
     /// By time, and then in the order in which they were planned.
