@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
+use std::slice;
 use std::time::Duration;
 
 use foldhash::HashSet;
@@ -26,18 +27,32 @@ const CHUNK_ROW: u8 = 1;
 const MAX_READ_ENTRIES: u64 = 8192;
 /// Younger entries are most likely on their way to the neighbour anyway.
 const SETTLING: Duration = Duration::from_millis(500);
+/// What the busiest node logs while entries settle. Six neighbours read each of them.
+const NEWEST_ENTRIES: usize = 16 * 1024;
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Log {
     unwritten: Vec<Entry>,
+    /// A copy of the log's end, back to the last chunk at most.
+    newest: VecDeque<Entry>,
     /// Where the log ended at some recent times.
     marks: VecDeque<(Time, u64)>,
+}
+
+impl Log {
+    pub fn forget_newest(&mut self) {
+        self.newest = VecDeque::new();
+    }
 }
 
 impl Records {
     pub(super) fn append_to_log(&mut self, entry: Entry) {
         self.totals.log_end += 1;
+        if self.log.newest.len() == NEWEST_ENTRIES {
+            self.log.newest.pop_front();
+        }
+        self.log.newest.push_back(entry);
         self.log.unwritten.push(entry);
         if self.log.unwritten.len() == MAX_ROW_ENTRIES {
             self.flush_log();
@@ -46,6 +61,7 @@ impl Records {
 
     pub(super) fn append_chunk_to_log(&mut self, chunk: &Chunk) {
         self.flush_log();
+        self.log.forget_newest();
         self.totals.log_end += 1;
         let key = [&self.totals.log_end.to_be_bytes()[..], &[CHUNK_ROW]].concat();
         self.store.save(LOG, &key, chunk);
@@ -119,26 +135,35 @@ impl Records {
         let settled = self.log.marks.front().filter(|_| !is_urgent);
         let goal = settled.map_or(end.entries, |(_, entries)| *entries);
         let (mut entries, mut chunks, mut reached) = (Vec::new(), Vec::new(), after.entries);
-        if reached < goal {
-            self.flush_log();
-            self.scan_log(after.entries, |row_end, key, row| {
-                if key.get(8) == Some(&CHUNK_ROW) {
-                    let chunk: Chunk = decode(LOG, row)?;
-                    if cells.iter().any(|cell| cell.intersection(chunk.cell).is_some()) {
-                        chunks.push(chunk);
-                    }
-                } else {
-                    let row: Vec<Entry> = decode(LOG, row)?;
-                    let seen = row.len().saturating_sub((row_end - reached) as usize);
-                    entries.extend(row.into_iter().skip(seen).filter(|entry| {
-                        cells.iter().any(|cell| cell.contains(position_of(&entry.key.address)))
-                    }));
-                }
+        let mut take =
+            |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
+                let seen = row.len().saturating_sub((row_end - reached) as usize);
+                entries.extend(row[seen..].iter().filter(|entry| {
+                    cells.iter().any(|cell| cell.contains(position_of(&entry.key.address)))
+                }));
+                chunks.extend(chunk.filter(|chunk| {
+                    cells.iter().any(|cell| cell.intersection(chunk.cell).is_some())
+                }));
                 reached = row_end;
-                Ok(reached < goal
+                reached < goal
                     && reached - after.entries < MAX_READ_ENTRIES
-                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES)
-            })?;
+                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES
+            };
+        if after.entries < goal {
+            self.flush_log();
+            let newest = &self.log.newest;
+            match (newest.len() as u64).checked_sub(end.entries - after.entries) {
+                Some(first) => {
+                    let mut rows = (after.entries + 1..).zip(newest.range(first as usize..));
+                    rows.all(|(row_end, entry)| take(row_end, slice::from_ref(entry), None));
+                }
+                None => self.scan_log(after.entries, |row_end, key, row| {
+                    Ok(match key.get(8) {
+                        Some(&CHUNK_ROW) => take(row_end, &[], Some(decode(LOG, row)?)),
+                        _ => take(row_end, &decode::<Vec<Entry>>(LOG, row)?, None),
+                    })
+                })?,
+            }
         }
         // An intent, a vote and its saved mark are usually in one page, and the last says it all.
         let mut listed = HashSet::default();

@@ -98,9 +98,12 @@ impl Memo {
     }
 
     /// Items only merge upward, so an entry once held has nothing to teach until its cell is dropped.
-    pub fn has_held(&mut self, entry: &Entry) -> bool {
-        let fingerprint = self.fingerprint(entry);
-        self.held.get(&fingerprint).is_some()
+    pub fn remove_held(&mut self, entries: &mut Vec<Entry>) {
+        // In a loop of their own, the lookups wait for memory together and not in turn.
+        let fingerprints: Vec<u64> = entries.iter().map(|entry| self.fingerprint(entry)).collect();
+        let is_new: Vec<bool> = fingerprints.iter().map(|it| self.held.get(it).is_none()).collect();
+        let mut is_new = is_new.into_iter();
+        entries.retain(|_| is_new.next() == Some(true));
     }
 
     pub fn note_chunk(&mut self, digest: Hash) {

@@ -155,11 +155,13 @@ impl Records {
         Ok(version)
     }
 
+    /// Removes the entries that this node remembers having held, which needs no disk.
+    pub fn remove_held(&mut self, entries: &mut Vec<Entry>) {
+        self.memo.get_mut().remove_held(entries);
+    }
+
     /// Whether a neighbour that holds `entry` has something that this node lacks.
     pub fn lacks(&self, entry: &Entry) -> Result<bool> {
-        if self.memo.borrow_mut().has_held(entry) {
-            return Ok(false);
-        }
         let Entry { key, version } = entry;
         let is_superseded = key.kind == Kind::Slot && self.is_saved(&key.address)?;
         if is_superseded || self.version(key)?.is_some_and(|own| own.includes(*version)) {
@@ -220,6 +222,7 @@ impl Records {
 
     pub fn age_cache(&mut self) {
         self.memo.get_mut().age();
+        self.log.forget_newest();
     }
 
     pub fn sync(&mut self) -> Result {

@@ -33,6 +33,7 @@ impl Page {
             self.entries.extend(errand.finish(shared, common)?);
             self.patient_until = shared.now + SHARING_PATIENCE;
         }
+        shared.records.remove_held(&mut self.entries);
         shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
         for entry in std::mem::take(&mut self.entries) {
             let is_held =
