@@ -41,3 +41,14 @@ tap that fails on any second signature. The tap never fired. These did go wrong:
    for a first input that did not exist. Such a coin now stays in doubt until its transaction is known.
 4. Reading that fix showed one more. A liar that holds the only copy of a spend can end every Prepare by showing its
    signature, and deny it to every read. The wallet now asks the other members for the intent.
+
+## The one time that a wallet did sign twice
+
+It took the simulator, in one seed of a search of tens of thousands. One copy had prepared a coin, and another
+outbid it and spent the coin. Members drop a slot when they mark its spend saved. Then two of them retired. Their
+successors sealed with the spend, as they must, but on one word only for its mark, and there was no slot left to copy. An
+acceptor refused only for a *saved* spend, so they accepted the first copy's dead ballot, and it signed.
+
+We had taken "a saved spend says all that its intent did" to hold at every member, but a spend and its mark travel
+apart. An acceptor now refuses once it holds any spend of the key. That costs nothing, since a signature exists only for
+an intent that was decided.

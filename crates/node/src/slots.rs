@@ -30,7 +30,10 @@ pub(crate) fn offer(shared: &mut Shared, offered: Slot, nonce: u64) -> Result<Re
     let is_rival = own.accepted.as_ref().is_some_and(|accepted| {
         accepted.ballot == ballot && value.is_some_and(|value| value != accepted.value)
     });
-    if own.highest() > Some(ballot) || is_rival || shared.records.is_saved(&address)? {
+    // Members that call the spend saved have dropped its slot. Its mark may reach this node long
+    // after the spend did, so any spend must stand for the promises that went with it.
+    let has_signed = shared.records.spend_version(&address)?.is_some();
+    if own.highest() > Some(ballot) || is_rival || has_signed {
         return peek(shared, owner);
     }
     let is_proposal = value.is_some();

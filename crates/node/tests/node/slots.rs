@@ -86,6 +86,19 @@ fn a_saved_spend_takes_the_place_of_its_intent() {
 }
 
 #[test]
+fn a_member_that_holds_the_spend_without_its_mark_or_its_slot_accepts_nothing() {
+    let (mut scene, owner) = (Scene::new(7), Purse::secret(0));
+    let (member, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(100).0);
+    scene.isolate(member);
+    scene.send_write(member, &spend);
+    scene.await_records(&[member], spend.address(), |record| !record.is_saved());
+    let Reply::Slot { spent, .. } = accept(&mut scene, &owner, 1, b"outbid long ago") else {
+        panic!("accepted")
+    };
+    assert_eq!(spent, spend.signed().ok());
+}
+
+#[test]
 fn a_member_that_finds_a_listed_slot_replaced_seals_only_with_the_spend() {
     let (mut scene, owner) = (Scene::new(7), Purse::secret(0));
     let (laggard, spend) = (scene.world.nodes()[6], scene.world.purse(0).pay(100).0);
