@@ -53,16 +53,24 @@ impl Fleet {
         })
     }
 
+    /// Forgets the groups that faults broke, if none is broken now and every member has sealed. Nothing is
+    /// owed to them any more, so later losses must not add up against them.
+    pub fn forget_recovered_groups(&self) {
+        let mut state = self.state();
+        if !state.broken_rosters.is_empty() && state.is_all_settled() {
+            state.forget_sealed_changes();
+            if state.premise(&[], &[]).broken_groups() == 0 {
+                state.broken_rosters.clear();
+            }
+        }
+    }
+
     /// An address of each group that has more than `f` faulty members now.
     pub(crate) fn find_broken_groups(&self) -> Vec<Position> {
         let mut state = self.state();
         state.forget_sealed_changes();
         let (broken, roster) =
             (state.premise(&[], &[]).broken_addresses(), Arc::clone(&state.roster));
-        if broken.is_empty() && state.is_all_settled() {
-            // Nothing is owed to those rosters any more, so later losses must not add up against them.
-            state.broken_rosters.clear();
-        }
         if !broken.is_empty() && !state.broken_rosters.iter().any(|kept| Arc::ptr_eq(kept, &roster))
         {
             state.broken_rosters.truncate(MAX_BROKEN_ROSTERS - 1);

@@ -200,6 +200,7 @@ impl<'a> Director<'a> {
             }
             if now() >= self.next_progress {
                 self.next_progress = now() + PROGRESS_PERIOD;
+                game.fleet.forget_recovered_groups();
                 self.show_progress();
             }
         }
