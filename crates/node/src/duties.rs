@@ -136,7 +136,7 @@ impl Duties {
         neighbours.remove(&shared.key);
         let unwanted =
             handover.released_cells().flat_map(|cell| cell.without(held.iter().copied()));
-        self.sweeper.aim(unwanted.collect());
+        self.sweeper.aim(shared.now, unwanted.collect());
         self.replicator.hold(shared, held, &neighbours);
     }
 

@@ -1,5 +1,8 @@
 //! Drops the records of released cells, a little at a time.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use thistle_overlay::Cell;
 use thistle_protocol::Time;
 use thistle_protocol::replication::Key;
@@ -8,36 +11,42 @@ use crate::Result;
 use crate::shared::Shared;
 
 const STEP_ITEMS: usize = 256;
+/// A node that only copied ahead hands nothing over, yet a liar may have shown it alone half of a
+/// conflict. So a cell stays for as long as its members take to read a quiet log three times.
+const LINGER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct Sweeper {
     /// Released and not held.
     unwanted: Vec<Cell>,
-    /// Those that may still hold something, each with how far it has been swept.
-    unswept: Vec<(Cell, Option<Key>)>,
+    /// Those that may still hold something, each with when to start and how far it has been swept.
+    /// The oldest is first.
+    unswept: VecDeque<(Cell, Time, Option<Key>)>,
 }
 
 impl Sweeper {
     /// Sets the cells to empty. It must be called whenever one stops being unwanted.
-    pub fn aim(&mut self, unwanted: Vec<Cell>) {
-        self.unswept.retain(|(cell, _)| unwanted.contains(cell));
+    pub fn aim(&mut self, now: Time, unwanted: Vec<Cell>) {
+        self.unswept.retain(|(cell, ..)| unwanted.contains(cell));
         let new = unwanted.iter().filter(|cell| !self.unwanted.contains(cell));
-        self.unswept.extend(new.map(|cell| (*cell, None)));
+        self.unswept.extend(new.map(|cell| (*cell, now + LINGER, None)));
         self.unwanted = unwanted;
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        if shared.pacer.is_free(shared.now)
-            && let Some((cell, after)) = self.unswept.pop()
+        if self.next_deadline(shared).is_some_and(|due| due <= shared.now)
+            && let Some((cell, start, after)) = self.unswept.pop_front()
         {
             let (count, through) = shared.records.purge_items(cell, after, STEP_ITEMS)?;
             shared.pacer.charge(shared.now, 4 * count);
-            self.unswept.extend(through.map(|key| (cell, Some(key))));
+            if through.is_some() {
+                self.unswept.push_front((cell, start, through));
+            }
         }
         Ok(())
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        (!self.unswept.is_empty()).then(|| shared.pacer.free_at())
+        self.unswept.front().map(|(_, start, _)| shared.pacer.free_at().max(*start))
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::{Address, Spend};
 use thistle_protocol::{Message, position_of, replication};
-use thistle_world::{Id, Links, Plan, Purse, World};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
 
@@ -72,6 +72,39 @@ fn conflicts_burn_within_seconds_of_a_restart_of_12_nodes_in_30() {
 fn conflicts_burn_within_seconds_of_the_return_of_9_evicted_nodes_in_30() {
     let waited = time_burns(4, 9, true);
     assert!(waited < LIMIT, "{waited:?}");
+}
+
+#[test]
+fn a_burn_that_only_a_standby_knows_reaches_the_group_after_it_stands_down() {
+    let mut scene = Scene::new(20);
+    let [first, second] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let address = first.address();
+    let nearest = scene.world.roster().nearest(position_of(&address), 8);
+    let nearest: Vec<Id> =
+        nearest.iter().map(|seat| scene.world.id_of(&seat.key).unwrap()).collect();
+    let (source, napper, standby) = (nearest[0], nearest[6], nearest[7]);
+    scene.write(&first).unwrap();
+    scene.world.pause(napper);
+    assert!(scene.world.run_until(4 * SOON, |world| record(world, standby, address).is_some()));
+    // The source does as a liar would: it shows the burn to the standby alone, and then denies it.
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if envelope.from == source && envelope.to != standby => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let gag = scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(replication::Message::Answer { .. }) if envelope.from == standby => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    scene.send_write(source, &second);
+    scene.await_records(&[standby], address, is_burnt);
+    scene.world.resume(napper);
+    scene.world.run_for(SOON);
+    scene.world.lift(gag);
+    scene.await_records(&nearest[..7], address, is_burnt);
 }
 
 #[test]
