@@ -11,6 +11,7 @@
 
 mod accuse;
 mod client;
+mod commit;
 mod entrance;
 mod error;
 mod exchange;

@@ -59,6 +59,9 @@ impl Client {
             Err(Error::Refused(Refusal::Oversized))
         };
         write.report(&result);
+        if let (Err(Error::Unknown), Some(saved)) = (&result, write.saved.take()) {
+            self.commit_later(saved.certificate);
+        }
         result
     }
 }

@@ -61,15 +61,20 @@ impl Wallet {
             let all_answered = readings.iter().all(Result::is_ok);
             return Ok(if all_answered { Outcome::Waiting } else { Outcome::Unknown });
         }
-        // A burn does not undo a settle that was saved before it.
-        Ok(match client.read(received.coin.input.key).await {
-            Ok(Reading::Valid(spend)) if spend.signed(network).tx == settle.assembled.id() => {
-                Outcome::Final { by_us: false }
+        // A burn does not undo a settle that was committed before it.
+        let (key, tx) = (received.coin.input.key, settle.assembled.id());
+        let is_committed = match client.read(key).await {
+            Ok(Reading::Valid(spend)) if spend.signed(network).tx == tx => {
+                client.is_committed(key, tx).await
             }
-            Ok(Reading::Valid(_) | Reading::Burnt { .. }) => Outcome::Doomed,
-            Ok(Reading::Absent) if is_void => Outcome::Doomed,
+            Ok(Reading::Valid(_) | Reading::Burnt { .. }) => return Ok(Outcome::Doomed),
+            Ok(Reading::Absent) if is_void => return Ok(Outcome::Doomed),
+            reading => reading.map(|_| false),
+        };
+        Ok(match is_committed {
+            Ok(true) => Outcome::Final { by_us: false },
             Err(_) => Outcome::Unknown,
-            Ok(_) => {
+            Ok(false) => {
                 self.write(|books| books.set_unsettled(&received.coin.input, is_paid))?;
                 Outcome::Waiting
             }

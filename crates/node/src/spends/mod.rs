@@ -248,8 +248,14 @@ impl Spends {
         let statement = certificate.statement;
         let current =
             shared.sealed_group(&statement.address).filter(|one| one.id() == statement.group);
-        let past =
-            if current.is_some() { Vec::new() } else { shared.known_groups(&statement.address) };
+        let mut past = Vec::new();
+        if current.is_none() {
+            past = shared.known_groups(&statement.address);
+            // A restart forgets the roster's past. Junk must not cost this read.
+            if shared.records.spend_state(&statement.address)? == SpendState::Pending {
+                past.extend(crate::past_views::groups(shared, position_of(&statement.address))?);
+            }
+        }
         let known = current.as_deref().or(past.iter().find(|group| group.id() == statement.group));
         let verdict = known.ok_or(CertificateError::UnknownGroup).and_then(|group| {
             certificate.verify(shared.network.id(), shared.network.quorum(), group)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Error;
 use thistle_money::BurnProof;
-use thistle_protocol::{Message, Record, Refusal, Reply, Request};
+use thistle_protocol::{Certificate, Message, Record, Refusal, Reply, Request};
 use thistle_world::{Id, Links, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
@@ -209,4 +209,27 @@ fn a_conflict_that_only_a_cut_off_leaver_heard_burns_the_key() {
     scene.world.heal();
     assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
     scene.await_records(&scene.world.group(first.address()), first.address(), is_burnt);
+}
+
+#[test]
+fn a_member_that_restarted_since_takes_a_certificate_of_its_former_group() {
+    let mut scene = Scene::new(8);
+    scene.world.filter(|envelope| match envelope.message {
+        Message::Vote(_) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let spend = scene.world.purse(0).pay(100).0;
+    let group = scene.world.group(spend.address());
+    let acknowledge = |node: &Id| match scene.offer(*node, &spend) {
+        Reply::Acknowledged(acknowledgement) => *acknowledgement,
+        other => panic!("{other:?}"),
+    };
+    let acknowledgements: Vec<_> = group[..5].iter().map(acknowledge).collect();
+    let certificate = Certificate { statement: acknowledgements[0].statement, acknowledgements };
+    scene.world.retire(group[6]);
+    assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(group[6])));
+    scene.world.restart(group[0]);
+    scene.world.settle();
+    let confirmed = Reply::Confirmed(certificate.statement.tx);
+    assert_eq!(scene.ask(group[0], Request::Commit(Box::new(certificate))), confirmed);
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
+use thistle_protocol::{Message, Request};
 use thistle_wallet::{Kind, Payee, Payment, Recipient};
-use thistle_world::Verdict;
+use thistle_world::{Filter, Id, Verdict};
 
 use crate::restoring::inbox;
 use crate::town::{Holder, Town, plain, request, seed, settled};
@@ -94,6 +95,53 @@ fn a_late_burn_takes_nothing_even_from_a_restored_wallet() {
     }
     let restored = town.restore(2);
     town.drain(&restored, 100);
+}
+
+/// Saves the shop's settle, which only `markers` members get to mark before the payer burns its key.
+/// Returns the shop, the members, and the filter that keeps the mark from the others.
+fn burn_under_a_settle(town: &mut Town, markers: usize) -> (Holder, Vec<Id>, Filter) {
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(town, &payer, 100);
+    let ((spend, note), (conflict, _)) =
+        (loose.promise(town, &shop, 0), loose.promise(town, &shop, 1));
+    post(town, &shop, vec![note]);
+    assert!(write(town, spend));
+    let nodes = town.world.nodes();
+    let deaf = nodes[markers..].to_vec();
+    let hush = town.world.filter(move |envelope| {
+        let is_mark = matches!(envelope.message, Message::Vote(_) | Message::Replication(_))
+            || matches!(request(envelope), Some(Request::Commit(_)));
+        if is_mark && deaf.contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
+    });
+    _ = town.try_sync(&shop);
+    assert!(!write(town, conflict));
+    (shop, nodes, hush)
+}
+
+#[test]
+fn a_settle_that_reads_as_valid_is_not_shown_until_it_can_be_spent() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (shop, nodes, hush) = burn_under_a_settle(&mut town, 3);
+    // Any five answers now include the three marks.
+    town.world.cut(&nodes[5..], &town.world.clients());
+    _ = town.try_sync(&shop);
+    assert_eq!(shop.wallet.balance().spendable, Amount::ZERO);
+    town.world.heal();
+    town.world.lift(hush);
+    town.world.run_for(Duration::from_secs(30));
+    town.sync(&shop);
+    town.drain(&shop, 100);
+}
+
+#[test]
+fn a_certificate_outlasts_its_write_a_burnt_parent_and_a_restart_of_every_node() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (shop, nodes, hush) = burn_under_a_settle(&mut town, 0);
+    nodes.iter().for_each(|node| town.world.restart(*node));
+    town.world.lift(hush);
+    town.world.run_for(Duration::from_secs(30));
+    town.sync(&shop);
+    town.drain(&shop, 100);
 }
 
 #[test]
