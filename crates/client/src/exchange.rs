@@ -294,7 +294,8 @@ impl Exchange {
         // to finish in the old group, and too few have spoken of the new one.
         let is_first_word = self.members[index].zone.take().is_none();
         if is_first_word && zone.group(self.position(), quorum) != *self.group {
-            let pause = self.client.links().timeout(Lane::Read) / DOUBTS_PER_TIMEOUT;
+            let timeout = |lane| self.client.links().timeout(lane);
+            let pause = timeout(Lane::Lookup).min(timeout(Lane::Read)) / DOUBTS_PER_TIMEOUT;
             self.doubts_at.get_or_insert(self.client.now() + pause);
         }
         let others =

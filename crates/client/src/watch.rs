@@ -12,8 +12,8 @@ use futures_util::future::select;
 use thistle_crypto::SecretKey;
 use thistle_money::Note;
 use thistle_protocol::inbox::{NoteId, Pass};
-use thistle_protocol::limits::WATCH;
-use thistle_protocol::{Reply, Request, Time};
+use thistle_protocol::limits::{MAX_NOTES_TAKEN, WATCH};
+use thistle_protocol::{Peer, Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
 use crate::listing::{self, Sink};
@@ -53,8 +53,8 @@ struct State {
     unread: VecDeque<Note>,
     seen: BTreeMap<NoteId, Time>,
     is_ready: bool,
-    /// Some member has listed a note that is not here.
-    is_behind: bool,
+    /// The first member that has listed notes which are not here, and some of those.
+    lead: Option<(Peer, Vec<NoteId>)>,
 }
 
 /// When to renew. Members forget their watchers when they restart, and nothing tells the client, so
@@ -178,8 +178,11 @@ impl Feed {
             match exchange.next().await? {
                 Some(Answer { from, group, reply: Reply::NoteIds { ids, more } }) => {
                     standing.insert(from.key, group, ());
-                    if ids.into_iter().filter(|id| self.wants(*id)).count() > 0 || more {
-                        self.state.borrow_mut().is_behind = true;
+                    let mut ids: Vec<NoteId> =
+                        ids.into_iter().filter(|id| self.wants(*id)).collect();
+                    if !ids.is_empty() || more {
+                        ids.truncate(MAX_NOTES_TAKEN);
+                        self.state.borrow_mut().lead.get_or_insert((from, ids));
                         self.fell_behind.notify_all();
                     }
                 }
@@ -229,12 +232,25 @@ impl Feed {
         new
     }
 
+    /// Asks one member for notes that it has listed, a round trip before a listing would.
+    async fn take_from(mut self, member: Peer, request: Request) {
+        let client = self.client.with_patience(LISTING_GAP);
+        if let Ok(Reply::Notes(notes)) = client.call(member, request).await {
+            self.hear_push(notes);
+        }
+    }
+
     /// Lists the inbox whenever it may hold more than was pushed.
     async fn catch_up(mut self, pass: Pass) -> Infallible {
         let client = self.client.clone();
         loop {
-            while !std::mem::take(&mut self.state.borrow_mut().is_behind) {
+            let lead = self.state.borrow_mut().lead.take();
+            let Some((member, ids)) = lead else {
                 self.fell_behind.notified().await;
+                continue;
+            };
+            if !ids.is_empty() {
+                client.spawn(self.clone().take_from(member, Request::Take { pass, ids }));
             }
             let mut backoff = client.backoff();
             // Boxed, so that the many idle watches do not each carry room for a listing.

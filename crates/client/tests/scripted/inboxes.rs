@@ -160,3 +160,11 @@ fn a_young_watch_soon_mends_what_restarted_members_forgot_and_an_old_one_is_chea
     stage.pass(Duration::from_secs(300));
     assert!((10 * 7..=14 * 7).contains(&(stage.host.stats().requests - before)));
 }
+
+#[test]
+fn a_new_watch_has_a_waiting_note_in_two_round_trips() {
+    let (mut stage, ..) = warm();
+    holders(&mut stage).into_iter().for_each(|member| give(member, [7]));
+    let (first, took) = stage.timed(async |client| client.watch(&inbox()).next().await);
+    assert_eq!((first, took), (note(7), ROUND_TRIP * 2));
+}

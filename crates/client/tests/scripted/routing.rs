@@ -184,3 +184,21 @@ fn saved_routes_keep_their_format_and_bad_ones_are_refused() {
     }
     assert_eq!(Stage::new(8).client().load_routes(&saved), Err(RoutesError::OtherNetwork));
 }
+
+#[test]
+fn one_members_word_of_a_new_group_has_the_others_asked_again_at_once() {
+    let (mut stage, spend, _) = warm();
+    let new = Roster::new(Quorum::default(), (1..8).map(seat));
+    stage.members.get_mut(&seat(1).key).unwrap().roster = Rc::new(new);
+    let take_down = |stage: &mut Stage| {
+        (5..7).for_each(|node| stage.members.get_mut(&seat(node).key).unwrap().is_down = true);
+    };
+    take_down(&mut stage);
+    let (client, start) = (stage.client(), stage.now);
+    let task = stage.client().spawn(async move { client.write(&spend).await.is_ok() });
+    stage.pass(ROUND_TRIP * 3 / 4);
+    stage.set_fleet(1..8);
+    take_down(&mut stage);
+    assert!(stage.finish(task).0);
+    assert!(stage.now - start < ROUND_TRIP * 4, "{:?}", stage.now - start);
+}

@@ -9,6 +9,7 @@ mod long_cells;
 mod long_storms;
 mod outages;
 mod overload;
+mod resuming;
 mod slots;
 mod spends;
 

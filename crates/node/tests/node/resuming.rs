@@ -1,0 +1,64 @@
+//! A write that meets a change of group goes on at once, and waits for no resend.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_overlay::GroupId;
+use thistle_protocol::{Message, Refusal, Reply, Request, position_of};
+use thistle_world::{Verdict, World};
+
+use crate::{SOON, Scene};
+
+/// Twenty round trips, and well under any resend timer.
+const AT_ONCE: Duration = Duration::from_millis(45);
+
+#[test]
+fn a_parent_check_asks_again_a_member_that_did_not_know_of_its_seat() {
+    let mut scene = Scene::new(7);
+    let (parent, coin) = scene.world.purse(0).pay(100);
+    scene.write(&parent).unwrap();
+    let nodes = scene.world.nodes();
+    let (checker, newcomer) = (nodes[0], nodes[1]);
+    nodes[5..].iter().for_each(|node| scene.world.crash(*node));
+    let first_check = Rc::new(Cell::new(None));
+    let seen = Rc::clone(&first_check);
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Request { id, body: Request::Check { .. }, .. }
+            if (envelope.from, envelope.to, seen.get()) == (checker, newcomer, None) =>
+        {
+            seen.set(Some(id));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let (client, child) = (scene.world.client(scene.client), coin.pay(101).0);
+    let write = scene.world.spawn(scene.client, async move { client.write(&child).await.is_ok() });
+    assert!(scene.world.run_until(SOON, |_| first_check.get().is_some()));
+    let (id, body) = (first_check.get().unwrap(), Reply::Refused(Refusal::NotSealed));
+    scene.world.send(newcomer, checker, Message::Reply { id, group: GroupId::NONE, body });
+    assert!(scene.world.run_until(AT_ONCE, |_| write.is_finished()));
+    assert!(scene.world.finish(write));
+}
+
+#[test]
+fn a_spend_that_one_member_saved_in_the_old_group_is_committed_as_soon_as_the_new_one_seals() {
+    let mut scene = Scene::new(8);
+    let spend = scene.world.purse(0).pay(100).0;
+    let (position, members) = (position_of(&spend.address()), scene.world.group(spend.address()));
+    let (marker, leaver, old) = (members[0], members[1], scene.world.roster().group(position).id());
+    members[5..].iter().for_each(|node| scene.world.crash(*node));
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Vote(vote) if vote.group == old && envelope.to != marker => Verdict::Drop,
+        Message::Reply { group, body: Reply::Acknowledged(_), .. } if group == old => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let client = scene.world.client(scene.client);
+    let write = scene.world.spawn(scene.client, async move { client.write(&spend).await.is_ok() });
+    scene.world.retire(leaver);
+    let has_heard =
+        |world: &World| world.node(marker).unwrap().roster().group(position).id() != old;
+    assert!(scene.world.run_until(SOON, has_heard) && !write.is_finished());
+    assert!(scene.world.run_until(AT_ONCE, |_| write.is_finished()));
+    assert!(scene.world.finish(write));
+}
