@@ -66,6 +66,11 @@ So a node only says that its log has changed.
 One simulated seed took 11 s. So many nodes had been evicted that no group was left, and each waited 8 s for a base that
 nobody could have. They now return at once.
 
+In another seed a liar had shown one half only to a standby, which burnt the key, stood down and dropped the cell 60 ms
+later. Having every standby hand its cells back would close this fully, at the price of a release for each pause of a
+neighbour. We keep a cell for 20 s more instead. A standby that is cut off for all that time still loses the half, which
+no member and no reader ever saw.
+
 The five seeds that had failed `slow_burn` were not about conflicts. In each, honest nodes disagreed for good about a
 [roster fact](facts.md), so a cell never sealed.
 
@@ -81,8 +86,14 @@ All were of burnt keys, which get no more votes.
 
 No rule can spread such a mark, since the words that are left look exactly like those of `f` liars. Keeping each
 certificate would, at 5 signatures to verify and store for every spend, and only for as long as its group is known.
-Nothing rests on such a mark: a commit and a parent check both need a majority, of which `f+1` remain. So the check was
-wrong, and now counts words as nodes must. In exchange it also covers marks that nobody had asked about.
+Nothing should rest on such a mark: a commit and a parent check both need a majority, of which `f+1` remain. So the check
+was wrong, and now counts words as nodes must. In exchange it also covers marks that nobody had asked about.
+
+**Wrong guess: that nothing did rest on one.** A `long-outage` run with another seed failed its repair check. A settle had
+its certificate just as 12 nodes were killed, and its payer burnt the parent 30 ms later. Two honest members had marked it,
+and apparently a liar, which is enough for a valid reading. A wallet took such a reading as final, although no child of that
+settle could ever pass. It now asks for a majority of marks. The certificate had been dropped when the write timed out,
+and was the only thing that could still spread the mark. The client now goes on sending it.
 
 The same lone marks made leavers idle. Members asked about a doubt 12 times, for 150 s, before they would release the
 node that had raised it. They now ask everyone who was in a group with it, and stop waiting when too few are left to

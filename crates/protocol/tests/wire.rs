@@ -186,6 +186,7 @@ impl Samples {
             .into_iter()
             .map(|query| replication::Message::Query(1, query))
             .chain(answers)
+            .chain([replication::Message::Changed])
             .collect()
     }
 
