@@ -69,8 +69,8 @@ forced a second draw while liars held the first. Moving the draw off the money's
 burns. It does not shrink the cases in which the seat is lost.
 
 **The members hold a leaver back, not the leaver itself.** At first a holder stayed until it had seen the admission
-with the group. Seed 1366 at `2edde98` lost a ticket to a holder that was cut off, never saw the ticket, and retired.
-Those who confirm a release are sealed, and so know every ticket that may be saved. Letting them refuse also took
+with the group. Seed 1366 at `2edde98` lost a ticket to a holder that was cut off, never saw the draw, and retired.
+Those who confirm a release are sealed, and so know every draw that may be saved. Letting them refuse also took
 the leaver's bookkeeping away.
 
 **A second wallet is refused, not helped.** A payment to a bare key leaves nothing at that key to look for. Paying

@@ -26,7 +26,7 @@ pub enum Kind {
     Note(NoteId),
     /// A clearance of the inbox.
     Clearance(NoteId),
-    /// The opened draw of the ticket whose id starts with these bytes.
+    /// The admission of the draw whose id starts with these bytes.
     Admission([u8; 16]),
 }
 
@@ -46,10 +46,10 @@ pub struct Key {
 }
 
 impl Key {
-    /// Where the admission of `ticket` is kept. With the ticket in its name, one that proves
-    /// itself for a ticket that was never saved cannot take the true one's place.
-    pub fn of_admission(address: Address, ticket: TxId) -> Self {
-        Self { address, kind: Kind::Admission(std::array::from_fn(|index| ticket.0.0[index])) }
+    /// Where the admission of `draw` is kept. With the draw in its name, one that proves
+    /// itself for a draw that was never saved cannot take the true one's place.
+    pub fn of_admission(address: Address, draw: TxId) -> Self {
+        Self { address, kind: Kind::Admission(std::array::from_fn(|index| draw.0.0[index])) }
     }
 }
 

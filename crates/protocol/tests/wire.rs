@@ -267,6 +267,17 @@ fn every_message_is_encoded_as_it_was_released() {
 }
 
 #[test]
+fn an_admission_is_stored_as_it_was_released() {
+    // A key and a genesis coin, then the mark of the longer format, its two fields, and no dealings.
+    let item = [&[4][..], &[1; 64], &[0; 17], &[2; 64], &[0; 4]].concat();
+    let Ok(decoded @ Item::Admission(_)) = borsh::from_slice(&item) else { panic!("no admission") };
+    assert_eq!(borsh::to_vec(&decoded).unwrap(), item);
+    let key = Key::of_admission(thistle_money::Address(Hash([1; 32])), TxId(Hash([2; 32])));
+    assert_eq!(borsh::to_vec(&key).unwrap(), [&[1; 32][..], &[4], &[2; 16]].concat());
+    assert!(key.kind < Kind::LAST && Kind::Clearance(NoteId([u8::MAX; 16])) < key.kind);
+}
+
+#[test]
 fn truncated_padded_and_oversized_messages_are_refused_by_name() {
     for bytes in Samples::new().messages().iter().map(Message::encode) {
         let padded = [&bytes[..], &[0]].concat();

@@ -238,10 +238,28 @@ fn a_draw_must_name_the_price_and_hold_the_dealings_that_it_commits_to() {
     let (Effect::Draw(digest, _), Effect::Draw(other, _)) =
         (&mut transaction.effect, hidden.transaction(GENESIS.id()).effect)
     else {
-        panic!("a whole ticket holds its draw");
+        panic!("the draw is apart");
     };
     *digest = other;
     assert_eq!(of(&transaction, PRICE), None);
+}
+
+#[test]
+fn no_changed_byte_of_a_draw_passes_but_in_a_signature() {
+    let group = Group::new(1);
+    let ticket = ticket(&group.deal(100, 0..3));
+    let Transaction { inputs, effect: Effect::Draw(digest, bytes) } =
+        ticket.transaction(GENESIS.id())
+    else {
+        panic!("the draw is apart");
+    };
+    let passes = |index: &usize| {
+        let mut changed = bytes.clone();
+        changed[*index] ^= 0x80;
+        let changed = Transaction { inputs: inputs.clone(), effect: Effect::Draw(digest, changed) };
+        Ticket::of(&changed, GENESIS.id(), group.quorum, PRICE).is_some()
+    };
+    assert_eq!((0..bytes.len()).filter(passes).count(), 3 * 64);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! Opens the draw of each saved ticket, with no help from its joiner.
+//! Opens each saved draw, with no help from its joiner.
 //!
 //! Until it has, a member releases no holder of shares from the cell. A release needs a majority
-//! of sealed members, and those know every ticket that may be saved. So a holder cannot retire too
-//! early, even if it has never seen the ticket.
+//! of sealed members, and those know every draw that may be saved. So a holder cannot retire too
+//! early, even if it has never seen the draw.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,14 +18,14 @@ use super::ticket_in;
 use crate::Result;
 use crate::shared::Shared;
 
-/// Long enough for the other holders to have marked the ticket saved too.
+/// Long enough for the other holders to have marked the draw saved too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// A joiner can buy a draw that never opens. So holders are kept back, and asked often, only until
 /// the node has been sealed and undisturbed for this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RARE_PAUSE: Duration = Duration::from_secs(60);
-/// Beyond this many, only saved tickets are followed. Each of those has cost the price, whereas a
+/// Beyond this many, only saved draws are followed. Each of those has cost the price, whereas a
 /// lying neighbour can plant the others for nothing.
 const MAX_FOLLOWED: usize = 64;
 
@@ -80,7 +80,7 @@ impl Openings {
         Ok(())
     }
 
-    /// Starts on the ticket at `address`, or hurries. Returns whether it is followed.
+    /// Starts on the draw at `address`, or hurries. Returns whether it is followed.
     fn follow(&mut self, shared: &mut Shared, address: Address) -> Result<bool> {
         let Some(record) = shared.records.spend(&address)? else { return Ok(false) };
         if let Some(errand) = self.errands.get_mut(&address).filter(|it| it.tx == record.tx) {
@@ -131,7 +131,7 @@ impl Errand {
         (self.due, self.pause) = (self.due.min(now + FIRST_PAUSE), FIRST_PAUSE);
     }
 
-    /// Asks the holders and the group, if the ticket is saved. Returns whether there is more to do.
+    /// Asks the holders and the group, if the draw is saved. Returns whether there is more to do.
     fn run(&self, shared: &mut Shared, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {

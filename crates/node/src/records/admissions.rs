@@ -44,7 +44,7 @@ impl Records {
         Ok(())
     }
 
-    /// Lists `record` as unopened, if it is a ticket that holds its draw.
+    /// Lists `record` as unopened, if it is a ticket's draw.
     pub(super) fn note_ticket(&mut self, address: &Address, record: &Record) {
         let transaction = match &record.held {
             Held::Whole(spend) => spend.transaction(),

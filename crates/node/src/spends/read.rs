@@ -36,8 +36,8 @@ pub(super) struct Subject {
     pub address: Address,
     pub tx: TxId,
     pub wait: bool,
-    /// Only its saved mark counts. A ticket has no children for a burn to block, and a liar may
-    /// hold the key's signature on a ticket that it replaced.
+    /// Only its saved mark counts. A draw has no children for a burn to block, and a liar may
+    /// hold the key's signature on a draw that it replaced.
     pub is_ticket: bool,
 }
 
