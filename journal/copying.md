@@ -17,7 +17,8 @@ in these cells at this cursor is held here. A handover report carries a cursor, 
 reached it. The request for the log goes out in the same datagram as the request for the report.
 
 **The limit.** Comparing ranges sends only the difference, but reads the whole cell at both ends. That
-happens for a new neighbour, a rolled-back disk, or one that is over 524,288 entries behind.
+happens for a new neighbour, a rolled-back disk, or one that is over 524,288 entries behind. A node that lacks most of
+a cell takes it in [chunks](long-cells.md) instead.
 
 ## Traps found while designing it
 
