@@ -9,6 +9,7 @@
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
 //! a thread writes the full one's records into the tree.
 
+mod files;
 mod frame;
 mod head;
 mod journal;
@@ -154,7 +155,7 @@ impl Store for DiskStore {
         let key = Key::new(table, key);
         match self.recent.get(&key).or_else(|| self.flushing.get(&key)) {
             Some(written) => Ok(written.map(<[u8]>::to_vec)),
-            None => self.tree.get(&key),
+            None => self.tree.files().get(key.bytes()),
         }
     }
 
@@ -169,7 +170,7 @@ impl Store for DiskStore {
     fn scan(&self, table: Table, from: &[u8], visit: &mut Visitor) -> Result<(), StoreError> {
         self.check()?;
         let first = Key::new(table, from);
-        scan::merge(&first, [&self.recent, &self.flushing], self.tree.from(&first), visit)
+        scan::merge(&first, [&self.recent, &self.flushing], self.tree.files().from(&first)?, visit)
     }
 
     fn is_dirty(&self) -> bool {

@@ -1,7 +1,6 @@
 //! One scan over the two journals' writes and the tree.
 
-use lsm_tree::KvPair;
-
+use super::files::Records;
 use super::key::Key;
 use super::recent::Recent;
 use crate::{StoreError, Visitor};
@@ -10,11 +9,11 @@ use crate::{StoreError, Visitor};
 pub fn merge(
     first: &Key,
     newest_first: [&Recent; 2],
-    mut tree: impl Iterator<Item = Result<KvPair, StoreError>>,
+    mut tree: Records,
     visit: &mut Visitor,
 ) -> Result<(), StoreError> {
     let mut journals = newest_first.map(|recent| recent.from(first).peekable());
-    let mut stored = tree.next().transpose()?;
+    let mut stored = tree.next()?;
     loop {
         let written = journals.iter_mut().filter_map(|writes| writes.peek().copied());
         let candidates = written.chain(stored.iter().map(|(key, value)| (&**key, Some(&**value))));
@@ -27,7 +26,7 @@ pub fn merge(
             writes.next_if(|(next, _)| *next == key);
         }
         if stored.as_ref().is_some_and(|(next, _)| **next == *key) {
-            stored = tree.next().transpose()?;
+            stored = tree.next()?;
         }
     }
 }

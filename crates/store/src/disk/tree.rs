@@ -13,11 +13,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, PinningPolicy};
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, InternalValue, KvPair, SeqNo,
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, InternalValue, SeqNo,
     SequenceNumberCounter, ValueType,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::files::{Files, Listing};
 use super::key::{self, Key};
 use super::recent::Recent;
 use super::trickle::Folder;
@@ -53,6 +54,7 @@ pub struct Tree {
     tree: AnyTree,
     /// Numbers the flushes, so that a merge knows which of two values is newer.
     writes: SequenceNumberCounter,
+    listing: Arc<Listing>,
     folder: Folder,
     flusher: Worker,
     merger: Worker,
@@ -75,22 +77,26 @@ impl Tree {
             .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
             .open()?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        Ok(Self { tree, writes, folder, flusher: None, merger: None, stop_merging: Arc::default() })
+        let listing = Arc::<Listing>::default();
+        listing.renew(&tree);
+        Ok(Self {
+            tree,
+            writes,
+            listing,
+            folder,
+            flusher: None,
+            merger: None,
+            stop_merging: Arc::default(),
+        })
     }
 
     pub fn checkpoint(&self) -> Result<Checkpoint, StoreError> {
-        let bytes = self.tree.get(key::CHECKPOINT, NEWEST)?;
+        let bytes = self.files().get(&key::CHECKPOINT)?;
         bytes.map_or(Ok(Checkpoint::default()), |bytes| decode(Table(0), &bytes))
     }
 
-    pub fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.tree.get(key.bytes(), NEWEST)?.map(|value| value.to_vec()))
-    }
-
-    /// The records of `first`'s table from `first` on, in order.
-    pub fn from(&self, first: &Key) -> impl Iterator<Item = Result<KvPair, StoreError>> {
-        let records = self.tree.range(first.bytes()..&first.table_end(), NEWEST, None);
-        records.map(|record| Ok(record.into_inner()?))
+    pub fn files(&self) -> Arc<Files> {
+        self.listing.files()
     }
 
     pub fn import(
@@ -100,7 +106,7 @@ impl Tree {
         let mut files = self.tree.ingestion()?;
         sorted.try_for_each(|(key, value)| files.write(key.bytes(), value))?;
         files.finish()?;
-        while merge_once(&self.tree)? {}
+        while merge_once(&self.tree, &self.listing)? {}
         Ok(())
     }
 
@@ -108,9 +114,9 @@ impl Tree {
     pub fn finish_flush(&mut self) -> Result<(), StoreError> {
         self.folder.hurry(true);
         finish(&mut self.flusher)?;
-        while self.tree.l0_run_count() >= MOST_UNMERGED_FLUSHES {
+        while self.files().unmerged_flushes >= MOST_UNMERGED_FLUSHES {
             self.pause_merging()?;
-            merge_once(&self.tree)?;
+            merge_once(&self.tree, &self.listing)?;
         }
         Ok(())
     }
@@ -123,8 +129,8 @@ impl Tree {
     ) -> Result<(), StoreError> {
         let (tree, checkpoint, age) =
             (self.tree.clone(), borsh::to_vec(checkpoint)?, self.writes.next());
-        self.folder.hurry(self.tree.l0_run_count() >= HURRIED_FLUSHES);
-        let folder = self.folder.clone();
+        self.folder.hurry(self.files().unmerged_flushes >= HURRIED_FLUSHES);
+        let (folder, listing) = (self.folder.clone(), self.listing.clone());
         self.flusher = spawn(move || {
             let first = Key::new(Table(0), &[]);
             let own = (&key::CHECKPOINT[..], Some(checkpoint.as_slice()));
@@ -141,12 +147,15 @@ impl Tree {
                 Ok(entry)
             });
             let (files, _) = tree.flush_to_tables(entries)?.unwrap_or_default();
-            tree.register_tables(&files, None, None, &[], NEWEST)
+            tree.register_tables(&files, None, None, &[], NEWEST)?;
+            listing.renew(&tree);
+            Ok(())
         })?;
         if self.merger.is_none() {
-            let (tree, stop) = (self.tree.clone(), self.stop_merging.clone());
+            let (tree, listing, stop) =
+                (self.tree.clone(), self.listing.clone(), self.stop_merging.clone());
             self.merger = spawn(move || {
-                while !stop.load(Ordering::Relaxed) && merge_once(&tree)? {}
+                while !stop.load(Ordering::Relaxed) && merge_once(&tree, &listing)? {}
                 Ok(())
             })?;
         }
@@ -206,11 +215,12 @@ fn check_manifest(tree: &Path) -> Result<(), StoreError> {
 }
 
 /// Does one step of merging, and says whether the tree changed.
-fn merge_once(tree: &AnyTree) -> lsm_tree::Result<bool> {
+fn merge_once(tree: &AnyTree, listing: &Listing) -> lsm_tree::Result<bool> {
     let strategy =
         Leveled::default().with_l0_threshold(FLUSHES_PER_MERGE).with_table_target_size(FILE_BYTES);
     let before = tree.current_version().id();
     tree.compact(Arc::new(strategy), NEWEST)?;
+    listing.renew(tree);
     Ok(tree.current_version().id() != before)
 }
 
