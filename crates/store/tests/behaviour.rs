@@ -116,6 +116,17 @@ fn every_record_is_found_after_merges_and_a_restart() {
         let found = store.load::<(u64, [u8; 600])>(Table(1), &key(index)).unwrap();
         assert_eq!(found.map(|value| value.0), (50_000..150_000).contains(&index).then_some(index));
     }
+    let mut kept = Vec::from_iter((50_000..150_000).map(key));
+    kept.sort_unstable();
+    for skipped in [0, 1, 60_000, 99_999] {
+        let mut found = Vec::new();
+        let mut collect = |key: &[u8], _: &[u8]| {
+            found.push(key.to_vec());
+            ControlFlow::Continue(())
+        };
+        store.scan(Table(1), &kept[skipped], &mut collect).unwrap();
+        assert!(found == kept[skipped..]);
+    }
 }
 
 #[test]

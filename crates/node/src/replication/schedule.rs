@@ -10,10 +10,10 @@ use thistle_protocol::{Time, position_of};
 
 use crate::pacer::Pacer;
 
-/// With the time that it takes to notice a loss, this is within three minutes.
-const DURATION: Duration = Duration::from_secs(150);
-/// Payments do not notice this much, so a short copy need not wait.
-const LEAST_BYTES_PER_S: f64 = 4e6;
+/// With the time that it takes to notice a loss, this is well within five minutes.
+const DURATION: Duration = Duration::from_secs(220);
+/// A million records take 150 s at this rate, so any shorter copy ends within three minutes.
+const LEAST_BYTES_PER_S: f64 = 2e6;
 const MICROS_PER_S: u32 = 1_000_000;
 
 pub(super) struct Schedule {
@@ -90,6 +90,6 @@ mod tests {
 
     #[test]
     fn a_short_copy_goes_at_the_least_rate_and_no_long_one_is_late() {
-        assert_eq!([800, 20_000, 100_000].map(seconds_for), [10, 150, 150]);
+        assert_eq!([800, 20_000, 100_000].map(seconds_for), [20, 220, 220]);
     }
 }

@@ -20,7 +20,7 @@ pub(super) const ANSWER_BYTES: usize = 48 * 1024;
 pub(super) const SMALL_QUERY: usize = 16;
 /// Reading and hashing this much costs about as much as listing an entry, and so does sending it.
 const BYTES_READ_PER_UNIT: usize = 192;
-const MAX_QUEUED_PER_PEER: usize = 128;
+const MAX_QUEUED_PER_PEER: usize = 160;
 const MAX_QUEUED: usize = 512;
 
 #[derive(Default)]

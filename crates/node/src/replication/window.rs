@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 
-/// The chunks that may stand in a queue. At 100 Mbit/s each delays a payment by 4 ms.
+/// The chunks that may stand in a queue. At 100 Mbit/s each delays a payment by 3 ms.
 const QUEUED: f64 = 3.0;
 /// Lets the window grow although a busy source answers somewhat late.
 const HEADROOM: f64 = 1.2;
 /// About 3 MB, which a socket's buffer holds.
-const MOST: f64 = 64.0;
+const MOST: f64 = 96.0;
 
 pub(super) struct Window {
     chunks: f64,
