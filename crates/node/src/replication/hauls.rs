@@ -70,6 +70,7 @@ pub(super) struct Hauls {
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
     schedule: Schedule,
+    held_share: f64,
     active_at: Time,
     /// Some part has stopped since this was last taken.
     pub has_ended: bool,
@@ -127,6 +128,7 @@ impl Hauls {
         if is_idle {
             self.schedule = Schedule::default();
         }
+        self.held_share = held.iter().map(|cell| cell.share()).sum();
         let count = self.parts.len();
         self.parts.retain(|cell, _| cell.without(held.iter().copied()).is_empty());
         self.has_ended |= self.parts.len() < count;
@@ -253,7 +255,7 @@ impl Hauls {
         self.active_at = shared.now;
         // A group that is short of a second member cannot wait.
         if members.len() + 1 >= size {
-            self.schedule.note_asked(shared.now);
+            self.schedule.note_asked(shared.now, self.held_share);
         }
         Some(Haul::start(shared, (cell, part.after), &members, source))
     }

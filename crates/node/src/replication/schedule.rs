@@ -12,8 +12,9 @@ use crate::pacer::Pacer;
 
 /// With the time that it takes to notice a loss, this is well within five minutes.
 const DURATION: Duration = Duration::from_secs(220);
-/// A million records take 150 s at this rate, so any shorter copy ends within three minutes.
-const LEAST_BYTES_PER_S: f64 = 2e6;
+/// For all of a node's cells. Several nodes share the copying after a loss, each for a part of its
+/// cells, so together they too move about this much.
+const LEAST_BYTES_PER_S: f64 = 16e6;
 const MICROS_PER_S: u32 = 1_000_000;
 
 pub(super) struct Schedule {
@@ -48,11 +49,13 @@ impl Schedule {
         self.chunks += 1.0;
     }
 
-    /// Puts the next chunk off, by the time that this one is due.
-    pub fn note_asked(&mut self, now: Time) {
+    /// Puts the next chunk off, by the time that this one is due. The node holds `held_share` of all
+    /// addresses.
+    pub fn note_asked(&mut self, now: Time, held_share: f64) {
         if self.covered > 0.0 {
             let on_time_s = DURATION.as_secs_f64() * self.covered / self.planned;
-            let each_s = on_time_s.min(self.bytes / LEAST_BYTES_PER_S) / self.chunks;
+            let least_bytes_per_s = LEAST_BYTES_PER_S * self.planned / held_share;
+            let each_s = on_time_s.min(self.bytes / least_bytes_per_s) / self.chunks;
             self.pacer.charge(now, (each_s * f64::from(MICROS_PER_S)) as usize);
         }
     }
@@ -71,8 +74,8 @@ mod tests {
 
     use super::*;
 
-    /// How long a copy of so many chunks of 50,000 bytes takes, if nothing else limits it.
-    fn seconds_for(chunks: u64) -> u64 {
+    /// How long it takes to copy half of all addresses, in so many chunks of 50,000 bytes.
+    fn seconds_for((chunks, held_share): (u64, f64)) -> u64 {
         let key = |number: u64| {
             let mut bytes = [0; 32];
             bytes[..8].copy_from_slice(&(u64::MAX / chunks * number).to_be_bytes());
@@ -81,7 +84,7 @@ mod tests {
         let (mut schedule, cell) = (Schedule::default(), Cell::new(1 << 3, 0));
         schedule.plan(cell, None);
         for number in 0..chunks {
-            schedule.note_asked(schedule.pacer.free_at());
+            schedule.note_asked(schedule.pacer.free_at(), held_share);
             let (after, through, digest) = (key(number), key(number + 1), Hash([0; 32]));
             schedule.note_stored(&Chunk { cell, after, through, digest }, 50_000);
         }
@@ -90,6 +93,7 @@ mod tests {
 
     #[test]
     fn a_short_copy_goes_at_the_least_rate_and_no_long_one_is_late() {
-        assert_eq!([800, 20_000, 100_000].map(seconds_for), [20, 220, 220]);
+        let cases = [(3200, 0.5), (3200, 1.0), (100_000, 0.5), (100_000, 1.0)];
+        assert_eq!(cases.map(seconds_for), [10, 20, 220, 220]);
     }
 }
