@@ -36,6 +36,12 @@ pub struct Place {
 }
 
 impl Client {
+    /// Whether `f+1` nodes have lately refused this host as busy. Work that is done only to save
+    /// time then costs more than it saves.
+    pub fn is_network_busy(&self) -> bool {
+        self.links().were_busy(self.now(), self.quorum().witnesses())
+    }
+
     /// Waits until the host and the network have room for one more transaction. If nothing is
     /// backed up, it takes no time.
     pub async fn await_place(&self) -> Place {

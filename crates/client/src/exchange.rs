@@ -19,6 +19,7 @@ use crate::client::OpenCall;
 use crate::lane::Lane;
 use crate::lookup::is_plausible;
 use crate::mailbox::{Delivery, Mailbox};
+use crate::pace::BUSY_MEMORY;
 use crate::{Client, Error, Sleep};
 
 /// The longest that an exchange without its quorum goes without looking for a newer route.
@@ -248,7 +249,11 @@ impl Exchange {
             } else {
                 Error::Unknown
             });
-        } else if is_short && now >= self.next_tick && self.refreshed.is_none() {
+        } else if is_short
+            && now >= self.next_tick
+            && self.refreshed.is_none()
+            && !self.is_only_busy()
+        {
             self.refreshed = self.client.refresh(self.address).map(FutureExt::boxed_local);
         }
         if now >= self.next_tick {
@@ -256,6 +261,14 @@ impl Exchange {
             self.next_tick = now + self.tick;
         }
         Ok(())
+    }
+
+    /// Whether the wait is overload, in a group that is still there. No search would help.
+    fn is_only_busy(&self) -> bool {
+        let (lane, majority) = (Lane::of(&self.request), self.client.quorum().majority());
+        self.client.is_network_busy()
+            && self.client.now() - self.client.links().heard_at(&self.group, lane, majority)
+                < BUSY_MEMORY
     }
 
     /// Whether only this host's queues stand between the request and a quorum.

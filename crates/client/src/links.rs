@@ -16,10 +16,13 @@ use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 use crate::Stats;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
-use crate::pace::{LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
+use crate::pace::{BUSY_MEMORY, LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
 
 /// Idle links are forgotten when there are this many. They hold nothing but timing.
 const SWEEP_AT_LINKS: usize = 16_384;
+
+/// More than the witnesses of the largest group.
+const REMEMBERED_BUSY_NODES: usize = 32;
 
 /// A larger request may travel in fragments, which only a resend of the same bytes completes.
 const UNFRAGMENTED_BYTES: usize = 1300;
@@ -98,6 +101,8 @@ pub(crate) struct Links {
     links: HashMap<(PublicKey, Lane), Link>,
     sweep_at: usize,
     opened: u64,
+    /// The nodes that were last busy, and when, the latest first.
+    busy: VecDeque<(PublicKey, Time)>,
     timers: BTreeSet<(Time, u64)>,
     round_trips: [RoundTrip; Lane::COUNT],
     outbox: VecDeque<(Peer, Message)>,
@@ -112,6 +117,7 @@ impl Links {
             links: HashMap::new(),
             sweep_at: SWEEP_AT_LINKS,
             opened: 0,
+            busy: VecDeque::new(),
             timers: BTreeSet::new(),
             round_trips: Default::default(),
             outbox: VecDeque::new(),
@@ -210,6 +216,11 @@ impl Links {
         times.into_iter().nth_back(wanted - 1).unwrap_or_default()
     }
 
+    /// Whether so many `nodes` have lately been busy.
+    pub fn were_busy(&self, now: Time, nodes: usize) -> bool {
+        self.busy.get(nodes - 1).is_some_and(|(_, time)| now - *time < BUSY_MEMORY)
+    }
+
     /// Makes the call count as wanted from now on.
     pub fn make_new(&mut self, now: Time, id: u64) {
         self.calls.entry(id).and_modify(|call| (call.wanted_since, call.deferrals) = (now, 0));
@@ -299,6 +310,11 @@ impl Links {
             self.timers.insert((due, id));
             (call.state, call.deferrals) =
                 (State::Deferred { due }, call.deferrals.saturating_add(1));
+            if link.1 != Lane::Rationed {
+                self.busy.retain(|(key, _)| *key != link.0);
+                self.busy.truncate(REMEMBERED_BUSY_NODES - 1);
+                self.busy.push_front((link.0, now));
+            }
             let link = self.link(link);
             link.pace.met_busy(sent_at, now, link.windows[0].in_flight);
         }

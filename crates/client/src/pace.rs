@@ -23,7 +23,7 @@ const LARGEST_WINDOW: usize = 512;
 const LEAST_BUSY_WINDOW: usize = 2;
 
 /// How long a window stays small after its node was last busy.
-const BUSY_MEMORY: Duration = Duration::from_secs(10);
+pub(crate) const BUSY_MEMORY: Duration = Duration::from_secs(10);
 
 /// From a send that a busy node refused until the next. It grows by half with each refusal.
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(400);

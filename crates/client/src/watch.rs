@@ -75,10 +75,12 @@ impl Renewals {
         Self { last: client.now(), calm_since: client.now(), notes: [0; 2], share }
     }
 
-    fn due(&self, watches: u32) -> Time {
+    fn due(&self, watches: u32, is_network_busy: bool) -> Time {
         let by_traffic = LATEST_RENEWAL / self.notes[0].max(self.notes[1]).max(1);
         let wanted = if self.last - self.calm_since < YOUTH { SOONEST_RENEWAL } else { by_traffic };
-        let interval = wanted.max(RENEWAL_SPACING * watches);
+        // Wallets wait longer under overload, so more of them watch, and would crowd payments out.
+        let interval =
+            if is_network_busy { LATEST_RENEWAL } else { wanted.max(RENEWAL_SPACING * watches) };
         self.last + interval.clamp(SOONEST_RENEWAL, LATEST_RENEWAL) * self.share / 256
     }
 }
@@ -207,7 +209,7 @@ impl Feed {
             if !std::mem::replace(&mut state.is_ready, true) {
                 self.changed.notify_all();
             }
-            let due = renewals.due(self.client.shared.watches.get());
+            let due = renewals.due(self.client.shared.watches.get(), self.client.is_network_busy());
             if now < due {
                 exchange.set_alarm(due);
                 continue;

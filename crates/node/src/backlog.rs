@@ -197,11 +197,15 @@ fn name(asker: &Asker) -> (PublicKey, u64) {
     (asker.peer.key, asker.id)
 }
 
-/// Whether nothing is lost by putting the request off: it opens a payment, or tidies up after one.
+/// Whether nothing is lost by putting the request off: it opens a payment, or is upkeep.
 fn begins_work(request: &Request) -> bool {
     matches!(
         request,
-        Request::Prepare { .. } | Request::Accept { .. } | Request::Post { .. } | Request::Clear(_)
+        Request::Prepare { .. }
+            | Request::Accept { .. }
+            | Request::Post { .. }
+            | Request::Clear(_)
+            | Request::List { watch: true, .. }
     )
 }
 

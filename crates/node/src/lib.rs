@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `node` | Routes each message, and runs the parts in order |
+//! | `backlog` | Which requests go first under overload, and which are refused |
 //! | `requests` | Checks signatures in batches, and lets only a sealed member answer |
 //! | `spends` | Parent checks, votes, saved marks and burns |
 //! | `slots`, `inboxes`, `toll` | What wallets keep in the overlay, and its price |

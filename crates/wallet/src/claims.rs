@@ -28,6 +28,8 @@ pub(crate) const PARKED_PER_PASS: usize = 256;
 /// The pause between passes is a sixteenth of the time since a note was parked, within these bounds.
 const MIN_RETRY_GAP: Duration = Duration::from_millis(100);
 const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
+/// The least pause while nodes say that they are busy.
+const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// A note that has failed this often moves to the archive, so that it stops raising the inbox's toll.
 const ATTEMPTS_IN_INBOX: u32 = 32;
 
@@ -350,7 +352,9 @@ impl Wallet {
         claims.retrying.set(Some(self.spawn(async |wallet| {
             while wallet.is_online() && wallet.read(|books| books.count(PARKED, 1))? > 0 {
                 let gap = wallet.since(wallet.0.claims.parked_at.get()) / 16;
-                wallet.client().sleep(gap.clamp(MIN_RETRY_GAP, MAX_RETRY_GAP)).await;
+                let least =
+                    if wallet.client().is_network_busy() { BUSY_RETRY_GAP } else { MIN_RETRY_GAP };
+                wallet.client().sleep(gap.clamp(least, MAX_RETRY_GAP)).await;
                 if wallet.is_online() {
                     wallet.retry_parked(PARKED_PER_PASS).await?;
                 }

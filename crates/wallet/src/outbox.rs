@@ -2,6 +2,7 @@
 //! carries other people's payments and our change. Its note is archived instead, and posted later.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +10,7 @@ use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
 use thistle_crypto::PublicKey;
 use thistle_money::Note;
+use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt};
 
 use crate::archive::{Chore, Record};
@@ -20,6 +22,8 @@ use crate::{Wallet, WalletError};
 const MAX_POSTS_IN_FLIGHT: usize = 1024;
 /// How long a transaction waits for one inbox.
 const POST_PATIENCE: Duration = Duration::from_secs(2);
+/// And how much longer under overload, when archiving the note would be no quicker, and more work.
+const BUSY_POST_PATIENCE: Duration = Duration::from_secs(10);
 const LETTERS_PER_PASS: usize = 256;
 
 /// A note, and where it goes.
@@ -62,11 +66,15 @@ impl Wallet {
     }
 
     /// Posts a transaction's notes, and returns those that were not acknowledged in time.
-    pub(crate) async fn post_notes(&self, built: &Built) -> Vec<Letter> {
-        let client = self.client();
+    pub(crate) async fn post_notes(&self, built: &Built, wanted_since: Time) -> Vec<Letter> {
+        let client = self.client().wanted_since(wanted_since);
         let posts = built.notes(self.0.keys.network).into_iter().map(async |(inbox, note)| {
             let _permit = self.0.outbox.posts.acquire().await;
-            let posted = client.timeout(POST_PATIENCE, client.post(inbox, note)).await;
+            let mut post = pin!(client.post(inbox, note));
+            let mut posted = client.timeout(POST_PATIENCE, &mut post).await;
+            if posted.is_none() && client.is_network_busy() {
+                posted = client.timeout(BUSY_POST_PATIENCE, post).await;
+            }
             (!matches!(posted, Some(Ok(()))))
                 .then(|| Letter { inbox, note: Box::new(note.clone()) })
         });

@@ -98,11 +98,17 @@ impl Wallet {
             // Safety needs no fsync here. It spares the next run from looking for lost intents.
             self.durable().await?;
         }
-        let decided = pin!(self.decide_all(&intent, &built, &ballots));
-        let (verdict, posting) = match select(decided, self.posting(&built)).await {
-            Either::Left((verdict, posting)) => (verdict?, posting),
-            Either::Right((left_over, decided)) => {
-                (decided.await?, async { left_over }.boxed_local())
+        let (decided, posting) =
+            (pin!(self.decide_all(&intent, &built, &ballots)), self.posting(&built));
+        let (verdict, posting) = if self.client().is_network_busy() {
+            // A note that came long before its spends would have its recipient settle in vain.
+            (decided.await?, posting)
+        } else {
+            match select(decided, posting).await {
+                Either::Left((verdict, posting)) => (verdict?, posting),
+                Either::Right((left_over, decided)) => {
+                    (decided.await?, async { left_over }.boxed_local())
+                }
             }
         };
         self.0.pool.borrow_mut().conclude(&plan.inputs, &plan.change);
@@ -137,8 +143,8 @@ impl Wallet {
     }
 
     fn posting(&self, built: &Rc<Built>) -> Posting {
-        let (wallet, built) = (self.clone(), Rc::clone(built));
-        async move { wallet.post_notes(&built).await }.boxed_local()
+        let (wallet, built, since) = (self.clone(), Rc::clone(built), self.now());
+        async move { wallet.post_notes(&built, since).await }.boxed_local()
     }
 
     fn is_committed(&self, transaction: &TxId) -> Result<bool, WalletError> {

@@ -1,9 +1,12 @@
 //! Groups that do not answer.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_money::{Address, Effect, Transaction};
-use thistle_protocol::Request;
+use thistle_overlay::GroupId;
+use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_wallet::{Payment, WalletError};
 use thistle_world::{Filter, Purse, Verdict};
 
@@ -90,4 +93,44 @@ fn a_payers_write_does_not_queue_behind_settles_that_wait_for_their_parents() {
     let start = town.world.now();
     town.send(&alice, plain(&shop, 40)).unwrap();
     assert!(town.world.now() - start < Duration::from_secs(1));
+}
+
+#[test]
+fn under_overload_a_note_waits_for_its_intent_and_watches_are_renewed_rarely() {
+    let mut town = Town::new(1, 7, &[(1, 900)]);
+    let (alice, shop) = (town.create(1), town.create(2));
+    town.go_online(&alice);
+    let (held, others) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(0)));
+    let (accepts, counter) = (Rc::clone(&held), Rc::clone(&others));
+    let filter = town.world.filter(move |envelope| match &envelope.message {
+        Message::Request { id, body: Request::Accept { .. } | Request::Prepare { .. }, .. } => {
+            accepts.borrow_mut().push((envelope.to, *id));
+            Verdict::Drop
+        }
+        Message::Request { body: Request::Post { .. } | Request::List { .. }, .. } => {
+            counter.update(|count| count + 1);
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    let refuse_for = |town: &mut Town, tenths| {
+        for _ in 0..tenths {
+            town.world.run_for(Duration::from_millis(100));
+            for (node, id) in held.take() {
+                let (group, body) = (GroupId::NONE, Reply::Refused(Refusal::Busy));
+                town.world.send(node, alice.id, Message::Reply { id, group, body });
+            }
+        }
+    };
+    // The wallet learns of the overload from a slot of no consequence.
+    let client = town.world.client(alice.id);
+    town.world.spawn(alice.id, async move { client.prepare(&Purse::secret(0), 0).await });
+    refuse_for(&mut town, 5);
+    others.set(0);
+    let payment = town.start(&alice, plain(&shop, 40));
+    refuse_for(&mut town, 80);
+    assert_eq!(others.get(), 0);
+    town.world.lift(filter);
+    town.world.finish(payment).unwrap();
+    town.drain(&shop, 40);
 }
