@@ -10,6 +10,6 @@ are under [`experiments/`](../experiments).
 | A payment | [What "final" means](finality.md), [four and a half round trips](finality-path.md), [naming an input's source](naming-the-source.md), [making conflicts meet](conflicts.md) |
 | Wallets | [Intents](intents.md), [ready coins](ready-coins.md), [the client](client.md), [the shop's API](shop-api.md) |
 | Membership | [Roster facts](facts.md), [eviction and old disks](eviction.md), [the draw](draw.md) |
-| Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md) |
+| Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md), [the tail](the-tail.md) |
 | Foundations | [The transport](transport.md), [the store](store.md), [overload and floods](overload.md) |
 | Checking | [The simulator](simulator.md), [the lab](lab.md), [walking the graph](walking-the-graph.md) |

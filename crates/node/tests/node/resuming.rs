@@ -1,11 +1,13 @@
-//! A write that meets a change of group goes on at once, and waits for no resend.
+//! A change of group is over quickly, and a write that meets one waits for no resend.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_liar::{Plot, Tactic};
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Refusal, Reply, Request, position_of};
+use thistle_protocol::replication::{self, Answer};
+use thistle_protocol::{Message, Refusal, Reply, Request, handover, position_of};
 use thistle_world::{Verdict, World};
 
 use crate::{SOON, Scene};
@@ -61,4 +63,54 @@ fn a_spend_that_one_member_saved_in_the_old_group_is_committed_as_soon_as_the_ne
     assert!(scene.world.run_until(SOON, has_heard) && !write.is_finished());
     assert!(scene.world.run_until(AT_ONCE, |_| write.is_finished()));
     assert!(scene.world.finish(write));
+}
+
+#[test]
+fn a_liars_word_does_not_release_a_leaver_while_the_newcomer_is_hearing_it() {
+    let mut scene = Scene::new(8);
+    let spend = scene.world.purse(0).pay(100).0;
+    let (position, members) = (position_of(&spend.address()), scene.world.group(spend.address()));
+    let newcomer = scene.world.nodes().into_iter().find(|node| !members.contains(node)).unwrap();
+    let leaver = members[0];
+    scene.world.corrupt(members[5], Plot::new(1, Vec::new()).only(Tactic::Deny));
+    scene.world.crash(members[6]);
+    scene.world.retire(leaver);
+    let seat = scene.world.peer(leaver).key;
+    assert!(
+        scene.world.run_until(SOON, |world| !world.roster().get(&seat).unwrap().stage.is_live())
+    );
+    let drops = Rc::new(Cell::new(0));
+    let seen = Rc::clone(&drops);
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Handover(handover::Message::Report(report)) if envelope.from == leaver => {
+            seen.set(report.drops);
+            Verdict::Pass
+        }
+        Message::Replication(_) if envelope.to == newcomer => Verdict::Delay(4 * AT_ONCE),
+        _ => Verdict::Pass,
+    });
+    let is_sealed = |world: &World| world.node(newcomer).unwrap().sealed_group(position).is_some();
+    assert!(scene.world.run_until(SOON, is_sealed));
+    assert_eq!(drops.get(), 0);
+}
+
+#[test]
+fn one_empty_page_does_not_make_a_busy_log_quiet() {
+    let mut scene = Scene::new(7);
+    let nodes = scene.world.nodes();
+    let pages = Rc::new(RefCell::new(Vec::new()));
+    let seen = Rc::clone(&pages);
+    scene.world.filter(move |envelope| {
+        if let Message::Replication(replication::Message::Answer { body, .. }) = &envelope.message
+            && let Answer::Tail { entries, .. } = body
+            && [envelope.from, envelope.to] == nodes[..2]
+            && !(entries.is_empty() && seen.borrow().is_empty())
+        {
+            seen.borrow_mut().push(envelope.sent_at);
+        }
+        Verdict::Pass
+    });
+    scene.write(&scene.world.purse(0).pay(100).0).unwrap();
+    assert!(scene.world.run_until(2 * SOON, |_| pages.borrow().len() == 3));
+    assert!(pages.borrow()[2] - pages.borrow()[0] < Duration::from_millis(2100), "{pages:?}");
 }

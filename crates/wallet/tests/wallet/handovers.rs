@@ -27,7 +27,7 @@ struct Market {
 }
 
 impl Market {
-    fn new(seed: u64, liars: usize) -> (Self, Vec<Id>) {
+    fn new(seed: u64, liars: &[Tactic]) -> (Self, Vec<Id>) {
         let grants = Vec::from_iter((1..=PAYERS).map(|name| (name, 1_000_000_000)));
         let mut town = Town::new(seed, 10, &grants);
         let payers: Vec<Holder> = (1..=PAYERS).map(|name| town.create(name)).collect();
@@ -40,8 +40,8 @@ impl Market {
             record.borrow_mut().push(taken.div_duration_f64(ROUND_TRIP));
         });
         let mut nodes = town.world.nodes();
-        for liar in nodes.drain(..liars) {
-            town.world.corrupt(liar, Plot::new(seed, Vec::new()).only(Tactic::Silent));
+        for (liar, tactic) in nodes.drain(..liars.len()).zip(liars) {
+            town.world.corrupt(liar, Plot::new(seed, Vec::new()).only(*tactic));
         }
         (Self { town, payers, shop, started: 0, round_trips }, nodes)
     }
@@ -81,8 +81,9 @@ impl Market {
 
 #[test]
 fn a_retirement_leaves_every_payment_under_ten_round_trips() {
-    for seed in 1..=2 {
-        let (mut market, sound) = Market::new(seed, 2);
+    // A liar that denies also claims to hold all, and so has the leaver released early.
+    for (seed, tactic) in [(1, Tactic::Silent), (2, Tactic::Silent), (6, Tactic::Deny)] {
+        let (mut market, sound) = Market::new(seed, &[tactic, Tactic::Silent]);
         market.pay_for(Duration::from_secs(3));
         market.town.world.retire(sound[0]);
         market.pay_through_change_of(sound[0]);
@@ -91,7 +92,7 @@ fn a_retirement_leaves_every_payment_under_ten_round_trips() {
 
 #[test]
 fn an_eviction_leaves_every_payment_under_ten_round_trips() {
-    let (mut market, sound) = Market::new(3, 1);
+    let (mut market, sound) = Market::new(3, &[Tactic::Silent]);
     market.town.world.crash(sound[0]);
     market.town.world.run_for(Duration::from_secs(42));
     market.pay_through_change_of(sound[0]);
@@ -100,7 +101,7 @@ fn an_eviction_leaves_every_payment_under_ten_round_trips() {
 #[test]
 fn a_newcomer_leaves_every_payment_under_ten_round_trips() {
     for seed in 4..=5 {
-        let (mut market, sound) = Market::new(seed, 1);
+        let (mut market, sound) = Market::new(seed, &[Tactic::Silent]);
         market.town.world.crash(sound[0]);
         while market.is_member(sound[0]) {
             market.town.world.run_for(Duration::from_secs(5));
