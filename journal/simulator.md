@@ -76,12 +76,15 @@ Each was an error of the simulator.
   now records each spend as it is first sent.
 - It compared honest rosters with one that included the liars' stale addresses.
 
-## Two limits that it excuses
+## Excuses
 
-Seeds failed on both, and I weakened the check, so these are limits of the product and not false alarms. A node
-that has fallen behind stays so if nobody that it could believe is left: it needs fresh seeds. A paid ticket is
-lost if its holders go before it opens, or its dealers before it is presented. The report counts them as
-`stranded_node` and `lost_ticket`.
+Seeds once failed because a node had fallen behind with nobody left to believe, or a paid ticket was lost, and I weakened the
+checks. Seeds in which only a jury had too many faulty members were excused too. All three excuses went with the fixes, in
+[facts.md](facts.md) and [draw.md](draw.md).
+
+One was added. A node vanished just after asking to go live, the network looked whole, and the node then joined a group with `f`
+liars. My first correction counted every vanished node as lost for good, and a mutant survived it. Now only a node that went
+live after it vanished is counted.
 
 ## What it cannot see
 
@@ -101,9 +104,17 @@ replaced the slot, and the member sealed with neither. We had seen that case whi
 it away: any majority still includes a member with the spend. But the rule "a sealed member lacks nothing" is what all other
 arguments rest on, so the member now fetches the spend.
 
-The other 34 are failures of progress, and are open. Most of the stuck ones seem to have one cause. A fact is made by a
-jury, which leaves its seat out, but since juries were found to hold more liars than groups it is believed only from a true
-group. So honest nodes can hold a fact that others can never confirm. We guessed that asking one more group, chosen at random
-near the seat, would find enough holders (`927b3eb`). It did not: 13 failures in 64,900 seeds before, 35 in 100,000 after,
-and several of the same seeds. It was taken out. The next design to try makes the jury a true group, seat included, so that
-the two notions are one.
+The other 34 were failures of progress, most of them [facts that too few nodes held](facts.md#when-too-few-hold-a-fact). We had
+guessed that the cause was the jury's being no true group. It was only a part: a lone holder is stranded by any jury.
+
+## The next 100,000
+
+Fresh seeds found what the first had not:
+
+| Seed, near `3bc5aea` | Found |
+|---|---|
+| 222706, 270562 | Safety: a wiped neighbour's empty answers [completed the copy of its old disk](copying.md). Both needed a wipe in a group that had `f` liars, which only one seed in ten allows. |
+| 209308 | A saved mark died with a group that its successors had skipped. |
+| 14416 | Two evictions raced, and left a fleet of 6 for good. |
+
+So a clean range says that such faults are rare, not that they are gone.
