@@ -73,6 +73,10 @@ with the group. Seed 1366 at `2edde98` lost a ticket to a holder that was cut of
 Those who confirm a release are sealed, and so know every draw that may be saved. Letting them refuse also took
 the leaver's bookkeeping away.
 
+**A restart forgot the dealers.** Seed 12704, on the code that became `7aa71a2`, left a draw unsaved for good: three dealers had
+retired and the members had restarted, so none knew a group with them in it. Members now also look in their stored
+views and ask their neighbours, as they do for saved marks, and they keep taking up an unsaved draw by themselves.
+
 **A second wallet is refused, not helped.** A payment to a bare key leaves nothing at that key to look for. Paying
 through a wallet derived from the node key would leave a note, at the cost of two more transactions. But a payment
 that the first wallet has decided and not yet written would still be made twice. A slot that names the payer stops

@@ -13,7 +13,9 @@ use thistle_world::{Filter, Id, Verdict};
 
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
-use crate::ticket_scripts::{own_dealers, second_pick, stale_draw, unaware_holder, unpaid_draw};
+use crate::ticket_scripts::{
+    forgotten_dealers, own_dealers, second_pick, stale_draw, unaware_holder, unpaid_draw,
+};
 use crate::trial::Trial;
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -47,6 +49,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "stale-draw", cast: 6, liar: 1, play: stale_draw },
     Script { name: "unaware-holder", cast: 6, liar: 1, play: unaware_holder },
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },
+    Script { name: "forgotten-dealers", cast: 7, liar: 1, play: forgotten_dealers },
 ];
 
 /// The founders' positions: the extras far from `coin`'s address, and then the cast in its row.

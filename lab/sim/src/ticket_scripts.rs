@@ -172,6 +172,25 @@ pub fn unaware_holder(trial: &mut Trial) -> Checked {
     trial.require_admission(&[one, next], &spend, &trial.open(&ticket))
 }
 
+/// A draw is still unsaved when its dealers have left the group, and all nodes have restarted.
+pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
+    let [one, liar, other, last, next, second_next, third_next] = trial.cast();
+    let joiner = trial.paid_joiner()?;
+    let ticket = trial.fair_ticket(&joiner, &[one, liar, other, last]);
+    let (spend, leavers) = (trial.sign_ticket(&joiner, &ticket), [one, other, last]);
+    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vote(_)));
+    leavers.iter().for_each(|id| trial.offer(*id, &spend));
+    trial.run_for(SCENE)?;
+    leavers.iter().for_each(|id| trial.retire_node(*id));
+    trial.run_for(2 * SCENE)?;
+    trial.blackout();
+    // Long enough for a write that no client repeats to be given up.
+    trial.run_for(3 * SCENE)?;
+    trial.lift(no_votes);
+    leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
+    trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
+}
+
 fn is_about_draw(message: &Message) -> bool {
     matches!(message, Message::Request { body: Request::Draw(_), .. })
 }

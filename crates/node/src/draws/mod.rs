@@ -8,12 +8,12 @@ mod openings;
 use thistle_money::{Address, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::{Network, Reply, position_of};
-use thistle_ticket::{DrawReply, DrawRequest, Member, Ticket};
+use thistle_ticket::{Draw, DrawReply, DrawRequest, Member, Ticket};
 
 pub(crate) use self::openings::Openings;
-use crate::Result;
 use crate::shared::Shared;
 use crate::spends::Spends;
+use crate::{Result, past_views};
 
 fn ticket_in(network: &Network, transaction: &Transaction) -> Option<Ticket> {
     Ticket::of(transaction, network.id(), network.quorum(), network.rules().ticket_price)
@@ -37,7 +37,12 @@ pub(crate) fn is_malformed(network: &Network, spend: &Spend) -> bool {
 /// Whether a member that is sealed in `group` must neither record `spend` nor vote for it.
 ///
 /// Juries rely on this: they take a saved draw to be fair and paid for, however old it is.
-pub(crate) fn is_unfit(shared: &Shared, group: &Group, spend: &Spend, tx: TxId) -> Result<bool> {
+pub(crate) fn is_unfit(
+    shared: &mut Shared,
+    group: &Group,
+    spend: &Spend,
+    tx: TxId,
+) -> Result<bool> {
     if !is_draw(spend) {
         return Ok(false);
     }
@@ -51,8 +56,19 @@ pub(crate) fn is_unfit(shared: &Shared, group: &Group, spend: &Spend, tx: TxId) 
         // It gets no vote in any case, only an answer or a burn.
         Some(version) if version.tx != tx || version.is_saved || version.is_burnt => false,
         // Others may have voted for it, so it is finished if that is safe.
-        Some(_) => !shared.known_groups(&address).iter().any(|known| draw.is_fair(known, quorum)),
+        Some(_) => !was_fair(shared, &address, &draw)?,
     })
+}
+
+/// Whether `draw` was fair in some group at `address`. A member that has restarted, or came later,
+/// looks in its stored views and then asks its neighbours, so the answer may turn to yes.
+fn was_fair(shared: &mut Shared, address: &Address, draw: &Draw) -> Result<bool> {
+    let (position, quorum) = (position_of(address), shared.network.quorum());
+    let is_fair = |groups: Vec<Group>| groups.iter().any(|group| draw.is_fair(group, quorum));
+    let dealers = draw.dealings.iter().map(|dealing| dealing.dealer).collect();
+    Ok(is_fair(shared.known_groups(address))
+        || is_fair(past_views::groups(shared, position)?)
+        || shared.membership.were_grouped(shared.now, position, &dealers))
 }
 
 /// A former member still reveals its shares, so no seal is needed.

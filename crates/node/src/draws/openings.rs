@@ -10,7 +10,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
-use thistle_protocol::replication::Key;
+use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
@@ -131,13 +131,17 @@ impl Errand {
         (self.due, self.pause) = (self.due.min(now + FIRST_PAUSE), FIRST_PAUSE);
     }
 
-    /// Asks the holders and the group, if the draw is saved. Returns whether there is more to do.
+    /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
     fn run(&self, shared: &mut Shared, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
         }
-        if version.is_some_and(|version| version.is_saved) {
+        if let Some(open) = version.filter(|it| !it.is_saved && !it.is_burnt) {
+            // No client may ever write it again, and its holders will not stay for long.
+            let key = Key { address: *address, kind: Kind::Spend };
+            shared.records.revisit(Entry { key, version: Version::Spend(open) });
+        } else if version.is_some_and(|version| version.is_saved) {
             let group = shared.roster().group(position_of(address));
             let members = group.members().iter().map(|seat| seat.key).collect();
             for key in self.holders.union(&members) {
