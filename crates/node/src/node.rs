@@ -85,6 +85,7 @@ impl Node {
             key: secret.public(),
             outbox: Outbox::new(secret.public()),
             pacer: Pacer::new(config.repair_entries_per_s),
+            hauled_cells: Vec::new(),
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,

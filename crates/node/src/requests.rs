@@ -206,9 +206,10 @@ impl Requests {
             (true, false) => asker.group != GroupId::NONE,
             (false, is_member) => is_member && self.held_bytes + bytes <= MAX_HELD_BYTES,
         };
-        if !is_kept {
+        // Silence for minutes would fill the asker's window here, and hold up this node's other cells.
+        if !is_kept || shared.hauled_cells.iter().any(|cell| cell.contains(position_of(address))) {
             shared.turn_away(asker, address);
-            return None;
+            return (is_kept && is_write).then_some((arrival, GroupId::NONE));
         }
         // Told now, the asker reaches the new members while the cell is still sealing.
         shared.correct(asker, address, shared.roster().group(position_of(address)).id());

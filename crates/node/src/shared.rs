@@ -8,7 +8,7 @@ use thistle_crypto::{PublicKey, SecretKey};
 use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
-use thistle_overlay::{Group, GroupId, Peer, Roster};
+use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::{Network, Refusal, Reply, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
@@ -30,6 +30,8 @@ pub(crate) struct Shared {
     pub outbox: Outbox,
     /// For repair.
     pub pacer: Pacer,
+    /// Where a long copy is under way, so that no seal is to be expected soon.
+    pub hauled_cells: Vec<Cell>,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     /// When this turn began.

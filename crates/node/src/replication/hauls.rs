@@ -89,6 +89,16 @@ impl Hauls {
         part.is_running
     }
 
+    /// The cells that are being copied, with those of their parts that are done.
+    pub fn cells(&self) -> impl Iterator<Item = Cell> {
+        let is_idle = self.is_idle();
+        self.parts.keys().copied().take_while(move |_| !is_idle)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.under_way.is_empty()
+    }
+
     pub fn is_running_in(&self, cell: Cell) -> bool {
         self.parts.iter().any(|(own, part)| part.is_running && own.intersection(cell).is_some())
     }
@@ -121,7 +131,7 @@ impl Hauls {
 
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
     pub fn keep_to(&mut self, now: Time, held: &[Cell]) {
-        let is_idle = self.queue.is_empty() && self.under_way.is_empty();
+        let is_idle = self.is_idle();
         if is_idle && now - self.active_at >= MEMORY {
             *self = Self { has_ended: self.has_ended, ..Self::default() };
         }

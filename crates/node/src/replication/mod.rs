@@ -207,6 +207,8 @@ impl Replicator {
             idle_turns = if has_worked { 0 } else { idle_turns + 1 };
         }
         self.common.hauls.advance(shared);
+        shared.hauled_cells.clear();
+        shared.hauled_cells.extend(self.common.hauls.cells());
         if std::mem::take(&mut self.common.hauls.has_ended) {
             self.links.values_mut().for_each(|link| link.start_waiting(&self.common));
             self.due = Some(shared.now);

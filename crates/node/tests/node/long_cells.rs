@@ -11,7 +11,7 @@ use thistle_money::{
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::limits::BASE_WORK;
 use thistle_protocol::replication::{Answer, Item, Key, Kind, Message as Copying, Query};
-use thistle_protocol::{Held, Message, Record, position_of};
+use thistle_protocol::{Held, Message, Record, Refusal, Reply, Request, position_of};
 use thistle_store::{Store, Table};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
@@ -65,6 +65,15 @@ fn meter(world: &mut World, counts: impl Fn(Id, Id) -> bool + 'static) -> Rc<Cel
         Verdict::Pass
     });
     total
+}
+
+/// It must then compare everything, as a new neighbour does.
+fn crash_and_lose_cursors(world: &mut World, node: Id) {
+    const LINKS: Table = Table(5);
+    world.crash(node);
+    let mut disk = world.disk(node);
+    world.nodes().iter().for_each(|other| disk.delete(LINKS, &world.peer(*other).key.0));
+    disk.sync().unwrap();
 }
 
 fn stored_bytes(world: &World, addresses: &[Address]) -> usize {
@@ -124,11 +133,8 @@ fn a_wiped_node_is_sent_each_record_about_once_and_its_neighbours_next_to_nothin
 fn a_new_neighbour_that_lacks_little_is_sent_little() {
     let (mut world, nodes, addresses) =
         filled_with(RECORDS, |node, number, record| (node > 0 || number >= 3).then_some(record));
-    let (laggard, mut disk) = (nodes[0], world.disk(nodes[0]));
-    world.crash(laggard);
-    // Without its cursors it must compare everything.
-    nodes.iter().for_each(|node| disk.delete(Table(5), &world.peer(*node).key.0));
-    disk.sync().unwrap();
+    let laggard = nodes[0];
+    crash_and_lose_cursors(&mut world, laggard);
     let received = meter(&mut world, move |_, to| to == laggard);
     world.restart(laggard);
     world.settle();
@@ -262,6 +268,27 @@ fn chunks_bring_notes_and_clearances_through_crashes_of_the_copier_and_a_source(
         item(&scene.world, wiped, Address::of(&inbox.public()), kind).is_some()
     };
     assert_eq!((holds(1), holds(2)), (false, true));
+}
+
+#[test]
+fn a_member_in_the_middle_of_a_long_copy_refuses_at_once() {
+    let (mut world, nodes, addresses) =
+        filled_with(4000, |node, _, record| (node > 0).then_some(record));
+    crash_and_lose_cursors(&mut world, nodes[0]);
+    let mut scene = Scene { client: world.add_client(), world };
+    scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(Copying::Query(_, Query::Chunk { .. })) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.world.restart(nodes[0]);
+    scene.world.run_for(Duration::from_secs(3));
+    let spend = Box::new(scene.world.purse(0).pay(1).0);
+    let check = Request::Check { address: addresses[0], wait: false };
+    for request in [check, Request::Write { spend, wait_for_parents: false }] {
+        let start = scene.world.now();
+        assert_eq!(scene.ask(nodes[0], request), Reply::Refused(Refusal::NotSealed));
+        assert!(scene.world.now() - start < Duration::from_millis(300));
+    }
 }
 
 #[test]
