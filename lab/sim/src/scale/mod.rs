@@ -45,7 +45,7 @@ const DRAIN: Duration = Duration::from_secs(6);
 /// Measures upkeep and payments on a simulated fleet, then checks it through churn and faults.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// The size of the fleet. A node takes about 0.4 MB.
+    /// The size of the fleet. A node takes up to 0.7 MB over an hour.
     #[arg(long, value_parser = clap::value_parser!(u32).range(16..=1_000_000))]
     pub nodes: u32,
     /// How many payments to measure at the peak rate. The default is 10 s of them, or 3,000 if more.
