@@ -16,6 +16,8 @@ pub const MAX_NOTES_TAKEN: usize = 16;
 pub const MAX_ZONE_SEATS: usize = 256;
 /// The most entries in one page of a log or a scan, and the most keys or claims in one request.
 pub const MAX_PAGE_ENTRIES: usize = 512;
+/// The most entries in a page of a log for a reader that is far behind.
+pub const MAX_LONG_PAGE_ENTRIES: usize = 4 * MAX_PAGE_ENTRIES;
 /// The most cells that one request or report may name.
 pub const MAX_CELLS: usize = 256;
 /// The most past views in one report.

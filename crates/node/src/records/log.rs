@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use thistle_overlay::Cell;
-use thistle_protocol::limits::MAX_PAGE_ENTRIES;
+use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Kind};
 use thistle_protocol::{Time, position_of};
 use thistle_store::{StoreExt, decode};
@@ -20,6 +20,7 @@ use crate::Result;
 
 /// About 35 MB, and a day at a real node's peak. A neighbour that is further behind compares ranges.
 const KEPT_ENTRIES: u64 = 512 * 1024;
+const FAR_BEHIND_ENTRIES: u64 = KEPT_ENTRIES / 32;
 const TRIM_STEP_ENTRIES: u64 = 1024;
 const MAX_ROW_ENTRIES: usize = 128;
 const CHUNK_ROW: u8 = 1;
@@ -135,6 +136,10 @@ impl Records {
         let settled = self.log.marks.front().filter(|_| !is_urgent);
         let goal = settled.map_or(end.entries, |(_, entries)| *entries);
         let (mut entries, mut chunks, mut reached) = (Vec::new(), Vec::new(), after.entries);
+        // Saturated nodes write more than a page in each round trip. The reader would fall off the
+        // log, and then compare all its cells when it can least afford to.
+        let is_far_behind = goal.saturating_sub(after.entries) > FAR_BEHIND_ENTRIES;
+        let most = if is_far_behind { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
         let mut take =
             |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
                 let seen = row.len().saturating_sub((row_end - reached) as usize);
@@ -147,7 +152,9 @@ impl Records {
                 reached = row_end;
                 reached < goal
                     && reached - after.entries < MAX_READ_ENTRIES
-                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES
+                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= most
+ // They are larger than entries, and a long page of them would not fit a message.
+ && chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES
             };
         if after.entries < goal {
             self.flush_log();
@@ -176,5 +183,37 @@ impl Records {
         });
         let end = Cursor { entries: reached, ..end };
         Ok(Answer::Tail { entries, chunks, end, more: reached < goal })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+    use thistle_money::Address;
+    use thistle_protocol::inbox::NoteId;
+    use thistle_protocol::limits::MAX_MESSAGE_BYTES;
+    use thistle_protocol::replication::Version;
+    use thistle_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn only_a_reader_that_is_far_behind_gets_long_pages_and_they_fit_a_message() {
+        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let start = records.log_end();
+        for number in 0..2 * FAR_BEHIND_ENTRIES {
+            let id = hash("entry", &number);
+            let key = Key { address: Address(id), kind: Kind::Note(NoteId([0; 16])) };
+            records.append_to_log(Entry { key, version: Version::Fixed });
+        }
+        let mut page_after = |skipped| {
+            let after = Cursor { entries: start.entries + skipped, ..start };
+            let page = records.tail(Some(after), &[Cell::ALL], true).unwrap();
+            assert!(borsh::object_length(&page).unwrap() < MAX_MESSAGE_BYTES);
+            let Answer::Tail { entries, .. } = page else { panic!("{page:?}") };
+            entries.len()
+        };
+        assert!(page_after(0) > 3 * MAX_PAGE_ENTRIES);
+        assert!(page_after(FAR_BEHIND_ENTRIES) <= MAX_PAGE_ENTRIES);
     }
 }

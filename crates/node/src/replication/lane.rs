@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
-use thistle_protocol::limits::MAX_PAGE_ENTRIES;
+use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, SpendVersion};
 
 use super::errand::Errand;
@@ -166,7 +166,7 @@ impl Lane {
                     query: Query::Tail { after: Some(after), is_urgent, .. }, ..
                 },
                 Answer::Tail { entries, mut chunks, end, more },
-            ) if entries.len() + chunks.len() <= MAX_PAGE_ENTRIES && end.log == after.log => {
+            ) if entries.len() + chunks.len() <= MAX_LONG_PAGE_ENTRIES && end.log == after.log => {
                 let entries_read = end.entries.saturating_sub(after.entries);
                 chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
                 let more = more && entries_read > 0;
