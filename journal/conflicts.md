@@ -68,7 +68,8 @@ nobody could have. They now return at once.
 
 In another seed a liar had shown one half only to a standby, which burnt the key, stood down and dropped the cell 60 ms
 later. Having every standby hand its cells back would close this fully, at the price of a release for each pause of a
-neighbour. We keep a cell for 20 s more instead. A standby that is cut off for all that time still loses the half, which
+neighbour. It keeps its copy for 20 s more instead. At first every dropped cell lingered, which hid early drops from the
+simulator: two mutants survived. A standby that is cut off for all that time still loses the half, which
 no member and no reader ever saw.
 
 The five seeds that had failed `slow_burn` were not about conflicts. In each, honest nodes disagreed for good about a

@@ -228,6 +228,7 @@ impl Duties {
                 Action::Released { was_custodian } => {
                     if was_custodian {
                         shared.records.note_drop();
+                        self.sweeper.has_handed_over = true;
                     }
                     has_released = true;
                 }

@@ -12,7 +12,7 @@ use crate::shared::Shared;
 
 const STEP_ITEMS: usize = 256;
 /// A node that only copied ahead hands nothing over, yet a liar may have shown it alone half of a
-/// conflict. So a cell stays for as long as its members take to read a quiet log three times.
+/// conflict. So its copy stays for as long as its members take to read a quiet log three times.
 const LINGER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -20,8 +20,10 @@ pub(crate) struct Sweeper {
     /// Released and not held.
     unwanted: Vec<Cell>,
     /// Those that may still hold something, each with when to start and how far it has been swept.
-    /// The oldest is first.
+    /// The earliest is first.
     unswept: VecDeque<(Cell, Time, Option<Key>)>,
+    /// The cells that become unwanted next have been handed over, and need not linger.
+    pub has_handed_over: bool,
 }
 
 impl Sweeper {
@@ -29,7 +31,9 @@ impl Sweeper {
     pub fn aim(&mut self, now: Time, unwanted: Vec<Cell>) {
         self.unswept.retain(|(cell, ..)| unwanted.contains(cell));
         let new = unwanted.iter().filter(|cell| !self.unwanted.contains(cell));
-        self.unswept.extend(new.map(|cell| (*cell, now + LINGER, None)));
+        let start = if std::mem::take(&mut self.has_handed_over) { now } else { now + LINGER };
+        self.unswept.extend(new.map(|cell| (*cell, start, None)));
+        self.unswept.make_contiguous().sort_by_key(|(_, start, _)| *start);
         self.unwanted = unwanted;
     }
 
