@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
-use thistle_protocol::{Message, Request, Statement, Time, Vote, position_of};
+use thistle_protocol::{Message, Request, Statement, Subnet, Time, Vote, position_of};
 
 use super::kept::{Kept, Row};
 use super::{ParentChecks, Purpose, Votes, parents};
@@ -62,6 +62,8 @@ pub(super) struct Attempt {
     pub checked: Checked,
     pub wait_for_parents: bool,
     pub waiters: Vec<Waiter>,
+    /// Where it first came from, unless that was the disk.
+    pub sender: Option<Subnet>,
     pub step: Step,
     pub arrived: Time,
     pub expires: Time,
@@ -76,6 +78,7 @@ impl Attempt {
             checked,
             wait_for_parents: false,
             waiters: Vec::with_capacity(1),
+            sender: None,
             step: Step::Unchecked,
             arrived: now,
             expires: now + if row.is_some() { KEPT_LIFETIME } else { LIFETIME },
@@ -117,7 +120,7 @@ impl Attempt {
     /// Keeps a spend that has waited long. Returns whether the attempt goes on.
     pub fn persist(&mut self, shared: &mut Shared, kept: &mut Kept, is_sealed: bool) -> bool {
         if self.keep_at(is_sealed).is_some_and(|keep_at| keep_at <= shared.now) {
-            self.row = kept.add(shared.records.store_mut(), &self.spend);
+            self.row = kept.add(shared.records.store_mut(), &self.spend, self.sender);
             if self.row.is_some() {
                 self.expires = shared.now + KEPT_LIFETIME;
             } else if matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. }) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Time, position_of};
+use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Subnet, Time, position_of};
 
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Waiter};
 use super::kept::{Kept, Row};
@@ -92,7 +92,8 @@ impl Flight {
         } else if index == self.attempts.len() {
             self.attempts.reserve_exact(1);
             let attempt = Attempt::new(shared.now, spend, checked, None);
-            self.attempts.push(Attempt { wait_for_parents, ..attempt });
+            let sender = asker.map(|asker| Subnet::of(&asker.peer));
+            self.attempts.push(Attempt { wait_for_parents, sender, ..attempt });
         }
         let attempt = &mut self.attempts[index];
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);

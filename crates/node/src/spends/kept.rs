@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use thistle_money::{Address, Spend};
+use thistle_protocol::Subnet;
 use thistle_store::{Store, decode};
 
 use crate::Result;
@@ -13,14 +14,18 @@ use crate::records::KEPT_SPENDS;
 
 const MAX_SPENDS: usize = 2048;
 const MAX_BYTES: usize = 16 << 20;
+/// A node that is cut off under load fills that room at once. Half as much again is reserved for
+/// subnets that hold fewer spends than this, so that a rare half of a conflict still finds a place.
+const FEW_SPENDS: usize = 16;
 
 /// Names a kept spend.
 pub(super) type Row = u64;
 
 #[derive(Default)]
 pub(super) struct Kept {
-    /// The size of each.
-    rows: BTreeMap<(Address, Row), usize>,
+    /// The size of each, and its sender if that is known.
+    rows: BTreeMap<(Address, Row), (usize, Option<Subnet>)>,
+    counts: BTreeMap<Option<Subnet>, usize>,
     bytes: usize,
     next: Row,
 }
@@ -36,14 +41,15 @@ impl Kept {
         let (mut kept, mut spends) = (Self::default(), Vec::new());
         for (key, spend, bytes) in found {
             let (row, spend): (_, Spend) = (Row::from_be_bytes(key?), spend?);
-            kept.count(spend.address(), row, bytes);
+            kept.count(spend.address(), row, bytes, None);
             spends.push((row, spend));
         }
         Ok((kept, spends))
     }
 
-    fn count(&mut self, address: Address, row: Row, bytes: usize) {
-        self.rows.insert((address, row), bytes);
+    fn count(&mut self, address: Address, row: Row, bytes: usize, sender: Option<Subnet>) {
+        self.rows.insert((address, row), (bytes, sender));
+        *self.counts.entry(sender).or_default() += 1;
         self.bytes += bytes;
         self.next = row + 1;
     }
@@ -53,16 +59,23 @@ impl Kept {
     }
 
     /// Writes `spend`, if there is room.
-    pub fn add(&mut self, store: &mut dyn Store, spend: &Spend) -> Option<Row> {
-        if self.len() >= MAX_SPENDS {
+    pub fn add(
+        &mut self,
+        store: &mut dyn Store,
+        spend: &Spend,
+        sender: Option<Subnet>,
+    ) -> Option<Row> {
+        let has_few = self.counts.get(&sender).is_none_or(|count| *count < FEW_SPENDS);
+        let room = |most: usize| if has_few { most + most / 2 } else { most };
+        if self.len() >= room(MAX_SPENDS) {
             return None;
         }
         let encoded = borsh::to_vec(spend).expect("encoding into memory cannot fail");
-        if self.bytes + encoded.len() > MAX_BYTES {
+        if self.bytes + encoded.len() > room(MAX_BYTES) {
             return None;
         }
         let row = self.next;
-        self.count(spend.address(), row, encoded.len());
+        self.count(spend.address(), row, encoded.len(), sender);
         store.put(KEPT_SPENDS, &row.to_be_bytes(), encoded);
         Some(row)
     }
@@ -75,8 +88,13 @@ impl Kept {
         is_wanted: impl Fn(Row) -> bool,
     ) {
         let rows = (address, 0)..=(address, Row::MAX);
-        for ((_, row), bytes) in self.rows.extract_if(rows, |(_, row), _| !is_wanted(*row)) {
+        for ((_, row), (bytes, sender)) in
+            self.rows.extract_if(rows, |(_, row), _| !is_wanted(*row))
+        {
             self.bytes -= bytes;
+            if let Some(count @ 2..) = self.counts.remove(&sender) {
+                self.counts.insert(sender, count - 1);
+            }
             store.delete(KEPT_SPENDS, &row.to_be_bytes());
         }
     }

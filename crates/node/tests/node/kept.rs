@@ -4,9 +4,10 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use thistle_money::{Amount, Effect, Spend, Transaction};
-use thistle_protocol::{Message, Refusal, Reply};
+use thistle_overlay::GroupId;
+use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_store::{Store, Table};
-use thistle_world::{Id, Purse, Verdict};
+use thistle_world::{Id, Purse, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
 
@@ -151,4 +152,28 @@ fn small_junk_is_bounded_by_its_count_and_goes_after_healing() {
 fn large_junk_is_bounded_by_its_bytes() {
     let bytes: usize = flood(440, 1000).iter().sum();
     assert!((15 << 20..=16 << 20).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_half_is_kept_although_another_client_has_filled_the_room() {
+    let mut scene = Scene::new(7);
+    let ([first, second], group) = conflict(&mut scene);
+    scene.isolate(group[0]);
+    for name in 1000..3100 {
+        scene.send_write(group[0], &scene.world.purse(1).pay(name).1.pay(0).0);
+    }
+    scene.world.run_for(Duration::from_secs(1));
+    let cheat = scene.world.add_client();
+    let body = Request::Write { spend: Box::new(second), wait_for_parents: false };
+    scene.world.send(cheat, group[0], Message::request(1, GroupId::NONE, body));
+    scene.world.cut(&[scene.client], &group[..1]);
+    scene.write(&first).unwrap();
+    scene.world.run_for(Duration::from_secs(4));
+    scene.world.heal();
+    let is_burnt_everywhere = |world: &World| {
+        group
+            .iter()
+            .all(|node| record(world, *node, first.address()).is_some_and(|it| is_burnt(&it)))
+    };
+    assert!(scene.world.run_until(6 * SOON, is_burnt_everywhere));
 }
