@@ -44,14 +44,14 @@ The whole hour ran once, on 12 cores of a busy machine: 41 minutes, 4.3 core-hou
 
 Fetching digests from a random group too would take the rest off the seeds. But any captured group could then hand a
 joiner a false roster, so it was not done. Two costs therefore still grow with the square of the fleet: a seed hashes the
-roster for each joiner, and a node shifts half of its sorted roster for most facts. Copying memory was 7% of an idle
+roster for each joiner (the busiest of 40,000 nodes sends 10.8 KB a second), and a node shifts half of its sorted roster for most facts. Copying memory was 7% of an idle
 node's CPU at 40,000, in a profile that also caught a listing of the members. Chunks would end that, at the price of the
 slices.
 
 Lookups also grow: from none to 40 messages and 14 KB a payment, at 6,400 nodes as at 40,000.
 
-With those fixes, equal rosters shared and the upkeep measured apart, a payment took 4.6 ms at 25 nodes, 5.2 ms at 1,600
-and 7.4 ms at 40,000, for no more messages. What is left looks like the simulator's own cache misses, but the machine had
+With those fixes, equal rosters shared and the upkeep measured apart, a payment took 3.0 ms at 25 nodes, 3.9 ms at 1,600
+and 5.1 ms at 40,000, for no more messages. (On a busier machine it was 4.6, 5.2 and 7.4.) What is left looks like the simulator's own cache misses, but the machine had
 no counters to prove it.
 
 ## Wrong guesses
