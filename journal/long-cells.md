@@ -29,7 +29,7 @@ Reading the code gave three causes. They were removed together, so their shares 
 
 ## Second design: chunks that the group vouches for
 
-The copier asks all members for the next 48 KiB of a cell. One sends the bytes, and the others their digest. A digest
+The copier asks all members for the next 32 KiB of a cell. One sends the bytes, and the others their digest. A digest
 that 3 members share does four jobs at once: it proves the marks, shows that those members hold nothing else in the
 range, stands for the items in the copier's log, and tells those members that they need not read that entry.
 
@@ -45,7 +45,34 @@ On real stores honest members do differ: a write is under way, or they heard a b
 In a 100 s run of the `disks` trace on 10 nodes, with a wipe, a rollback, a loss and a join, 546 chunks had 5 or more
 holders, 34 had 3 or 4, and 22 were asked for again.
 
-PACE
+## The pace
+
+One run each. Waits are `saved_ms` p99, calm and then during the repair. All ten nodes share one machine and its disk.
+Rows from 8-core VMs, whose speed drifts, are for 250 spends a second unless they say otherwise.
+
+| Pace | Run | Repaired after | p99, ms |
+|---|---|---|---|
+| The whole budget (e1bf9de) | 10 million, 32 cores, 500 a second | 56 s | 4.6, 33 |
+| 16 MiB/s for each copier (1162121) | 3 million, disk | 53 s | 3.6, 32 |
+| | 3 million, tmpfs | 52 s | 2.1, 20 |
+| Done in 150 s, at least 4 MB/s each (acd8412) | 3 million, disk | 64 s | 3.7, 17 |
+| | 3 million, tmpfs | 63 s | 2.1, 4.1 |
+| Done in 220 s, at least 2 MB/s each, chunks of 32 KiB for 48 | 2 million, disk | 77 s | 3.3, 3.7 |
+| Done in 220 s, at least 16 MB/s for a whole node's cells (chosen) | 2 million, disk, 500 a second | 66 s | 2.3, 4.2 |
+MORE
+So the waits follow the bytes a second, and the copy is as slow as five minutes allow. That is a real price: the group
+is a member short for 4 minutes where 1 would do. A second silent member therefore lifts the limit.
+
+Wrong guesses:
+
+- We took the disk for the cause of the 33 ms, and made the store sync its merges in steps. On 8 cores the wait was
+  nearly as bad on tmpfs, so the processor counted as much.
+- We set a pace for each copier, expecting 3 of them. There were 7, and every member reads for all of them.
+
+**At 80 ms** a run of 5 million records then had a p99 of 5.9 s against 164 ms. The copy now outlasted the eviction, so
+for two minutes seven nodes were each unsealed in one cell, and held its requests in silence. A client has one window for
+each node, which those requests filled and shrank, so the nodes' other cells waited too. A copier now refuses at once.
+FIXED
 
 ## Limits
 
@@ -53,5 +80,6 @@ PACE
   is copied item by item, with no leader now. Spoiling every chunk takes such keys all through the history, about one
   record in a hundred. That was not measured.
 - A liar that is asked for the items can hold a part up for 2 s before it is passed over.
+- Chunks are read on the node's one thread, and the budget does not know how long a cold disk takes.
 - A new neighbour that lacks nothing is sent only digests, but both ends still read the whole cell once.
 - The simulator's cells are too short for chunks. `long_storms.rs` searches them instead.

@@ -83,11 +83,31 @@ on a very busy machine (the tables above are from before this change):
 It costs about 130 lines, and uses `InternalValue`, which `lsm-tree` exports but does not document, so the
 library is held to 3.1.
 
+## Keeping merges out of the way
+
+- **Small syncs.** `lsm-tree` syncs a 16 MB file at once. In a Python model with 9 journals and 100 MB/s of such files, a
+  journal's sync had a p99 of 0.8 ms alone, 3.5 ms beside them, and 1.0 ms when they were written out 256 KiB at a time.
+  On a noisier disk, `fdatasync` did that as well as `sync_file_range` (4.0 to 4.9 ms, against 5.9 to 6.7 without steps), and
+  needs no unsafe code. The gain was not measured in a fleet.
+- **Our own list of files.** The library blocks reads while it syncs its manifest. Of 40,000 reads during 400,000 writes,
+  43, 13 and 23 took over 2 ms, and 1, 2 and 1 with our list. A repair's p99 did not improve in the one run of each. It
+  costs about 120 lines on undocumented parts of the library.
+- **Smaller files** were tried and dropped. A repair's pattern wrote each byte 7.5 times with 16 MiB files, 7.2 with 8 and
+  6.1 with 4. Random writes gave 13.1, 10.2 and 11.0, but a read that misses took 5.6, 8.5 and 7.7 µs.
+
 ## On a real node
 
 In one node's store after 29 s of the `market` trace, 17,440 spend records averaged 307 bytes with their keys
-(median 263). The tree adds 11 to 17 bytes to each. The same store had 8,988 slots of 804 bytes on average, most of which
-probably go when their coin is spent; each cleared note also leaves a mark of 49 bytes.
+(median 263). The tree adds 11 to 17 bytes to each.
+
+We guessed that most slots would go when their coins were spent. But the wallets' archive pages are slots, and stay. One
+store after 90 s of `market` and a last sync of all wallets, in bytes of keys and values for each of its 22,678 spends:
+
+| Spends | Slots | Clearances | Marks of cleared notes | In all |
+|---|---|---|---|---|
+| 303 | 418 | 37 | 22 | 780 |
+
+The log is extra, and stops growing at about 35 MB. So short a run makes many small pages, and a longer one was not measured.
 
 With 10 million copies of a real record put in its store (on a memory file system, so no disk reads), a node
 that was killed answered again after 88, 77 and 62 ms, in 15 MiB.
