@@ -47,7 +47,7 @@ holders, 34 had 3 or 4, and 22 were asked for again.
 
 ## The pace
 
-One run each. Waits are `saved_ms` p99, calm and then during the repair. All ten nodes share one machine and its disk.
+One or two runs each. Waits are `saved_ms` p99, calm and then during the repair. All ten nodes share one machine and its disk.
 Rows from 8-core VMs, whose speed drifts, are for 250 spends a second unless they say otherwise.
 
 | Pace | Run | Repaired after | p99, ms |
@@ -58,8 +58,9 @@ Rows from 8-core VMs, whose speed drifts, are for 250 spends a second unless the
 | Done in 150 s, at least 4 MB/s each (acd8412) | 3 million, disk | 64 s | 3.7, 17 |
 | | 3 million, tmpfs | 63 s | 2.1, 4.1 |
 | Done in 220 s, at least 2 MB/s each, chunks of 32 KiB for 48 | 2 million, disk | 77 s | 3.3, 3.7 |
-| Done in 220 s, at least 16 MB/s for a whole node's cells (chosen) | 2 million, disk, 500 a second | 66 s | 2.3, 4.2 |
-MORE
+| Done in 220 s, at least 16 MB/s for a whole node's cells (chosen) | 2 million, disk, 500 a second | 66 s; 67 s | 2.3, 4.2; 2.3, 5.8 |
+| Item by item (4025be8), alternating with the row above | the same | 53 s; 57 s | 4.3, 188; 5.2, 2,380 |
+
 So the waits follow the bytes a second, and the copy is as slow as five minutes allow. That is a real price: the group
 is a member short for 4 minutes where 1 would do. A second silent member therefore lifts the limit.
 
@@ -69,10 +70,39 @@ Wrong guesses:
   nearly as bad on tmpfs, so the processor counted as much.
 - We set a pace for each copier, expecting 3 of them. There were 7, and every member reads for all of them.
 
+**With no delay the target is missed.** The p99 climbs as the copy goes on, as the copiers' merges grow. We blamed seven
+stores merging on one disk, and tried three ways to write. The runs were in this order on one VM, at 500 spends a second,
+with a calm p99 of 2.0 to 2.3 ms. The first and last rows write alike, so the VM's drift, or other changes between those
+builds, outweighs any difference. The cause is not confirmed, and rests were not kept.
+
+| Merges | p99, ms |
+|---|---|
+| Synced in steps | 4.2, 5.8 |
+| With a rest of 10 ms after each step | 8.7, 9.2 |
+| Synced at their end | 11.0 |
+| Synced in steps | 11.7 |
+
 **At 80 ms** a run of 5 million records then had a p99 of 5.9 s against 164 ms. The copy now outlasted the eviction, so
 for two minutes seven nodes were each unsealed in one cell, and held its requests in silence. A client has one window for
 each node, which those requests filled and shrank, so the nodes' other cells waited too. A copier now refuses at once.
-FIXED
+With 3.5 million records, the p99 was 404 ms before (on tmpfs) and 186 ms after (on disk), against 162 and 163 when calm.
+The run of 5 million was not repeated.
+
+**Payments do not starve it.** With 12,000 spends a second offered where about 6,000 get through, 2 million records were
+repaired after 98 s. The load fell to 4,200 a second meanwhile.
+
+## The horizon
+
+A record of about 300 bytes costs 371 on the wire, with all digests and headers (`repair --records 1000000 --rate 1`).
+Copying starts about 15 s after a loss, which leaves 585 s. These figures are computed, for one node that copies everything.
+
+| Link | Limit | Spends alone | With slots and clearances, [780 bytes](store.md#on-a-real-node) |
+|---|---|---|---|
+| 100 Mbit/s | The link | 20 million | 8 million |
+| 1 Gbit/s | The budget, 133,000 items a second | 78 million | About 50 million |
+
+At 33 million spends a year, that is 7 or 3 months on the slow link. With all eight nodes behind one 100 Mbit/s limit, 2.1
+million records took 103 s and no datagram was dropped. But the copiers' queues added up there, to a p99 of 269 ms against 10.
 
 ## Limits
 

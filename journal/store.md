@@ -88,7 +88,7 @@ library is held to 3.1.
 - **Small syncs.** `lsm-tree` syncs a 16 MB file at once. In a Python model with 9 journals and 100 MB/s of such files, a
   journal's sync had a p99 of 0.8 ms alone, 3.5 ms beside them, and 1.0 ms when they were written out 256 KiB at a time.
   On a noisier disk, `fdatasync` did that as well as `sync_file_range` (4.0 to 4.9 ms, against 5.9 to 6.7 without steps), and
-  needs no unsafe code. The gain was not measured in a fleet.
+  needs no unsafe code. In a repair on 8 cores [no gain showed](long-cells.md#the-pace).
 - **Our own list of files.** The library blocks reads while it syncs its manifest. Of 40,000 reads during 400,000 writes,
   43, 13 and 23 took over 2 ms, and 1, 2 and 1 with our list. A repair's p99 did not improve in the one run of each. It
   costs about 120 lines on undocumented parts of the library.
