@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from history import quorums, spends, wallets
+from history import ids, outages, quorums, spends, wallets
 from history.events import History
 from verdict import Verdict
 
@@ -11,8 +11,9 @@ RULES = [
     quorums.certificates,
     quorums.rosters,
     quorums.closest,
-    quorums.no_guessing,
+    outages.no_guessing,
     quorums.wiped_nodes,
+    ids.commitments,
     spends.durability,
     spends.conflicts,
     spends.burns,
@@ -28,10 +29,13 @@ def check(history: History, trace: Iterable[str] | None = None) -> Verdict:
     violations = [violation for rule in RULES for violation in rule(history)]
     if trace is not None:
         violations += wallets.against_trace(history, trace)
+        # Only a run on one machine comes with its trace, so no partition stands for a lost site.
+        violations += outages.sides(history)
     counts = {
         "payments": len(history.payments),
         "certificates": len(history.certified),
         "reads": len(history.reads),
+        "far_operations": sum(bool(each.get("far")) for each in [*history.writes, *history.reads]),
         "burns": len(history.burns),
         "repairs": len(history.repairs),
         "roster_changes": sum(seat["stage"] != quorums.FOUNDING_STAGE for seat in history.seats),

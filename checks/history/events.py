@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Literal, NotRequired, TypedDict
 
-from history.formats import Member, Output
+from history.formats import Member, Output, Subtree
 
 
 class Acknowledgement(TypedDict):
@@ -21,14 +21,21 @@ class Certificate(TypedDict):
     acknowledgements: list[Acknowledgement]
 
 
+class Genesis(TypedDict):
+    charter: str
+    root: str
+
+
 class Coin(TypedDict):
     source: NotRequired[str | None]
     parents: list[str]
     index: int
     amount: int
+    path: NotRequired[list[Subtree] | None]
 
 
 class Operation(TypedDict):
+    far: NotRequired[bool | None]
     start_us: int
     end_us: int
     key: str
@@ -41,7 +48,10 @@ class Write(Operation):
     honest: bool
     coin: Coin
     inputs: list[Output]
+    sources: list[tuple[str | None, int]]
     outputs: NotRequired[list[Output] | None]
+    root: NotRequired[Subtree | None]
+    ticket: NotRequired[str | None]
     result: Literal["committed", "refused", "burnt", "unavailable", "unknown"]
     certificate: NotRequired[Certificate | None]
 
@@ -49,6 +59,7 @@ class Write(Operation):
 class Read(Operation):
     result: Literal["valid", "pending", "absent", "burnt", "unavailable"]
     tx: NotRequired[str | None]
+    group: NotRequired[str | None]
 
 
 class Seat(TypedDict):
@@ -131,6 +142,7 @@ class History:
         self.network: str = headers[0]["network"]
         self.f: int = headers[0]["f"]
         self.supply: int = headers[0]["supply"]
+        self.genesis: Genesis | None = headers[0].get("genesis")
         self.groups: list[tuple[str, list[Member]]] = [
             (group["id"], [(node, stage) for node, stage in group["members"]])
             for group in events.pop("group", [])
@@ -181,6 +193,10 @@ class History:
     def accepted(self) -> list[tuple[str, str, int]]:
         """Each accepted spend's key, transaction and time."""
         return [(key, tx, at_us) for key, spends in self.accepted_us.items() for tx, at_us in spends.items()]
+
+    def grouped_reads(self) -> list[tuple[Read, str]]:
+        """The reads that name the group whose quorum answered them, each with that group."""
+        return [(r, name) for r in self.reads if r["result"] != "unavailable" and (name := r.get("group"))]
 
     def answers_after(self, key: str, at_us: int) -> list[Read]:
         """The reads of `key` that began after `at_us` and reached a quorum."""

@@ -9,6 +9,8 @@ from nacl.signing import VerifyKey
 
 Output = tuple[str, int]
 """A key and an amount."""
+Subtree = tuple[str, int]
+"""A hash and a sum."""
 Member = tuple[str, int]
 """A node and its stage."""
 Input = tuple[str, str | None, int, int]
@@ -50,27 +52,45 @@ def acknowledgement_digest(network: str, key: str, tx: str, group: str, stage: i
     return tagged("thistle/ack", network, u64(stage), root)
 
 
-def output_root(outputs: Sequence[Output]) -> tuple[str, int]:
-    level = [(tagged("thistle/leaf", key, u64(amount)), amount) for key, amount in outputs]
+def network_id(charter: str, root: str, supply: int) -> str:
+    return tagged("thistle/genesis/1", charter, root, u64(supply))
+
+
+def _leaf(key: str, amount: int) -> Subtree:
+    return tagged("thistle/leaf", key, u64(amount)), amount
+
+
+def _branch(left: Subtree, right: Subtree) -> Subtree:
+    return tagged("thistle/branch", left[0], u64(left[1]), right[0], u64(right[1])), left[1] + right[1]
+
+
+def output_root(outputs: Sequence[Output]) -> Subtree:
+    level = [_leaf(*output) for output in outputs]
     while len(level) > 1:
         level += [("00" * 32, 0)] * (len(level) % 2)
-        level = [
-            (tagged("thistle/branch", left, u64(left_sum), right, u64(right_sum)), left_sum + right_sum)
-            for (left, left_sum), (right, right_sum) in zip(level[::2], level[1::2], strict=True)
-        ]
+        level = list(map(_branch, level[::2], level[1::2]))
     return level[0]
 
 
-def transaction_id(network: str, inputs: Sequence[Input], outputs: Sequence[Output]) -> str:
+def root_by_path(output: Output, index: int, path: Sequence[Subtree]) -> Subtree | None:
+    """None if the path is too short for the index, which would give one output many indexes."""
+    node = _leaf(*output)
+    for height, sibling in enumerate(path):
+        node = _branch(sibling, node) if index >> height & 1 else _branch(node, sibling)
+    return None if index >> len(path) else node
+
+
+def transaction_id(network: str, inputs: Sequence[Input], effect: Subtree | str) -> str:
+    """`effect` is the root of the outputs, or a ticket's digest."""
     count = u32(len(inputs))
     encoded = (
         key + ("00" if lead is None else "01" + lead) + u32(index) + u64(amount)
         for key, lead, index, amount in inputs
     )
-    root, total = output_root(outputs)
+    outcome = "01" + effect if isinstance(effect, str) else "00" + effect[0] + u64(effect[1])
     keys = "".join(key for key, *_ in inputs)
     digest = tagged("thistle/inputs", count, *encoded)
-    return tagged("thistle/transaction/1", network, count, keys, digest, "00", root, u64(total))
+    return tagged("thistle/transaction/1", network, count, keys, digest, outcome)
 
 
 @lru_cache(maxsize=1 << 16)

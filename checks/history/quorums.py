@@ -1,16 +1,14 @@
-"""Who signed: certificates, groups against the roster, and nodes that could not have answered."""
+"""Who signed: certificates, and groups against the roster."""
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
 
 from history import formats
-from history.events import History
+from history.events import Acknowledgement, History, Operation
 from history.formats import Member
 from verdict import Violation, Violations
 
 FOUNDING_STAGE = 1 << 32
-UNDONE_BY = {"kill": "restart", "pause": "resume", "partition": "heal", "leave": None}
 
 
 def certificates(history: History) -> Violations:
@@ -43,9 +41,14 @@ def rosters(history: History) -> Violations:
         if seat["position"] != positions[seat["node"]]:
             yield Violation("group", f"{seat['node']} has two positions")
     latest = _latest_stages(history)
-    certifying = {certificate["group"] for _, certificate in history.certified}
+    joined_us = {
+        node: fault["at_us"] for fault in history.faults if fault["kind"] == "join" for node in fault["nodes"]
+    }
+    uses = [(certificate["at_us"], certificate["group"]) for _, certificate in history.certified]
+    uses += [(read["end_us"], name) for read, name in history.grouped_reads()]
+    first_used_us = {name: at_us for at_us, name in sorted(uses, reverse=True)}
     for name, members in history.groups:
-        if name not in certifying:
+        if name not in first_used_us:
             continue
         if formats.group_id(members) != name:
             yield Violation("group", f"{name} is not the hash of its members")
@@ -55,6 +58,8 @@ def rosters(history: History) -> Violations:
             # The lab may miss a short incarnation, but then it records a later stage.
             if stage % 2 or stage > latest.get(node, -1):
                 yield Violation("group", f"{name} names {node} at stage {stage}, which was never live")
+            if joined_us.get(node, 0) > first_used_us[name]:
+                yield Violation("group", f"{name} named {node} before it joined")
 
 
 def closest(history: History) -> Violations:
@@ -71,80 +76,29 @@ def closest(history: History) -> Violations:
         for member in groups.get(certificate["group"], []):
             for ack in certificate["acknowledgements"]:
                 shown_us[member].setdefault((ack["node"], ack["stage"]), certificate["at_us"])
-    for write, certificate in history.certified:
-        members = dict(groups.get(certificate["group"], []))
+    uses: list[tuple[Operation, str, list[Acknowledgement]]] = [
+        (write, certificate["group"], certificate["acknowledgements"])
+        for write, certificate in history.certified
+    ]
+    uses += [(read, name, []) for read, name in history.grouped_reads()]
+    for operation, name, acknowledgements in uses:
+        key, members = operation["key"], dict(groups.get(name, []))
         if not members or not members.keys() <= positions.keys():
             continue
-        target = formats.position(write["key"])
+        target = formats.position(key)
         reach = max(positions[node] ^ target for node in members)
-        signers = {(ack["node"], ack["stage"]) for ack in certificate["acknowledgements"]}
+        signers = {(ack["node"], ack["stage"]) for ack in acknowledgements}
         for node, stage in latest.items():
             if stage % 2 or positions[node] ^ target > reach or members.get(node) == stage:
                 continue
             shown = shown_us[node, stage]
-            knowers = sum(shown.get(signer, math.inf) < write["start_us"] for signer in signers)
+            knowers = sum(shown.get(signer, math.inf) < operation["start_us"] for signer in signers)
             if stage == FOUNDING_STAGE or knowers > history.f:
-                yield Violation("group", f"the group that saved {write['key']} leaves out {node} at {stage}")
+                yield Violation("group", f"the group of {key} leaves out {node} at {stage}")
 
 
 def _latest_stages(history: History) -> dict[str, int]:
     return {seat["node"]: seat["stage"] for seat in sorted(history.seats, key=lambda seat: seat["stage"])}
-
-
-@dataclass(frozen=True)
-class Outage:
-    kind: str
-    node: str
-    from_us: int
-    until_us: float
-
-
-def _outages(history: History) -> list[Outage]:
-    return [
-        Outage(fault["kind"], node, fault["at_us"], min(ends, default=math.inf))
-        for index, fault in enumerate(history.faults)
-        if fault["kind"] in UNDONE_BY
-        for node in fault["nodes"]
-        for ends in [
-            [
-                later["at_us"]
-                for later in history.faults[index:]
-                if later["kind"] == UNDONE_BY[fault["kind"]] and node in later["nodes"]
-            ]
-        ]
-    ]
-
-
-def no_guessing(history: History) -> Violations:
-    """Nothing is certified or answered by nodes that were down, or across a partition."""
-    outages = _outages(history)
-
-    def struck(start_us: int, end_us: int) -> tuple[set[str], set[str]]:
-        during = [outage for outage in outages if outage.from_us < start_us and end_us < outage.until_us]
-        cut = {outage.node for outage in during if outage.kind == "partition"}
-        return {outage.node for outage in during if outage.kind != "partition"}, cut
-
-    for write, certificate in history.certified:
-        down, cut = struck(write["start_us"], certificate["at_us"])
-        signers = {ack["node"] for ack in certificate["acknowledgements"]}
-        if signers & down:
-            yield Violation("quorum", f"{write['key']} was acknowledged by a node that was down")
-        if signers & cut and signers - cut:
-            yield Violation("quorum", f"{write['key']} was acknowledged on both sides of a partition")
-    positions = {seat["node"]: seat["position"] for seat in history.seats}
-    # The lab hears of a roster change late, so only a roster that never changed tells a read's group.
-    if any(seat["stage"] != FOUNDING_STAGE for seat in history.seats):
-        return
-    for read in history.reads:
-        down, cut = struck(read["start_us"], read["end_us"])
-        if read["result"] == "unavailable" or not (down or cut):
-            continue
-        target = formats.position(read["key"])
-        running = (
-            set(sorted(positions, key=lambda node: positions[node] ^ target)[: 3 * history.f + 1]) - down
-        )
-        if max(len(running & cut), len(running - cut)) < 2 * history.f + 1:
-            yield Violation("quorum", f"{read['key']} read {read['result']} at {read['end_us']} without one")
 
 
 def wiped_nodes(history: History) -> Violations:

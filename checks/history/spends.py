@@ -124,15 +124,6 @@ def _transaction(history: History, write: Write) -> Violations:
     amounts = [amount for _, amount in outputs]
     if not sum(amounts) == sum(inputs.values()) < 1 << 64 or min(amounts) <= 0:
         yield Violation("supply", f"{tx} pays {sum(amounts)} from {sum(inputs.values())}")
-    # Only an input's own write tells its source and index, and the id covers those.
-    elif all((each, tx) in history.first_write for each in inputs):
-        coins = {each: history.first_write[each, tx]["coin"] for each in inputs}
-        whole = [
-            (each, coin["parents"][0] if coin["parents"] else None, coin["index"], coin["amount"])
-            for each, coin in coins.items()
-        ]
-        if formats.transaction_id(history.network, whole, outputs) != tx:
-            yield Violation("supply", f"{tx} is not the hash of its inputs and outputs")
 
 
 def one_time_keys(history: History) -> Violations:

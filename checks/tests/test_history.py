@@ -8,15 +8,16 @@ from typing import Any
 import pytest
 from nacl.signing import SigningKey
 
-from history import formats
+from history import formats, outages
 from history.check import check
 from history.events import History, HistoryError
 from history.quorums import FOUNDING_STAGE
 
 Event = dict[str, Any]
-NETWORK = "11" * 32
 SECRETS = {key.verify_key.encode().hex(): key for key in (SigningKey(bytes([n]) * 32) for n in range(16))}
 PAYER, PAYEE, SETTLED, OTHER, JOINER, *NODES = SECRETS
+GENESIS = {"charter": "11" * 32, "root": formats.output_root([(PAYER, 100), (JOINER, 1)])[0]}
+NETWORK = formats.network_id(GENESIS["charter"], GENESIS["root"], 101)
 POSITIONS = {node: formats.position(node) for node in NODES}
 
 
@@ -33,7 +34,7 @@ class Story:
 
     def __init__(self) -> None:
         self.events: list[Event] = []
-        self.add("network", version=1, network=NETWORK, f=2, supply=100)
+        self.add("network", version=1, network=NETWORK, f=2, supply=101, genesis=GENESIS)
         self.add("end", at_us=10**9)
         for node in NODES:
             self.add("roster", at_us=0, node=node, position=POSITIONS[node], stage=FOUNDING_STAGE)
@@ -49,17 +50,22 @@ class Story:
 
     def write(self, key: str, parent: Event | None, output: formats.Output, at_us: int) -> Event:
         parents = [parent["key"]] if parent else []
-        tx = formats.transaction_id(NETWORK, [(key, parent["key"] if parent else None, 0, 100)], [output])
+        lead = parent["key"] if parent else None
+        tx = formats.transaction_id(NETWORK, [(key, lead, 0, 100)], formats.output_root([output]))
         coin = {"source": parent and parent["tx"], "parents": parents, "index": 0, "amount": 100}
+        coin["path"] = None if parent else [formats.output_root([(JOINER, 1)])]
         write = self.add("write", start_us=at_us, end_us=at_us + 20, key=key, tx=tx, honest=True, coin=coin)
-        write |= {"inputs": [(key, 100)], "outputs": [output], "result": "committed"}
+        write |= {"inputs": [(key, 100)], "sources": [(lead, 0)], "outputs": [output], "result": "committed"}
         write["signature"] = sign(key, formats.spend_digest(NETWORK, tx))
         self.certify(write, nearest(key)[:7])
         return write
 
-    def certify(self, write: Event, nodes: list[str]) -> None:
+    def group(self, nodes: list[str]) -> str:
         members = [(node, FOUNDING_STAGE) for node in nodes]
-        group = self.add("group", id=formats.group_id(members), members=members)["id"]
+        return str(self.add("group", id=formats.group_id(members), members=members)["id"])
+
+    def certify(self, write: Event, nodes: list[str]) -> None:
+        group = self.group(nodes)
         digest = formats.acknowledgement_digest(NETWORK, write["key"], write["tx"], group, FOUNDING_STAGE, [])
         acks = [{"node": n, "stage": FOUNDING_STAGE, "path": [], "signature": sign(n, digest)} for n in nodes]
         write["certificate"] = {"at_us": write["start_us"] + 10, "group": group, "acknowledgements": acks[:5]}
@@ -114,6 +120,8 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("group", lambda s: s.certify(s.pay, nearest(PAYER)[1:8])),
     ("group", lambda s: s.certify(s.pay, nearest(PAYER)[:5])),
     ("group", lambda s: s.certify(s.pay, [*nearest(PAYER)[:6], JOINER])),
+    ("group", lambda s: s.fault("join", 500, nearest(PAYER)[:1])),
+    ("group", lambda s: s.read(PAYER, 950, "valid", tx=s.pay["tx"], group=s.group(nearest(PAYER)[1:8]))),
     ("group", omit_a_joiner_that_the_signers_know),
     ("forged_seat", lambda s: s.add("roster", at_us=5, node=JOINER, position=1, stage=FOUNDING_STAGE + 1)),
     ("quorum", lambda s: s.fault("kill", 50, nearest(PAYER)[:1])),
@@ -133,10 +141,17 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("parents", lambda s: s.pay.update(start_us=250)),
     ("parents", lambda s: s.settle["coin"].update(parents=[])),
     ("parents", lambda s: s.add("verify", end_us=50, tx=s.pay["tx"], parents=[PAYER], valid=True)),
+    ("id", lambda s: s.events[0].update(genesis=GENESIS | {"charter": "22" * 32})),
+    ("id", lambda s: s.settle.update(outputs=[(OTHER, 100)])),
+    ("id", lambda s: s.settle.update(outputs=None, root=formats.output_root([(OTHER, 100)]))),
+    ("id", lambda s: s.settle.update(outputs=[], ticket="22" * 32)),
+    ("id", lambda s: s.settle.update(sources=[(PAYER, 1)])),
+    ("id", lambda s: s.settle["coin"].update(index=1)),
+    ("id", lambda s: s.pay["coin"].update(path=[])),
+    ("id", lambda s: s.write(OTHER, None, (JOINER, 100), 400)),
     ("supply", lambda s: s.events[0].update(supply=99)),
     ("supply", lambda s: s.write(SETTLED, s.settle, (OTHER, 101), 400)),
     ("supply", lambda s: s.write(OTHER, s.settle, (JOINER, 100), 400)),
-    ("supply", lambda s: s.settle.update(outputs=[(OTHER, 100)])),
     ("supply", lambda s: s.settle.update(signature=s.pay["signature"])),
     ("supply", lambda s: s.add("audit", done=True, sound=True, spends=1, spends_known=2)),
     ("forged_seat", lambda s: s.add("intruder", at_us=5, node=JOINER)),
@@ -164,6 +179,19 @@ def test_a_late_burn_and_an_outage_that_ended_break_nothing() -> None:
     story.fault("restart", 500, NODES)
     story.burn(1000)
     assert story.rules() == set()
+
+
+@pytest.mark.parametrize("kind", ["partition", "mute", "deafen"])
+@pytest.mark.parametrize("far", [False, True])
+@pytest.mark.parametrize("at_us", [50, 800], ids=["write", "read"])
+def test_a_quorum_must_be_within_its_clients_reach(kind: str, far: bool, at_us: int) -> None:
+    story = Story()
+    story.pay["far"] = far
+    story.read(PAYER, 810, "valid", tx=story.pay["tx"], group=story.pay["certificate"]["group"], far=far)
+    story.fault(kind, at_us, nearest(PAYER)[:3])
+    story.fault("heal", at_us + 100, nearest(PAYER)[:3])
+    is_lost = kind != ("deafen" if far else "mute")
+    assert len(list(outages.sides(History(map(json.dumps, story.events))))) == is_lost
 
 
 def test_balances_are_worked_out_from_the_trace_and_not_taken_from_the_lab() -> None:
