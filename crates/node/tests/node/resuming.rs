@@ -74,11 +74,6 @@ fn a_liars_word_does_not_release_a_leaver_while_the_newcomer_is_hearing_it() {
     let leaver = members[0];
     scene.world.corrupt(members[5], Plot::new(1, Vec::new()).only(Tactic::Deny));
     scene.world.crash(members[6]);
-    scene.world.retire(leaver);
-    let seat = scene.world.peer(leaver).key;
-    assert!(
-        scene.world.run_until(SOON, |world| !world.roster().get(&seat).unwrap().stage.is_live())
-    );
     let drops = Rc::new(Cell::new(0));
     let seen = Rc::clone(&drops);
     scene.world.filter(move |envelope| match &envelope.message {
@@ -89,6 +84,17 @@ fn a_liars_word_does_not_release_a_leaver_while_the_newcomer_is_hearing_it() {
         Message::Replication(_) if envelope.to == newcomer => Verdict::Delay(4 * AT_ONCE),
         _ => Verdict::Pass,
     });
+    scene.world.retire(leaver);
+    // New records keep the newcomer's copy behind until the fact is made.
+    let key = scene.world.peer(leaver).key;
+    let has_left = |world: &World| !world.roster().get(&key).unwrap().stage.is_live();
+    let is_made = (1..64).any(|coin| {
+        let (client, spend) =
+            (scene.world.client(scene.client), scene.world.purse(coin).pay(100).0);
+        scene.world.spawn(scene.client, async move { client.write(&spend).await.is_ok() });
+        scene.world.run_until(2 * AT_ONCE, has_left)
+    });
+    assert!(is_made);
     let is_sealed = |world: &World| world.node(newcomer).unwrap().sealed_group(position).is_some();
     assert!(scene.world.run_until(SOON, is_sealed));
     assert_eq!(drops.get(), 0);
