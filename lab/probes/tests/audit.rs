@@ -1,6 +1,6 @@
 //! The audit, against the product's nodes.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use thistle_audit::{Audit, Cause, Fault, Standing, Walker};
 use thistle_liar::{Plot, Tactic};
@@ -53,9 +53,15 @@ fn vouch(world: &mut World, forged: &Spend) {
         _ => Verdict::Pass,
     });
     let believes = |world: &World, id: &Id| matches!(world.node(*id).unwrap().item(&key), Ok(Some(Item::Spend(held))) if held.is_saved());
+    let mut logs = BTreeMap::new();
     while !group.iter().all(|id| believes(world, id)) {
         assert!(world.step() && world.now() < PATIENCE, "the lie did not take");
         for (asker, liar, id, query) in queries.take() {
+            // An answer counts only if it names the log that its asker follows.
+            if let Query::Tail { after: Some(end), .. } = &query {
+                logs.insert(liar, end.log);
+            }
+            let Some(&log) = logs.get(&liar) else { continue };
             let body = match query {
                 Query::Tail { after: Some(end), .. } => Answer::Tail {
                     chunks: Vec::new(),
@@ -70,7 +76,7 @@ fn vouch(world: &mut World, forged: &Spend) {
             world.send(
                 liar,
                 asker,
-                Message::Replication(replication::Message::Answer { id, log: 0, drops: 0, body }),
+                Message::Replication(replication::Message::Answer { id, log, drops: 0, body }),
             );
         }
     }
