@@ -49,4 +49,4 @@ also queue for their group, 256 at a time. `saturate --nodes 7 --seconds 4 --off
 
 On a machine at a load of 85 the same comparison showed nothing (0.39 and 0.49 against 0.55 and 0.32). The aim of
 0.9 is missed. One untested guess at the rest: behind a long queue a spend's parent is too old for the nodes' caches.
-The queue is in the client, so it does nothing against many clients at once.
+The queue is in the client, so it does nothing against many clients at once. [overload.md](overload.md) replaced it.
