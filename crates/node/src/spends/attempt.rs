@@ -196,11 +196,17 @@ impl Attempt {
         if !is_due {
             return;
         }
+        let is_repeat = matches!(self.step, Step::Postponed { .. });
         self.step = Step::Passed;
         if let Some((tx, keys)) = &self.checked.parents {
             let check = checks.new_serial();
             let purpose = Purpose::Write { address: *address, check };
-            checks.start(purpose, *tx, keys.iter().map(|key| key.address()), self.wait_for_parents);
+            let parents = keys.iter().map(|key| key.address());
+            if is_repeat {
+                checks.repeat(purpose, *tx, parents, self.wait_for_parents);
+            } else {
+                checks.start(purpose, *tx, parents, self.wait_for_parents);
+            }
             self.step = Step::Checking(check);
         }
     }

@@ -7,6 +7,7 @@ mod herald;
 mod kept;
 mod parents;
 mod read;
+mod repeats;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -13,6 +13,7 @@ use thistle_protocol::limits::HOLD;
 use thistle_protocol::{Refusal, Reply, Time};
 
 use super::read::{Finding, Read, Subject};
+use super::repeats::Repeats;
 use crate::shared::Shared;
 
 /// A read is given up a second after the last member would have stopped holding it.
@@ -50,6 +51,7 @@ pub(crate) struct ParentChecks {
     checks: HashMap<Purpose, Check>,
     /// Asked for in this turn. They start together, so each starts after its writes arrived.
     unstarted: BTreeMap<Subject, Vec<Purpose>>,
+    repeats: Repeats,
     running: HashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
@@ -77,12 +79,26 @@ impl ParentChecks {
         parents: impl Iterator<Item = Address>,
         wait: bool,
     ) {
-        let (mut unread, is_ticket) = (0, !matches!(purpose, Purpose::Write { .. }));
-        for address in parents {
-            self.unstarted
-                .entry(Subject { address, tx, wait, is_ticket })
-                .or_default()
-                .push(purpose);
+        let is_ticket = !matches!(purpose, Purpose::Write { .. });
+        self.begin(purpose, parents.map(|address| Subject { address, tx, wait, is_ticket }));
+    }
+
+    /// The same for a write whose last check failed. It waits for its turn.
+    pub fn repeat(
+        &mut self,
+        purpose: Purpose,
+        tx: TxId,
+        parents: impl Iterator<Item = Address>,
+        wait: bool,
+    ) {
+        let subject = |address| Subject { address, tx, wait, is_ticket: false };
+        self.repeats.push(purpose, parents.map(subject).collect());
+    }
+
+    fn begin(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
+        let mut unread = 0;
+        for subject in subjects {
+            self.unstarted.entry(subject).or_default().push(purpose);
             unread += 1;
         }
         self.checks.insert(purpose, Check { unread, has_saved: false, worst: Finding::Saved });
@@ -106,9 +122,16 @@ impl ParentChecks {
 
     pub fn advance(&mut self, shared: &mut Shared) {
         let now = shared.now;
+        while let Some((purpose, subjects)) = self.repeats.pop() {
+            self.begin(purpose, subjects.into_iter());
+        }
         for (subject, purposes) in std::mem::take(&mut self.unstarted) {
             let id = shared.request_id();
-            let pause = self.resend_after() * if subject.wait { 2 } else { 1 };
+            let pause = if purposes.iter().all(|purpose| self.repeats.is_crowded(purpose)) {
+                PATIENCE
+            } else {
+                self.resend_after() * if subject.wait { 2 } else { 1 }
+            };
             let read = Read::start(shared, id, subject);
             self.timers.insert((now + pause, id));
             self.running
@@ -144,6 +167,7 @@ impl ParentChecks {
             check.worst = check.worst.max(finding);
             if check.unread == 0 || finding >= Finding::Unrelated {
                 self.verdicts.push_back((purpose, check.verdict()));
+                self.repeats.end(&purpose, shared.now - running.started <= LONGEST_RESEND);
                 self.checks.remove(&purpose);
             }
         }
@@ -154,7 +178,7 @@ impl ParentChecks {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.unstarted.is_empty() || !self.verdicts.is_empty()
+        !self.unstarted.is_empty() || !self.verdicts.is_empty() || self.repeats.is_ready()
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -1,0 +1,62 @@
+//! All nodes share one link, which carries less than their retries could send.
+
+use std::time::Duration;
+
+use thistle_money::Spend;
+use thistle_protocol::{Held, Message};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
+
+use crate::{Scene, record};
+
+const NODES: usize = 28;
+/// Each node then waits with about 55.
+const WRITES: u32 = 220;
+/// A hundred messages a second for each node, about what the machines of the full-size run carried.
+const MESSAGE_TIME: Duration = Duration::from_micros(10_000 / NODES as u64);
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
+
+#[test]
+fn writes_that_pile_up_in_an_outage_do_not_keep_a_narrow_link_full() {
+    let outputs = Purse::outputs(WRITES);
+    let mut scene = Scene::of(Plan { nodes: NODES, outputs, ..Plan::default() });
+    let child = |index| {
+        let (parent, coin) = scene.world.purse(index).pay(1000 + u64::from(index));
+        scene.write(&parent).unwrap();
+        coin.pay(10_000 + u64::from(index)).0
+    };
+    let children = Vec::from_iter((0..WRITES).map(child));
+    let nodes = scene.world.nodes();
+    let outage = scene.world.filter({
+        let nodes = nodes.clone();
+        move |envelope| match envelope.message {
+            Message::Request { .. } if nodes.contains(&envelope.from) => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    });
+    for spend in &children {
+        scene.world.group(spend.address()).iter().for_each(|node| scene.send_write(*node, spend));
+    }
+    scene.world.run_for(Duration::from_secs(5));
+    scene.world.lift(outage);
+    let mut free_at = Duration::ZERO;
+    scene.world.filter(move |envelope| {
+        let wait = free_at.saturating_sub(envelope.sent_at);
+        if wait > LONGEST_QUEUE {
+            return Verdict::Drop;
+        }
+        free_at = envelope.sent_at + wait + MESSAGE_TIME;
+        Verdict::Delay(wait)
+    });
+    let are_idle = |world: &World| {
+        let is_idle = |node: &Id| world.node(*node).unwrap().status().writes_in_flight == 0;
+        nodes.iter().all(is_idle)
+    };
+    assert!(scene.world.run_until(Duration::from_secs(60), are_idle));
+    for address in children.iter().map(Spend::address) {
+        let is_saved = |node: &&Id| {
+            record(&scene.world, **node, address)
+                .is_some_and(|it| matches!(it.held, Held::Saved(_)))
+        };
+        assert!(scene.world.group(address).iter().filter(is_saved).count() >= 5);
+    }
+}
