@@ -12,4 +12,4 @@ are under [`experiments/`](../experiments).
 | Membership | [Roster facts](facts.md), [eviction and old disks](eviction.md), [the draw](draw.md) |
 | Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md), [the tail](the-tail.md) |
 | Foundations | [The transport](transport.md), [the store](store.md), [overload and floods](overload.md) |
-| Checking | [The simulator](simulator.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [walking the graph](walking-the-graph.md) |
+| Checking | [The simulator](simulator.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md) |

@@ -67,3 +67,14 @@ Operations are widened by the doubt instead.
 
 `nice` had no effect between terminals, because the kernel's autogroups give each session an equal share. Hundreds of
 node processes in one session got the share of one compiler. Waits measured beside other work are upper bounds.
+
+## What an outside checker needs
+
+The second checker had to take transaction ids on trust, since a write listed only its inputs' keys and amounts. It
+also refuses events that it does not know, so all additions are fields. A genesis coin carries its own Merkle path. One
+event with the whole genesis would be a line of 250 MB at 3 million outputs. The paths make the history about 4.7 KB a
+spend, and they share their upper levels, so it compresses to 0.9 KB. I checked the page's formulas with a throwaway
+script that used only SHA-256, on 530 payments' and 5 tickets' writes.
+
+It also asked how far a roster may lag. The true answer is without limit, so the page gives the rules that hold in
+place of a bound, and `check` reports the lag that it saw.
