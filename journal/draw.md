@@ -77,6 +77,11 @@ the leaver's bookkeeping away.
 retired and the members had restarted, so none knew a group with them in it. Members now also look in their stored
 views and ask their neighbours, as they do for saved marks, and they keep taking up an unsaved draw by themselves.
 
+**Two liars could pin a joiner to a stale draw.** Seed 35296 at `a76b7b8` was the last of 100,000 to fail. Only liars
+held the draw, and they kept showing it as pending, so the joiner sent it for ever and honest members refused it. I first
+filed this under a known limit, which was wrong: no honest node held anything. An honest holder passes a draw on, so one
+that a majority refuses for the whole copying time is now replaced.
+
 **A second wallet is refused, not helped.** A payment to a bare key leaves nothing at that key to look for. Paying
 through a wallet derived from the node key would leave a note, at the cost of two more transactions. But a payment
 that the first wallet has decided and not yet written would still be made twice. A slot that names the payer stops

@@ -1,11 +1,11 @@
 //! The steps of a join. Each starts from what the network shows, so any can be the first.
 
-use std::{fmt, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
 use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Transaction, TxId};
-use thistle_protocol::Refusal;
+use thistle_protocol::{Refusal, Time};
 use thistle_store::Store;
 use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin, draw_secret, payment};
 use thistle_wallet::Wallet;
@@ -63,7 +63,8 @@ pub async fn join(
     mut report: impl FnMut(Step),
 ) -> Result<Admission, JoinError> {
     let orders = Orders::new(client, secret);
-    let journey = Journey { client, secret, store, orders, report: &mut report };
+    let journey =
+        Journey { client, secret, store, orders, report: &mut report, refused: RefCell::default() };
     journey.run(async || pay(client, wallet, secret).await).await
 }
 
@@ -78,7 +79,8 @@ pub async fn redeem(
     let price = client.network().rules().ticket_price;
     check_coin(&coin, &secret.public(), price)?;
     let orders = Orders::new(client, secret);
-    let journey = Journey { client, secret, store, orders, report: &mut report };
+    let journey =
+        Journey { client, secret, store, orders, report: &mut report, refused: RefCell::default() };
     journey.run(async || Ok(Funds { coin, origin })).await
 }
 
@@ -88,6 +90,8 @@ struct Journey<'a> {
     store: &'a mut dyn Store,
     orders: Orders<'a>,
     report: &'a mut dyn FnMut(Step),
+    /// The draws that a majority has refused as stale, with when it first and last did.
+    refused: RefCell<BTreeMap<TxId, (Time, Time)>>,
 }
 
 /// What a key's address shows.
@@ -161,7 +165,10 @@ impl Journey<'_> {
         let (mut has_waited, mut burnt_since, mut is_paid) = (false, None, false);
         loop {
             let key = if is_paid { draw_key } else { self.key() };
-            let standing = self.look(key, step).await?;
+            let standing = match self.look(key, step).await? {
+                Standing::Pending(tx) if self.is_shown_only_by_liars(&tx) => Standing::Unsigned,
+                standing => standing,
+            };
             let is_saved = matches!(standing, Standing::Saved(_));
             let is_apart = self.orders.latest().is_some_and(|it| it.ticket.form == Form::Apart);
             let order = match standing {
@@ -223,6 +230,11 @@ impl Journey<'_> {
         }
     }
 
+    /// An honest holder would have passed the draw on, and the others would then vote for it.
+    fn is_shown_only_by_liars(&self, draw: &TxId) -> bool {
+        self.refused.borrow().get(draw).is_some_and(|(first, last)| *last - *first >= COPYING)
+    }
+
     async fn is_fresh(&self, order: &Order) -> bool {
         let (draw, quorum) = (&order.ticket.draw, self.client.network().quorum());
         loop {
@@ -261,13 +273,18 @@ impl Journey<'_> {
         signer: &SecretKey,
         origin: &Origin,
     ) -> Result<bool, JoinError> {
-        let spend = (transaction.assemble(self.client.network().id()))
-            .and_then(|assembled| assembled.spend(signer, origin.clone()))
-            .map_err(AdmissionError::Ticket)?;
+        let assembled =
+            transaction.assemble(self.client.network().id()).map_err(AdmissionError::Ticket)?;
+        let spend = assembled.spend(signer, origin.clone()).map_err(AdmissionError::Ticket)?;
         let is_draw = spend.inputs()[0].is_of_draw();
         match self.client.write(&spend).await {
-            // The next look at the key tells what follows from these.
-            Err(Error::Burnt(_) | Error::Refused(Refusal::UnfitDraw)) => Ok(false),
+            // The next look at the key tells what follows from this.
+            Err(Error::Burnt(_)) => Ok(false),
+            Err(Error::Refused(Refusal::UnfitDraw)) => {
+                let now = self.client.now();
+                self.refused.borrow_mut().entry(assembled.id()).or_insert((now, now)).1 = now;
+                Ok(false)
+            }
             // The ticket's saved mark has yet to reach a majority of its group.
             Err(Error::Refused(Refusal::ParentUnsaved)) if is_draw => Ok(false),
             result => Ok(unless_final(result)?.is_some()),

@@ -6,7 +6,7 @@ use thistle_client::Reading;
 use thistle_crypto::SecretKey;
 use thistle_join::Step;
 use thistle_money::{OneTimeKey, Spend};
-use thistle_protocol::{Message, Request};
+use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::{Store, Table};
 use thistle_ticket::{Admitted, Draw, DrawReply, DrawRequest, Form, Member, Ticket, answer};
 use thistle_world::{Id, Plan, Verdict};
@@ -150,6 +150,40 @@ fn a_draw_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
     assert!(matches!(write_stale(&mut operator), Reading::Burnt { saved: Some(_), .. }));
     operator.crash();
     assert_eq!(operator.resume(), bought.1);
+}
+
+#[test]
+fn a_stale_draw_that_only_two_liars_show_is_replaced() {
+    let mut operator = operator(4);
+    let stale = operator.stop_at(operator.draw_key(), 0);
+    operator.replace_group(Exit::Retire);
+    let tx = stale.signed().unwrap().tx;
+    let shown = Box::new(Record { tx, held: Held::Whole(Box::new(stale)), rival: None });
+    let (liars, machine) = (operator.group()[..2].to_vec(), operator.machine);
+    let lies = Rc::new(RefCell::new(Vec::new()));
+    let told = Rc::clone(&lies);
+    // A liar's answer must be among the first five, so two honest members are slow.
+    let slow = operator.group()[2..4].to_vec();
+    operator.world.filter(move |envelope| match envelope.message {
+        Message::Reply { id, group, body: Reply::Record(None) } if envelope.to == machine => {
+            if liars.contains(&envelope.from) {
+                let body = Reply::Record(Some(shown.clone()));
+                told.borrow_mut().push((envelope.from, Message::Reply { id, group, body }));
+                return Verdict::Drop;
+            }
+            match slow.contains(&envelope.from) {
+                true => Verdict::Delay(Duration::from_millis(50)),
+                false => Verdict::Pass,
+            }
+        }
+        _ => Verdict::Pass,
+    });
+    let (task, end) = (operator.start(), operator.world.now() + LONG);
+    while !task.is_finished() {
+        assert!(operator.world.step() && operator.world.now() < end, "the join is stuck");
+        lies.take().into_iter().for_each(|(liar, lie)| operator.world.send(liar, machine, lie));
+    }
+    assert_ne!(operator.finish(task).1.tx, tx);
 }
 
 #[test]
