@@ -89,13 +89,26 @@ pub(crate) struct Cache {
     unsynced_bytes: usize,
 }
 
+/// A node's or a wallet's store has the same form as a cache, and uses the same table numbers.
+fn is_empty(store: &dyn Store) -> Result<bool, StoreError> {
+    let mut is_empty = true;
+    for table in 0..=u8::MAX {
+        store.scan(Table(table), &[], &mut |_, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(is_empty)
+}
+
 impl Cache {
     pub fn open(mut store: Box<dyn Store>, network: NetworkId) -> Result<Cache, Error> {
         let identity = [&[VERSION], &network.0.0[..]].concat();
         match store.get(HEADER, b"identity")? {
             Some(found) if found != identity => return Err(Error::ForeignCache),
             Some(_) => {}
-            None => store.put(HEADER, b"identity", identity),
+            None if is_empty(&*store)? => store.put(HEADER, b"identity", identity),
+            None => return Err(Error::NotACache),
         }
         let header = store.load(HEADER, &[])?.unwrap_or(Header { run: 0, hints: 0 });
         Ok(Cache { store, header, next_hint: 0, unsynced_bytes: 0 })

@@ -13,13 +13,12 @@ use anyhow::{Context, ensure};
 use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_money::{GenesisTree, Input};
-use thistle_protocol::Network;
+use thistle_program::files::{GENESIS_FILE, read_network};
+use thistle_program::output::Format;
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
 use crate::{Audit, Error, Progress, Verification, Walker};
-
-const GENESIS_FILE: &str = "genesis.bin";
 
 /// Check every spend back to genesis, and add up the money
 #[derive(clap::Args)]
@@ -44,9 +43,8 @@ pub struct Args {
     /// The payment to draw: its transaction id, or a key that it pays
     #[arg(long, value_name = "HEX", requires = "picture")]
     around: Option<Hash>,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
 }
 
 /// Runs `thistle audit`. It fails if the currency is not sound.
@@ -54,8 +52,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let cache = args.cache.unwrap_or_else(|| args.network.with_file_name("audit-cache"));
     let genesis = args.genesis.unwrap_or_else(|| args.network.with_file_name(GENESIS_FILE));
     let (audit, walker) = audit_with(&args.network, &genesis, &cache)?;
-    let text = if args.json { serde_json::to_string(&audit)? } else { audit.to_string() };
-    writeln!(io::stdout(), "{text}")?;
+    args.format.print(&audit, &audit)?;
     if let Some((file, around)) = args.picture.zip(args.around) {
         fs::write(&file, walker.picture(around)?)
             .with_context(|| format!("cannot write {}", file.display()))?;
@@ -74,9 +71,7 @@ fn audit_with(
     genesis_file: &Path,
     cache_dir: &Path,
 ) -> anyhow::Result<(Audit, Walker)> {
-    let text = fs::read_to_string(network_file)
-        .with_context(|| format!("cannot read {}", network_file.display()))?;
-    let (mut driver, mut host) = Driver::host(&Network::from_toml(&text)?)?;
+    let (mut driver, mut host) = Driver::host(&read_network(network_file)?)?;
     let (walker, _line) = open(&host.client(), cache_dir, genesis_file)?;
     Ok((driver.block_on(&mut host, walker.audit())??, walker))
 }

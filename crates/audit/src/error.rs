@@ -18,6 +18,9 @@ pub enum Error {
     /// The cache was made for something else.
     #[error("the cache belongs to another network or release; delete it or name another")]
     ForeignCache,
+    /// The folder holds a store of another kind.
+    #[error("it holds a node's or a wallet's records, which were left alone; name another --cache")]
+    NotACache,
     /// The list of genesis outputs is not this network's.
     #[error("the genesis outputs belong to another network")]
     ForeignGenesis,

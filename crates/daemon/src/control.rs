@@ -50,7 +50,11 @@ pub fn status(directory: &Path) -> Result<Status, DaemonError> {
 /// Has the node ping the members of its cells, and returns once they have answered or had their
 /// time. Until then [`status`] may not know yet that one has died.
 pub fn probe(directory: &Path) -> Result<(), DaemonError> {
-    ask(directory, Command::Probe)
+    match ask(directory, Command::Probe) {
+        // A node that still runs release 0.1.0 hangs up on this command.
+        Err(DaemonError::NoAnswer(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(()),
+        answer => answer,
+    }
 }
 
 /// Tells the node to give up its seat for good. It exits once others hold its records.

@@ -18,16 +18,15 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_overlay::{Peer, Seat};
+use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace};
 use thistle_protocol::{Network, Rules};
 use thistle_store::DiskStore;
 use thistle_ticket::Admission;
 
-use crate::files::{self, Readers, Version};
+use crate::files::{self, Version};
 use crate::{Config, DaemonError};
 
-/// The name of the network file, in a node's directory and in a new network's.
-pub const NETWORK_FILE: &str = "network.toml";
-const KEY_FILE: &str = "node.key";
+const STORE_FOLDER: &str = "store";
 const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
 const ADMISSION_FILE: &str = "admission";
@@ -50,12 +49,6 @@ pub struct NodeDirectory {
     path: PathBuf,
     secret: SecretKey,
     config: Config,
-}
-
-/// Reads a network file.
-pub fn read_network(path: &Path) -> Result<Network, DaemonError> {
-    let text = fs::read_to_string(path).map_err(DaemonError::file(path))?;
-    Network::from_toml(&text).map_err(DaemonError::malformed(path))
 }
 
 fn refuse_retired(path: &Path) -> Result<(), DaemonError> {
@@ -81,13 +74,19 @@ impl NodeDirectory {
         let path = path.as_ref();
         config.check()?;
         refuse_retired(path)?;
-        if files::exists(&path.join(KEY_FILE))? {
+        if files::exists(&path.join(NODE_KEY_FILE))? {
             return Err(DaemonError::Occupied(path.into()));
+        }
+        // The new key would take these for a seat and records of its own.
+        for leftover in [NETWORK_FILE, STORE_FOLDER].map(|name| path.join(name)) {
+            if files::exists(&leftover)? {
+                return Err(DaemonError::Leftover(leftover));
+            }
         }
         let secret = SecretKey::from_seed(seed);
         let key = KeyFile { version: Version, public: secret.public(), seed: Hash(*seed) };
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
-        files::write_toml(&path.join(KEY_FILE), &key, Readers::Owner)?;
+        files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
         Ok(Self { path: path.into(), secret, config: config.clone() })
     }
 
@@ -95,7 +94,7 @@ impl NodeDirectory {
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DaemonError> {
         let path = path.as_ref();
         refuse_retired(path)?;
-        let key_path = path.join(KEY_FILE);
+        let key_path = path.join(NODE_KEY_FILE);
         if !files::exists(&key_path)? {
             return Err(DaemonError::NoNode(path.into()));
         }
@@ -134,7 +133,7 @@ impl NodeDirectory {
 
     /// The store's directory.
     pub fn store_path(&self) -> PathBuf {
-        self.path.join("store")
+        self.path.join(STORE_FOLDER)
     }
 
     /// Whether the node has founded or joined a network.
@@ -149,8 +148,8 @@ impl NodeDirectory {
 
     /// Also deletes the key. Wallets that have been away still trust it, so a thief could use it.
     pub(crate) fn mark_retired(&self) -> Result<(), DaemonError> {
-        files::write(&self.path.join(RETIRED_FILE), b"", Readers::Anyone)?;
-        let key_path = self.path.join(KEY_FILE);
+        replace(&self.path.join(RETIRED_FILE), b"", Readers::Anyone)?;
+        let key_path = self.path.join(NODE_KEY_FILE);
         fs::remove_file(&key_path).map_err(DaemonError::file(&key_path))
     }
 
@@ -159,7 +158,7 @@ impl NodeDirectory {
         if !self.has_seat()? {
             return Err(DaemonError::NoSeat(self.path.clone()));
         }
-        read_network(&self.path.join(NETWORK_FILE))
+        Ok(read_network(&self.path.join(NETWORK_FILE))?)
     }
 
     /// Takes a founder's seat.
@@ -186,7 +185,7 @@ impl NodeDirectory {
         self.refuse_second_seat()?;
         let path = self.path.join(ADMISSION_FILE);
         let bytes = borsh::to_vec(admission).map_err(DaemonError::file(&path))?;
-        files::write(&path, &[ADMISSION_MAGIC, &bytes].concat(), Readers::Anyone)?;
+        replace(&path, &[ADMISSION_MAGIC, &bytes].concat(), Readers::Anyone)?;
         self.write_network(network)
     }
 
@@ -232,6 +231,6 @@ impl NodeDirectory {
     }
 
     fn write_network(&self, network: &Network) -> Result<(), DaemonError> {
-        files::write(&self.path.join(NETWORK_FILE), network.to_toml().as_bytes(), Readers::Anyone)
+        Ok(replace(&self.path.join(NETWORK_FILE), network.to_toml().as_bytes(), Readers::Anyone)?)
     }
 }

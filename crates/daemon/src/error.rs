@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use thistle_money::GenesisError;
+use thistle_program::files::FileError;
 use thistle_protocol::{Fatal, NetworkError};
 use thistle_runtime::RuntimeError;
 use thistle_store::StoreError;
@@ -21,6 +22,9 @@ pub enum DaemonError {
         /// The operating system's reason.
         cause: io::Error,
     },
+    /// A file cannot be replaced, or a network file read.
+    #[error(transparent)]
+    SharedFile(#[from] FileError),
     /// A file does not say what it should.
     #[error("{path} is not valid: {reason}")]
     Malformed {
@@ -35,6 +39,9 @@ pub enum DaemonError {
     /// The directory has a key already.
     #[error("{0} already holds a node; choose another directory")]
     Occupied(PathBuf),
+    /// The directory has no key, but has files that only a seated node would have.
+    #[error("{0} exists already, and a new node must make its own; choose an empty directory")]
+    Leftover(PathBuf),
     /// The directory's node gave up its seat.
     #[error("the node in {0} has retired; delete that directory and every backup of it")]
     Retired(PathBuf),

@@ -1,37 +1,13 @@
 //! Reading and writing a node's small files.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use thistle_program::files::{Readers, replace};
 
 use crate::DaemonError;
-
-/// Who may read a file.
-#[derive(Clone, Copy)]
-pub enum Readers {
-    Owner = 0o600,
-    Anyone = 0o644,
-}
-
-/// Replaces the file at `path`, durably and whole or not at all.
-pub fn write(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), DaemonError> {
-    let replace = || -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        fs::create_dir_all(folder)?;
-        let permissions = Permissions::from_mode(readers as u32);
-        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
-        draft.write_all(bytes)?;
-        draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        File::open(folder)?.sync_all()
-    };
-    replace().map_err(DaemonError::file(path))
-}
 
 pub fn write_toml(
     path: &Path,
@@ -39,7 +15,7 @@ pub fn write_toml(
     readers: Readers,
 ) -> Result<(), DaemonError> {
     let text = toml::to_string(value).map_err(DaemonError::malformed(path))?;
-    write(path, text.as_bytes(), readers)
+    Ok(replace(path, text.as_bytes(), readers)?)
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, DaemonError> {

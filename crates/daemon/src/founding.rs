@@ -8,15 +8,15 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Peer, Quorum, Seat};
+use thistle_program::files::{GENESIS_FILE, NETWORK_FILE, Readers, replace};
 use thistle_protocol::{Network, Rules};
 
 use crate::config::check_reachable;
-use crate::files::{self, Readers, Version};
-use crate::{DaemonError, NETWORK_FILE, NodeDirectory};
+use crate::files::{self, Version};
+use crate::{DaemonError, NodeDirectory};
 
 /// The name of the list of founders, beside a new network's file.
 pub const FOUNDERS_FILE: &str = "founders.toml";
-const OUTPUTS_FILE: &str = "genesis.bin";
 
 /// A list of founders. As text it is TOML, and two lists written one after the other are a list.
 #[derive(Serialize, Deserialize)]
@@ -78,13 +78,13 @@ impl Founding {
     pub fn write(&self, folder: &Path) -> Result<(), DaemonError> {
         let founders = Founders::new(self.founders.iter().map(Seat::peer).collect());
         [
-            (OUTPUTS_FILE, self.tree.to_bytes()),
+            (GENESIS_FILE, self.tree.to_bytes()),
             (FOUNDERS_FILE, founders.to_string().into_bytes()),
             // Last, so that a folder with a network file is complete.
             (NETWORK_FILE, self.network.to_toml().into_bytes()),
         ]
         .iter()
-        .try_for_each(|(name, bytes)| files::write(&folder.join(name), bytes, Readers::Anyone))
+        .try_for_each(|(name, bytes)| Ok(replace(&folder.join(name), bytes, Readers::Anyone)?))
     }
 
     /// Gives each of `nodes` its founder's seat.

@@ -18,7 +18,7 @@ mod upkeep;
 use std::io;
 
 pub use config::Config;
-pub use directory::{NETWORK_FILE, NodeDirectory, read_network};
+pub use directory::NodeDirectory;
 pub use error::DaemonError;
 pub use founding::{FOUNDERS_FILE, Founders, Founding};
 pub use run::{Exit, Hooks, run, stop_signal};

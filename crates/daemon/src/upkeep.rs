@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use thistle_node::{Node, Status};
 use thistle_overlay::Peer;
+use thistle_program::files::Readers;
 
 use crate::NodeDirectory;
-use crate::files::{self, Readers, Version};
+use crate::files::{self, Version};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 

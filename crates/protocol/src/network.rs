@@ -68,8 +68,13 @@ pub struct Network {
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
     /// It is not TOML of the right shape.
-    #[error("this is not a network file: {0}")]
-    Syntax(#[from] toml::de::Error),
+    #[error("this is not a network file: line {line}: {reason}")]
+    Syntax {
+        /// Where, from 1.
+        line: usize,
+        /// The parser's complaint. It does not quote the line, as a wrong file may hold secrets.
+        reason: String,
+    },
     /// It is from a later release.
     #[error("the network file has version {0}, and this program reads version 1: upgrade it")]
     Version(u32),
@@ -143,11 +148,16 @@ impl Network {
 
     /// Reads a network file.
     pub fn from_toml(text: &str) -> Result<Self, NetworkError> {
-        let Versioned { version } = toml::from_str(text)?;
+        let syntax = |error: toml::de::Error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|byte| *byte == b'\n').count();
+            NetworkError::Syntax { line, reason: error.message().to_owned() }
+        };
+        let Versioned { version } = toml::from_str(text).map_err(syntax)?;
         if version != FILE_VERSION {
             return Err(NetworkError::Version(version));
         }
-        let file: File = toml::from_str(text)?;
+        let file: File = toml::from_str(text).map_err(syntax)?;
         if file.id != file.genesis.id() {
             return Err(NetworkError::Altered);
         }

@@ -1,6 +1,6 @@
 //! The two tokens and the webhook secret, and what each token may do.
 
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -8,6 +8,7 @@ use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
+use thistle_program::files::{Readers, replace};
 
 use crate::api::Shop;
 use crate::failure::{Code, Failure};
@@ -20,11 +21,7 @@ pub(crate) fn secret(folder: &Path, name: &str, fresh: &str) -> Result<String> {
     let path = folder.join(name);
     let text = match std::fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            // A temporary file is its owner's alone, and appears whole or not at all.
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            writeln!(file, "{fresh}")?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
+            replace(&path, format!("{fresh}\n").as_bytes(), Readers::Owner)?;
             fresh.to_owned()
         }
         text => text.with_context(|| format!("cannot read {}", path.display()))?,

@@ -8,6 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
+use thistle_program::output::notice;
 use tokio::sync::watch;
 use ureq::Agent;
 use ureq::http::Uri;
@@ -71,7 +72,7 @@ impl Webhook {
                     .await
                     .map_err(|_| Failure::busy())?;
                 let Err(cause) = posted else { break };
-                eprintln!("The webhook failed: {cause}. It is tried again in {pause:?}.");
+                notice!("The webhook failed: {cause}. It is tried again in {pause:?}.");
                 error.send_replace(Some(cause.to_string()));
                 tokio::time::sleep(pause).await;
                 pause = (pause * 2).min(LONGEST_PAUSE);

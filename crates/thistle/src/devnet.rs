@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use thistle_daemon::NETWORK_FILE;
+use thistle_program::files::NETWORK_FILE;
+use thistle_program::output::{Format, notice};
 
 use crate::cluster::Cluster;
 use crate::genesis::{TREASURY_FOLDER, Terms};
-use crate::output::Format;
 
 const DEFAULT_NODES: u16 = 12;
 const MOST_NODES: i64 = 5000;
@@ -68,7 +68,7 @@ pub fn run(args: &Args) -> Result<()> {
     while !stop.load(Ordering::Relaxed) {
         for (index, end) in cluster.reap()? {
             if !stop.load(Ordering::Relaxed) {
-                eprintln!("node {index} ended ({end}): {}", cluster.last_words(index));
+                notice!("node {index} ended ({end}): {}", cluster.last_words(index));
             }
         }
         std::thread::sleep(POLL);

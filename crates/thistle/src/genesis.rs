@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_crypto::Hash;
-use thistle_daemon::{Founders, Founding, NETWORK_FILE};
+use thistle_daemon::{Founders, Founding};
 use thistle_money::{Amount, Delivery, Source, WalletKeys};
 use thistle_overlay::{Peer, Quorum};
+use thistle_program::files::NETWORK_FILE;
+use thistle_program::output::Format;
 use thistle_wallet::Seed;
-
-use crate::output::Format;
 
 pub const TREASURY_FOLDER: &str = "treasury";
 

@@ -5,11 +5,11 @@ mod demo;
 mod devnet;
 mod genesis;
 mod node;
-mod output;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use thistle_program::output;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -72,9 +72,8 @@ fn main() -> ExitCode {
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) if output::is_closed_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::complain(&error);
             ExitCode::FAILURE
         }
     }

@@ -6,6 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use thistle_program::files::{
+    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace,
+};
+use thistle_program::output::notice;
 use thistle_protocol::Network;
 use zeroize::Zeroizing;
 
@@ -20,9 +24,8 @@ const LOCK_POLL: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 pub struct Directory(PathBuf);
 
-pub fn read_network(path: &Path) -> Result<Network> {
-    let read = || anyhow::Ok(Network::from_toml(&fs::read_to_string(path)?)?);
-    read().with_context(|| format!("cannot use the network file {}", path.display()))
+fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
 impl Directory {
@@ -44,7 +47,7 @@ impl Directory {
     }
 
     fn network_file(&self) -> PathBuf {
-        self.0.join("network.toml")
+        self.0.join(NETWORK_FILE)
     }
 
     pub fn store(&self) -> PathBuf {
@@ -62,7 +65,7 @@ impl Directory {
 
     /// A link to the output list that stood beside the network file.
     pub fn genesis_file(&self) -> PathBuf {
-        self.0.join("genesis.bin")
+        self.0.join(GENESIS_FILE)
     }
 
     pub fn unfinished_payout(&self) -> PathBuf {
@@ -70,17 +73,19 @@ impl Directory {
     }
 
     pub fn ensure_unused(&self) -> Result<()> {
-        ensure!(
-            !self.keys().try_exists()?,
-            "{} already holds a wallet, which was left alone; choose another --dir",
-            self.0.display()
-        );
+        for (key_file, owner) in [(self.keys(), "wallet"), (self.0.join(NODE_KEY_FILE), "node")] {
+            ensure!(
+                !exists(&key_file)?,
+                "{} already holds a {owner}, which was left alone; choose another --dir",
+                self.0.display()
+            );
+        }
         Ok(())
     }
 
     fn ensure_wallet(&self) -> Result<()> {
         ensure!(
-            self.keys().try_exists()?,
+            exists(&self.keys())?,
             "there is no wallet in {}; make one with `create` or `restore`",
             self.0.display()
         );
@@ -105,9 +110,9 @@ impl Directory {
                 "{} holds another network's file; choose an empty --dir",
                 self.0.display()
             );
-            vault::write_atomically(&self.network_file(), network.to_toml().as_bytes())?;
+            replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
         }
-        if let Ok(genesis) = network_file.with_file_name("genesis.bin").canonicalize() {
+        if let Ok(genesis) = network_file.with_file_name(GENESIS_FILE).canonicalize() {
             // Only `verify` wants it, and that can be told where it is.
             let _ = std::os::unix::fs::symlink(genesis, self.genesis_file());
         }
@@ -134,7 +139,7 @@ impl Directory {
                 );
             }
             if start.elapsed() > LOCK_NOTICE_AFTER && !std::mem::replace(&mut has_told, true) {
-                eprintln!("Waiting for another command that is using this wallet...");
+                notice!("Waiting for another command that is using this wallet...");
             }
             std::thread::sleep(LOCK_POLL);
         }
@@ -142,7 +147,7 @@ impl Directory {
 
     pub fn network(&self) -> Result<Network> {
         self.ensure_wallet()?;
-        read_network(&self.network_file())
+        Ok(read_network(&self.network_file())?)
     }
 
     pub fn unlock(&self) -> Result<Secret> {
@@ -164,7 +169,7 @@ impl Directory {
             fs::remove_dir_all(&aside)?;
         }
         fs::rename(self.store(), &aside).context("cannot move the damaged store aside")?;
-        eprintln!(
+        notice!(
             "The wallet's local records were damaged, and have been moved to {}. \
              No money is lost: `sync` rebuilds them from the network.",
             aside.display()

@@ -1,8 +1,9 @@
 //! The `thistle wallet` commands: a [`Wallet`](thistle_wallet::Wallet) with a folder and a socket.
 
+mod cells;
 pub mod decoders;
 mod directory;
-mod output;
+mod patience;
 mod payout;
 mod proofs;
 mod receive;
@@ -17,9 +18,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use thistle_program::output::Format;
 
 use crate::directory::Directory;
-use crate::output::Output;
 pub use crate::secret::{new_seed, seed_words};
 pub use crate::session::Session;
 pub use crate::setup::create_funded;
@@ -33,7 +34,7 @@ Examples:
   thistle wallet --dir alice payout operators.csv --dry-run
   thistle wallet --dir again restore --network network.toml < words.txt
 
-THISTLE_PASSPHRASE replaces the passphrase prompt.";
+With --json, amounts are in base units. THISTLE_PASSPHRASE replaces the passphrase prompt.";
 
 /// The arguments of `thistle wallet`.
 #[derive(clap::Args)]
@@ -42,9 +43,8 @@ pub struct Args {
     /// The wallet's folder
     #[arg(long, global = true, env = "THISTLE_WALLET", value_name = "FOLDER")]
     dir: Option<PathBuf>,
-    /// Print the result as JSON, with amounts in base units
-    #[arg(long, global = true)]
-    json: bool,
+    #[command(flatten)]
+    format: Format,
     #[command(subcommand)]
     command: Command,
 }
@@ -54,11 +54,11 @@ enum Command {
     /// Make a wallet, and show its seed words
     Create(setup::NetworkFile),
     /// Rebuild a wallet from the seed words on standard input
-    Restore(setup::NetworkFile),
+    Restore(setup::RebuildArgs),
     /// Show an address to be paid at, or a payment request
     Address(receive::AddressArgs),
     /// Collect incoming payments, and finish interrupted ones
-    Sync,
+    Sync(patience::Patience),
     /// Show the balance as of the last sync or payment
     Balance,
     /// List the payments in and out
@@ -82,7 +82,7 @@ enum Command {
     /// Show the key that lets a watch-only wallet follow this one
     ViewKey,
     /// Make a watch-only wallet from the view key on standard input
-    Watch(setup::NetworkFile),
+    Watch(setup::RebuildArgs),
     /// Show the seed words again
     SeedWords,
     /// Change the passphrase
@@ -91,33 +91,35 @@ enum Command {
 
 /// Runs one command.
 pub fn run(args: Args) -> Result<()> {
-    let output = Output { json: args.json };
+    let format = args.format;
     let directory = args.dir.map(Directory::new).context("name the wallet's folder with --dir");
     match args.command {
-        Command::Create(file) => setup::create(&directory?, &file, output),
-        Command::Restore(file) => setup::restore(&directory?, &file, output),
-        Command::Watch(file) => setup::watch(&directory?, &file, output),
-        Command::ViewKey => setup::show_view_key(&directory?, output),
-        Command::SeedWords => setup::show_seed_words(&directory?, output),
-        Command::Passphrase => setup::change_passphrase(&directory?, output),
-        Command::Address(args) => receive::address(&directory?, args, output),
-        Command::Sync => receive::sync(&mut Session::open_in(directory?)?, output),
-        Command::Import(args) => receive::import(directory?, &args, output),
-        Command::Balance => report::balance(&Session::open_in(directory?)?, output),
-        Command::History(args) => report::history(&Session::open_in(directory?)?, &args, output),
-        Command::Send(args) => send::run(directory?, args, output),
-        Command::Payout(args) => payout::run(directory?, &args, output),
-        Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, output),
-        Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, output),
-        Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, output),
-        Command::Serve(args) => serve(Session::open_in(directory?)?, &args, output),
-        Command::CheckProof(args) => proofs::check(&args, output),
+        Command::Create(file) => setup::create(&directory?, &file, format),
+        Command::Restore(args) => setup::restore(&directory?, &args, format),
+        Command::Watch(args) => setup::watch(&directory?, &args, format),
+        Command::ViewKey => setup::show_view_key(&directory?, format),
+        Command::SeedWords => setup::show_seed_words(&directory?, format),
+        Command::Passphrase => setup::change_passphrase(&directory?, format),
+        Command::Address(args) => receive::address(&directory?, args, format),
+        Command::Sync(patience) => {
+            receive::sync(&mut Session::open_in(directory?)?, &patience, format)
+        }
+        Command::Import(args) => receive::import(directory?, &args, format),
+        Command::Balance => report::balance(&Session::open_in(directory?)?, format),
+        Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
+        Command::Send(args) => send::run(directory?, args, format),
+        Command::Payout(args) => payout::run(directory?, &args, format),
+        Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, format),
+        Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),
+        Command::Note(args) => proofs::note(&mut Session::open_in(directory?)?, &args, format),
+        Command::Serve(args) => serve(Session::open_in(directory?)?, &args, format),
+        Command::CheckProof(args) => proofs::check(&args, format),
     }
 }
 
-fn serve(mut session: Session, args: &thistle_serve::Args, output: Output) -> Result<()> {
+fn serve(mut session: Session, args: &thistle_serve::Args, format: Format) -> Result<()> {
     let (folder, wallet) = (session.directory.path(), session.wallet.clone());
     let server = thistle_serve::Server::start(args, folder, wallet, session.client())?;
-    output.print(&json!({ "url": server.url(), "secrets": server.folder() }), server.greeting())?;
+    format.print(&json!({ "url": server.url(), "secrets": server.folder() }), server.greeting())?;
     session.block_on(server.run())?
 }

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_money::OneTimeKey;
+use thistle_program::files::read_network;
+use thistle_program::output::Format;
 use thistle_runtime::Driver;
 use thistle_wallet::PaymentProof;
 
 use crate::Session;
-use crate::directory::read_network;
-use crate::output::Output;
 use crate::setup::NetworkFile;
 
 const NO_SUCH_PAYMENT: &str = "this wallet knows of no payment to an address with that key; run `sync`, and see `history --csv`";
@@ -39,19 +39,19 @@ pub struct VerifyArgs {
     genesis: Option<PathBuf>,
 }
 
-pub fn verify(session: &mut Session, args: VerifyArgs, output: Output) -> Result<()> {
+pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result<()> {
     let genesis = args.genesis.unwrap_or_else(|| session.directory.genesis_file());
     ensure!(
         genesis.exists(),
         "{} is missing; name the network's genesis.bin with --genesis",
         genesis.display()
     );
-    session.sync()?;
+    session.sync(None)?;
     let (client, cache, coins) =
         (session.client(), session.directory.walk_cache(), session.wallet.coins()?);
     let verification =
         session.block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins))??;
-    output.print(&verification, &verification)?;
+    format.print(&verification, &verification)?;
     ensure!(
         verification.is_sound(),
         "some of this wallet's money does not come from genesis by the rules"
@@ -59,18 +59,18 @@ pub fn verify(session: &mut Session, args: VerifyArgs, output: Output) -> Result
     Ok(())
 }
 
-pub fn prove(session: &Session, args: &ProveArgs, output: Output) -> Result<()> {
+pub fn prove(session: &Session, args: &ProveArgs, format: Format) -> Result<()> {
     let proof = session.wallet.prove(&args.key)?.context(NO_SUCH_PAYMENT)?;
-    output.print(&json!({ "proof": proof.to_string() }), &proof)
+    format.print(&json!({ "proof": proof.to_string() }), &proof)
 }
 
-pub fn note(session: &mut Session, args: &ProveArgs, output: Output) -> Result<()> {
+pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
     let wallet = session.wallet.clone();
     let note = session.block_on(wallet.note(&args.key))??.context(NO_SUCH_PAYMENT)?;
-    output.print(&json!({ "note": note.to_string() }), &note)
+    format.print(&json!({ "note": note.to_string() }), &note)
 }
 
-pub fn check(args: &CheckArgs, output: Output) -> Result<()> {
+pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let proof: PaymentProof = args.proof.trim().parse()?;
     let (mut driver, mut host) = Driver::host(&read_network(&args.file.network)?)?;
     let (client, checked) = (host.client(), proof.clone());
@@ -80,7 +80,7 @@ pub fn check(args: &CheckArgs, output: Output) -> Result<()> {
         true => "The payment is final.",
         false => "It is NOT final: until the recipient's wallet syncs, the payer can destroy it.",
     };
-    output.print(
+    format.print(
         &json!({ "address": address, "amount": amount, "key": key, "final": is_final }),
         format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{state}"),
     )?;

@@ -5,10 +5,11 @@ use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_money::{Amount, Note};
+use thistle_program::output::Format;
 use thistle_wallet::{Payee, PaymentUri, Recipient};
 
 use crate::directory::Directory;
-use crate::output::Output;
+use crate::patience::Patience;
 use crate::{Session, report};
 
 #[derive(clap::Args)]
@@ -31,9 +32,11 @@ pub struct AddressArgs {
 pub struct ImportArgs {
     /// The note, which begins with `thistlenote:`
     note: String,
+    #[command(flatten)]
+    patience: Patience,
 }
 
-pub fn address(directory: &Directory, args: AddressArgs, output: Output) -> Result<()> {
+pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Result<()> {
     let network = directory.network()?.id();
     let address = if args.fresh {
         let mut session = Session::open_in(directory.clone())?;
@@ -59,11 +62,11 @@ pub fn address(directory: &Directory, args: AddressArgs, output: Output) -> Resu
         code.push('\n');
         text.insert_str(0, &code);
     }
-    output.print(&json!({ "address": address, "uri": uri }), text)
+    format.print(&json!({ "address": address, "uri": uri }), text)
 }
 
-pub fn sync(session: &mut Session, output: Output) -> Result<()> {
-    let report = session.sync()?;
+pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
+    let report = session.sync(patience.for_sync())?;
     let balance = session.wallet.balance();
     let mut text = format!("Payments received: {}\n{}", report.received, report::describe(balance));
     if report.waiting_notes > 0 {
@@ -75,7 +78,7 @@ pub fn sync(session: &mut Session, output: Output) -> Result<()> {
     value["received"] = json!(report.received);
     value["unfinished"] = json!(report.unfinished);
     value["waiting_notes"] = json!(report.waiting_notes);
-    output.print(&value, text)?;
+    format.print(&value, text)?;
     ensure!(
         report.unfinished == 0 && balance.complete,
         "part of the network did not answer, so some coins or payments are unfinished. \
@@ -84,9 +87,9 @@ pub fn sync(session: &mut Session, output: Output) -> Result<()> {
     Ok(())
 }
 
-pub fn import(directory: Directory, args: &ImportArgs, output: Output) -> Result<()> {
+pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result<()> {
     let note: Note = args.note.trim().parse()?;
     let mut session = Session::open_in(directory)?;
     session.wallet.import(&note)?;
-    sync(&mut session, output)
+    sync(&mut session, &args.patience, format)
 }

@@ -7,10 +7,11 @@ use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::{Value, json};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
+use thistle_program::output::{Format, notice};
 use thistle_wallet::{Balance, Entry, Kind};
 
 use crate::Session;
-use crate::output::{Output, inert};
+use crate::cells::{inert, plain};
 
 const ENTRIES_PER_READ: usize = 1024;
 const INCOMPLETE: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
@@ -35,9 +36,9 @@ pub fn describe(balance: Balance) -> String {
     if balance.complete { text } else { format!("{text}\n{INCOMPLETE}") }
 }
 
-pub fn balance(session: &Session, output: Output) -> Result<()> {
+pub fn balance(session: &Session, format: Format) -> Result<()> {
     let balance = session.wallet.balance();
-    output.print(&balance_json(balance), describe(balance))
+    format.print(&balance_json(balance), describe(balance))
 }
 
 #[derive(Serialize)]
@@ -114,9 +115,9 @@ fn each_row(
     }
 }
 
-pub fn history(session: &Session, args: &HistoryArgs, output: Output) -> Result<()> {
+pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<()> {
     if !session.wallet.balance().complete {
-        eprintln!("{INCOMPLETE}");
+        notice!("{INCOMPLETE}");
     }
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
@@ -124,9 +125,11 @@ pub fn history(session: &Session, args: &HistoryArgs, output: Output) -> Result<
         let header =
             ["sequence", "time", "kind", "amount", "address", "memo", "id", "key", "transaction"];
         writer.write_record(header)?;
-        each_row(session, args.after, |row| Ok(writer.write_record(row.cells())?))?;
+        each_row(session, args.after, |row| {
+            Ok(writer.write_record(row.cells()).map_err(plain)?)
+        })?;
         writer.flush()?;
-    } else if output.json {
+    } else if format.json {
         let mut separator = "";
         write!(out, "[")?;
         each_row(session, args.after, |row| {

@@ -5,11 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_money::{Amount, NetworkId};
+use thistle_program::output::Format;
 use thistle_wallet::{Payee, Payment, PaymentUri, Receipt, Recipient};
 
 use crate::Session;
 use crate::directory::Directory;
-use crate::output::Output;
+use crate::patience::Patience;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,19 +27,6 @@ pub struct Args {
     memo: Option<String>,
     #[command(flatten)]
     patience: Patience,
-}
-
-#[derive(clap::Args)]
-pub struct Patience {
-    /// Stop waiting for the network after this long
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
-    timeout: u32,
-}
-
-impl Patience {
-    pub fn duration(&self) -> Duration {
-        Duration::from_secs(self.timeout.into())
-    }
 }
 
 /// The request with the arguments merged in. No amount means the whole balance.
@@ -59,11 +47,11 @@ fn request(args: &Args, network: NetworkId) -> Result<PaymentUri> {
     Ok(PaymentUri { amount, ..request })
 }
 
-pub fn run(directory: Directory, args: Args, output: Output) -> Result<()> {
+pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let request = request(&args, directory.network()?.id()).context("nothing was paid")?;
     let mut session = Session::open_in(directory)?;
     if request.amount.is_none() {
-        session.sync().context("nothing was paid")?;
+        session.sync(args.patience.for_sync()).context("nothing was paid")?;
     }
     let amount = match request.amount {
         Some(amount) => amount,
@@ -74,10 +62,10 @@ pub fn run(directory: Directory, args: Args, output: Output) -> Result<()> {
     let payment = Payment { id: args.id, recipients: vec![recipient] };
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
-    let receipt = send(&mut session, &payment, args.patience.duration())?;
+    let receipt = send(&mut session, &payment, args.patience.for_payment())?;
     let (transaction, key) = (receipt.transaction, receipt.outputs[0].key);
     let verb = if receipt.repeated { "This id has already paid" } else { "Paid" };
-    let printed = output.print(
+    let printed = format.print(
         &json!({
             "address": request.address, "amount": amount, "repeated": receipt.repeated,
             "transaction": transaction, "key": key,

@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use indicatif::ProgressBar;
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressFinish};
 use thistle_client::{Client, Host};
+use thistle_program::files::{Readers, replace};
+use thistle_program::output::notice;
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::{Config, Seed, SyncReport, Wallet, WalletError};
@@ -97,21 +99,20 @@ impl Session {
         Ok(self.driver.block_on(&mut self.host, future)?)
     }
 
-    /// Syncs, showing progress at a terminal.
-    pub fn sync(&mut self) -> Result<SyncReport> {
+    /// Syncs for up to `limit`, showing progress at a terminal.
+    pub fn sync(&mut self, limit: Option<Duration>) -> Result<SyncReport> {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        let spinner = ProgressBar::new_spinner();
-        let report = self.block_on(async move {
-            let mut sync = std::pin::pin!(wallet.sync());
-            loop {
+        let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+        self.block_on(async move {
+            let (mut sync, started) = (std::pin::pin!(wallet.sync()), Instant::now());
+            while limit.is_none_or(|limit| started.elapsed() < limit) {
                 if let Some(report) = client.timeout(PROGRESS_INTERVAL, &mut sync).await {
-                    spinner.finish_and_clear();
-                    return report;
+                    return Ok(report?);
                 }
                 spinner.set_message(format!("Syncing: {} payments found", wallet.last_sequence()));
             }
-        });
-        Ok(report??)
+            bail!("the sync did not finish within --timeout. Nothing is lost, and the next one resumes it")
+        })?
     }
 
     /// Archives what is waiting, unless that takes long.
@@ -124,7 +125,7 @@ impl Session {
     pub(crate) fn archive_payments(&mut self) -> Result<()> {
         self.try_to_archive()?;
         if let Ok(count @ 1..) = self.wallet.unposted_notes() {
-            eprintln!(
+            notice!(
                 "{count} recipients are paid, but their inboxes could not be reached to tell them. \
                  Run `sync` later."
             );
@@ -143,7 +144,7 @@ impl Drop for Session {
         }
         let client = self.client();
         if client.routes_version() != self.routes_version {
-            let _ = crate::vault::write_atomically(&self.directory.routes(), &client.save_routes());
+            let _ = replace(&self.directory.routes(), &client.save_routes(), Readers::Owner);
         }
     }
 }

@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use serde_json::json;
 use thistle_money::Note;
+use thistle_program::files::{Readers, read_network, replace};
+use thistle_program::output::Format;
 use thistle_wallet::Seed;
 use zeroize::Zeroizing;
 
-use crate::directory::{Directory, read_network};
-use crate::output::Output;
+use crate::directory::Directory;
+use crate::patience::Patience;
 use crate::secret::{Secret, new_seed, seed_words};
 use crate::{Session, receive, vault};
 
@@ -22,6 +24,14 @@ pub struct NetworkFile {
     /// The network's network.toml
     #[arg(long, value_name = "FILE")]
     pub network: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RebuildArgs {
+    #[command(flatten)]
+    file: NetworkFile,
+    #[command(flatten)]
+    patience: Patience,
 }
 
 /// Whether a wallet's keys can have been used before.
@@ -44,7 +54,7 @@ fn make(
     let lock = directory.prepare(&network, network_file)?;
     if let Past::None(notes @ [_, ..]) = past {
         let text: String = notes.iter().map(|note| format!("{note}\n")).collect();
-        vault::write_atomically(&directory.first_notes(), text.as_bytes())?;
+        replace(&directory.first_notes(), text.as_bytes(), Readers::Owner)?;
     }
     directory.save_secret(&secret, &passphrase)?;
     Session::start(directory.clone(), &network, &secret, lock, matches!(past, Past::Unknown))
@@ -66,13 +76,13 @@ pub fn create_funded(
         .map(drop)
 }
 
-pub fn create(directory: &Directory, file: &NetworkFile, output: Output) -> Result<()> {
+pub fn create(directory: &Directory, file: &NetworkFile, format: Format) -> Result<()> {
     let seed = new_seed();
     let secret = || Ok(Secret::Seed(seed.0));
     let session =
         make(directory, &file.network, secret, vault::choose_passphrase, Past::None(&[]))?;
     let (address, words) = (session.wallet.address(), seed_words(&seed));
-    output.print(
+    format.print(
         &json!({ "address": address, "seed_words": words }),
         format_args!(
             "Write down these seed words. They restore all your money, for you or for anyone who \
@@ -81,23 +91,23 @@ pub fn create(directory: &Directory, file: &NetworkFile, output: Output) -> Resu
     )
 }
 
-pub fn restore(directory: &Directory, file: &NetworkFile, output: Output) -> Result<()> {
-    rebuild(directory, file, || Secret::from_words(&read_secret("Seed words: ")?), output)
+pub fn restore(directory: &Directory, args: &RebuildArgs, format: Format) -> Result<()> {
+    rebuild(directory, args, || Secret::from_words(&read_secret("Seed words: ")?), format)
 }
 
-pub fn watch(directory: &Directory, file: &NetworkFile, output: Output) -> Result<()> {
-    rebuild(directory, file, || Secret::from_view_key(&read_secret("View key: ")?), output)
+pub fn watch(directory: &Directory, args: &RebuildArgs, format: Format) -> Result<()> {
+    rebuild(directory, args, || Secret::from_view_key(&read_secret("View key: ")?), format)
 }
 
 fn rebuild(
     directory: &Directory,
-    file: &NetworkFile,
+    args: &RebuildArgs,
     secret: impl FnOnce() -> Result<Secret>,
-    output: Output,
+    format: Format,
 ) -> Result<()> {
     let mut session =
-        make(directory, &file.network, secret, vault::choose_passphrase, Past::Unknown)?;
-    receive::sync(&mut session, output)
+        make(directory, &args.file.network, secret, vault::choose_passphrase, Past::Unknown)?;
+    receive::sync(&mut session, &args.patience, format)
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")
 }
 
@@ -105,29 +115,30 @@ fn read_secret(question: &str) -> Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
         return vault::prompt(question);
     }
-    let mut text = Zeroizing::new(String::new());
-    let read = io::stdin().take(MAX_SECRET_TEXT_BYTES).read_to_string(&mut text);
+    let mut bytes = Zeroizing::new(Vec::new());
+    let read = io::stdin().take(MAX_SECRET_TEXT_BYTES).read_to_end(&mut bytes);
     read.context("cannot read standard input")?;
-    Ok(text)
+    // Windows saves text with a byte order mark, often as UTF-16.
+    Ok(Zeroizing::new(encoding_rs::UTF_8.decode(&bytes).0.into_owned()))
 }
 
-pub fn show_view_key(directory: &Directory, output: Output) -> Result<()> {
+pub fn show_view_key(directory: &Directory, format: Format) -> Result<()> {
     let key = directory.unlock()?.view_key()?;
-    output.print(&json!({ "view_key": key }), &key)
+    format.print(&json!({ "view_key": key }), &key)
 }
 
-pub fn show_seed_words(directory: &Directory, output: Output) -> Result<()> {
+pub fn show_seed_words(directory: &Directory, format: Format) -> Result<()> {
     let Secret::Seed(seed) = directory.unlock()? else {
         bail!("a watch-only wallet has no seed words")
     };
     let words = seed_words(&Seed(seed));
-    output.print(&json!({ "seed_words": words }), &words)
+    format.print(&json!({ "seed_words": words }), &words)
 }
 
-pub fn change_passphrase(directory: &Directory, output: Output) -> Result<()> {
+pub fn change_passphrase(directory: &Directory, format: Format) -> Result<()> {
     let secret = directory.unlock()?;
     directory.save_secret(&secret, &vault::choose_passphrase_from(NEW_PASSPHRASE_VARIABLE)?)?;
-    output.print(
+    format.print(
         &json!({ "changed": true }),
         "Changed. Old backups still open with the old passphrase.",
     )

@@ -1,13 +1,14 @@
 //! The key file: a wallet's secret, encrypted under a passphrase.
 
 use std::fs;
-use std::io::{IsTerminal, Write, stdin};
+use std::io::{IsTerminal, stdin};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, sealed};
+use thistle_program::files::{Readers, replace};
 use zeroize::Zeroizing;
 
 const PASSPHRASE_VARIABLE: &str = "THISTLE_PASSPHRASE";
@@ -43,20 +44,7 @@ pub fn write(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
     let salt = Hash(thistle_runtime::random_seed()?);
     let sealed = hex::encode(sealed::seal(&stretch(passphrase, &salt, argon2id)?, secret));
     let text = serde_json::to_string_pretty(&KeyFile { version: VERSION, argon2id, salt, sealed })?;
-    write_atomically(path, text.as_bytes())
-}
-
-/// Replaces the file at `path`, durably.
-pub fn write_atomically(path: &Path, contents: &[u8]) -> Result<()> {
-    let write = || -> Result<()> {
-        let directory = path.parent().context("it has no folder")?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(contents)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(fs::File::open(directory)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    Ok(replace(path, text.as_bytes(), Readers::Owner)?)
 }
 
 /// Decrypts the file at `path`. It asks for the passphrase only if there is one.

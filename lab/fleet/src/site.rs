@@ -14,8 +14,9 @@ use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::hash;
-use thistle_daemon::{Config, NETWORK_FILE, NodeDirectory};
+use thistle_daemon::{Config, NodeDirectory};
 use thistle_overlay::Seat;
+use thistle_program::files::NETWORK_FILE;
 use thistle_protocol::Network;
 
 use crate::{

@@ -10,12 +10,12 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use thistle_daemon::NETWORK_FILE;
 use thistle_money::Amount;
+use thistle_program::files::NETWORK_FILE;
+use thistle_program::output::{self, Format};
 
 use crate::cluster::Cluster;
 use crate::genesis::{TREASURY_FOLDER, Terms};
-use crate::output::{self, Format};
 use wallet::Wallet;
 
 const NODES: usize = 12;

@@ -6,8 +6,8 @@ use std::process::Stdio;
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use thistle_daemon::NETWORK_FILE;
 use thistle_money::{Amount, WalletAddress};
+use thistle_program::files::NETWORK_FILE;
 
 use super::Narrator;
 use crate::cluster::supervised;

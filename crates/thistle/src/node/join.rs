@@ -5,16 +5,17 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use thistle_daemon::{Config, DaemonError, Hooks, NodeDirectory, control, read_network};
+use thistle_daemon::{Config, DaemonError, Hooks, NodeDirectory, control};
 use thistle_node::{Node, Status};
+use thistle_program::files::read_network;
+use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 use thistle_wallet_cli::Session;
 
 use super::setup::Settings;
-use crate::output::Format;
 
 /// The store in which a join keeps its progress.
 const TICKET_FOLDER: &str = "ticket";
@@ -96,20 +97,24 @@ fn buy_ticket(
     config.check_payout(network.id())?;
     let node = node.map_or_else(|| NodeDirectory::create(directory, config), Ok)?;
     let mut progress = DiskStore::open(directory.join(TICKET_FOLDER))?;
-    session.sync()?;
+    session.sync(None)?;
 
-    eprintln!("a ticket costs {} tokens", network.rules().ticket_price);
-    let report = |step| eprintln!("{step}");
+    notice!("a ticket costs {} tokens", network.rules().ticket_price);
+    let mut shown = None;
+    let report = |step| {
+        if shown.replace(step) != Some(step) {
+            notice!("{step}");
+        }
+    };
     let join = thistle_join::join(&client, &wallet, node.secret(), &mut progress, report);
-    // Its message already holds its cause, which a chain of errors would print again.
-    let admission = session.block_on(join)?.map_err(|error| anyhow!("{error}"))?;
+    let admission = session.block_on(join)??;
     node.admit(&network, &admission)?;
     Ok(node)
 }
 
 /// Runs the node until its neighbours have seated it.
 fn present_ticket(node: &NodeDirectory) -> Result<Status> {
-    eprintln!("presenting the ticket");
+    notice!("presenting the ticket");
     let mut status = None;
     thistle_daemon::run(node, UntilSeated { status: &mut status, started: Instant::now() })?;
     status.context("interrupted; run this again")

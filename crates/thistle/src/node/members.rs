@@ -11,10 +11,9 @@ use thistle_crypto::PublicKey;
 use thistle_daemon::{NodeDirectory, control};
 use thistle_money::{Amount, WalletAddress};
 use thistle_overlay::Seat;
+use thistle_program::output::{Format, notice};
 use thistle_protocol::{Reply, Request};
 use thistle_runtime::Driver;
-
-use crate::output::Format;
 
 /// Members asked at once, and how long each may take.
 const WINDOW: usize = 512;
@@ -56,8 +55,8 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     for Member { key, address, answered, payout_address } in &members {
         match payout_address {
             Some(payout) => rows.push(format!("{payout},{},{key}", args.amount)),
-            None if *answered => eprintln!("left out: {key} at {address} has no payout address"),
-            None => eprintln!("left out: {key} at {address} did not answer"),
+            None if *answered => notice!("left out: {key} at {address} has no payout address"),
+            None => notice!("left out: {key} at {address} did not answer"),
         }
     }
     format.print(&serde_json::json!({"members": members}), rows.join("\n"))

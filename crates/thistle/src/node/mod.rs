@@ -11,8 +11,7 @@ mod status;
 use std::path::PathBuf;
 
 use anyhow::Result;
-
-use crate::output::Format;
+use thistle_program::output::Format;
 
 const EXAMPLES: &str = "\
 Examples:

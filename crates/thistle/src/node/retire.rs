@@ -8,8 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
 use thistle_node::Phase;
-
-use crate::output::Format;
+use thistle_program::output::{Format, notice};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -65,7 +64,7 @@ fn follow(node: &NodeDirectory) -> Result<()> {
         let line =
             progress(&answer.context("the node has not retired; run this again once it answers")?);
         if line != shown {
-            eprintln!("{line}");
+            notice!("{line}");
             shown = line;
         }
         std::thread::sleep(POLL);

@@ -4,8 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use thistle_daemon::{DaemonError, NodeDirectory};
-
-use crate::output::Format;
+use thistle_program::output::Format;
 
 #[derive(clap::Args)]
 pub struct Args {

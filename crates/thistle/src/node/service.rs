@@ -5,8 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_daemon::NodeDirectory;
-
-use crate::output::Format;
+use thistle_program::output::Format;
 
 #[derive(clap::Args)]
 #[command(after_help = "\

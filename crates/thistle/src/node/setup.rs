@@ -5,11 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use thistle_daemon::{Config, FOUNDERS_FILE, Founders, NodeDirectory, read_network};
+use thistle_daemon::{Config, FOUNDERS_FILE, Founders, NodeDirectory};
 use thistle_money::WalletAddress;
+use thistle_program::files::read_network;
+use thistle_program::output::Format;
 use thistle_protocol::Rules;
-
-use crate::output::Format;
 
 /// What goes into `node.toml`.
 #[derive(clap::Args)]

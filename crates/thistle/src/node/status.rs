@@ -1,5 +1,6 @@
 //! `thistle node status`.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::Path;
 
@@ -9,8 +10,7 @@ use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
 use thistle_node::Phase;
 use thistle_overlay::Quorum;
-
-use crate::output::{self, Format};
+use thistle_program::output::{self, Format};
 
 const MIB: u64 = 1 << 20;
 /// Enough for the store's largest merge, and for time to act.
@@ -88,6 +88,14 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             "Cell {} is stalled. It resumes by itself when enough of these nodes answer: {}.",
             stall.cell,
             silent.join(", ")
+        ));
+    }
+    let unheard = status.node.cells.iter().flat_map(|cell| &cell.unheard);
+    let silent: BTreeSet<_> = unheard.map(|peer| peer.address.to_string()).collect();
+    if status.node.is_serving() && status.node.stalled.is_empty() && !silent.is_empty() {
+        advice.push(format!(
+            "Keep the node running: its cells work, but these neighbours do not answer: {}.",
+            Vec::from_iter(silent).join(", ")
         ));
     }
     if status.free_bytes < LOW_DISK_BYTES {

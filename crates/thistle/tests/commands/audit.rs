@@ -55,6 +55,8 @@ fn the_audit_and_a_wallet_check_the_graph_once_and_draw_a_payment() {
     );
     folder.refuses(&format!("{audit} --genesis {NETWORK}"), "not a genesis output file");
     folder.refuses("audit --network missing.toml", "cannot read missing.toml");
+    folder.refuses(&format!("{audit} --cache bob/store"), "a wallet's records");
+    assert_eq!(folder.synced_balance("bob"), 2_000_000);
 }
 
 fn files_under(folder: &Path) -> Vec<Vec<u8>> {

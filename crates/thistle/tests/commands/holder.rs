@@ -169,6 +169,41 @@ fn mistakes_are_refused_before_anything_is_paid() {
     assert_eq!(folder.synced_balance("bob"), 0);
 }
 
+#[test]
+fn words_and_view_keys_are_read_as_windows_saves_them() {
+    let Scene { folder, _devnet, .. } = Scene::new();
+    let marked =
+        |secret| format!("\u{feff}{}", folder.run(&format!("wallet --dir alice {secret}")));
+    let words = marked("seed-words").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for (how, bytes) in [("restore", words), ("watch", marked("view-key").into_bytes())] {
+        fs::write(folder.path("secret"), bytes).unwrap();
+        let mut command = folder.command(&format!("wallet --dir {how} {how} --network {NETWORK}"));
+        command.stdin(fs::File::open(folder.path("secret")).unwrap()).output().unwrap();
+        assert_eq!(folder.synced_balance(how), 100 * TOKEN);
+    }
+}
+
+#[test]
+fn a_sync_that_is_cut_short_by_its_timeout_says_so_and_resumes() {
+    let Scene { folder, bob, _devnet: mut devnet } = Scene::new();
+    folder.write("words", &folder.run("wallet --dir alice seed-words"));
+    folder.write("rows.csv", &format!("address,amount\n{bob},1"));
+    devnet.signal(rustix::process::Signal::TERM);
+    devnet.end();
+    for arguments in ["sync", "payout rows.csv", &format!("send {bob} all")] {
+        folder.refuses(&format!("wallet --dir alice {arguments} --timeout 1"), "within --timeout");
+    }
+    let mut restore =
+        folder.command(&format!("wallet --dir again restore --network {NETWORK} --timeout 1"));
+    let restored = restore.stdin(fs::File::open(folder.path("words")).unwrap()).output().unwrap();
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("within --timeout"));
+    assert_eq!(folder.json("wallet --dir again balance")["complete"], false);
+
+    let mut devnet = folder.start("devnet --dir net", "devnet.log");
+    devnet.wait_for_line("ready");
+    assert_eq!(["alice", "again"].map(|name| folder.synced_balance(name)), [100 * TOKEN; 2]);
+}
+
 fn files_under(path: std::path::PathBuf) -> Vec<std::path::PathBuf> {
     match fs::read_dir(&path) {
         Ok(entries) => entries.flat_map(|entry| files_under(entry.unwrap().path())).collect(),

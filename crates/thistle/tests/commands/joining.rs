@@ -1,11 +1,13 @@
 //! Joins that are killed, and run again.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
 use std::process::Stdio;
 use std::thread;
 
-use thistle_daemon::{NodeDirectory, read_network};
+use thistle_daemon::NodeDirectory;
+use thistle_program::files::read_network;
 
 use crate::operator::{NETWORK, found, start, start_all};
 use crate::support::{Folder, Process, TOKEN, free_address};
@@ -42,6 +44,26 @@ fn a_join_that_is_refused_or_killed_at_each_step_pays_once() {
     let _newcomer = start(&folder, "new");
     folder.wait_until_sealed("new");
     assert_eq!(folder.synced_balance("alice"), 150 * TOKEN);
+}
+
+#[test]
+fn a_folder_with_a_network_file_or_a_store_is_refused_before_the_price_is_paid() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let before = folder.synced_balance("launch/treasury");
+    fs::create_dir(folder.path("copied")).unwrap();
+    folder.write("copied/network.toml", &folder.read(NETWORK));
+    fs::create_dir_all(folder.path("keyless/store")).unwrap();
+    for name in ["copied", "keyless", "launch/treasury"] {
+        let address = free_address();
+        let join = format!("node join --dir {name} --wallet launch/treasury --listen {address}");
+        folder.refuses(&join, "choose an empty directory");
+    }
+    assert_eq!(folder.synced_balance("launch/treasury"), before);
+
+    folder.run(&format!("node init --dir unseated --listen {}", free_address()));
+    folder.refuses(&format!("wallet --dir unseated create --network {NETWORK}"), "holds a node");
 }
 
 /// Seven newcomers take over from the founders. Gives them, and writes them to `fresh.toml` as seeds.

@@ -125,7 +125,11 @@ fn a_node_that_is_cut_off_says_so_and_names_its_stalled_cells() {
     nodes.extend((1..7).map(|index| start(&folder, &format!("n{index}"))));
     folder.wait_until_sealed("n0");
 
-    nodes[1..].iter().for_each(|node| node.signal(Signal::STOP));
+    let neighbour = thistle_daemon::NodeDirectory::open(folder.path("n1")).unwrap().peer().address;
+    nodes[1].signal(Signal::STOP);
+    let text = folder.run("node status --dir n0");
+    assert!(text.contains(&neighbour.to_string()) && !text.contains("is stalled"), "{text}");
+    nodes[2..].iter().for_each(|node| node.signal(Signal::STOP));
     assert!(folder.run("node status --dir n0").contains("is stalled"));
     wait_until("it advises", || {
         let text = folder.run("node status --dir n0");
@@ -153,7 +157,7 @@ fn a_node_returns_at_a_new_address_with_no_store_and_no_seed_to_ask() {
     nodes[6].kill();
     fs::remove_dir_all(folder.path("n6/store")).unwrap();
     folder.write("n6/node.toml", &format!("listen = \"{}\"", free_address()));
-    let mut network = thistle_daemon::read_network(&folder.path(NETWORK)).unwrap();
+    let mut network = thistle_program::files::read_network(&folder.path(NETWORK)).unwrap();
     network.seeds.iter_mut().for_each(|seed| seed.address = free_address());
     folder.write("n6/network.toml", &network.to_toml());
     nodes[6] = start(&folder, "n6");

@@ -63,6 +63,19 @@ fn bad_node_files_are_named_and_the_secret_is_not_shown() {
 }
 
 #[test]
+fn a_wrong_file_is_not_quoted_and_a_closed_pipe_is_no_panic() {
+    let folder = Folder::new();
+    folder.write("words.txt", "\nabandon ability");
+    let create = "wallet --dir alice create --network words.txt";
+    let complaint = String::from_utf8(folder.output(create).stderr).unwrap();
+    assert!(complaint.contains("not a network file: line 2"), "{complaint}");
+    assert!(!complaint.contains("abandon"), "{complaint}");
+
+    let (_, unread) = std::io::pipe().unwrap();
+    assert_eq!(folder.command(create).stderr(unread).status().unwrap().code(), Some(1));
+}
+
+#[test]
 fn a_key_file_of_the_first_format_still_opens() {
     let folder = Folder::new();
     folder.run("node init --dir node --listen 127.0.0.1:7400");

@@ -16,15 +16,16 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, NetworkId, WalletAddress};
+use thistle_program::files::{Readers, replace};
+use thistle_program::output::Format;
 use thistle_wallet::Payment;
 
 use self::numbers::DecimalMark;
 use self::results::Status;
 use self::sheet::Row;
+use crate::Session;
 use crate::directory::Directory;
-use crate::output::Output;
-use crate::send::Patience;
-use crate::{Session, vault};
+use crate::patience::Patience;
 
 /// Never change it: a payout that is run again must cut the same batches, or rows are paid twice.
 const ROWS_PER_BATCH: usize = 500;
@@ -104,7 +105,7 @@ fn cut(mut rows: Vec<Row>, name: Option<&str>) -> (Hash, Vec<Batch>) {
     (payout, batches.collect())
 }
 
-pub fn run(directory: Directory, args: &Args, output: Output) -> Result<()> {
+pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let rows = read_rows(&args.file, directory.network()?.id(), args.decimal)
         .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
     let (payout, mut batches) = cut(rows, args.id.as_deref());
@@ -117,7 +118,7 @@ pub fn run(directory: Directory, args: &Args, output: Output) -> Result<()> {
     let results =
         args.results.as_deref().map(|path| results::open(path, &args.file)).transpose()?;
     if !args.dry_run {
-        session.sync().context("nothing new was paid")?;
+        session.sync(args.patience.for_sync()).context("nothing new was paid")?;
     }
     for batch in &mut batches {
         if let Some(receipt) = session.wallet.receipt(&batch.id)? {
@@ -126,7 +127,7 @@ pub fn run(directory: Directory, args: &Args, output: Output) -> Result<()> {
     }
     if args.dry_run {
         let balance = session.wallet.balance();
-        results::print(&batches, balance, true, results, output)?;
+        results::print(&batches, balance, true, results, format)?;
         ensure!(
             total(batches.iter().filter(|batch| !batch.status.is_paid()))
                 <= Some(balance.spendable),
@@ -134,14 +135,14 @@ pub fn run(directory: Directory, args: &Args, output: Output) -> Result<()> {
         );
         return Ok(());
     }
-    ensure_funds(&mut session, &batches, args.patience.duration())?;
+    ensure_funds(&mut session, &batches, args.patience.for_payment())?;
     let file = args.file.display().to_string();
-    vault::write_atomically(&marker, &serde_json::to_vec(&Marker { payout, file })?)?;
-    let (batches, failure) = pay(&mut session, batches, args.patience.duration())?;
+    replace(&marker, &serde_json::to_vec(&Marker { payout, file })?, Readers::Owner)?;
+    let (batches, failure) = pay(&mut session, batches, args.patience.for_payment())?;
     if failure.is_none() {
         fs::remove_file(&marker)?;
     }
-    let printed = results::print(&batches, session.wallet.balance(), false, results, output);
+    let printed = results::print(&batches, session.wallet.balance(), false, results, format);
     session.archive_payments()?;
     if let Some(failure) = failure {
         bail!(

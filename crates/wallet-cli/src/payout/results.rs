@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
+use thistle_program::output::Format;
 use thistle_wallet::{Balance, Receipt};
 
 use super::{Batch, total};
-use crate::output::{Output, inert};
+use crate::cells::inert;
 
 pub enum Status {
     Unpaid,
@@ -100,7 +101,7 @@ pub fn print(
     balance: Balance,
     dry_run: bool,
     file: Option<File>,
-    output: Output,
+    format: Format,
 ) -> Result<()> {
     let mut results: Vec<_> = batches.iter().flat_map(row_results).collect();
     results.sort_by_key(|result| result.row);
@@ -120,7 +121,7 @@ pub fn print(
     let mut text = String::new();
     match file {
         Some(file) => write_csv(&report.results, file).context("cannot write the results")?,
-        None if output.json => {}
+        None if format.json => {}
         None => {
             for RowResult { row, address, amount, status, .. } in &report.results {
                 text += &format!("row {row:<6} {status:<12} {amount:>14}  {address}\n");
@@ -136,5 +137,5 @@ pub fn print(
         let verdict = if unpaid_total <= spendable { "" } else { ", which is NOT enough" };
         text += &format!("{verdict}\nThis was a dry run: nothing was paid.");
     }
-    output.print(&report, text)
+    format.print(&report, text)
 }

@@ -1,0 +1,4 @@
+//! What the commands share: small files, and printing.
+
+pub mod files;
+pub mod output;

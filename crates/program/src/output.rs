@@ -1,0 +1,56 @@
+//! Printing results, for people or as JSON.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+/// Like `eprintln!`, except that a reader who has gone does not stop the work.
+pub use anstream::eprintln as notice;
+use anyhow::Result;
+use serde::Serialize;
+
+/// The `--json` flag.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Format {
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints `value` as one line of JSON, or else `text`.
+    pub fn print(self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { line(serde_json::to_string(value)?) } else { line(text) }
+    }
+}
+
+/// Like `println!`, except that a reader who has gone is an error and not a panic.
+pub fn line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Tells the user why a command failed, unless it is only that its reader has gone.
+pub fn complain(error: &anyhow::Error) {
+    let cause = error.downcast_ref::<io::Error>();
+    if cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
+        let _ = writeln!(io::stderr(), "error: {}", explain(error));
+    }
+}
+
+/// The error and its causes, without those that its message already quotes.
+fn explain(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cause_is_told_once() {
+        let error = anyhow::anyhow!("disk full").context("the cache (disk full)").context("audit");
+        assert_eq!(explain(&error), "audit: the cache (disk full)");
+    }
+}
