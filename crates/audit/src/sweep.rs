@@ -5,9 +5,10 @@
 use std::{cell::RefCell, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_money::{Address, Compact, OneTimeKey};
-use thistle_overlay::{Position, Prefix};
+use thistle_overlay::{Position, Prefix, Zone};
 
 use crate::{
     Error, Walker,
@@ -15,8 +16,10 @@ use crate::{
     reader::READ_WINDOW,
 };
 
-/// The address space is swept in `2^SLICE_BITS` slices at once.
-const SLICE_BITS: u8 = 4;
+/// The address space is swept in at least `2^LEAST_SLICE_BITS` slices at once.
+const LEAST_SLICE_BITS: u8 = 4;
+/// Each zone costs its slice several round trips, so a large fleet gets more. Each can hold a few MB.
+const MOST_SLICE_BITS: u8 = 6;
 /// A listing that stands still for this long looks its zone up again, as the members may have changed.
 const STALL: Duration = Duration::from_secs(3);
 /// After this many stalls in a row, the zone is unavailable.
@@ -33,8 +36,10 @@ const MAX_UNVERIFIED: usize = 2048;
 impl Walker {
     /// On return the cache holds every spend that was committed before the call, and maybe later ones.
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
-        let slices = (0..1u64 << SLICE_BITS)
-            .map(|slice| Prefix::of(Position(slice << (64 - SLICE_BITS)), SLICE_BITS));
+        let depth = zone(&self.client, Position(0)).await?.prefix.depth();
+        let bits = depth.clamp(LEAST_SLICE_BITS, MOST_SLICE_BITS);
+        let slices =
+            (0..1u64 << bits).map(|slice| Prefix::of(Position(slice << (64 - bits)), bits));
         let unverified = RefCell::default();
         let swept = try_join_all(slices.map(|slice| self.sweep_slice(slice, &unverified))).await;
         self.admit(unverified.take())?;
@@ -51,11 +56,8 @@ impl Walker {
         let (mut position, mut reach) = (slice.first(), Reach::Start);
         let (mut router, mut routed_at, mut stalls) = (self.client.clone(), self.client.now(), 0);
         loop {
-            let zone = router
-                .zone(first_address(position))
-                .await
-                .map_err(|_| Error::Unavailable(position))?;
-            let prefix = Prefix::of(position, zone.prefix.depth().max(SLICE_BITS));
+            let zone = zone(&router, position).await?;
+            let prefix = Prefix::of(position, zone.prefix.depth().max(slice.depth()));
             let mut listing = Listing::new(&self.client, &zone, prefix, reach, is_brief);
             while reach != Reach::End {
                 let passed = self.client.timeout(STALL, listing.advance()).await;
@@ -145,12 +147,12 @@ impl Walker {
             self.admit(unverified.take())?;
         }
         let reads = stream::iter(doubtful).map(|key| self.refresh(key));
-        reads.buffer_unordered(READ_WINDOW >> SLICE_BITS).try_for_each(async |_| Ok(())).await
+        reads.buffer_unordered(READ_WINDOW >> LEAST_SLICE_BITS).try_for_each(async |_| Ok(())).await
     }
 }
 
-fn first_address(position: Position) -> Address {
+async fn zone(router: &Client, position: Position) -> Result<Zone, Error> {
     let mut address = Hash::default();
     address.0[..8].copy_from_slice(&position.0.to_be_bytes());
-    Address(address)
+    router.zone(Address(address)).await.map_err(|_| Error::Unavailable(position))
 }
