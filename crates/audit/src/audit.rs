@@ -111,6 +111,7 @@ impl Walker {
         &self,
         Entry { key, saved, verdict, .. }: Entry,
     ) -> Result<(), Error> {
+        self.rest.step(&self.client).await;
         // It may have been judged as an ancestor since its page was read.
         if saved.transaction.is_some()
             && verdict.is_none()

@@ -47,6 +47,7 @@ impl Walker {
         let mut on_path = BTreeSet::from([frame.lead]);
         let mut checked = self.progress().transactions_checked;
         loop {
+            self.rest.step(&self.client).await;
             let verdict = match frame.unchecked.pop() {
                 Some(input) => match self.claim(&input, frame.lead, &on_path).await? {
                     Payer::Judged(verdict) => verdict,

@@ -18,6 +18,7 @@ mod judge;
 mod listing;
 mod picture;
 mod reader;
+mod rest;
 mod sweep;
 mod tally;
 mod verify;

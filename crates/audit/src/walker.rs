@@ -11,7 +11,7 @@ use thistle_client::{Client, sync::Notify};
 use thistle_money::{GenesisTree, OneTimeKey, Output};
 use thistle_store::Store;
 
-use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache};
+use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest};
 
 /// How much of a slow walk an interruption can lose.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +39,7 @@ pub struct Walker {
     pub(crate) read_ended: Notify,
     /// Whether the ancestors of each spend that arrives are read ahead.
     pub(crate) reads_ahead: Cell<bool>,
+    pub(crate) rest: Rest,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -61,6 +62,7 @@ impl Walker {
             reading: RefCell::default(),
             read_ended: Notify::new(),
             reads_ahead: Cell::new(false),
+            rest: Rest::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),
@@ -82,6 +84,7 @@ impl Walker {
         self.cache_mut().begin_run();
         self.reads_ahead.set(reads_ahead);
         self.reading.take();
+        self.rest.end();
         self.faults.take();
         self.progress.take();
         let syncing = async {

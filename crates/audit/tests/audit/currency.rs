@@ -273,3 +273,20 @@ fn the_picture_shows_the_generations_around_a_payment() {
         assert_eq!(picture.matches(words).count(), 1, "{words}");
     }
 }
+
+#[test]
+fn a_long_stretch_of_checking_does_not_time_out_the_read_of_a_late_parent() {
+    let mut script = Script::new(1);
+    let late = script.chain(&script.coins[0], 3_000);
+    script.chain(&late, 3_000);
+    script.check_time = Duration::from_millis(15);
+    script.lie = Box::new(move |_, _, mut reply| {
+        if let Reply::Scanned { records, .. } = &mut reply {
+            records.retain(|record| record.key != late.input.key);
+        }
+        Some(reply)
+    });
+    let audit = script.audit();
+    assert!(audit.is_sound(), "{audit}");
+    assert_eq!((audit.transactions, audit.this_run.transactions_checked), (6_000, 6_000));
+}

@@ -2,7 +2,7 @@
 //! test can save what only a captured group would.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, VecDeque},
     net::SocketAddr,
     rc::Rc,
@@ -39,6 +39,8 @@ pub struct Script {
     /// Whole spends sent in replies so far.
     pub spends_sent: usize,
     pub now: Time,
+    /// How long the auditor's processor takes to check one transaction.
+    pub check_time: Duration,
     file: Network,
     tree: GenesisTree,
 }
@@ -69,6 +71,7 @@ impl Script {
             lie: Box::new(|_, _, reply| Some(reply)),
             spends_sent: 0,
             now: Time(0),
+            check_time: Duration::ZERO,
             file: Network::new(tree.genesis(), rules, peers).unwrap(),
             tree,
         }
@@ -146,6 +149,9 @@ impl Script {
         let mut host = Host::new(&self.file, self.keys.view().public().scan, [1; 32], self.now);
         let walker =
             Walker::new(host.client(), Box::new(self.cache.clone()), self.tree.clone()).unwrap();
+        let (checked, mut charged) = (Rc::new(Cell::new(0)), 0);
+        let count = Rc::clone(&checked);
+        let walker = walker.with_progress(move |it| count.set(it.transactions_checked as u32));
         let mut task = host.client().spawn(async move { work(walker).await });
         let mut replies: VecDeque<(Time, Peer, Message)> = VecDeque::new();
         let end = self.now + limit;
@@ -154,6 +160,8 @@ impl Script {
                 host.handle(self.now, from, reply);
             }
             host.advance(self.now);
+            let turn = checked.get().saturating_sub(std::mem::replace(&mut charged, checked.get()));
+            self.now = self.now + self.check_time * turn;
             if let Some(result) = task.try_take() {
                 return Some(result);
             }
