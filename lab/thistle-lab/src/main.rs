@@ -50,6 +50,8 @@ enum Command {
     Mutants(thistle_mutants::Args),
     /// Measure what a payment costs on a simulated fleet of a given size.
     Scale(thistle_sim::scale::Args),
+    /// Lose many nodes of a simulated fleet at once, under load and on narrow links.
+    Outage(thistle_sim::scale::outage::Args),
     /// Time a recipient's check, the walk to genesis and the audit.
     Walk(thistle_walk::Args),
     /// Run nodes or wallets on this machine for a `run` on another, until that run ends.
@@ -93,6 +95,7 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Odds(args) => print(thistle_odds::run(args)?),
         Command::Mutants(args) => print(thistle_mutants::run(args)?),
         Command::Scale(args) => print(thistle_sim::scale::run(args)?),
+        Command::Outage(args) => print(thistle_sim::scale::outage::run(args)?),
         Command::Sim(args) => print(thistle_sim::run(args)?),
         Command::Walk(args) => print(thistle_walk::run(args)?),
         Command::Site(args) => print(site::run(&args)?),

@@ -42,7 +42,8 @@ pub struct Envelope {
     /// When it was sent.
     pub sent_at: Duration,
     pub(crate) sender: Peer,
-    pub(crate) receiver: Peer,
+    /// The receiver's key and address, which tell it apart in another district too.
+    pub receiver: Peer,
 }
 
 /// What a filter does with a message.

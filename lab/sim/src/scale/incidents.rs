@@ -152,6 +152,12 @@ impl Town {
         }
     }
 
+    pub fn lose(&mut self, world: &mut World, id: Id, absence: Duration) {
+        world.crash(id);
+        self.note_fault(world, FaultKind::Kill, id);
+        self.plan(world.now() + absence, Order::Undo(id, Undoing::Restart));
+    }
+
     pub fn undo(&mut self, world: &mut World, id: Id, undoing: Undoing) {
         let kind = match undoing {
             Undoing::Restart => {

@@ -5,6 +5,8 @@
 
 mod costs;
 mod incidents;
+mod link;
+pub mod outage;
 mod town;
 mod verdict;
 
@@ -114,9 +116,9 @@ struct Run {
 
 impl Run {
     /// Genesis holds `purses` bare coins, and then one for each wallet.
-    fn found(args: &Args, purses: u32) -> Result<Self> {
-        let (started, mut random) = (Instant::now(), ChaCha8Rng::seed_from_u64(!args.seed));
-        let wallets = args.nodes / NODES_PER_WALLET;
+    fn found(nodes: u32, seed: u64, threads: Option<NonZeroUsize>, purses: u32) -> Result<Self> {
+        let (started, mut random) = (Instant::now(), ChaCha8Rng::seed_from_u64(!seed));
+        let wallets = nodes / NODES_PER_WALLET;
         let seeds: Arc<[Seed]> = (0..wallets).map(|_| Seed(random.random())).collect();
         let grant = |(seed, index): (&Seed, u32)| {
             WalletKeys::from_seed(&seed.0).view().own_output(Source::Genesis, index, GRANT)
@@ -126,9 +128,9 @@ impl Run {
         let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(4));
         let links = Links { delay, jitter, ..Links::default() };
         let plan =
-            Plan { seed: args.seed, nodes: args.nodes as usize, outputs, links, ..Plan::default() };
-        let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let (seed, towns) = (args.seed, thistle_world::districts(plan.nodes));
+            Plan { seed, nodes: nodes as usize, outputs, links, ..Plan::default() };
+        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let towns = thistle_world::districts(plan.nodes);
         let country = Country::found(plan, threads, move |world, number| {
             let own = seeds.iter().zip(0..).skip(number).step_by(towns);
             Town::new(world, (seed, number), own, purses)
@@ -196,7 +198,7 @@ impl Run {
 pub fn run(args: Args) -> Result<Report> {
     let (nodes, hours) = (f64::from(args.nodes), f64::from(args.seconds) / 3600.0);
     let incidents = Incident::list((nodes * CHURN_PER_HOUR * hours).ceil() as u32);
-    let mut run = Run::found(&args, incidents.len() as u32 * Incident::PURSES)?;
+    let mut run = Run::found(args.nodes, args.seed, args.threads, incidents.len() as u32 * Incident::PURSES)?;
     run.run_for(WARM_UP, "warm-up");
 
     let mut meter = Meter::start(&mut run.country);

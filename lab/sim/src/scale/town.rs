@@ -18,6 +18,7 @@ use thistle_world::{Id, Script, World};
 
 use super::costs::{Counts, count};
 use super::incidents::{Incident, Undoing};
+use super::link::Link;
 
 /// The times between two polls of a quiet neighbour, and between two renewals of a watch.
 const NODES_START_WITHIN: Duration = Duration::from_secs(6);
@@ -37,6 +38,8 @@ pub enum Order {
     Cheat(Incident),
     Strike(Incident),
     Undo(Id, Undoing),
+    /// Kills a node, and restarts it after this long.
+    Lose(Id, Duration),
 }
 
 /// What the town's clients have seen.
@@ -57,6 +60,7 @@ pub struct Town {
     pub wallets: Vec<(u32, Wallet)>,
     pub diary: Rc<RefCell<Diary>>,
     pub counts: Rc<RefCell<Counts>>,
+    pub link: Rc<RefCell<Link>>,
     /// The name of each thing that was done to the fleet.
     pub done: Vec<String>,
     /// By time, and then in the order in which they were planned.
@@ -110,6 +114,7 @@ impl Town {
             wallets: wallets.map(open).collect(),
             diary,
             counts: count(world),
+            link: Rc::default(),
             done: Vec::new(),
             orders: BTreeMap::new(),
             planned: 0,
@@ -164,6 +169,7 @@ impl Script for Town {
                 }
                 Order::Cheat(incident) => self.cheat(world, incident),
                 Order::Strike(incident) => self.strike(world, incident),
+                Order::Lose(id, absence) => self.lose(world, id, absence),
                 Order::Undo(id, undoing) => self.undo(world, id, undoing),
             }
         }
