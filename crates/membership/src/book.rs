@@ -7,6 +7,7 @@ use thistle_crypto::PublicKey;
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_store::{Store, StoreError, StoreExt};
 
+use crate::changes::Changes;
 use crate::chronicle::{Chronicle, neighbourhood};
 use crate::fact::{Certificate, Fact};
 use crate::tables;
@@ -22,6 +23,7 @@ pub struct Book {
     /// For seats that the roster reaches at another address than their fact gives: the fact's.
     agreed_addresses: BTreeMap<Position, SocketAddr>,
     sums: Vec<u128>,
+    changes: Changes,
     /// The node whose neighbourhood the chronicle is about.
     owner: Option<PublicKey>,
     chronicle: Chronicle,
@@ -58,6 +60,7 @@ impl Book {
             moves,
             agreed_addresses: BTreeMap::new(),
             sums,
+            changes: Changes::default(),
             owner: None,
             chronicle: Chronicle::default(),
             adopted: Vec::new(),
@@ -144,7 +147,9 @@ impl Book {
             moves => self.moves.insert(position, moves),
         };
         let sum = &mut self.sums[bucket(position)];
-        *sum = sum.wrapping_add(fact.summand()).wrapping_sub(before.map_or(0, |old| old.summand()));
+        let added = fact.summand().wrapping_sub(before.map_or(0, |old| old.summand()));
+        *sum = sum.wrapping_add(added);
+        self.changes.add(position, added);
 
         if let Some(scope) = is_near.then(|| self.own_neighbourhood()).flatten() {
             let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
@@ -186,6 +191,12 @@ impl Book {
 
     pub fn facts_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
         self.roster.seats_under(prefix).map(|seat| self.fact(seat))
+    }
+
+    /// The facts under `prefix` that are newer than its sum `past`, if they are few and recent.
+    pub fn facts_since(&self, prefix: Prefix, past: u128, limit: usize) -> Option<Vec<Fact>> {
+        let changed = self.changes.since(prefix, (past, self.sum(prefix)), limit)?;
+        changed.into_iter().map(|position| self.at(position)).collect()
     }
 
     /// Equal sums mean equal facts.

@@ -9,7 +9,7 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
 
 use crate::gossip::FEW_FACTS;
-use crate::message::{Message, Need};
+use crate::message::{Message, Need, STEP_BITS};
 
 /// A sender whose debt would take longer than this to pay off is ignored.
 const MAX_DEBT: Duration = Duration::from_secs(1);
@@ -33,6 +33,8 @@ fn cost_us(message: &Message) -> u32 {
         Message::Sighted(_) => 500,
         Message::Fetch { .. } | Message::WereGrouped { .. } | Message::Grouped { .. } => 150,
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
+        Message::Compare { prefix, .. } if prefix.depth() <= STEP_BITS => 150,
+        Message::Bulletin { facts, .. } => 20 + 20 * facts.len() as u32,
         Message::News { certificate, .. } if !certificate.is_empty() => 300,
         Message::News { .. } | Message::Equivocation(_) | Message::Vouch { .. } => 100,
         Message::Facts(facts) | Message::Ask { facts, .. } => 20 + facts.len() as u32,

@@ -1,6 +1,6 @@
 //! Finds the facts that a peer has and this node lacks, by comparing sums under ever longer
-//! prefixes. Equal rosters cost one small message. What it finds are rumours, for
-//! [`crate::inquiry`] to confirm.
+//! prefixes. Equal rosters cost one small message, and a sum that the peer lately had itself is
+//! answered with just the facts since. What it finds are rumours, for [`crate::inquiry`] to confirm.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use crate::spread::Spread;
 
 /// A prefix with up to this many facts is sent whole, unless the need is [`Need::Bulk`].
 pub const FEW_FACTS: usize = 32;
+/// Rosters that differ in this many of a prefix's 16 parts differ all over.
+const BULK_PARTS: usize = 15;
 /// One peer and prefix are compared at most this often.
 const MIN_INTERVAL: Duration = Duration::from_millis(200);
 /// The most comparisons that start within that interval.
@@ -81,7 +83,7 @@ impl Gossip {
         context: &mut Context,
         spread: &Spread,
         from: Peer,
-        prefix: Prefix,
+        (prefix, sum): (Prefix, u128),
         mut need: Need,
     ) {
         if need == Need::Mutual {
@@ -89,8 +91,12 @@ impl Gossip {
             self.compare(context, from, prefix, need);
         }
         let limit = if need == Need::Bulk { MAX_FACTS } else { FEW_FACTS };
-        let facts: Vec<_> = context.book.facts_under(prefix).take(limit + 1).collect();
-        if facts.len() <= limit {
+        let most_news = if prefix.depth() <= STEP_BITS { MAX_FACTS } else { limit };
+        let facts = context.book.facts_since(prefix, sum, most_news).or_else(|| {
+            let all: Vec<_> = context.book.facts_under(prefix).take(limit + 1).collect();
+            (all.len() <= limit).then_some(all)
+        });
+        if let Some(facts) = facts {
             if need == Need::Urgent {
                 spread.retell(context, from, prefix);
             }
@@ -117,8 +123,14 @@ impl Gossip {
         let differing: Vec<_> = (parts(prefix, STEP_BITS).into_iter().zip(sums))
             .map(|(part, theirs)| (part, context.book.sum(part), *theirs))
             .filter(|(_, ours, theirs)| ours != theirs && *theirs != 0)
+            .filter(|(part, _, theirs)| {
+                context.book.facts_since(*part, *theirs, MAX_FACTS).is_none()
+            })
             .collect();
-        let is_bulk = 2 * differing.len() > sums.len() && self.expects_bulk(context.now, from.key);
+        // A few dozen facts make all parts of the root differ.
+        let is_bulk = differing.len() >= BULK_PARTS
+            && prefix != Prefix::ROOT
+            && self.expects_bulk(context.now, from.key);
         let need = match need {
             _ if is_bulk => Need::Bulk,
             Need::Urgent => Need::Urgent,

@@ -16,13 +16,38 @@ use crate::message::Message;
 
 /// How long one group has to answer.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// It has this long once an answer has come too late, or full links would fail every inquiry.
+const SLOW_PATIENCE: Duration = Duration::from_secs(4);
+const SLOW_FOR: Duration = Duration::from_secs(30);
+/// A group that fails to confirm a rumour adds this much to a debt that time pays off. With more
+/// than a little debt, far rumours are left for later.
+const DEBT_PER_FAILURE: Duration = Duration::from_millis(100);
+const WEARY_DEBT: Duration = Duration::from_secs(5);
+const MAX_DEBT: Duration = Duration::from_secs(30);
 /// How many inquiries one informer may cause at once. All without a seat count as one.
 const MAX_PER_INFORMER: usize = 16;
 /// The same for an informer that may send in bulk: a whole roster of 40,000.
 const MAX_PER_BULK_INFORMER: usize = 256;
 const MAX_INQUIRIES: usize = 512;
+/// A list of this many rumours is not asked about twice at once.
+const LONG_LIST: usize = 8;
+
+#[derive(Default)]
+struct Pace {
+    slow_until: Time,
+    /// When time will have paid for the rumours that were asked about in vain.
+    paid_at: Time,
+}
+
+impl Pace {
+    fn is_weary(&self, now: Time) -> bool {
+        self.paid_at > now + WEARY_DEBT
+    }
+}
 
 struct Inquiry {
+    /// It comes of a routine comparison, which is repeated anyway.
+    can_wait: bool,
     informer: Option<PublicKey>,
     /// Who may have certificates that it has not shown yet.
     prover: Option<Peer>,
@@ -37,9 +62,16 @@ struct Inquiry {
 
 impl Inquiry {
     /// Asks the next group. Returns false if there is nobody left to ask or nothing left to learn.
-    fn ask_next(&mut self, context: &mut Context) -> bool {
+    fn ask_next(&mut self, context: &mut Context, pace: &mut Pace) -> bool {
         self.unanswered.clear();
         self.rumours.retain(|(fact, _)| context.book.lacks(fact));
+        if self.can_wait && self.id != 0 {
+            let debt = DEBT_PER_FAILURE * self.rumours.len() as u32;
+            pace.paid_at = (pace.paid_at.max(context.now) + debt).min(context.now + MAX_DEBT);
+            if pace.is_weary(context.now) {
+                self.rumours.retain(|(fact, _)| context.book.is_near(fact.position()));
+            }
+        }
         if self.rumours.is_empty() {
             return false;
         }
@@ -54,7 +86,8 @@ impl Inquiry {
         self.id = context.random.random();
         self.unanswered =
             group.iter().map(|peer| peer.key).filter(|key| *key != context.key).collect();
-        self.deadline = context.now + PATIENCE;
+        self.deadline =
+            context.now + if context.now < pace.slow_until { SLOW_PATIENCE } else { PATIENCE };
         let facts = self.rumours.iter().map(|(fact, _)| *fact).collect();
         context.send_each(group, &Message::Ask { id: self.id, facts });
         true
@@ -64,6 +97,9 @@ impl Inquiry {
 #[derive(Default)]
 pub struct Inquiries {
     open: Vec<Inquiry>,
+    /// The id of the last question that ran out of time.
+    expired: Option<u64>,
+    pace: Pace,
 }
 
 /// How far an informer is indulged.
@@ -99,6 +135,11 @@ impl Inquiries {
         // Arrivals go before departures, so that no group is ever seen emptier than it was.
         facts.sort_by_key(|fact| !fact.seat.stage.is_live());
         let Some(first) = facts.first() else { return };
+        // A node that starts asks several peers, which all tell it the same.
+        let is_same = |other: &Inquiry| other.rumours.iter().map(|(fact, _)| fact).eq(&facts);
+        if facts.len() >= LONG_LIST && self.open.iter().any(is_same) {
+            return;
+        }
 
         // The informer's group comes first, so that all nodes do not turn to one jury at once.
         // They are true groups: a jury may hold one more liar.
@@ -118,6 +159,7 @@ impl Inquiries {
 
         let rumours = facts.into_iter().map(|fact| (fact, 0)).collect();
         let mut inquiry = Inquiry {
+            can_wait: leeway.in_bulk && !leeway.with_contacts,
             informer,
             prover: leeway.may_prove.then_some(from),
             id: 0,
@@ -126,12 +168,15 @@ impl Inquiries {
             groups,
             deadline: context.now,
         };
-        inquiry.ask_next(context);
+        inquiry.ask_next(context, &mut self.pace);
         self.open.push(inquiry);
     }
 
     /// Takes [`Message::Holds`].
     pub fn answered(&mut self, context: &mut Context, from: PublicKey, id: u64, held: &[bool]) {
+        if self.expired == Some(id) {
+            self.pace.slow_until = context.now + SLOW_FOR;
+        }
         let Some(index) = self.open.iter().position(|inquiry| inquiry.id == id) else { return };
         let inquiry = &mut self.open[index];
         let Some(asked) = inquiry.unanswered.iter().position(|key| *key == from) else { return };
@@ -149,7 +194,7 @@ impl Inquiries {
         };
         // An inquiry that found nothing keeps its place until its deadline, to slow a liar down.
         if !inquiry.rumours.iter().any(may_succeed)
-            && !inquiry.ask_next(context)
+            && !inquiry.ask_next(context, &mut self.pace)
             && inquiry.rumours.is_empty()
         {
             self.open.remove(index);
@@ -157,7 +202,17 @@ impl Inquiries {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
-        self.open.retain_mut(|inquiry| context.now < inquiry.deadline || inquiry.ask_next(context));
+        self.open.retain_mut(|inquiry| {
+            context.now < inquiry.deadline || {
+                self.expired = Some(inquiry.id);
+                inquiry.ask_next(context, &mut self.pace)
+            }
+        });
+    }
+
+    /// Whether so many inquiries have failed that more would only burden the network.
+    pub fn are_weary(&self, now: Time) -> bool {
+        self.pace.is_weary(now)
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

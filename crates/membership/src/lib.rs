@@ -10,6 +10,8 @@
 mod book;
 mod bootstrap;
 mod budget;
+mod bulletin;
+mod changes;
 mod chronicle;
 mod commons;
 mod context;

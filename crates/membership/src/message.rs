@@ -79,7 +79,7 @@ pub enum Message {
     Compare { prefix: Prefix, sum: u128, need: Need },
     /// My sums under the parts of that prefix.
     Parts { prefix: Prefix, sums: Box<Sums>, need: Need },
-    /// All my facts under that prefix.
+    /// All my facts under that prefix, or those that are newer than your sum.
     Facts(Vec<Fact>),
     /// Which of these do you hold?
     Ask { id: u64, facts: Vec<Fact> },
@@ -105,6 +105,9 @@ pub enum Message {
     WereGrouped { id: u64, position: Position, keys: Vec<PublicKey> },
     /// Yes.
     Grouped { id: u64 },
+
+    /// I hold these, and relay them for all who share `depth` bits of my position.
+    Bulletin { depth: u8, facts: Vec<Fact> },
 }
 
 impl Message {

@@ -2,15 +2,17 @@
 //!
 //! The `f+1` closest jurors each tell the neighbourhood, and then start a tree: whoever relays for
 //! a prefix divides it, and hands each part to a few members inside. The fact picks those members,
-//! so all trees coincide and no node is special. What a tree misses, [`crate::gossip`] repairs.
+//! so all trees coincide and no node is special. In a burst [`crate::bulletin`] takes the last step.
+//! What a tree misses, [`crate::gossip`] repairs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use thistle_money::NetworkId;
-use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
+use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
 use thistle_protocol::Time;
 
+use crate::bulletin::Bulletins;
 use crate::context::Context;
 use crate::fact::{Certificate, Fact};
 use crate::message::Message;
@@ -19,16 +21,16 @@ use crate::proof::{Verdict, judge};
 /// A fleet up to this size is told directly.
 const SMALL_FLEET: usize = 256;
 /// In a larger one, so is a prefix with up to this many members.
-const LEAF_MEMBERS: usize = 64;
+pub const LEAF_MEMBERS: usize = 64;
 /// A prefix is divided by up to this many bits, so 40,000 nodes are three trips away.
 const MAX_FAN_OUT_BITS: u32 = 5;
-/// How many members relay for a leaf. Only the first sends the certificate, which is most of an
-/// idle node's traffic; the others send the bare fact, and the certificate to whoever then asks.
-/// Larger prefixes have one more relay, which costs little and protects many.
-const LEAF_RELAYS: usize = 2;
+/// How many of the relays above tell each relay of a leaf, unless facts are crowding.
+const LEAF_COPIES: usize = 2;
 /// How many groups' worth of the nearest nodes hear first.
 const NEIGHBOURHOOD_GROUPS: usize = 4;
-const MAX_RECENT: usize = 64;
+/// In a burst only the neighbourhood hears at once. The trees start over this many ticks.
+const BURST_TICKS: u32 = 3;
+const MAX_RECENT: usize = 128;
 const MAX_PARKED: usize = 64;
 /// How long a bare fact waits for its certificate, or a certificate from an unknown jury for the
 /// fact that would explain it.
@@ -52,6 +54,19 @@ pub struct News {
 pub struct Spread {
     recent: VecDeque<Recent>,
     parked: VecDeque<(Time, News)>,
+    put_off: BTreeMap<(Time, Fact), Certificate>,
+    pub bulletins: Bulletins,
+}
+
+/// The place in `prefix` whose nearest members pass `fact` on there.
+pub fn target(network: NetworkId, fact: &Fact, prefix: Prefix) -> Position {
+    let pick = Position::of(&fact.digest(network)).0;
+    Position(prefix.first().0 | pick & prefix.first().distance(prefix.last()))
+}
+
+/// Enough for a bulletin's witnesses, and one more.
+fn relay_count(quorum: Quorum) -> usize {
+    quorum.witnesses() + 1
 }
 
 /// The members that pass `fact` on inside `prefix`, and then `spare` more that nearly do.
@@ -62,11 +77,8 @@ pub fn relays(
     prefix: Prefix,
     spare: usize,
 ) -> Vec<Seat> {
-    let members = roster.live_under(prefix);
-    let count = LEAF_RELAYS + usize::from(members.len() > LEAF_MEMBERS) + spare;
-    let pick = Position::of(&fact.digest(network)).0;
-    let target = prefix.first().0 | pick & prefix.first().distance(prefix.last());
-    roster.nearest(Position(target), count.min(members.len()))
+    let count = (relay_count(roster.quorum()) + spare).min(roster.live_under(prefix).len());
+    roster.nearest(target(network, fact, prefix), count)
 }
 
 impl Recent {
@@ -75,39 +87,46 @@ impl Recent {
         context.send_seats(seats, &Message::News { fact, certificate, relay });
     }
 
-    fn start(&self, context: &mut Context) {
-        let quorum = context.quorum();
-        let is_small = context.book.roster().live().len() <= SMALL_FLEET;
-        let count = if is_small { SMALL_FLEET } else { NEIGHBOURHOOD_GROUPS * quorum.size() };
-        let jury = context.book.neighbours(self.fact.position());
-        let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
-        self.tell(context, &[self.fact.seat], None);
-        if rank < quorum.witnesses() {
-            self.tell(context, &context.book.nearest_others(self.fact.position(), count), None);
-            if !is_small {
-                self.relay(context, Prefix::ROOT);
+    /// `rank` is this node's place among the relays of `prefix`.
+    fn relay(&self, context: &mut Context, bulletins: &mut Bulletins, prefix: Prefix, rank: usize) {
+        let size = context.book.roster().live_under(prefix).len();
+        if size <= LEAF_MEMBERS {
+            return self.tell_leaf(context, bulletins, prefix, rank);
+        }
+        let lanes = relay_count(context.quorum());
+        let copies = if bulletins.is_crowded(context.now) { 1 } else { LEAF_COPIES };
+        // Parts of about half a leaf, so that few of them need a further step.
+        let bits = (2 * size / LEAF_MEMBERS).ilog2().min(MAX_FAN_OUT_BITS);
+        for part in crate::gossip::parts(prefix, bits as u8) {
+            let relays = relays(context.book.roster(), context.network, &self.fact, part, 0);
+            // Leaves are many, so the relays above them share the work.
+            let is_shared = prefix != Prefix::ROOT
+                && context.book.roster().live_under(part).len() <= LEAF_MEMBERS;
+            for (lane, seat) in relays.into_iter().enumerate() {
+                if seat.key == context.key {
+                    self.relay(context, bulletins, part, lane);
+                } else if !is_shared || (rank + lanes - lane) % lanes < copies {
+                    self.tell(context, &[seat], Some(part.depth()));
+                }
             }
         }
     }
 
-    fn relay(&self, context: &mut Context, prefix: Prefix) {
-        let members = context.book.roster().live_under(prefix);
-        if members.len() <= LEAF_MEMBERS {
-            let is_first = relays(context.book.roster(), context.network, &self.fact, prefix, 0)
-                .first()
-                .is_some_and(|it| it.key == context.key);
-            let (fact, members) = (self.fact, members.to_vec());
-            let certificate = if is_first { self.certificate.clone() } else { Certificate::new() };
-            return context.send_seats(&members, &Message::News { fact, certificate, relay: None });
-        }
-        // Parts of about half a leaf, so that few of them need a further step.
-        let bits = (2 * members.len() / LEAF_MEMBERS).ilog2().min(MAX_FAN_OUT_BITS);
-        for part in crate::gossip::parts(prefix, bits as u8) {
-            let relays = relays(context.book.roster(), context.network, &self.fact, part, 0);
-            self.tell(context, &relays, Some(part.depth()));
-            if relays.iter().any(|seat| seat.key == context.key) {
-                self.relay(context, part);
-            }
+    /// Only the first relay sends the certificate, which is most of an idle node's traffic. The
+    /// second sends the bare fact, and the certificate to whoever then asks.
+    fn tell_leaf(
+        &self,
+        context: &mut Context,
+        bulletins: &mut Bulletins,
+        leaf: Prefix,
+        rank: usize,
+    ) {
+        let fact = self.fact;
+        bulletins.add(context.now, leaf, fact);
+        if rank < 2 && !bulletins.is_crowded(context.now) {
+            let members = context.book.roster().live_under(leaf).to_vec();
+            let certificate = if rank == 0 { self.certificate.clone() } else { Certificate::new() };
+            context.send_seats(&members, &Message::News { fact, certificate, relay: None });
         }
     }
 }
@@ -119,8 +138,45 @@ impl Spread {
             self.recent.pop_front();
         }
         let recent = Recent { fact, certificate, relayed: 0 };
-        recent.start(context);
+        self.start(context, &recent);
         self.recent.push_back(recent);
+    }
+
+    fn start(&mut self, context: &mut Context, recent: &Recent) {
+        let (quorum, fact) = (context.quorum(), recent.fact);
+        let is_small = context.book.roster().live().len() <= SMALL_FLEET;
+        if !is_small {
+            self.bulletins.count(context);
+        }
+        let jury = context.book.neighbours(fact.position());
+        let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
+        recent.tell(context, &[fact.seat], None);
+        if rank >= quorum.witnesses() {
+            return;
+        }
+        let is_put_off = self.bulletins.is_crowded(context.now) && self.put_off.len() < MAX_RECENT;
+        let count = match (is_small, is_put_off) {
+            (true, _) => SMALL_FLEET,
+            (false, true) => 2 * NEIGHBOURHOOD_GROUPS * quorum.size(),
+            (false, false) => NEIGHBOURHOOD_GROUPS * quorum.size(),
+        };
+        recent.tell(context, &context.book.nearest_others(fact.position(), count), None);
+        if !is_small && is_put_off {
+            // The fact picks the time too, so that its jurors agree.
+            let delay = context.tick * BURST_TICKS * u32::from(fact.summand() as u8) / 256;
+            self.put_off.insert((context.now + delay, fact), recent.certificate.clone());
+        } else if !is_small {
+            recent.relay(context, &mut self.bulletins, Prefix::ROOT, rank);
+        }
+    }
+
+    /// Starts the trees that were put off until now.
+    pub fn advance(&mut self, context: &mut Context) {
+        while let Some(next) = self.put_off.first_entry().filter(|it| it.key().0 <= context.now) {
+            let ((_, fact), certificate) = next.remove_entry();
+            let recent = Recent { fact, certificate, relayed: 0 };
+            recent.relay(context, &mut self.bulletins, Prefix::ROOT, 0);
+        }
     }
 
     pub fn receive(&mut self, context: &mut Context, news: News) {
@@ -146,14 +202,11 @@ impl Spread {
         let prefix = Prefix::of(context.seat()?.position, depth);
         let recent = self.recent.iter_mut().rfind(|recent| recent.fact == news.fact)?;
         // The sender's roster may differ a little, but a liar must not make everyone a relay.
-        let is_relay = || {
-            relays(context.book.roster(), context.network, &news.fact, prefix, 2)
-                .iter()
-                .any(|seat| seat.key == context.key)
-        };
-        if recent.relayed & 1 << depth == 0 && is_relay() {
+        if recent.relayed & 1 << depth == 0 {
+            let relays = relays(context.book.roster(), context.network, &news.fact, prefix, 2);
+            let rank = relays.iter().position(|seat| seat.key == context.key)?;
             recent.relayed |= 1 << depth;
-            recent.relay(context, prefix);
+            recent.relay(context, &mut self.bulletins, prefix, rank);
         }
         None
     }
@@ -183,6 +236,7 @@ impl Spread {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        self.parked.front().map(|(end, _)| *end)
+        let put_off = self.put_off.first_key_value().map(|((due, _), _)| *due);
+        self.parked.front().map(|(end, _)| *end).into_iter().chain(put_off).min()
     }
 }

@@ -23,7 +23,7 @@ const MARGIN_BITS: u8 = 3;
 /// How often a node is picked by a far one for a comparison of rosters, with the default grace.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(10);
 /// How many nodes hand a fact to each relay of a leaf.
-const UPPER_RELAYS: usize = 3;
+const UPPER_RELAYS: usize = 2;
 /// By then a fact has reached the real nodes, so that their rosters compare as equal.
 const SPREADING: Duration = Duration::from_millis(100);
 

@@ -104,8 +104,11 @@ impl Membership {
             Message::News { fact, certificate, relay } => {
                 self.spread.receive(context, News { from, fact, certificate, relay });
             }
+            Message::Bulletin { depth, facts } => {
+                self.spread.bulletins.receive(context, from.key, depth, &facts);
+            }
             Message::Compare { prefix, sum, need } if sum != context.book.sum(prefix) => {
-                self.gossip.answer(context, &self.spread, from, prefix, need);
+                self.gossip.answer(context, &self.spread, from, (prefix, sum), need);
             }
             Message::Parts { prefix, sums, need } => {
                 self.gossip.descend(context, from, prefix, &sums, need);

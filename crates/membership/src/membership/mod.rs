@@ -18,6 +18,7 @@ use thistle_store::{Store, StoreError};
 use crate::book::save_fact;
 use crate::bootstrap::Bootstrap;
 use crate::budget::Budget;
+use crate::chronicle::neighbourhood;
 use crate::context::Context;
 use crate::equivocation::Reports;
 use crate::fact::Fact;
@@ -37,6 +38,13 @@ use crate::{Action, Setup, Standing, Wait, sightings};
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
 /// Long enough for facts that are on their way to arrive by themselves.
 const CATCH_UP_AFTER: Duration = Duration::from_millis(300);
+/// However long a burst of facts lasts, whole rosters are compared this often.
+const MOST_TICKS_UNCOMPARED: u32 = 12;
+/// Each departure puts a node's own return off by a share of this, which is the node's own.
+const STAGGER_PER_DEPARTURE: Duration = Duration::from_millis(50);
+/// A shorter delay is not worth keeping, and there is no longer one.
+const SHORT_STAGGER: Duration = Duration::from_secs(1);
+const LONGEST_STAGGER: Duration = Duration::from_secs(30);
 
 /// Prepares a founder's empty store. `founders` is the genesis roster. The caller must sync.
 pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, founders: &[Seat]) {
@@ -69,6 +77,9 @@ pub struct Membership {
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
     catch_up: Option<Time>,
+    compared_all_at: Time,
+    /// Nodes that were lost together spread their returns out.
+    return_at: Time,
     /// Something has happened that [`Self::settle`] must look at.
     is_unsettled: bool,
     /// Tickets that were found saved in a call that had no store.
@@ -128,6 +139,8 @@ impl Membership {
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
             catch_up: None,
+            compared_all_at: now,
+            return_at: now,
             is_unsettled: true,
             saved_tickets: Vec::new(),
             standing: Standing::Starting,
@@ -216,9 +229,12 @@ impl Membership {
     }
 
     /// Asks for a new incarnation, unless this life has a live one or has asked already.
+    /// After news of many departures it does nothing for some seconds, so the host must repeat it.
     pub fn announce(&mut self, now: Time) {
         self.context.now = now;
-        self.is_unsettled |= self.life.announce(&self.context);
+        if self.return_at < now + SHORT_STAGGER {
+            self.is_unsettled |= self.life.announce(&self.context);
+        }
     }
 
     /// Leaves the roster for good. The jury waits if fewer than a group would remain.
@@ -282,6 +298,7 @@ impl Membership {
         }
         self.reports.advance(context, &mut self.votes);
         self.inquiries.advance(context);
+        self.spread.advance(context);
 
         // What goes unanswered may have been sent to a jury that has been replaced.
         let mut stuck = self.votes.advance(context);
@@ -301,7 +318,9 @@ impl Membership {
             }
         }
         if self.catch_up.take_if(|due| now >= *due).is_some() {
-            self.compare_with_neighbour();
+            if let Some(own) = self.context.seat() {
+                self.compare_near(own.position);
+            }
             self.compare_with_anyone();
         }
         if now >= self.next_tick {
@@ -315,6 +334,7 @@ impl Membership {
     fn tick(&mut self, store: &mut dyn Store) {
         self.votes.tick(self.context.now);
         self.petitions.tick(&self.context);
+        self.spread.bulletins.tick(&mut self.context);
         self.watch.tick(&mut self.context, &mut self.votes);
         self.keeper.save(store);
         self.save_roster(store);
@@ -328,29 +348,48 @@ impl Membership {
         }
     }
 
-    fn compare(&mut self, peer: Option<Peer>) {
+    fn compare(&mut self, peer: Option<Peer>, prefix: Prefix) {
         if let Some(peer) = peer {
-            self.gossip.compare(&mut self.context, peer, Prefix::ROOT, Need::Routine);
+            self.gossip.compare(&mut self.context, peer, prefix, Need::Routine);
         }
+    }
+
+    /// In a burst, a comparison of whole rosters would fetch at great cost what is on its way.
+    fn may_compare_all(&mut self) -> bool {
+        let now = self.context.now;
+        let may = !(self.spread.bulletins.is_burst(now) || self.inquiries.are_weary(now))
+            || self.standing == Standing::Starting
+            || now >= self.compared_all_at + self.context.tick * MOST_TICKS_UNCOMPARED;
+        if may {
+            self.compared_all_at = now;
+        }
+        may
     }
 
     fn compare_near(&mut self, position: Position) {
         let juror = self.context.any_of(&self.context.book.neighbours(position));
-        self.compare(juror);
+        self.compare(juror, neighbourhood(self.roster(), position));
     }
 
     fn compare_with_neighbour(&mut self) {
-        if let Some(seat) = self.context.seat() {
-            self.compare_near(seat.position);
+        let Some(Seat { position, .. }) = self.context.seat() else { return };
+        if self.may_compare_all() {
+            let juror = self.context.any_of(&self.context.book.neighbours(position));
+            self.compare(juror, Prefix::ROOT);
+        } else {
+            self.compare_near(position);
         }
     }
 
     fn compare_with_anyone(&mut self) {
+        if !self.may_compare_all() {
+            return;
+        }
         let member = self.context.any_member();
-        self.compare(member);
+        self.compare(member, Prefix::ROOT);
         if self.standing == Standing::Starting {
             let contact = self.context.contacts.concat().choose(&mut self.context.random).copied();
-            self.compare(contact);
+            self.compare(contact, Prefix::ROOT);
         }
     }
 }

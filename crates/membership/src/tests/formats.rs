@@ -46,6 +46,7 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::Prove(vec![fact]),
         Message::WereGrouped { id: 9, position, keys: vec![fact.seat.key] },
         Message::Grouped { id: 9 },
+        Message::Bulletin { depth: 2, facts: vec![fact] },
     ]
 }
 
@@ -60,7 +61,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "41c64b407703e0de9095df573dc2b2f991899af12ec0e9d370a4787352741c26"
+        "6093ec044900ae796d20734193ab670fcec93a161b1ba58207f6983cf6fa9dc3"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

@@ -2,6 +2,7 @@
 //! liars can forge its messages.
 
 mod agreement;
+mod bursts;
 mod catching_up;
 mod eviction;
 mod fleet;

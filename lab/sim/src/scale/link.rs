@@ -85,6 +85,7 @@ fn membership_kind(message: wire::Message) -> &'static str {
         News { relay: Some(_), .. } => "relays",
         News { certificate, .. } if certificate.is_empty() => "bare_facts",
         News { .. } => "certificates",
+        Bulletin { .. } => "bulletins",
         Compare { need: Need::Urgent | Need::Mutual, .. } | Prove(_) => "urgent_comparisons",
         Compare { .. } | Parts { .. } | Facts(_) => "comparisons",
         Ask { .. } | Holds { .. } => "inquiries",

@@ -127,8 +127,7 @@ impl Run {
         let outputs = Purse::outputs(purses).into_iter().chain(grants).collect();
         let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(4));
         let links = Links { delay, jitter, ..Links::default() };
-        let plan =
-            Plan { seed, nodes: nodes as usize, outputs, links, ..Plan::default() };
+        let plan = Plan { seed, nodes: nodes as usize, outputs, links, ..Plan::default() };
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let towns = thistle_world::districts(plan.nodes);
         let country = Country::found(plan, threads, move |world, number| {
@@ -198,7 +197,8 @@ impl Run {
 pub fn run(args: Args) -> Result<Report> {
     let (nodes, hours) = (f64::from(args.nodes), f64::from(args.seconds) / 3600.0);
     let incidents = Incident::list((nodes * CHURN_PER_HOUR * hours).ceil() as u32);
-    let mut run = Run::found(args.nodes, args.seed, args.threads, incidents.len() as u32 * Incident::PURSES)?;
+    let mut run =
+        Run::found(args.nodes, args.seed, args.threads, incidents.len() as u32 * Incident::PURSES)?;
     run.run_for(WARM_UP, "warm-up");
 
     let mut meter = Meter::start(&mut run.country);

@@ -79,7 +79,8 @@ pub fn run(args: Args) -> Result<Report> {
     run.run_for(WARM_UP, "warm-up");
     let [absent, after, choke] =
         [args.absent_s, args.after_s, args.choke_s].map(|it| Duration::from_secs(it.into()));
-    let (start, length, nodes) = (run.country.now(), BEFORE + absent + after, f64::from(args.nodes));
+    let (start, length, nodes) =
+        (run.country.now(), BEFORE + absent + after, f64::from(args.nodes));
     let lost_at = start + BEFORE;
     run.order_payments((PAYMENTS_PER_NODE_S * nodes * length.as_secs_f64()) as u32, length);
     run.country.each(move |world, town| {
