@@ -22,8 +22,11 @@ use crate::mailbox::{Delivery, Mailbox};
 use crate::pace::BUSY_MEMORY;
 use crate::{Client, Error, Sleep};
 
-/// The longest that an exchange without its quorum goes without looking for a newer route.
+/// The longest that an exchange without its quorum goes without counting its answers again.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
+
+/// The gap between its searches for a newer route doubles up to this.
+const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(4);
 
 /// Changes of group that are followed without a pause. While a fact spreads, the members that have
 /// it and those that lack it can each be `f+1`, and would send a client to and fro at full speed.
@@ -66,6 +69,8 @@ pub(crate) struct Exchange {
     doubts_at: Option<Time>,
     tick: Duration,
     next_tick: Time,
+    search_gap: Duration,
+    next_search: Time,
     timer: Option<(Time, Sleep)>,
 }
 
@@ -94,6 +99,8 @@ impl Exchange {
             doubts_at: None,
             tick,
             next_tick: client.now() + tick,
+            search_gap: LONGEST_TICK,
+            next_search: client.now(),
             timer: None,
         };
         exchange.restart();
@@ -250,11 +257,15 @@ impl Exchange {
                 Error::Unknown
             });
         } else if is_short
-            && now >= self.next_tick
+            && now >= self.next_tick.max(self.next_search)
             && self.refreshed.is_none()
             && !self.is_only_busy()
         {
             self.refreshed = self.client.refresh(self.address).map(FutureExt::boxed_local);
+            if self.refreshed.is_some() {
+                self.next_search = now + self.search_gap;
+                self.search_gap = (self.search_gap * 2).min(LONGEST_SEARCH_GAP);
+            }
         }
         if now >= self.next_tick {
             self.tick = (self.tick * 2).min(LONGEST_TICK);
@@ -291,7 +302,7 @@ impl Exchange {
         if member.named != self.group.id() {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
-            self.client.routes().working = Some(Rc::clone(&self.group));
+            self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
         }
         let Reply::Zone(zone) = reply else { return Some(Answer { from, group, reply }) };
         self.hear_zone(index, zone);

@@ -30,6 +30,7 @@ mod report;
 mod routes;
 mod signatures;
 mod slot;
+mod strain;
 pub mod sync;
 mod tally;
 mod toll;

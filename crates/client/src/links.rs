@@ -17,6 +17,7 @@ use crate::Stats;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::pace::{BUSY_MEMORY, LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
+use crate::strain::{LATE, Strain};
 
 /// Idle links are forgotten when there are this many. They hold nothing but timing.
 const SWEEP_AT_LINKS: usize = 16_384;
@@ -60,6 +61,7 @@ struct Call {
     /// Those that a busy node refused are counted apart.
     sends: u32,
     deferrals: u32,
+    is_answered: bool,
     wanted_since: Time,
     /// Orders calls of one age alike at all members.
     serial: u64,
@@ -107,6 +109,7 @@ pub(crate) struct Links {
     round_trips: [RoundTrip; Lane::COUNT],
     outbox: VecDeque<(Peer, Message)>,
     random: ChaCha8Rng,
+    pub strain: Strain,
     pub stats: Stats,
 }
 
@@ -122,6 +125,7 @@ impl Links {
             round_trips: Default::default(),
             outbox: VecDeque::new(),
             random,
+            strain: Strain::default(),
             stats: Stats::default(),
         }
     }
@@ -164,6 +168,7 @@ impl Links {
             state: State::Idle,
             sends: 0,
             deferrals: 0,
+            is_answered: false,
             wanted_since: wanted_since.unwrap_or(now),
             unanswered_waited_ms: None,
         };
@@ -233,6 +238,7 @@ impl Links {
         };
         let (link, earlier_sends) = ((call.peer.key, call.lane), call.sends.saturating_sub(1));
         let pause = self.link(link).pace.timeout(earlier_sends);
+        let pause = self.strain.stretch(now, pause);
         let due = self.set_timer(now, pause, id);
         self.calls.entry(id).and_modify(|call| call.state = State::Resting { due });
     }
@@ -274,6 +280,15 @@ impl Links {
             return;
         };
         call.unanswered_waited_ms = None;
+        self.strain.earn_resend();
+        if !std::mem::replace(&mut call.is_answered, true)
+            && matches!(call.lane, Lane::Lookup | Lane::Read | Lane::Store)
+            && !matches!(delivery.reply, Reply::Refused(_))
+        {
+            let is_prompt = call.sends == 1
+                && matches!(call.state, State::Flying { sent_at, .. } if now - sent_at <= LATE);
+            self.strain.answered(now, !is_prompt);
+        }
         if delivery.reply == Reply::Refused(Refusal::Busy) {
             return self.defer(now, delivery);
         }
@@ -331,6 +346,7 @@ impl Links {
         {
             let call = &self.calls[&id];
             let link = (call.peer.key, call.lane);
+            let is_unheard = call.sends > 1 && call.unanswered_waited_ms.is_some();
             match call.state {
                 State::Flying { sent_at, .. } => self.link(link).pace.timed_out(sent_at, now),
                 State::Deferred { .. } => {
@@ -344,8 +360,10 @@ impl Links {
                 }
                 _ => {}
             }
-            if self.make_idle(now, id).is_some() {
-                self.enqueue(now, id);
+            match self.make_idle(now, id) {
+                Some(_) if is_unheard && !self.strain.may_resend(now) => self.repeat_later(now, id),
+                Some(_) => self.enqueue(now, id),
+                None => {}
             }
         }
     }
@@ -427,7 +445,7 @@ impl Links {
                 continue;
             };
             window.in_flight += 1;
-            let wait = link.pace.timeout(call.sends);
+            let wait = self.strain.stretch(now, link.pace.timeout(call.sends));
             self.send(now, id, wait);
         }
     }

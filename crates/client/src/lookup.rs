@@ -19,6 +19,7 @@ use thistle_protocol::{Peer, Reply, Request, position_of};
 use crate::client::OpenCall;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
+use crate::pace::LONGEST_TIMEOUT;
 use crate::routes::Routes;
 use crate::sync::Notify;
 use crate::{Client, Error};
@@ -27,12 +28,19 @@ use crate::{Client, Error};
 /// waves ends; its callers start another, with other anchors.
 const WAVES: [usize; 8] = [1, 2, 4, 8, 8, 16, 16, 0];
 
+/// A client that had a quorum this lately knows living groups. Silence then means loss or a queue,
+/// which asking many would make worse. So its waves are small, and each lasts twice the one before.
+const IN_TOUCH: Duration = Duration::from_secs(60);
+const WAVES_IN_TOUCH: [usize; 5] = [1, 1, 1, 1, 0];
+
 /// The wave in which the seeds join. They are the oldest thing that a wallet knows, and so the
 /// likeliest to have passed into other hands.
 const SEED_WAVE: usize = 2;
 
 /// How often one zone is looked up again for operations that are not getting their quorum.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// How many zones may be, in that time. While the links are full it is one.
+const MAX_REFRESHES: usize = 32;
 
 /// The group of an address.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,7 +112,9 @@ impl Client {
         let mut router = self.router.borrow_mut();
         let prefix = router.routes.likely_zone(position_of(&address));
         if !router.searches.contains_key(&prefix) {
-            if router.routes.frozen || !router.lately_refreshed.insert(prefix) {
+            let most = if self.is_strained() { 1 } else { MAX_REFRESHES };
+            let is_crowded = router.lately_refreshed.len() >= most;
+            if router.routes.frozen || is_crowded || !router.lately_refreshed.insert(prefix) {
                 return None;
             }
             let client = self.clone();
@@ -163,28 +173,35 @@ impl<'a> Search<'a> {
     async fn run(mut self) {
         let client = self.client;
         let before = client.routes().zone(self.position).cloned();
-        for (wave, anchors) in WAVES.into_iter().enumerate() {
+        let worked_at = client.routes().working.as_ref().map(|(_, time)| *time);
+        let is_in_touch = worked_at.is_some_and(|time| client.now() - time < IN_TOUCH);
+        let waves = if is_in_touch { &WAVES_IN_TOUCH[..] } else { &WAVES[..] };
+        let seed_wave = if is_in_touch { waves.len() - 1 } else { SEED_WAVE };
+        for (wave, anchors) in waves.iter().copied().enumerate() {
             if client.routes().zone(self.position) != before.as_ref() {
                 return;
             }
-            self.widen(wave, anchors);
-            let timeout = client.links().timeout(Lane::Lookup);
+            self.widen(wave, anchors, wave == seed_wave);
+            let doublings = if is_in_touch { wave } else { 0 };
+            let timeout = client.links().timeout(Lane::Lookup) * (1 << doublings);
+            let timeout = client.links().strain.stretch(client.now(), timeout.min(LONGEST_TIMEOUT));
             let timeout =
-                if wave + 1 == WAVES.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
+                if wave + 1 == waves.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
             if let Some(zone) = client.timeout(timeout, self.listen()).await {
                 return client.routes().install(zone);
             }
         }
     }
 
-    fn widen(&mut self, wave: usize, anchors: usize) {
+    fn widen(&mut self, wave: usize, anchors: usize, with_seeds: bool) {
         let routes = self.client.routes();
-        let working = routes.working.clone().filter(|_| wave == 0).map(Rc::unwrap_or_clone);
+        let working = routes.working.clone().filter(|_| wave == 0);
+        let working = working.map(|(group, _)| Rc::unwrap_or_clone(group));
         let others = std::iter::from_fn(|| routes.any_group(Position(self.client.random_u64())));
         let groups = working.into_iter().chain(others).take(anchors);
         let mut added: Vec<Vec<Peer>> =
             groups.map(|group| group.members().iter().map(Seat::peer).collect()).collect();
-        if wave == SEED_WAVE || (wave == 0 && added.is_empty()) {
+        if with_seeds || (wave == 0 && added.is_empty()) {
             added.extend_from_slice(routes.contacts());
         }
         drop(routes);

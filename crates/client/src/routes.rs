@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use thistle_money::NetworkId;
 use thistle_overlay::{Group, Peer, Position, Prefix, Quorum, Zone};
+use thistle_protocol::Time;
 
 /// Zones held in memory. A network of 40,000 nodes has about 10,000, of about 1 KiB each.
 const MAX_ZONES: usize = 16_384;
@@ -35,8 +36,8 @@ pub(crate) struct Routes {
     zones: BTreeMap<Position, (u64, Zone)>,
     by_age: BTreeMap<u64, Position>,
     version: u64,
-    /// The group that last gave a quorum: the best one to ask about any other.
-    pub working: Option<Rc<Group>>,
+    /// The group that last gave a quorum, and when: the best one to ask about any other.
+    pub working: Option<(Rc<Group>, Time)>,
     /// Each list counts as one group. The network file's seeds are the first.
     contacts: Vec<Vec<Peer>>,
     /// Set on the copy that a test keeps stale.

@@ -158,7 +158,10 @@ impl ParentChecks {
         let Some(running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.due, id));
         if finding == Finding::Saved && !running.read.subject.wait {
-            self.usual_time = (self.usual_time * 15 + (shared.now - running.started)) / 16;
+            // A node may check only one parent a second, and must notice full links sooner than in 16.
+            let took = shared.now - running.started;
+            let weight = if took > LONGEST_RESEND / 2 { 4 } else { 16 };
+            self.usual_time = (self.usual_time * (weight - 1) + took) / weight;
         }
         for purpose in running.purposes {
             let Some(check) = self.checks.get_mut(&purpose) else { continue };
