@@ -1,19 +1,26 @@
 //! As many one-input spends as the network will take, each with its parent check, fsync and commit.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use serde::Serialize;
 use thistle_fleet::{Fleet, Plan};
 
-use crate::generator::{Generator, Pace};
+use crate::generator::{Generator, Meter, Pace};
 use crate::window::{Window, rounded};
 use crate::{Coin, Figures};
 
 /// Lets routes, windows and queues reach their steady state before anything is timed.
 const WARM_UP: Duration = Duration::from_secs(1);
+/// Two nodes agree on a key when they first meet, and a parent check makes 49 pairs meet. After one
+/// spend for so many ordered pairs, about nine in ten have met.
+const PAIRS_PER_WARMING_SPEND: usize = 32;
+const LONGEST_WARM_UP: Duration = Duration::from_secs(60);
+/// Enough to keep a node busy. A fixed total would leave a large fleet's nodes waiting for work.
+const CHAINS_PER_NODE: usize = 10;
+const LEAST_CHAINS: usize = 2048;
 
 /// The arguments of `saturate`.
 #[derive(clap::Args)]
@@ -21,15 +28,16 @@ pub struct Args {
     /// Node processes.
     #[arg(long)]
     nodes: usize,
-    /// How long to measure, after a second of warming up.
+    /// How long to measure, after warming up.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     seconds: u32,
     /// Milliseconds added to every round trip.
     #[arg(long, default_value_t = 0)]
     rtt_ms: u16,
-    /// Spends in flight. Each is the child of the one before it on its chain.
-    #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=1 << 20))]
-    chains: u32,
+    /// Spends in flight. Each is the child of the one before it on its chain
+    /// [default: 10 for each node, and at least 2,048].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1 << 20))]
+    chains: Option<u32>,
     /// Load threads, each a client with its own socket [default: a quarter of the cores].
     #[arg(long)]
     threads: Option<usize>,
@@ -50,6 +58,8 @@ pub struct Report {
     /// The measured stretch.
     #[serde(flatten)]
     pub best: Figures,
+    /// The stretch before it, in which the nodes first met.
+    pub warm_up: Figures,
     /// The largest resident size of any node.
     pub node_rss_mib_max: f64,
     /// The busiest load thread's share of a core. Near 1, add threads.
@@ -84,7 +94,9 @@ pub struct Offered {
 pub fn run(args: &Args) -> Result<Report> {
     let is_sensible = |multiple: f64| (0.001..=100.0).contains(&multiple);
     ensure!(args.offer.is_none_or(is_sensible), "--offer must be between 0.001 and 100");
-    let coins = args.chains.max(args.offer.map_or(0, |_| args.backlog)) as usize;
+    let enough = LEAST_CHAINS.max(args.nodes.saturating_mul(CHAINS_PER_NODE));
+    let chains = args.chains.map_or(enough, |chains| chains as usize);
+    let coins = chains.max(args.offer.map_or(0, |_| args.backlog as usize));
     let round_trip = Duration::from_millis(args.rtt_ms.into());
     let fleet =
         Fleet::start(Plan { round_trip, ..Plan::new(args.nodes, Coin::genesis_outputs(coins)) })?;
@@ -96,14 +108,21 @@ pub fn run(args: &Args) -> Result<Report> {
         anyhow::Ok(window.figures(generator))
     };
 
-    let best = measure(&mut generator, Pace::Closed { chains: args.chains as usize })?;
+    let windows = generator.drive(Pace::Closed { chains }, |meter| {
+        let warm_up = Window::around(&fleet, meter, || {
+            await_meetings(meter, args.nodes);
+            Ok(())
+        })?;
+        Ok([warm_up.0, Window::steady(&fleet, meter, Duration::ZERO, length)?])
+    })?;
+    let [warm_up, best] = windows.map(|window| window.figures(&generator));
     ensure!(best.spends_saved > 0, "the network committed nothing in {length:?}");
     let generator_busy_max = rounded(generator.busy_max());
     let offered = args.offer.map(|multiple| {
         let spends_per_s = best.spends_per_s * multiple;
         let figures = measure(&mut generator, Pace::Open { spends_per_s })?;
         let share_of_best = rounded(figures.spends_per_s / best.spends_per_s);
-        let control = measure(&mut generator, Pace::InTurn { chains: args.chains as usize })?;
+        let control = measure(&mut generator, Pace::InTurn { chains })?;
         let share_of_control = rounded(figures.spends_per_s / control.spends_per_s);
         anyhow::Ok(Offered {
             offered_per_s: rounded(spends_per_s),
@@ -121,10 +140,21 @@ pub fn run(args: &Args) -> Result<Report> {
     Ok(Report {
         violations: generator.meter.violations.load(Ordering::Relaxed),
         best,
+        warm_up,
         node_rss_mib_max: fleet.usage()?.rss_mib_max,
         generator_busy_max,
         retransmitted: rounded(repeats / requests),
         spends_checked: generator.samples().count(),
         offered,
     })
+}
+
+/// Waits out the warm-up, and then until most of the `nodes` have met.
+fn await_meetings(meter: &Meter, nodes: usize) {
+    let (start, committed) = (Instant::now(), || meter.committed.load(Ordering::Relaxed));
+    let goal = committed() + (nodes * nodes / PAIRS_PER_WARMING_SPEND) as u64;
+    std::thread::sleep(WARM_UP);
+    while committed() < goal && start.elapsed() < LONGEST_WARM_UP {
+        std::thread::sleep(WARM_UP / 10);
+    }
 }
