@@ -15,8 +15,18 @@ pub struct ParseHexError {
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $bytes:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
         pub struct $name(pub [u8; $bytes]);
+
+        // In whole words, which a hasher takes without a loop or a call.
+        impl std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+                for word in self.0.as_chunks().0 {
+                    state.write_u128(u128::from_le_bytes(*word));
+                }
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

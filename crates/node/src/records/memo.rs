@@ -12,6 +12,8 @@ use crate::recent::Recent;
 
 /// Enough for the writes in flight and their parents, and small enough for a processor's cache.
 const VERSIONS: usize = 3584;
+/// Enough for the last four seconds of a saturated node, so that a backlog's parents need no disk.
+const SAVED: usize = 56 * 1024;
 /// Enough for the changes of a busy node's last two seconds, which its neighbours' logs repeat.
 const ENTRIES: usize = 56 * 1024;
 
@@ -24,6 +26,8 @@ pub(super) const MAX_INBOX_IDS: usize = 8192;
 pub(super) struct Memo {
     /// Absence is remembered too.
     spends: Recent<Address, Option<SpendVersion>>,
+    /// Spends that were saved here lately. It is too large for a processor's cache, so it comes second.
+    saved: Recent<Address, SpendVersion>,
     others: Recent<Key, Option<Version>>,
     /// Entries that this node has held, by a hash that nobody else can compute.
     held: Recent<u64, ()>,
@@ -39,6 +43,7 @@ impl Memo {
     pub fn new() -> Self {
         Self {
             spends: Recent::new(VERSIONS),
+            saved: Recent::new(SAVED),
             others: Recent::new(VERSIONS),
             held: Recent::new(ENTRIES),
             chunks: Recent::new(CHUNKS),
@@ -51,7 +56,11 @@ impl Memo {
     /// The version under `key`, or `Some(None)` if it is known to be absent.
     pub fn version(&self, key: &Key) -> Option<Option<Version>> {
         match key.kind {
-            Kind::Spend => self.spends.get(&key.address).map(|one| one.map(Version::Spend)),
+            Kind::Spend => {
+                let saved = || self.saved.get(&key.address).copied().map(Some);
+                let known = self.spends.get(&key.address).copied().or_else(saved);
+                known.map(|one| one.map(Version::Spend))
+            }
             _ => self.others.get(key).copied(),
         }
     }
@@ -74,6 +83,14 @@ impl Memo {
     /// Takes in a write to the store.
     pub fn change(&mut self, key: Key, version: Option<Version>) {
         self.set_version(key, version);
+        if key.kind == Kind::Spend {
+            match version.and_then(Version::spend) {
+                Some(version) if version.is_saved => self.saved.insert(key.address, version),
+                // A mark is lost only with its record.
+                Some(_) => {}
+                None => drop(self.saved.remove(&key.address)),
+            }
+        }
         if let Kind::Note(id) = key.kind
             && let Some(mut ids) = self.inboxes.remove(&key.address)
         {
@@ -121,9 +138,40 @@ impl Memo {
 
     pub fn age(&mut self) {
         self.spends.age();
+        self.saved.age();
         self.others.age();
         self.held.age();
         self.chunks.age();
         self.inboxes.age();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+    use thistle_money::TxId;
+    use thistle_protocol::replication::Detail;
+
+    use super::*;
+
+    #[test]
+    fn a_saved_spend_is_remembered_for_long_and_so_are_its_burn_and_its_removal() {
+        let key = |number: usize| Key {
+            address: Address(hash("key", &(number as u64))),
+            kind: Kind::Spend,
+        };
+        let (tx, detail) = (TxId(Hash::default()), Detail::Signature);
+        let saved =
+            SpendVersion { tx, detail, has_witness: false, is_saved: true, is_burnt: false };
+        let burnt = Version::Spend(SpendVersion { is_burnt: true, ..saved });
+        let mut memo = Memo::new();
+        let mut after = |version| {
+            memo.change(key(0), version);
+            (1..=2 * VERSIONS).for_each(|number| memo.set_version(key(number), None));
+            memo.version(&key(0))
+        };
+        assert_eq!(after(Some(Version::Spend(saved))), Some(Some(Version::Spend(saved))));
+        assert_eq!(after(Some(burnt)), Some(Some(burnt)));
+        assert_eq!(after(None), None);
     }
 }
