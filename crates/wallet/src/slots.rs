@@ -40,7 +40,15 @@ pub(crate) enum Verdict {
 impl Wallet {
     /// Prepares the slot, after finishing or outliving whatever was left in it.
     pub(crate) async fn open_slot(&self, owner: &SecretKey) -> Result<Found, WalletError> {
-        let mut generation = 0;
+        self.open_slot_from(owner, 0).await
+    }
+
+    /// All generations before this one must be known to be dead.
+    async fn open_slot_from(
+        &self,
+        owner: &SecretKey,
+        mut generation: u32,
+    ) -> Result<Found, WalletError> {
         loop {
             let prepare = async |client: Client| Ok(client.prepare(owner, generation).await?);
             let decision = match self.persist(prepare).await? {
@@ -221,13 +229,17 @@ impl Wallet {
         fence: bool,
     ) -> Result<Option<Opening>, WalletError> {
         let owner = self.0.keys.spending()?.secret(coin);
+        let mut first_open = 0;
         if fence && let Found::Free(Opening { generation, ballot }) = self.open_slot(&owner).await?
         {
             let void = self.0.keys.seal(&owner.public(), &SlotValue::Void);
-            self.decide(&owner, generation, Some(ballot), &void).await?;
+            let decision = self.decide(&owner, generation, Some(ballot), &void).await?;
+            if matches!(decision, Decision::Decided(value) if value == void) {
+                first_open = generation + 1;
+            }
         }
         // A read can miss a spend that few members hold. The slot then still tells the story.
-        self.persist(async |_| match self.open_slot(&owner).await? {
+        self.persist(async |_| match self.open_slot_from(&owner, first_open).await? {
             Found::Free(opening) => Ok(Some(opening)),
             Found::Used(_) => Ok(None),
             Found::Spent => self.follow(coin.input.key).await.map(|()| None),
