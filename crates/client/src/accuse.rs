@@ -1,11 +1,11 @@
 //! Catches a member that acknowledges two spends of one key, and has it evicted.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::Stage;
-use thistle_protocol::{Acknowledgement, Reply, Request};
+use thistle_protocol::{Acknowledgement, Recent, Reply, Request};
 
 use crate::Client;
 
@@ -15,23 +15,24 @@ const GENERATION_ACKNOWLEDGEMENTS: usize = 2048;
 const MAX_ACCUSED: usize = 16;
 
 /// The latest acknowledgements that reached a host, unverified.
-#[derive(Default)]
 pub(crate) struct Evidence {
-    young: HashMap<(Address, PublicKey), Acknowledgement>,
-    old: HashMap<(Address, PublicKey), Acknowledgement>,
+    seen: Recent<(Address, PublicKey), Acknowledgement>,
     accused: HashSet<(PublicKey, Stage)>,
+}
+
+impl Default for Evidence {
+    fn default() -> Self {
+        Self { seen: Recent::new(GENERATION_ACKNOWLEDGEMENTS), accused: HashSet::new() }
+    }
 }
 
 impl Evidence {
     /// Returns an earlier acknowledgement that `new` conflicts with.
     fn insert(&mut self, new: &Acknowledgement) -> Option<Acknowledgement> {
-        if self.young.len() == GENERATION_ACKNOWLEDGEMENTS {
-            std::mem::swap(&mut self.old, &mut self.young);
-            self.young.clear();
-        }
         let name = (new.statement.address, new.signer);
-        let earlier = self.young.insert(name, new.clone()).or_else(|| self.old.remove(&name))?;
-        earlier.conflicts_with(new).then_some(earlier)
+        let earlier = self.seen.remove(&name);
+        self.seen.insert(name, new.clone());
+        earlier.filter(|earlier| earlier.conflicts_with(new))
     }
 }
 

@@ -22,7 +22,6 @@ mod node;
 mod outbox;
 mod pacer;
 mod past_views;
-mod recent;
 mod records;
 mod replication;
 mod requests;

@@ -8,13 +8,12 @@ use thistle_money::{Address, Checked, SpendError};
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{Refusal, Reply, Request, Time, position_of};
+use thistle_protocol::{Recent, Refusal, Reply, Request, Time, position_of};
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
 use crate::outbox::Asker;
 use crate::pacer::Pacer;
-use crate::recent::Recent;
 use crate::shared::Shared;
 use crate::spends::Spends;
 use crate::{Result, draws, scan, slots};

@@ -11,6 +11,7 @@ pub mod limits;
 mod machine;
 mod message;
 mod network;
+mod recent;
 mod record;
 mod refusal;
 pub mod replication;
@@ -21,6 +22,7 @@ pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statem
 pub use machine::{Fatal, Machine, Time};
 pub use message::{DecodeError, Message, Notice, Reply, Request, Vote};
 pub use network::{Network, NetworkError, Rules};
+pub use recent::Recent;
 pub use record::{Held, Record, Scanned, SpendState};
 pub use refusal::Refusal;
 pub use subnet::Subnet;

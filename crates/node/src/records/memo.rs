@@ -5,10 +5,9 @@ use std::hash::{DefaultHasher, Hasher};
 
 use thistle_crypto::Hash;
 use thistle_money::Address;
+use thistle_protocol::Recent;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
-
-use crate::recent::Recent;
 
 /// Enough for the writes in flight and their parents, and small enough for a processor's cache.
 const VERSIONS: usize = 3584;

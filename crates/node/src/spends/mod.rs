@@ -18,8 +18,8 @@ use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Certificate, CertificateError, Held, Message, Record, Refusal, Reply, SpendState, Subnet, Time,
-    Vote, position_of,
+    Certificate, CertificateError, Held, Message, Recent, Record, Refusal, Reply, SpendState,
+    Subnet, Time, Vote, position_of,
 };
 use thistle_store::StoreError;
 
@@ -30,7 +30,6 @@ use self::kept::Kept;
 pub(crate) use self::parents::{ParentChecks, Purpose};
 use crate::Result;
 use crate::outbox::Asker;
-use crate::recent::Recent;
 use crate::shared::Shared;
 
 /// The most keys with a write in progress. Beyond it a new write is refused as busy.

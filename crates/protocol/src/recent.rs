@@ -5,21 +5,24 @@ use std::hash::Hash;
 use foldhash::HashMap;
 
 /// Remembers at least the last `capacity` insertions since it was last aged, and at most twice that.
-pub(crate) struct Recent<K, V> {
+pub struct Recent<K, V> {
     new: HashMap<K, V>,
     old: HashMap<K, V>,
     capacity: usize,
 }
 
 impl<K: Hash + Eq, V> Recent<K, V> {
+    /// An empty cache, which allocates nothing yet.
     pub fn new(capacity: usize) -> Self {
         Self { new: HashMap::default(), old: HashMap::default(), capacity }
     }
 
+    /// The value under `key`. Looking does not keep it longer.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.new.get(key).or_else(|| self.old.get(key))
     }
 
+    /// Remembers `value`, and may forget the older half.
     pub fn insert(&mut self, key: K, value: V) {
         self.make_room();
         self.new.insert(key, value);
@@ -39,6 +42,7 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         }
     }
 
+    /// Forgets `key`, and returns its newest value.
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let old = self.old.remove(key);
         self.new.remove(key).or(old)
