@@ -42,6 +42,13 @@ tap that fails on any second signature. The tap never fired. These did go wrong:
 4. Reading that fix showed one more. A liar that holds the only copy of a spend can end every Prepare by showing its
    signature, and deny it to every read. The wallet now asks the other members for the intent.
 
+## What the fence costs
+
+A restore of 10,000 received payments took about twice as long as settling them. After deciding `Void` in a coin's slot, it
+opened the slot from the first generation again, and so prepared and decided the same value a second time. It now goes
+straight to the next generation: 3.3 to 4.1 s against 5.0 to 5.9 s, in three alternating runs on 4 cores of a busy machine.
+What remains is a peek, two Prepares and an Accept for each coin, and the wallet's one thread is the limit.
+
 ## The one time that a wallet did sign twice
 
 It took the simulator, in one seed of a search of tens of thousands. One copy had prepared a coin, and another

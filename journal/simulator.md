@@ -94,8 +94,7 @@ are now held to safety. Liars deal honestly in a draw, and tell no lie that was 
 written down for them. Stores hold dozens of records, so paging and pacing of a repair hardly run. Wallets'
 clocks are true.
 
-A simulated fleet of 40,000 was not run. Each node holds the whole roster, in memory and on its virtual disk,
-and hears every fact, so both memory and time grow with the square of the fleet.
+Its fleets are small. [scale.md](scale.md) has the run of 40,000 nodes, which has no oracle.
 
 ## The first 100,000 seeds
 

@@ -102,13 +102,12 @@ anything. `sendmmsg` was never timed alone. The pause was expected to help most.
 idle core a node already waits milliseconds for its turn, and a longer turn merges few datagrams, since its
 messages are for 100 different peers. What is left is the number of datagrams, which the protocol sets.
 
-## Overload is not solved
+## Shedding datagrams did not solve overload
 
 Offered twice its best, `saturate --nodes 7 --offer 2` kept 39 to 51% of it in six runs, with no violation.
 The aim is 90%. In one profile the nodes spent about 30% of their time on votes and 17% on verifying fallback
-certificates. The likely cause, not yet tested: an acknowledgement frees a place in the client's window for
-that member, so the fastest members run far ahead of the fifth, and send reminders. Shedding datagrams cannot
-cure that, since it drops different spends at different members.
+certificates. Shedding drops different spends at different members, so the choice moved
+[into the node](overload.md).
 
 ## FastPay, for comparison
 
