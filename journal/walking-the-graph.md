@@ -29,7 +29,12 @@ that grows with history.
 
 A first run with 43,000 spends gave 27,000 a second and looked like enough; ten times the history gave 17,000. With
 211,000 spends the final version takes 7.0 to 8.4 s and 73 to 76 MB. The rate falls as the cache grows, because judging
-makes random look-ups in it, on one thread. We have not measured millions of spends.
+makes random look-ups in it, on one thread. On a quiet 8-core VM, 1.5 million spends took 57 s.
+
+The first audit of that size, under load, ended with "too few of the nodes answered", though all were well. I suspected the
+nodes' budget for scans. The fault was the auditor's. The client's clock stands still while a task runs, and judging ran on the
+cache for over 15 s without a break, so the read of a late parent had timed out before it was sent. Judging now rests
+every 1,024 steps. A plain yield would not do: the next 255 walks would overtake the resting one and repeat its ancestors.
 
 ## Deep walks
 
