@@ -38,8 +38,11 @@ use crate::{Action, Setup, Standing, Wait, sightings};
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
 /// Long enough for facts that are on their way to arrive by themselves.
 const CATCH_UP_AFTER: Duration = Duration::from_millis(300);
-/// However long a burst of facts lasts, whole rosters are compared this often.
-const MOST_TICKS_UNCOMPARED: u32 = 12;
+/// However long a burst of facts lasts, whole rosters are still compared at one tick in this many.
+const BURST_COMPARES_ONE_IN: u32 = 16;
+/// A node that keeps finding facts is outside their trees. After this many catch-ups it leaves that to
+/// its ticks, each of which gives one back.
+const MOST_CATCH_UPS: u32 = 4;
 /// Each departure puts a node's own return off by a share of this, which is the node's own.
 const STAGGER_PER_DEPARTURE: Duration = Duration::from_millis(50);
 /// A shorter delay is not worth keeping, and there is no longer one.
@@ -77,7 +80,7 @@ pub struct Membership {
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
     catch_up: Option<Time>,
-    compared_all_at: Time,
+    catch_ups: u32,
     /// Nodes that were lost together spread their returns out.
     return_at: Time,
     /// Something has happened that [`Self::settle`] must look at.
@@ -139,7 +142,7 @@ impl Membership {
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
             catch_up: None,
-            compared_all_at: now,
+            catch_ups: 0,
             return_at: now,
             is_unsettled: true,
             saved_tickets: Vec::new(),
@@ -321,7 +324,10 @@ impl Membership {
             if let Some(own) = self.context.seat() {
                 self.compare_near(own.position);
             }
-            self.compare_with_anyone();
+            if self.catch_ups < MOST_CATCH_UPS {
+                self.catch_ups += 1;
+                self.compare_with_anyone();
+            }
         }
         if now >= self.next_tick {
             self.next_tick = now + self.context.tick;
@@ -332,6 +338,7 @@ impl Membership {
     }
 
     fn tick(&mut self, store: &mut dyn Store) {
+        self.catch_ups = self.catch_ups.saturating_sub(1);
         self.votes.tick(self.context.now);
         self.petitions.tick(&self.context);
         self.spread.bulletins.tick(&mut self.context);
@@ -357,13 +364,9 @@ impl Membership {
     /// In a burst, a comparison of whole rosters would fetch at great cost what is on its way.
     fn may_compare_all(&mut self) -> bool {
         let now = self.context.now;
-        let may = !(self.spread.bulletins.is_burst(now) || self.inquiries.are_weary(now))
+        !(self.spread.bulletins.is_burst(now) || self.inquiries.are_weary(now))
             || self.standing == Standing::Starting
-            || now >= self.compared_all_at + self.context.tick * MOST_TICKS_UNCOMPARED;
-        if may {
-            self.compared_all_at = now;
-        }
-        may
+            || self.context.random.random_ratio(1, BURST_COMPARES_ONE_IN)
     }
 
     fn compare_near(&mut self, position: Position) {

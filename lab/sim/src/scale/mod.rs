@@ -31,6 +31,8 @@ use incidents::Incident;
 use town::{Order, Town};
 
 const GRANT: Amount = Amount(1_000_000 * Amount::TOKEN.0);
+/// One way.
+const DELAY: Duration = Duration::from_millis(40);
 /// 6,000 payments a second on 40,000 nodes.
 const PEAK_PAYMENTS_PER_NODE_S: f64 = 0.15;
 /// So a wallet is as busy at one size as at another.
@@ -125,8 +127,7 @@ impl Run {
         };
         let grants = seeds.iter().zip(purses..).map(grant);
         let outputs = Purse::outputs(purses).into_iter().chain(grants).collect();
-        let (delay, jitter) = (Duration::from_millis(40), Duration::from_millis(4));
-        let links = Links { delay, jitter, ..Links::default() };
+        let links = Links { delay: DELAY, jitter: DELAY / 10, ..Links::default() };
         let plan = Plan { seed, nodes: nodes as usize, outputs, links, ..Plan::default() };
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let towns = thistle_world::districts(plan.nodes);

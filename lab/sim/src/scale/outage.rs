@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use thistle_world::Links;
 
 use super::town::Order;
-use super::{Run, Waits, link, verdict};
+use super::{DELAY, Run, Waits, link, verdict};
 
 /// Long enough for every wallet to go online.
 const WARM_UP: Duration = Duration::from_secs(40);
@@ -84,6 +85,8 @@ pub fn run(args: Args) -> Result<Report> {
     let lost_at = start + BEFORE;
     run.order_payments((PAYMENTS_PER_NODE_S * nodes * length.as_secs_f64()) as u32, length);
     run.country.each(move |world, town| {
+        // Jitter would part the messages of one datagram, and so their answers.
+        world.set_links(Links { delay: DELAY, jitter: Duration::ZERO, ..Links::default() });
         town.link = link::narrow(world, town.client);
         let mut victims = world.nodes();
         victims.retain(|id| !world.network().seeds.contains(&world.peer(*id)));
