@@ -31,6 +31,7 @@ mod slots;
 mod spends;
 mod standbys;
 mod status;
+mod strain;
 mod toll;
 
 pub use config::{Config, Setup};

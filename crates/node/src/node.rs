@@ -86,6 +86,7 @@ impl Node {
             outbox: Outbox::new(secret.public()),
             pacer: Pacer::new(config.repair_entries_per_s),
             hauled_cells: Vec::new(),
+            strain: Default::default(),
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,

@@ -14,6 +14,7 @@ use thistle_protocol::{Network, Refusal, Reply, Time, position_of};
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
+use crate::strain::Strain;
 use crate::{Config, Counters};
 
 pub(crate) struct Shared {
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub pacer: Pacer,
     /// Where a long copy is under way, so that no seal is to be expected soon.
     pub hauled_cells: Vec<Cell>,
+    pub strain: Strain,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     /// When this turn began.

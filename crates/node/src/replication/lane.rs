@@ -95,6 +95,11 @@ impl Lane {
         }
     }
 
+    /// How often the poll that is under way has been sent.
+    pub fn polls_sent(&self) -> Option<u32> {
+        matches!(self.step, Step::Asking { query: Query::Tail { .. }, .. }).then_some(self.tries)
+    }
+
     pub fn is_reconsidering(&self) -> bool {
         matches!(self.task, Task::Reconsider)
     }

@@ -231,6 +231,9 @@ impl Link {
             (self.coverage, self.settled) = (Coverage::default(), None);
             return self.waiting.clear();
         }
+        if let Some(sends) = lane.polls_sent() {
+            shared.strain.answered(shared.now, sends);
+        }
         let progress = lane.hear(shared, answer);
         self.hear_drops(drops);
         let Some(Progress::Restart(cursor)) = progress else { return };

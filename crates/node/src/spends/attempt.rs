@@ -27,6 +27,8 @@ pub(super) const POSTPONED_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a parent check can take, so that every member that is up has answered by then.
 const FORWARD_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_REMINDER_PAUSE: Duration = Duration::from_secs(2);
+/// On a full link the others' votes are in its queue, or their checks are.
+const STRAINED_REMINDER_PAUSE: Duration = Duration::from_secs(8);
 /// Many writes in progress mean members that are behind, not votes that were lost. Each lengthens
 /// the pause by this much, so that reminders cannot crowd out the work that they wait for.
 const REMINDER_PAUSE_PER_WRITE: Duration = Duration::from_micros(500);
@@ -232,8 +234,11 @@ impl Attempt {
         if let Some(pause) = pause {
             // In a new group the others may have saved it already, and will not vote unasked.
             self.send_vote(shared, address, group, self.voted_in().is_some());
-            let remind_at =
-                shared.now + pause.max(REMINDER_PAUSE_PER_WRITE * shared.writes_in_flight as u32);
+            let least = match shared.strain.is_strained(shared.now) {
+                true => STRAINED_REMINDER_PAUSE,
+                false => REMINDER_PAUSE_PER_WRITE * shared.writes_in_flight as u32,
+            };
+            let remind_at = shared.now + pause.max(least);
             self.step = Step::Voted { group: group.id(), remind_at, pause };
             votes.retain(|(voter, ..)| *voter != shared.key);
             votes.reserve_exact(group.members().len().saturating_sub(votes.len()));

@@ -225,6 +225,9 @@ impl Spends {
                 votes.push((from.key, tx, group));
             }
             has_majority = votes.len() >= quorum.majority();
+            if is_member {
+                self.parents.promote(address);
+            }
         }
         if is_reminder && let Some(group) = sealed.filter(|_| is_member) {
             let has_voted = |version: &SpendVersion| {

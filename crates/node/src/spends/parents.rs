@@ -95,6 +95,11 @@ impl ParentChecks {
         self.repeats.push(purpose, parents.map(subject).collect());
     }
 
+    /// Takes another member's vote at `address`.
+    pub fn promote(&mut self, address: Address) {
+        self.repeats.promote(address);
+    }
+
     fn begin(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
         let mut unread = 0;
         for subject in subjects {
@@ -122,6 +127,7 @@ impl ParentChecks {
 
     pub fn advance(&mut self, shared: &mut Shared) {
         let now = shared.now;
+        self.repeats.is_strained = shared.strain.is_strained(now);
         while let Some((purpose, subjects)) = self.repeats.pop() {
             self.begin(purpose, subjects.into_iter());
         }

@@ -7,18 +7,24 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 
+use thistle_money::Address;
+
 use super::Purpose;
 use super::read::Subject;
 
 const LEAST_WINDOW: usize = 2;
-/// All that wait get a turn within so many checks' time, which leaves half the promised minute for a burn.
+/// Unless the link is full, all that wait get a turn within so many checks' time. That leaves half the
+/// promised minute for a burn, however many checks are slow because their groups are stalled.
 const MOST_ROUNDS: usize = 10;
 
 #[derive(Default)]
 pub(super) struct Repeats {
     waiting: VecDeque<(Purpose, Vec<Subject>)>,
     running: HashSet<Purpose>,
+    /// How many at the front of those that wait have been moved there.
+    promoted: usize,
     window: usize,
+    pub is_strained: bool,
 }
 
 impl Repeats {
@@ -26,9 +32,24 @@ impl Repeats {
         self.waiting.push_back((purpose, subjects));
     }
 
+    /// Another member has voted at `address`. On a full link the members' queues drift apart, and it
+    /// would remind the others until its write expired.
+    pub fn promote(&mut self, address: Address) {
+        if !self.is_strained {
+            return;
+        }
+        let is_here = |(purpose, _): &(Purpose, _)| matches!(purpose, Purpose::Write { address: at, .. } if *at == address);
+        let index = self.waiting.range(self.promoted..).position(is_here);
+        if let Some(check) = index.and_then(|index| self.waiting.remove(self.promoted + index)) {
+            self.waiting.insert(self.promoted, check);
+            self.promoted += 1;
+        }
+    }
+
     fn room(&self) -> usize {
         let all = self.waiting.len() + self.running.len();
-        self.window.max(LEAST_WINDOW).max(all.div_ceil(MOST_ROUNDS))
+        let share = if self.is_strained { 0 } else { all.div_ceil(MOST_ROUNDS) };
+        self.window.max(LEAST_WINDOW).max(share)
     }
 
     pub fn is_ready(&self) -> bool {
@@ -38,6 +59,7 @@ impl Repeats {
     pub fn pop(&mut self) -> Option<(Purpose, Vec<Subject>)> {
         let next = self.is_ready().then(|| self.waiting.pop_front())??;
         self.running.insert(next.0);
+        self.promoted = self.promoted.saturating_sub(1);
         Some(next)
     }
 
@@ -50,7 +72,11 @@ impl Repeats {
     pub fn end(&mut self, purpose: &Purpose, was_quick: bool) {
         let room = self.room();
         if self.running.remove(purpose) {
-            self.window = if was_quick { (room + 1).min(self.waiting.len()) } else { room / 2 };
+            self.window = if was_quick {
+                (room + usize::from(!self.is_strained)).min(self.waiting.len())
+            } else {
+                room / 2
+            };
         }
     }
 }

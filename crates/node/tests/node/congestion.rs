@@ -9,22 +9,31 @@ use thistle_world::{Id, Plan, Purse, Verdict, World};
 use crate::{Scene, record};
 
 const NODES: usize = 28;
-/// Each node then waits with about 55.
-const WRITES: u32 = 220;
 /// A hundred messages a second for each node, about what the machines of the full-size run carried.
 const MESSAGE_TIME: Duration = Duration::from_micros(10_000 / NODES as u64);
 const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 
 #[test]
 fn writes_that_pile_up_in_an_outage_do_not_keep_a_narrow_link_full() {
-    let outputs = Purse::outputs(WRITES);
+    drain(220, Duration::from_secs(60));
+}
+
+/// Saving these takes the link 100 s at best.
+#[test]
+fn nor_does_the_pile_of_a_long_outage() {
+    drain(2000, Duration::from_secs(600));
+}
+
+/// Each node waits with a quarter of the `writes`.
+fn drain(writes: u32, limit: Duration) {
+    let outputs = Purse::outputs(writes);
     let mut scene = Scene::of(Plan { nodes: NODES, outputs, ..Plan::default() });
     let child = |index| {
-        let (parent, coin) = scene.world.purse(index).pay(1000 + u64::from(index));
+        let (parent, coin) = scene.world.purse(index).pay(u64::from(writes.max(1000) + index));
         scene.write(&parent).unwrap();
         coin.pay(10_000 + u64::from(index)).0
     };
-    let children = Vec::from_iter((0..WRITES).map(child));
+    let children = Vec::from_iter((0..writes).map(child));
     let nodes = scene.world.nodes();
     let outage = scene.world.filter({
         let nodes = nodes.clone();
@@ -51,7 +60,7 @@ fn writes_that_pile_up_in_an_outage_do_not_keep_a_narrow_link_full() {
         let is_idle = |node: &Id| world.node(*node).unwrap().status().writes_in_flight == 0;
         nodes.iter().all(is_idle)
     };
-    assert!(scene.world.run_until(Duration::from_secs(60), are_idle));
+    assert!(scene.world.run_until(limit, are_idle));
     for address in children.iter().map(Spend::address) {
         let is_saved = |node: &&Id| {
             record(&scene.world, **node, address)

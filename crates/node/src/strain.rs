@@ -1,0 +1,38 @@
+//! Notices that this node's link is full.
+//!
+//! It goes by the polls of neighbours' logs, which never stop and which nobody holds. Only those that
+//! are answered in the end count, so dead neighbours and partitions do not look like overload.
+
+use std::time::Duration;
+
+use thistle_protocol::Time;
+
+/// An answer is late if its question was sent this often: after two losses, or most of a second.
+const LATE_SENDS: u32 = 3;
+/// A late answer adds this to the score, and a prompt one takes 1 off. So over a third must be late,
+/// which `f` slow neighbours of `3f` cannot bring about.
+const LATE_SCORE: u32 = 2;
+const STRAINED_SCORE: u32 = 12;
+const MEMORY: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Strain {
+    score: u32,
+    until: Time,
+}
+
+impl Strain {
+    pub fn answered(&mut self, now: Time, sends: u32) {
+        if sends < LATE_SENDS {
+            self.score = self.score.saturating_sub(1);
+        } else if self.score + LATE_SCORE < STRAINED_SCORE {
+            self.score += LATE_SCORE;
+        } else {
+            self.until = now + MEMORY;
+        }
+    }
+
+    pub fn is_strained(&self, now: Time) -> bool {
+        now < self.until
+    }
+}
