@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
+use thistle_membership::Departed;
 use thistle_overlay::{Peer, Seat};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace};
 use thistle_protocol::{Network, Rules};
@@ -134,6 +135,18 @@ impl NodeDirectory {
     /// The store's directory.
     pub fn store_path(&self) -> PathBuf {
         self.path.join(STORE_FOLDER)
+    }
+
+    /// The directory of its old left facts. It lies inside the store's, so the two share one fate.
+    pub fn departed_path(&self) -> PathBuf {
+        self.store_path().join("departed")
+    }
+
+    /// Its old left facts. Their directory is made when there first are any.
+    pub fn departed(&self) -> Result<Departed, DaemonError> {
+        let path = self.departed_path();
+        let exists = files::exists(&path)?;
+        Ok(Departed::new(exists, move || Ok(Box::new(DiskStore::open_small(&path)?)))?)
     }
 
     /// Whether the node has founded or joined a network.

@@ -122,6 +122,7 @@ fn serve<H: Hooks>(
     };
     let mut upkeep = Upkeep::new(directory);
     setup.config.membership.contacts = upkeep.contacts().to_vec();
+    setup.config.membership.departed = Some(directory.departed()?);
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, Box::new(store), driver.now())?;
     let mut machine = hooks.wrap(node, &mut driver);

@@ -324,8 +324,5 @@ pub fn group_in(view: &View, roster: &Roster, position: Position) -> Group {
 /// Whether the roster has every fact in `view`. A view from a peer is used only then, so a liar
 /// cannot invent members, nor cells too fine to work through.
 fn is_within(view: &View, roster: &Roster) -> bool {
-    let is_known = |(position, stage): &(Position, Stage)| {
-        roster.at(*position).is_some_and(|seat| seat.stage >= *stage)
-    };
-    view.stages().iter().all(is_known)
+    roster.includes(view)
 }

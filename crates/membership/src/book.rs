@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
@@ -10,10 +11,15 @@ use thistle_store::{Store, StoreError, StoreExt};
 use crate::changes::Changes;
 use crate::chronicle::{Chronicle, neighbourhood};
 use crate::fact::{Certificate, Fact};
-use crate::tables;
+use crate::{Departed, tables};
 
 /// Sums are kept for every prefix of this depth. Deeper ones are small enough to hash on demand.
 const SUM_DEPTH: u8 = 8;
+/// Idle seats go to the disk once the surplus is this share of those that stay in memory. That is
+/// 64 seats, and one sync in three minutes at full scale.
+const SURPLUS_DIVISOR: usize = 64;
+/// The most facts that go to the disk in one sync.
+const MAX_SHELVED_AT_ONCE: usize = 4096;
 
 #[derive(Clone)]
 pub struct Book {
@@ -22,8 +28,12 @@ pub struct Book {
     moves: BTreeMap<Position, u32>,
     /// For seats that the roster reaches at another address than their fact gives: the fact's.
     agreed_addresses: BTreeMap<Position, SocketAddr>,
+    /// Of all facts, in memory or not.
     sums: Vec<u128>,
     changes: Changes,
+    departed: Option<Departed>,
+    /// The summands of those of its facts whose seats are in memory as well, and so do not count.
+    shadowed: BTreeMap<Position, u128>,
     /// The node whose neighbourhood the chronicle is about.
     owner: Option<PublicKey>,
     chronicle: Chronicle,
@@ -40,6 +50,14 @@ fn bucket(position: Position) -> usize {
 /// Writes `fact` where [`Book::load`] finds it.
 pub fn save_fact(store: &mut dyn Store, fact: &Fact) {
     store.save(tables::FACTS, &fact.position().0.to_be_bytes(), fact);
+}
+
+/// Notes in `store` that it is no longer whole without all that `departed` now has.
+pub fn rely_on(store: &mut dyn Store, departed: &Departed) {
+    match departed.tally().syncs {
+        0 => {}
+        syncs => store.save(tables::DEPARTED_SYNCS, &[], &syncs),
+    }
 }
 
 impl Book {
@@ -61,6 +79,8 @@ impl Book {
             agreed_addresses: BTreeMap::new(),
             sums,
             changes: Changes::default(),
+            departed: None,
+            shadowed: BTreeMap::new(),
             owner: None,
             chronicle: Chronicle::default(),
             adopted: Vec::new(),
@@ -76,6 +96,83 @@ impl Book {
     pub fn resume(mut self, store: &dyn Store, owner: PublicKey) -> Result<Self, StoreError> {
         (self.owner, self.chronicle) = (Some(owner), Chronicle::load(store)?);
         Ok(self)
+    }
+
+    /// Takes up the facts that have been moved out of `store`. An empty book takes none: they can
+    /// only be part of a first roster.
+    pub fn extend_with(
+        mut self,
+        store: &dyn Store,
+        departed: Option<&Departed>,
+    ) -> Result<Self, StoreError> {
+        let tally = departed.map(Departed::tally).unwrap_or_default();
+        departed.map_or(Ok(()), Departed::check)?;
+        if store.load(tables::DEPARTED_SYNCS, &[])?.is_some_and(|syncs: u64| syncs > tally.syncs) {
+            return Err(StoreError::Damaged(
+                "its old left facts are missing or out of date".into(),
+            ));
+        }
+        let Some(departed) = departed.filter(|_| !self.roster.live().is_empty()) else {
+            return Ok(self);
+        };
+        for (sum, index) in self.sums.iter_mut().zip(0..) {
+            let prefix = Prefix::of(Position(index << (64 - SUM_DEPTH)), SUM_DEPTH);
+            *sum = sum.wrapping_add(departed.sum(prefix));
+        }
+        let resident = self.roster.resident_under(Prefix::ROOT);
+        for old in resident.filter_map(|seat| departed.fact_at(seat.position)) {
+            let sum = &mut self.sums[bucket(old.position())];
+            *sum = sum.wrapping_sub(old.summand());
+            self.shadowed.insert(old.position(), old.summand());
+        }
+        departed.check()?;
+        self.roster.extend_with(Arc::new(departed.clone()));
+        self.departed = Some(departed.clone());
+        Ok(self)
+    }
+
+    /// Moves surplus idle seats out of memory and `store`. No answer of the book changes.
+    pub fn shelve(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        let Some(departed) = self.departed.clone() else { return Ok(()) };
+        let kept = departed.resident_seats();
+        if self.roster.idle_count() <= kept + kept / SURPLUS_DIVISOR {
+            return Ok(());
+        }
+        let mut seats = self.roster.idle_beyond(kept);
+        seats.retain(|seat| !self.agreed_addresses.contains_key(&seat.position));
+        for seats in seats.chunks(MAX_SHELVED_AT_ONCE) {
+            departed.put(&seats.iter().map(|seat| self.fact(seat)).collect::<Vec<_>>())?;
+        }
+        self.save(store);
+        let positions: Vec<_> = seats.iter().map(|seat| seat.position).collect();
+        for position in &positions {
+            store.delete(tables::FACTS, &position.0.to_be_bytes());
+            self.moves.remove(position);
+            self.shadowed.remove(position);
+        }
+        self.roster.shelve(&positions);
+        rely_on(store, &departed);
+        Ok(())
+    }
+
+    /// Brings a seat back into memory, where alone it can change.
+    fn unshelve(&mut self, fact: Fact) {
+        if self.roster.resident_at(fact.position()).is_none() {
+            self.roster.unshelve(fact.seat);
+            self.moves.extend((fact.moves > 0).then_some((fact.position(), fact.moves)));
+            self.shadowed.insert(fact.position(), fact.summand());
+        }
+    }
+
+    /// Frees what lookups have read from the disk.
+    pub fn end_loans(&mut self) {
+        self.roster.end_loans();
+    }
+
+    /// About how many facts there are.
+    pub fn count(&self) -> usize {
+        let shelved = self.departed.as_ref().map_or(0, |departed| departed.tally().seats);
+        self.roster.live().len() + self.roster.idle_count() + shelved as usize
     }
 
     pub fn chronicle(&self) -> &Chronicle {
@@ -109,11 +206,13 @@ impl Book {
     }
 
     pub fn get(&self, key: &PublicKey) -> Option<Fact> {
-        self.roster.get(key).map(|seat| self.fact(seat))
+        let resident = self.roster.get_resident(key).map(|seat| self.fact(seat));
+        resident.or_else(|| self.departed.as_ref()?.fact_of(key))
     }
 
     pub fn at(&self, position: Position) -> Option<Fact> {
-        self.roster.at(position).map(|seat| self.fact(seat))
+        let resident = self.roster.resident_at(position).map(|seat| self.fact(seat));
+        resident.or_else(|| self.departed.as_ref()?.fact_at(position))
     }
 
     pub fn holds(&self, fact: &Fact) -> bool {
@@ -124,7 +223,7 @@ impl Book {
     pub fn lacks(&self, fact: &Fact) -> bool {
         match self.at(fact.position()) {
             Some(held) => fact.supersedes(&held),
-            None => self.roster.get(&fact.seat.key).is_none(),
+            None => self.get(&fact.seat.key).is_none(),
         }
     }
 
@@ -136,6 +235,7 @@ impl Book {
         }
         let position = fact.position();
         let (before, is_near) = (self.at(position), self.is_near(position));
+        before.into_iter().for_each(|held| self.unshelve(held));
         self.roster.merge(fact.seat);
         if before.is_none_or(|old| (old.seat.address, old.moves) != (fact.seat.address, fact.moves))
         {
@@ -162,6 +262,7 @@ impl Book {
     /// Reaches a seat at another address, without changing its fact. Returns whether that is news.
     pub fn reroute(&mut self, peer: Peer) -> bool {
         let Some(fact) = self.get(&peer.key) else { return false };
+        self.unshelve(fact);
         self.agreed_addresses.insert(fact.position(), fact.seat.address);
         if peer.address == fact.seat.address {
             self.agreed_addresses.remove(&fact.position());
@@ -189,8 +290,15 @@ impl Book {
         self.chronicle.save(store);
     }
 
+    fn resident_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
+        self.roster.resident_under(prefix).map(|seat| self.fact(seat))
+    }
+
+    /// The live ones come first.
     pub fn facts_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
-        self.roster.seats_under(prefix).map(|seat| self.fact(seat))
+        let shelved = self.departed.iter().flat_map(move |departed| departed.facts_under(prefix));
+        let shelved = shelved.filter(|fact| !self.shadowed.contains_key(&fact.position()));
+        self.resident_under(prefix).chain(shelved)
     }
 
     /// The facts under `prefix` that are newer than its sum `past`, if they are few and recent.
@@ -205,7 +313,10 @@ impl Book {
             let buckets = &self.sums[bucket(prefix.first())..=bucket(prefix.last())];
             buckets.iter().copied().fold(0, u128::wrapping_add)
         } else {
-            self.facts_under(prefix).map(|fact| fact.summand()).fold(0, u128::wrapping_add)
+            let shelved = self.departed.as_ref().map_or(0, |departed| departed.sum(prefix));
+            let shadowed = self.shadowed.range(prefix.first()..=prefix.last());
+            let shelved = shadowed.map(|(_, summand)| *summand).fold(shelved, u128::wrapping_sub);
+            self.resident_under(prefix).map(|fact| fact.summand()).fold(shelved, u128::wrapping_add)
         }
     }
 }

@@ -15,7 +15,9 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::Time;
+use thistle_store::StoreError;
 
+use crate::Departed;
 use crate::book::Book;
 use crate::context::{Context, Retry};
 use crate::fact::Fact;
@@ -39,7 +41,7 @@ pub fn page_digest(span: Span, facts: &[Fact]) -> Hash {
 pub fn page(book: &Book, id: u64, span: Span, with_facts: bool) -> Message {
     let mut facts = Vec::new();
     // Strides that hold about a page each, so that the cost follows the page and not the roster.
-    let depth = (book.roster().live().len() / PAGE_FACTS).max(1).ilog2() as u8;
+    let depth = (book.count() / PAGE_FACTS).max(1).ilog2() as u8;
     let mut next = Some(span.first);
     while let Some(from) = next.filter(|from| *from <= span.last && facts.len() < PAGE_FACTS) {
         let stride = Prefix::of(from, depth);
@@ -97,7 +99,9 @@ impl Lane {
 
 pub struct Bootstrap {
     lanes: Vec<Lane>,
-    facts: Vec<Fact>,
+    live: Vec<Fact>,
+    /// Those that have not gone to the disk yet.
+    idle: Vec<Fact>,
     /// The pages that helpers have sent, less those that they failed to. Each failure costs a wait.
     credit: i32,
 }
@@ -112,7 +116,8 @@ enum Source {
 
 impl Bootstrap {
     pub fn start(context: &mut Context) -> Self {
-        let mut bootstrap = Self { lanes: Vec::new(), facts: Vec::new(), credit: FIRST_CREDIT };
+        let mut bootstrap =
+            Self { lanes: Vec::new(), live: Vec::new(), idle: Vec::new(), credit: FIRST_CREDIT };
         bootstrap.open(
             context,
             Span { first: Position(0), last: Position(u64::MAX) },
@@ -143,7 +148,8 @@ impl Bootstrap {
         self.lanes.push(lane);
     }
 
-    /// Takes a [`Message::Page`], and returns the whole roster once it is complete.
+    /// Takes a [`Message::Page`], and once the roster is complete, returns all of it that
+    /// [`Self::shelve`] has not taken.
     pub fn receive(
         &mut self,
         context: &mut Context,
@@ -181,8 +187,18 @@ impl Bootstrap {
             let source = helper.map_or(Source::Contact(provider), Source::Helper);
             self.go_on(context, Span { first, ..lane.span }, source, &facts);
         }
-        self.facts.extend(facts);
-        self.lanes.is_empty().then(|| std::mem::take(&mut self.facts))
+        for fact in facts {
+            if fact.seat.stage.is_live() { &mut self.live } else { &mut self.idle }.push(fact);
+        }
+        self.lanes.is_empty().then(|| self.live.drain(..).chain(self.idle.drain(..)).collect())
+    }
+
+    /// Moves the idle seats so far to the disk, if they are more than a node keeps in memory.
+    pub fn shelve(&mut self, departed: &Departed) -> Result<(), StoreError> {
+        if self.idle.len() > departed.resident_seats() {
+            departed.put(&std::mem::take(&mut self.idle))?;
+        }
+        Ok(())
     }
 
     /// Fetches `span`, which follows the `page` that `source` has sent.

@@ -10,7 +10,7 @@ use thistle_overlay::{Peer, Position, Stage};
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
 
-use crate::Commons;
+use crate::{Commons, Departed};
 
 /// What an operator may choose.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,13 +21,21 @@ pub struct Config {
     /// Nodes that are trusted as one group, like the network's seeds and beside them. A node with
     /// an empty disk needs them once the seeds have gone. See [`crate::Membership::neighbours`].
     pub contacts: Vec<Peer>,
+    /// Where old left facts go. Without it they all stay in memory. It belongs to the store: the two
+    /// must be kept, copied and wiped together.
+    pub departed: Option<Departed>,
     /// Only a simulator sets this.
     pub commons: Commons,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(45), contacts: Vec::new(), commons: Commons::default() }
+        Self {
+            grace: Duration::from_secs(45),
+            contacts: Vec::new(),
+            departed: None,
+            commons: Commons::default(),
+        }
     }
 }
 

@@ -15,6 +15,7 @@ mod changes;
 mod chronicle;
 mod commons;
 mod context;
+mod departed;
 mod equivocation;
 mod fact;
 mod gossip;
@@ -37,6 +38,7 @@ mod votes;
 mod watch;
 
 pub use commons::Commons;
+pub use departed::Departed;
 pub use interface::{Action, Config, Setup, Standing, Wait};
 pub use membership::{Membership, found};
 

@@ -7,7 +7,7 @@ use thistle_store::{Store, StoreError, Table, decode};
 
 /// This node's own [`crate::life::Record`], under the empty key.
 pub const LIFE: Table = Table(32);
-/// Each seat's fact, by position.
+/// Each seat's fact, by position, unless the [`crate::Departed`] have taken it.
 pub const FACTS: Table = Table(33);
 /// The facts that this node has vouched for and not yet adopted, by digest.
 pub const VOUCHES: Table = Table(34);
@@ -15,6 +15,8 @@ pub const VOUCHES: Table = Table(34);
 pub const STAMPS: Table = Table(35);
 /// The entries of the [`crate::chronicle`], in a ring.
 pub const CHRONICLE: Table = Table(36);
+/// How many syncs of the [`crate::Departed`] this store relies on, under the empty key.
+pub const DEPARTED_SYNCS: Table = Table(37);
 
 /// Gives `visit` every value in `table`, in order of key.
 pub fn for_each<T: BorshDeserialize>(

@@ -179,7 +179,8 @@ impl Node {
         if self.failure.is_none() {
             self.shared.now = self.shared.now.max(now);
             self.shared.records.mark_log(self.shared.now);
-            self.failure = step(self).err();
+            let check = |node: &Self| node.shared.membership.check();
+            self.failure = check(self).and_then(|()| step(self)).and_then(|()| check(self)).err();
         }
     }
 

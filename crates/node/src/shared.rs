@@ -45,9 +45,10 @@ impl Shared {
         self.membership.roster()
     }
 
-    /// Whether the roster has this key at this address.
+    /// Whether the roster has this key at this address. It is asked about every datagram, so a seat
+    /// that has long been idle counts as a stranger until it returns.
     pub fn is_node(&self, peer: &Peer) -> bool {
-        self.roster().get(&peer.key).is_some_and(|seat| seat.address == peer.address)
+        self.roster().get_resident(&peer.key).is_some_and(|seat| seat.address == peer.address)
     }
 
     pub fn request_id(&mut self) -> u64 {

@@ -1,19 +1,22 @@
 //! Every seat that a node knows of.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use thistle_crypto::PublicKey;
 
 use crate::seats::{Seats, Share, place, under};
-use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Stage, View, Zone};
+use crate::shelf::Annex;
+use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Shelf, Stage, View, Zone};
 
 /// How many changes a roster remembers, in order to know past groups. At 40,000 nodes and 3% churn
 /// an hour this is over an hour and a half.
 const REMEMBERED_CHANGES: usize = 4096;
 /// The most groups that are known at one position.
 const MAX_KNOWN_GROUPS: usize = 64;
+/// How many seats of a view are read from the shelf at once. It costs about three single reads.
+const SHELF_RUN: usize = 32;
 
 /// A set of facts, merged by taking each seat's larger stage. It believes what it is given.
 #[derive(Clone, Debug)]
@@ -21,6 +24,7 @@ pub struct Roster {
     quorum: Quorum,
     seats: Arc<Seats>,
     share: Option<Share>,
+    annex: Option<Annex>,
     /// Oldest first: a seat's position, and its stage before a change.
     changes: VecDeque<(Position, Stage)>,
     version: u64,
@@ -35,6 +39,7 @@ impl Roster {
             quorum,
             seats,
             share: None,
+            annex: None,
             changes: VecDeque::new(),
             version: 0,
             last_changed: Position(0),
@@ -45,6 +50,45 @@ impl Roster {
     /// about them changes.
     pub fn share(&mut self, pool: RosterPool) {
         self.share = Some(Share::new(pool, &mut self.seats));
+    }
+
+    /// From now on the seats on `shelf` belong to this roster too. Call it before any other use.
+    pub fn extend_with(&mut self, shelf: Arc<dyn Shelf>) {
+        self.annex = Some(Annex::new(shelf));
+    }
+
+    /// The seats in memory that are not live, beyond `kept` of them, in order of position. Those
+    /// that have lately changed are the last to be named.
+    pub fn idle_beyond(&self, kept: usize) -> Vec<Seat> {
+        let recent: BTreeSet<_> = self.changes.iter().map(|(position, _)| *position).collect();
+        let mut seats = self.seats.idle.clone();
+        seats.sort_by_key(|seat| recent.contains(&seat.position));
+        seats.truncate(seats.len().saturating_sub(kept));
+        seats.sort_unstable_by_key(|seat| seat.position);
+        seats
+    }
+
+    /// How many seats in memory are not live.
+    pub fn idle_count(&self) -> usize {
+        self.seats.idle.len()
+    }
+
+    /// Frees the memory of the idle seats at `positions`, which are in order. The shelf must have
+    /// them as they are.
+    pub fn shelve(&mut self, positions: &[Position]) {
+        self.share = None;
+        Arc::make_mut(&mut self.seats).remove_idle(positions);
+    }
+
+    /// Takes `seat` into memory, as the shelf has it. That is no change.
+    pub fn unshelve(&mut self, seat: Seat) {
+        self.share = None;
+        Arc::make_mut(&mut self.seats).put(seat);
+    }
+
+    /// Frees the seats that lookups have read from the shelf.
+    pub fn end_loans(&mut self) {
+        self.annex.iter_mut().for_each(Annex::end_loans);
     }
 
     /// The thresholds that this roster's groups use.
@@ -98,12 +142,26 @@ impl Roster {
 
     /// The seat of `key`, live or not.
     pub fn get(&self, key: &PublicKey) -> Option<&Seat> {
+        self.get_resident(key).or_else(|| self.annex.as_ref()?.lend(|shelf| shelf.get(key)))
+    }
+
+    /// The same, unless it is on the shelf. Live seats never are.
+    pub fn get_resident(&self, key: &PublicKey) -> Option<&Seat> {
         self.seats.get(key)
     }
 
     /// The seat at `position`, live or not.
     pub fn at(&self, position: Position) -> Option<&Seat> {
+        self.resident_at(position).or_else(|| self.annex.as_ref()?.lend(|shelf| shelf.at(position)))
+    }
+
+    /// The same, unless it is on the shelf.
+    pub fn resident_at(&self, position: Position) -> Option<&Seat> {
         self.seats.at(position)
+    }
+
+    fn shelved(&self, first: Position, last: Position, limit: usize) -> Vec<Seat> {
+        self.annex.as_ref().map(|annex| annex.shelf.page(first, last, limit)).unwrap_or_default()
     }
 
     /// The live members, in order of position.
@@ -117,7 +175,18 @@ impl Roster {
     }
 
     /// Every seat under `prefix`: the live ones in order of position, then the others likewise.
+    /// Those on the shelf are all read at once.
     pub fn seats_under(&self, prefix: Prefix) -> impl Iterator<Item = &Seat> {
+        let shelved = self.shelved(prefix.first(), prefix.last(), usize::MAX).into_iter();
+        let shelved = shelved.filter(|seat| self.resident_at(seat.position).is_none());
+        let shelved = shelved.filter_map(|seat| self.annex.as_ref()?.lend(|_| Some(seat)));
+        let mut idle: Vec<_> = under(&self.seats.idle, prefix).iter().chain(shelved).collect();
+        idle.sort_by_key(|seat| seat.position);
+        self.live_under(prefix).iter().chain(idle)
+    }
+
+    /// The same, without those on the shelf.
+    pub fn resident_under(&self, prefix: Prefix) -> impl Iterator<Item = &Seat> {
         under(&self.seats.live, prefix).iter().chain(under(&self.seats.idle, prefix))
     }
 
@@ -181,7 +250,23 @@ impl Roster {
     /// The view of `position`, which its whole zone shares.
     pub fn view(&self, position: Position) -> View {
         let scope = self.enclosing(position, self.quorum.size()).0;
-        View::new(scope, self.seats_under(scope).map(|seat| (seat.position, seat.stage)))
+        let shelved = self.shelved(scope.first(), scope.last(), usize::MAX);
+        let seats = self.resident_under(scope).chain(&shelved);
+        View::new(scope, seats.map(|seat| (seat.position, seat.stage)))
+    }
+
+    /// Whether this roster has every fact in `view`, or a later one.
+    pub fn includes(&self, view: &View) -> bool {
+        let mut run = Vec::<Seat>::new();
+        view.stages().iter().all(|&(position, stage)| {
+            let seat = self.resident_at(position).or_else(|| {
+                if run.last().is_none_or(|last| last.position < position) {
+                    run = self.shelved(position, view.scope().last(), SHELF_RUN);
+                }
+                run.iter().find(|seat| seat.position == position)
+            });
+            seat.is_some_and(|seat| seat.stage >= stage)
+        })
     }
 
     /// The seats under `prefix` that have lately changed, the newest change first, each at the stage

@@ -108,6 +108,17 @@ impl Seats {
             self.by_key.insert(index, entry);
         }
     }
+
+    /// Drops the idle seats at `positions`, which are in order.
+    pub fn remove_idle(&mut self, positions: &[Position]) {
+        let leaving = self.idle.extract_if(.., |it| positions.binary_search(&it.position).is_ok());
+        let mut entries: Vec<_> = leaving.map(|it| (key_order(&it.key), it.position)).collect();
+        entries.sort_unstable();
+        let mut entries = entries.into_iter().peekable();
+        self.by_key.retain(|entry| entries.next_if_eq(entry).is_none());
+        self.idle.shrink_to(2 * self.idle.len());
+        self.by_key.shrink_to(2 * self.by_key.len());
+    }
 }
 
 /// Lets rosters with equal seats hold them once, in whatever order they learnt them. Without it a

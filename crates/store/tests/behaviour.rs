@@ -94,6 +94,13 @@ proptest! {
         let open = || DiskStore::open(&folder).unwrap();
         play(steps, open(), |store| { drop(store); open() });
     }
+
+    #[test]
+    fn a_small_disk_store_follows_the_model(steps in prop::collection::vec(step(), 0..600)) {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || DiskStore::open_small(&folder).unwrap();
+        play(steps, open(), |store| { drop(store); open() });
+    }
 }
 
 #[test]

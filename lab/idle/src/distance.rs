@@ -44,13 +44,17 @@ fn fact(seat: Seat) -> Fact {
 impl Distance {
     pub fn new(
         Founding { network, founders, .. }: &Founding,
+        departed_sum: u128,
         home: Prefix,
         socket: UdpSocket,
     ) -> Self {
         Self {
             network: network.id(),
             roster: Roster::new(network.quorum(), founders.iter().copied()),
-            sum: founders.iter().map(|seat| fact(*seat).summand()).fold(0, u128::wrapping_add),
+            sum: founders
+                .iter()
+                .map(|seat| fact(*seat).summand())
+                .fold(departed_sum, u128::wrapping_add),
             numbers: founders.iter().map(|seat| seat.key).zip(0..).collect(),
             home,
             socket,

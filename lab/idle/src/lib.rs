@@ -3,6 +3,7 @@
 //! One neighbourhood runs as real `thistle` processes, each with the whole roster. This program
 //! plays the rest of the fleet: it makes their facts, and sends what they would send.
 
+mod aging;
 mod distance;
 mod process;
 
@@ -25,6 +26,8 @@ use crate::process::{Process, Reading};
 /// About how many real processes run: one leaf of the tree that spreads facts.
 const REAL_NODES: u32 = 32;
 const START_LIMIT: Duration = Duration::from_secs(120);
+/// How much longer a first roster may take for each left fact.
+const FACT_LIMIT: Duration = Duration::from_micros(100);
 
 /// Measure an idle node's memory, CPU and traffic with a large roster that keeps changing.
 #[derive(clap::Args)]
@@ -38,6 +41,9 @@ pub struct Args {
     /// The share of the fleet that is replaced each hour, in percent.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=100))]
     churn_percent: u32,
+    /// How many nodes have left already. A year at 40,000 nodes and 3% an hour is 10 million.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=100_000_000))]
+    departed: u64,
     /// The `thistle` program. [default: the one beside this program]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -58,8 +64,11 @@ pub struct Report {
     /// The resident size of the largest node at the end, and the part of it that is not files.
     node_rss_mib_max: f64,
     node_anonymous_mib_max: f64,
-    /// From the start of a node with an empty disk until it has the roster.
+    /// From the start of a node that was killed until it has its roster again.
+    restart_s: f64,
+    /// From the start of a node with an empty disk until it has the roster, and its size then.
     bootstrap_s: f64,
+    bootstrap_rss_mib: f64,
 }
 
 fn key_seed(number: u32) -> [u8; 32] {
@@ -95,10 +104,10 @@ fn found(
     Ok((founding, directories))
 }
 
-fn wait_until(what: &str, is_done: impl Fn() -> bool) -> Result<Duration> {
+fn wait_until(what: &str, limit: Duration, is_done: impl Fn() -> bool) -> Result<Duration> {
     let started = Instant::now();
     while !is_done() {
-        ensure!(started.elapsed() < START_LIMIT, "gave up waiting for {what}");
+        ensure!(started.elapsed() < limit, "gave up waiting for {what}");
         sleep(Duration::from_millis(20));
     }
     Ok(started.elapsed())
@@ -111,14 +120,16 @@ pub fn run(args: &Args) -> Result<Report> {
     let (root, socket) = (tempfile::tempdir()?, UdpSocket::bind("127.0.0.1:0")?);
     let home = Prefix::of(Position(0), (args.nodes / REAL_NODES).ilog2() as u8);
     let (founding, directories) = found(args.nodes, home, socket.local_addr()?, root.path())?;
+    let far_away = Seat { address: socket.local_addr()?, ..founding.founders[0] };
+    let departed_sum = aging::age(&directories, args.departed, far_away)?;
     let start = |directory: &NodeDirectory| Process::start(program, directory.path());
     let mut processes = directories.iter().map(start).collect::<Result<Vec<_>>>()?;
     let status = |directory: &NodeDirectory| control::status(directory.path()).map(|it| it.node);
-    wait_until("the nodes to serve", || {
+    wait_until("the nodes to serve", START_LIMIT, || {
         directories.iter().all(|directory| status(directory).is_ok_and(|node| node.is_serving()))
     })?;
 
-    let mut distance = Distance::new(&founding, home, socket);
+    let mut distance = Distance::new(&founding, departed_sum, home, socket);
     let read =
         |processes: &[Process]| processes.iter().map(Process::read).collect::<Result<Vec<_>>>();
     // A replacement is three facts: one node leaves, and another is seated and then goes live.
@@ -134,10 +145,15 @@ pub fn run(args: &Args) -> Result<Report> {
     let violations = directories.iter().filter(is_behind).count();
 
     let wiped = directories.last().context("no node lies in the real neighbourhood")?;
+    let has_roster = || status(wiped).is_ok_and(|node| node.members > 0);
     drop(processes.pop());
+    let restarted = start(wiped)?;
+    let restart = wait_until("a restart", START_LIMIT, has_roster)?;
+    drop(restarted);
     std::fs::remove_dir_all(wiped.store_path())?;
-    processes.push(start(wiped)?);
-    let bootstrap = wait_until("the roster", || status(wiped).is_ok_and(|node| node.members > 0))?;
+    let newcomer = start(wiped)?;
+    let limit = START_LIMIT + FACT_LIMIT.mul_f64(args.departed as f64);
+    let bootstrap = wait_until("the roster", limit, has_roster)?;
 
     let rate = |of: fn(&Reading) -> u64| {
         let total = |readings: &[Reading]| readings.iter().map(of).sum::<u64>();
@@ -155,6 +171,8 @@ pub fn run(args: &Args) -> Result<Report> {
         received_messages_per_s: rate(|it| it.traffic.received_messages),
         node_rss_mib_max: largest_mib(|it| it.resident_kib),
         node_anonymous_mib_max: largest_mib(|it| it.anonymous_kib),
+        restart_s: restart.as_secs_f64(),
         bootstrap_s: bootstrap.as_secs_f64(),
+        bootstrap_rss_mib: newcomer.read()?.resident_kib as f64 / 1024.0,
     })
 }

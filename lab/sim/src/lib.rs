@@ -69,6 +69,9 @@ pub struct Args {
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
+    /// Have nodes move each left fact to disk at once, as real ones do only after thousands.
+    #[arg(long)]
+    pub shelves: bool,
     /// Print every fault and message on standard error. Use it on one seed.
     #[arg(long)]
     pub trace: bool,
@@ -126,6 +129,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     }
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
+    shape.shelves = args.shelves;
     let trial = || Trial::new(seed, shape, args.trace).run();
     Some(catch_unwind(AssertUnwindSafe(trial)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -39,6 +39,7 @@ pub struct Shape {
     pub owners: usize,
     pub duels: usize,
     pub has_recovery: bool,
+    pub shelves: bool,
     pub steps: usize,
     /// Each with its share.
     pub actions: Vec<(Action, u32)>,
@@ -94,6 +95,7 @@ impl Shape {
             owners: if random.random_bool(0.5) { random.random_range(2..=3) } else { 0 },
             duels: random.random_range(2..=8),
             has_recovery: true,
+            shelves: false,
             steps: random.random_range(40..=160),
             actions,
         };

@@ -71,6 +71,7 @@ impl Trial {
             config,
             links: shape.links,
             longest_fsync: shape.longest_fsync,
+            shelves: shape.shelves,
             ..Plan::default()
         });
         world.set_tracing(is_tracing);

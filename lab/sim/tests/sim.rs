@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use thistle_sim::{Args, Report, run, scale, script_names};
 
-fn search(seeds: Range<u64>, script: Option<&str>) -> Report {
+fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
     let (until, without, script) = (Vec::new(), Vec::new(), script.map(str::to_owned));
-    run(Args {
+    Args {
         seeds,
         threads: None,
         until,
@@ -15,9 +15,13 @@ fn search(seeds: Range<u64>, script: Option<&str>) -> Report {
         script,
         most_founders: None,
         safety_only: false,
+        shelves: false,
         trace: false,
-    })
-    .unwrap()
+    }
+}
+
+fn search(seeds: Range<u64>, script: Option<&str>) -> Report {
+    run(args(seeds, script)).unwrap()
 }
 
 #[test]
@@ -29,6 +33,13 @@ fn the_first_seeds_break_no_promise_and_do_real_work() {
     for event in ["conflicts", "ambush", "roster_changes", "join", "wipe"] {
         assert!(report.events.0[event] > 0, "{event}");
     }
+}
+
+#[test]
+fn no_promise_breaks_when_left_facts_go_straight_to_disk() {
+    let report = run(Args { shelves: true, ..args(0..20, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    assert!(report.events.0["roster_changes"] > 0);
 }
 
 #[test]

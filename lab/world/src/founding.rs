@@ -33,6 +33,8 @@ pub struct Plan {
     pub links: Links,
     /// Each fsync takes a random time up to this.
     pub longest_fsync: Duration,
+    /// Nodes move each idle seat to disk at once, as real ones do only after thousands.
+    pub shelves: bool,
 }
 
 impl Default for Plan {
@@ -47,6 +49,7 @@ impl Default for Plan {
             config: thistle_node::Config::default(),
             links: Links::default(),
             longest_fsync: Duration::from_micros(500),
+            shelves: false,
         }
     }
 }
@@ -118,6 +121,7 @@ impl World {
             genesis: founding.genesis.clone(),
             config: plan.config.clone(),
             longest_fsync: plan.longest_fsync,
+            shelves: plan.shelves,
             message_times: Default::default(),
             random,
             now: Duration::ZERO,

@@ -15,6 +15,7 @@ mod founding;
 mod nodes;
 mod process;
 mod purse;
+mod shelf;
 mod trace;
 mod turns;
 mod wire;
@@ -59,6 +60,7 @@ pub struct World {
     genesis: Arc<GenesisTree>,
     config: thistle_node::Config,
     longest_fsync: Duration,
+    shelves: bool,
     /// What each message costs the nodes whose work takes time.
     message_times: BTreeMap<Id, Duration>,
     random: ChaCha8Rng,

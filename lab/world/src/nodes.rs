@@ -152,13 +152,15 @@ impl World {
             return self.start_client(id);
         };
         process.clock.reset(self.now);
+        let mut config = self.config.clone();
+        config.membership.departed = self.shelves.then(|| crate::shelf::on(disk.clone()));
         let setup = Setup {
             network: self.network.clone(),
             secret: secret.clone(),
             address: process.peer.address,
             admission: admission.clone(),
             payout: None,
-            config: self.config.clone(),
+            config,
             seed: self.random.random(),
         };
         let store: Box<dyn Store> = match (disk.clone(), &self.district) {

@@ -5,7 +5,7 @@ use thistle_protocol::Time;
 use thistle_store::{Store, StoreError};
 
 use super::{CATCH_UP_AFTER, Membership};
-use crate::book::save_fact;
+use crate::book::{rely_on, save_fact};
 use crate::fact::Fact;
 use crate::gossip::FEW_FACTS;
 use crate::inquiry::Leeway;
@@ -51,13 +51,15 @@ impl Membership {
             (Message::Page { id, digest, facts }, Some(bootstrap)) => {
                 if let Some(facts) = bootstrap.receive(context, from, id, digest, facts) {
                     self.take_first_roster(facts, store)?;
+                } else if let Some(departed) = &self.departed {
+                    bootstrap.shelve(departed)?;
                 }
             }
             (_, Some(_)) => {}
             (message, None) => self.route(from, message),
         }
         self.settle(store);
-        Ok(())
+        self.check()
     }
 
     fn take_first_roster(
@@ -66,10 +68,12 @@ impl Membership {
         store: &mut dyn Store,
     ) -> Result<(), StoreError> {
         facts.into_iter().for_each(|fact| save_fact(store, &fact));
+        self.departed.iter().for_each(|departed| rely_on(store, departed));
         self.context.book = self
             .context
             .commons
             .load(store, self.context.quorum())?
+            .extend_with(store, self.departed.as_ref())?
             .resume(store, self.context.key)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
         // The first pages are a few seconds old by now.

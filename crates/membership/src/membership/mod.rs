@@ -32,7 +32,7 @@ use crate::spread::Spread;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
-use crate::{Action, Setup, Standing, Wait, sightings};
+use crate::{Action, Departed, Setup, Standing, Wait, sightings};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -64,6 +64,7 @@ pub struct Membership {
     context: Context,
     /// Present until there is a roster.
     bootstrap: Option<Bootstrap>,
+    departed: Option<Departed>,
     life: Life,
     has_admission: bool,
     stamper: Stamper,
@@ -104,6 +105,10 @@ impl Membership {
         let record = Record::load(store)?;
         let mut random =
             ChaCha8Rng::from_seed(secret.derive("thistle/membership-random", &(seed, now.0)).0);
+        let book = config.commons.load(store, network.quorum())?;
+        let mut book =
+            book.extend_with(store, config.departed.as_ref())?.resume(store, secret.public())?;
+        book.shelve(store)?;
         let mut context = Context {
             network: network.id(),
             key: secret.public(),
@@ -111,7 +116,7 @@ impl Membership {
             address: SocketAddr::new(address.ip(), address.port()),
             run: random.random(),
             contacts: [network.seeds.clone(), config.contacts].map(distinct),
-            book: config.commons.load(store, network.quorum())?.resume(store, secret.public())?,
+            book,
             commons: config.commons,
             now,
             tick: (config.grace / GRACE_TICKS).max(SHORTEST_TICK),
@@ -126,6 +131,7 @@ impl Membership {
         let is_empty = context.book.roster().live().is_empty();
         let mut membership = Self {
             bootstrap: is_empty.then(|| Bootstrap::start(&mut context)),
+            departed: config.departed,
             life: Life::new(record, ticket, &mut context),
             has_admission,
             stamper: Stamper::new(&context, record),
@@ -153,7 +159,13 @@ impl Membership {
             membership.compare_with_neighbour();
         }
         membership.settle(store);
-        Ok(membership)
+        membership.check().map(|()| membership)
+    }
+
+    /// Fails once a read of the [`Departed`] has. The roster may have given a wrong answer then, so
+    /// the host must call this before it stores or sends anything that rests on the roster.
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.departed.as_ref().map_or(Ok(()), Departed::check)
     }
 
     /// Every seat that this node knows of. It is empty until the first one has been fetched.
@@ -332,9 +344,11 @@ impl Membership {
         if now >= self.next_tick {
             self.next_tick = now + self.context.tick;
             self.tick(store);
+            self.context.book.shelve(store)?;
         }
         self.settle(store);
-        Ok(())
+        self.context.book.end_loans();
+        self.check()
     }
 
     fn tick(&mut self, store: &mut dyn Store) {

@@ -14,7 +14,7 @@ use thistle_ticket::{Admission, Draw, DrawReply, DrawRequest, Member, Opening, a
 use super::wire::{Event, Wire, address, seconds};
 use crate::fact::{Certificate, Fact};
 use crate::message::Message;
-use crate::{Action, Config, Membership, Setup, Standing, found};
+use crate::{Action, Config, Departed, Membership, Setup, Standing, found};
 
 const PRICE: Amount = Amount(100);
 
@@ -38,9 +38,16 @@ pub fn founding(count: usize, faults: u8, seed: u64) -> (Network, Vec<Seat>) {
     (Network::new(genesis, rules, seeds).unwrap(), seats)
 }
 
+pub fn departed(shelf: &MemoryStore, resident_seats: usize) -> Departed {
+    let shelf = shelf.clone();
+    Departed::keeping(resident_seats, true, move || Ok(Box::new(shelf.clone()))).unwrap()
+}
+
 pub struct Node {
     pub peer: Peer,
     pub disk: MemoryStore,
+    /// With one, it keeps no idle seat in memory for longer than a tick.
+    pub shelf: Option<MemoryStore>,
     pub admission: Option<Admission>,
     pub config: Config,
     /// Its write counter. [`Fleet::write`] makes it grow.
@@ -107,6 +114,11 @@ impl Fleet {
         self.nodes.push(Node {
             peer,
             disk: MemoryStore::new(),
+            shelf: self
+                .nodes
+                .first()
+                .and_then(|first| first.shelf.as_ref())
+                .map(|_| MemoryStore::new()),
             admission: None,
             config: Config::default(),
             counter: 0,
@@ -170,7 +182,10 @@ impl Fleet {
             secret: secret(number),
             address: node.peer.address,
             admission: node.admission.clone(),
-            config: node.config.clone(),
+            config: Config {
+                departed: node.shelf.as_ref().map(|it| departed(it, 0)),
+                ..node.config.clone()
+            },
             seed: self.wire.random.random(),
         };
         let mut membership = Membership::open(setup, &mut node.disk, self.wire.now).unwrap();
@@ -191,7 +206,17 @@ impl Fleet {
         self.start(number);
     }
 
+    /// Restarts every node with a shelf.
+    pub fn give_shelves(&mut self) {
+        for number in self.running() {
+            self.kill(number);
+            self.nodes[number].shelf = Some(MemoryStore::new());
+            self.start(number);
+        }
+    }
+
     pub fn wipe(&mut self, number: usize) {
+        self.nodes[number].shelf.iter_mut().for_each(|shelf| *shelf = MemoryStore::new());
         self.swap_disk(number, MemoryStore::new(), 0);
     }
 

@@ -4,6 +4,7 @@
 mod agreement;
 mod bursts;
 mod catching_up;
+mod departed;
 mod eviction;
 mod fleet;
 mod formats;

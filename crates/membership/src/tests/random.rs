@@ -39,7 +39,10 @@ fn disturb(fleet: &mut Fleet, down: &mut Vec<usize>, retiring: &mut Vec<usize>) 
 }
 
 fn run(seed: u64) {
-    let mut fleet = Fleet::found(14 + seed as usize % 20, seed);
+    run_fleet(Fleet::found(14 + seed as usize % 20, seed), seed);
+}
+
+fn run_fleet(mut fleet: Fleet, seed: u64) {
     fleet.wire.loss = [0.0, 0.02, 0.2][seed as usize % 3];
     let (mut down, mut retiring) = (Vec::new(), Vec::new());
     for _ in 0..30 {
@@ -59,6 +62,15 @@ fn run(seed: u64) {
 #[test]
 fn every_random_schedule_ends_in_agreement() {
     (0..40).for_each(run);
+}
+
+#[test]
+fn so_does_each_when_idle_seats_go_straight_to_the_disk() {
+    for seed in 0..40 {
+        let mut fleet = Fleet::found(14 + seed as usize % 20, seed);
+        fleet.give_shelves();
+        run_fleet(fleet, seed);
+    }
 }
 
 #[test]

@@ -33,6 +33,11 @@ use tree::{Checkpoint, Tree};
 /// When a journal is full. Twice this bounds both the records held in memory and the replay at
 /// start; a smaller value makes the tree rewrite its records more often.
 const JOURNAL_BYTES: u64 = 2 << 20;
+/// The block cache. The operating system's cache does the rest, and gives way when memory is short.
+const CACHE_BYTES: u64 = 2 << 20;
+/// A small store's cache, and the syncs after which its journal counts as full.
+const SMALL_CACHE_BYTES: u64 = 256 << 10;
+const SMALL_JOURNAL_SYNCS: u64 = 16;
 
 /// A store in a directory, which one process at a time may have open.
 ///
@@ -45,6 +50,7 @@ pub struct DiskStore {
     active: usize,
     /// The number of the last completed sync.
     synced: u64,
+    is_small: bool,
     /// The active journal's writes, and the unsynced ones.
     recent: Recent,
     /// The other journal's, until the tree has them.
@@ -58,7 +64,15 @@ pub struct DiskStore {
 impl DiskStore {
     /// Opens the store in the directory `path`, making an empty one if there is none.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, StoreError> {
-        let path = path.as_ref();
+        Self::open_as(path.as_ref(), false)
+    }
+
+    /// The same, in less memory, for a store that is seldom read or synced.
+    pub fn open_small(path: impl AsRef<Path>) -> Result<Self, StoreError> {
+        Self::open_as(path.as_ref(), true)
+    }
+
+    fn open_as(path: &Path, is_small: bool) -> Result<Self, StoreError> {
         fs::create_dir_all(path)?;
         let lock = Lock::take(path)?;
         let journals = [Journal::open(path, 0)?, Journal::open(path, 1)?];
@@ -68,13 +82,14 @@ impl DiskStore {
             Head::create(path)?;
         }
         let head = Head::open(path)?;
-        let tree = Tree::open(path)?;
+        let tree = Tree::open(path, if is_small { SMALL_CACHE_BYTES } else { CACHE_BYTES })?;
         let checkpoint = tree.checkpoint()?;
         let mut store = Self {
             head,
             journals,
             active: usize::from(checkpoint.second_journal),
             synced: checkpoint.synced,
+            is_small,
             recent: Recent::default(),
             flushing: Arc::default(),
             tree,
@@ -136,7 +151,9 @@ impl DiskStore {
         self.journals[self.active].append(self.recent.seal(self.head.salt(), self.synced + 1))?;
         self.synced += 1;
         self.head.record(self.synced)?;
-        if self.journals[self.active].used_bytes() >= JOURNAL_BYTES {
+        if self.journals[self.active].used_bytes() >= JOURNAL_BYTES
+            || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
+        {
             // This waits for the flush before, so the other journal is free to be overwritten.
             self.checkpoint()?;
             self.journals[self.active].reuse(2 * JOURNAL_BYTES)?;

@@ -25,8 +25,6 @@ use super::trickle::Folder;
 use crate::{StoreError, Table, decode};
 
 const NAME: &str = "tree";
-/// The block cache. The operating system's cache does the rest, and gives way when memory is short.
-const CACHE_BYTES: u64 = 2 << 20;
 const BLOCK_BYTES: u32 = 8 << 10;
 const FILE_BYTES: u64 = 16 << 20;
 const OPEN_FILES: usize = 256;
@@ -67,13 +65,14 @@ impl Tree {
         Ok(())
     }
 
-    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+    pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
         check_manifest(&directory.join(NAME))?;
         // The last process may have died before its newest list of files was durable.
         fs::File::open(directory.join(NAME))?.sync_all()?;
         let writes = SequenceNumberCounter::default();
         let folder = Folder::new(directory.join(NAME).join("tables"));
         let tree = config(directory, &writes)
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
             .open()?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
@@ -193,7 +192,6 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
     let first_level = || PinningPolicy::new([true, false]);
     let other_levels = || PinningPolicy::new([false, true]);
     Config::new(directory.join(NAME), writes.clone(), SequenceNumberCounter::default())
-        .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
         .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES))))
         .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
         .data_block_compression_policy(CompressionPolicy::disabled())
