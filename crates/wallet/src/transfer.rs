@@ -228,7 +228,9 @@ impl Wallet {
             let spend = keys.sign(&built.assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
             // The coin may be change whose transaction is still on its way. Any other write must not
             // queue behind the settles that wait for it.
-            let waits = !self.0.pool.borrow().is_saved(&key);
+            let parent = coin.origin.summary.as_ref().map(|it| it.id(self.0.keys.network));
+            let waits =
+                parent.is_some_and(|id| self.0.transfers.unfinished.borrow().contains_key(&id));
             match client.write_with(&spend, waits, |_| ()).await {
                 Ok(_) => Ok(true),
                 Err(Error::Burnt(_)) => Ok(false),

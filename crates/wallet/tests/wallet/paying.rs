@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thistle_crypto::{Hash, SecretKey};
 use thistle_money::{Amount, NetworkId, OneTimeKey};
-use thistle_protocol::Request;
+use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::{
     Config, InvalidPayment, Kind, MAX_RECIPIENTS, Payee, Payment, PaymentProof, ProofError,
     Recipient, SendError, WalletError, address_of,
@@ -66,6 +66,22 @@ fn a_busy_payer_with_one_coin_soon_stops_waiting_for_change() {
     assert!(first < 6.0, "{times:?}");
     assert!(later < 5.0, "{times:?}");
     town.wait_for(&payer, 1_000_000_000 - 600_000);
+}
+
+#[test]
+fn change_that_is_spent_before_it_is_saved_is_waited_for_and_not_refused() {
+    let (mut town, payer, shop) = online_pair();
+    town.world.filter(|envelope| {
+        let message = &envelope.message;
+        assert!(!matches!(message, Message::Reply { body: Reply::Refused(_), .. }), "{message:?}");
+        Verdict::Pass
+    });
+    // Each is too large for its change to be cut, so each spends the change of the one before.
+    for halvings in 1..=8 {
+        town.start(&payer, plain(&shop, 1 << (29 - halvings)));
+        town.world.run_for(ROUND_TRIP / 2);
+    }
+    town.wait_for(&payer, 1_000_000_000 - 255 * (1 << 21));
 }
 
 #[test]
