@@ -165,13 +165,13 @@ impl Exchange {
         self.ask_the_rest();
     }
 
-    /// Asks everyone again under the same ids, so that replies to either asking are heard.
-    pub fn renew(&mut self) {
+    /// Asks `members` again under the same ids, so that replies to either asking are heard.
+    pub fn renew(&mut self, members: &[PublicKey]) {
         self.extend();
         self.client.wanted_since = Some(self.client.now());
         self.regroups = 0;
         self.next_tick = self.client.now() + self.tick;
-        for member in &mut self.members {
+        for member in self.members.iter_mut().filter(|member| members.contains(&member.peer.key)) {
             member.named = GroupId::NONE;
             self.client.links().make_new(self.client.now(), member.call.id);
             member.call.repeat_now();

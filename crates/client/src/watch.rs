@@ -9,8 +9,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use thistle_crypto::SecretKey;
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::Note;
+use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
 use thistle_protocol::limits::{MAX_NOTES_TAKEN, WATCH};
 use thistle_protocol::{Peer, Reply, Request, Time};
@@ -24,6 +25,11 @@ use crate::{Client, Error, Task};
 /// The bounds on the time between renewals.
 const SOONEST_RENEWAL: Duration = Duration::from_secs(3);
 const LATEST_RENEWAL: Duration = Duration::from_secs(WATCH.as_secs() / 2);
+
+/// One honest member's push is enough, so renewals that come this often go to `f+1` members in turn.
+/// A member is passed over twice at most, which must not let its watch run out.
+const FREQUENT_RENEWAL: Duration = Duration::from_secs(10);
+const _: () = assert!(2 * FREQUENT_RENEWAL.as_secs() + LATEST_RENEWAL.as_secs() < WATCH.as_secs());
 
 /// For this long after its start or an outage, a watch is renewed at the soonest.
 const YOUTH: Duration = Duration::from_secs(45);
@@ -67,12 +73,24 @@ struct Renewals {
     notes: [u32; 2],
     /// In 256ths. Wallets that started together should not renew together.
     share: u32,
+    /// How many members have had their turn.
+    turns: usize,
 }
 
 impl Renewals {
     fn new(client: &Client) -> Self {
         let share = 192 + u32::from(client.random_bytes::<1>()[0] / 4);
-        Self { last: client.now(), calm_since: client.now(), notes: [0; 2], share }
+        Self { last: client.now(), calm_since: client.now(), notes: [0; 2], share, turns: 0 }
+    }
+
+    /// Begins a renewal, and returns whom it goes to.
+    fn begin(&mut self, now: Time, group: &Group, quorum: Quorum) -> Vec<PublicKey> {
+        let members = group.members();
+        let count =
+            if now - self.last <= FREQUENT_RENEWAL { quorum.witnesses() } else { members.len() };
+        let chosen = members.iter().cycle().skip(self.turns % members.len()).take(count);
+        (self.last, self.notes, self.turns) = (now, [0, self.notes[0]], self.turns + count);
+        chosen.map(|seat| seat.key).collect()
     }
 
     fn due(&self, watches: u32, is_network_busy: bool) -> Time {
@@ -215,9 +233,9 @@ impl Feed {
                 continue;
             }
             state.seen.retain(|_, seen_at| now - *seen_at < ID_MEMORY);
-            (renewals.last, renewals.notes) = (now, [0, renewals.notes[0]]);
-            standing = Tally::new();
-            exchange.renew();
+            let members = renewals.begin(now, exchange.group(), self.client.quorum());
+            members.iter().for_each(|member| standing.remove(member));
+            exchange.renew(&members);
         }
     }
 

@@ -168,3 +168,24 @@ fn a_new_watch_has_a_waiting_note_in_two_round_trips() {
     let (first, took) = stage.timed(async |client| client.watch(&inbox()).next().await);
     assert_eq!((first, took), (note(7), ROUND_TRIP * 2));
 }
+
+#[test]
+fn frequent_renewals_go_to_three_members_in_turn_and_any_two_may_be_down() {
+    for (first, second) in (0..7).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let (mut stage, ..) = warm();
+        let mut watch = stage.client().watch(&inbox());
+        stage.pass(Duration::from_secs(1));
+        let before = stage.host.stats().requests;
+        holders(&mut stage).into_iter().for_each(|member| member.watchers.clear());
+        stage.pass(Duration::from_millis(2500));
+        assert_eq!(stage.host.stats().requests - before, 3);
+        stage.pass(Duration::from_secs(6));
+        assert!(holders(&mut stage).iter().all(|member| member.watchers.len() == 1));
+
+        holders(&mut stage).into_iter().for_each(|member| member.watchers.clear());
+        [first, second].into_iter().for_each(|index| holders(&mut stage)[index].is_down = true);
+        post(&mut stage, 1);
+        stage.pass(Duration::from_secs(4));
+        assert_eq!(unread(&mut watch), [note(1)]);
+    }
+}
