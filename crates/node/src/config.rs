@@ -13,8 +13,8 @@ use thistle_ticket::Admission;
 pub struct Config {
     /// Roster upkeep.
     pub membership: thistle_membership::Config,
-    /// Sets the pace of upkeep. A busy neighbour's log is read three times in this interval, and a
-    /// quiet one's once in two. That bounds how long two halves of a conflict take to meet.
+    /// Sets the pace of upkeep. A log that grows fast or shows news is read three times in this
+    /// interval, and any other once in two. That bounds how long two halves of a conflict take to meet.
     pub poll_interval: Duration,
     /// About how long the neighbourhood must have been still before the node joins or retires.
     pub courtesy: Duration,

@@ -22,6 +22,11 @@ const RECONSIDER_TRIES: u32 = 3;
 /// copied before a hearing must be copied while the cell pauses.
 const LONG_PAGE_ENTRIES: u64 = MAX_PAGE_ENTRIES as u64 / 3;
 const CLOSE_POLL: Duration = Duration::from_millis(100);
+/// Members get a payment from its client, so a log seldom shows them anything new. One that shows
+/// nothing, and grows by an entry no more often than this, is read as rarely as an idle one.
+const QUIET_ENTRY_GAP: Duration = Duration::from_millis(100);
+/// Nobody waits for a quiet log, so its question is repeated as if it had been lost twice already.
+const QUIET_TRIES: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) enum Task {
@@ -64,6 +69,9 @@ pub(super) struct Lane {
     is_awaited: bool,
     /// The log counts as busy until then. One empty page says little, as a cell may have paused.
     busy_until: Time,
+    /// When the last page of the log was done, and whether this one has shown something lacking.
+    read_at: Time,
+    has_news: bool,
 }
 
 impl Lane {
@@ -75,6 +83,8 @@ impl Lane {
             tries: 0,
             is_awaited: false,
             busy_until: Time(0),
+            read_at: Time(0),
+            has_news: false,
         }
     }
 
@@ -257,6 +267,14 @@ impl Lane {
         if let Step::Asking { id, query } = &self.step {
             send(shared, &peer, *id, query.clone());
         }
+        let is_quiet = shared.now >= self.busy_until
+            && matches!(
+                self.step,
+                Step::Asking { query: Query::Tail { after: Some(_), is_urgent: false, .. }, .. }
+            );
+        if is_quiet && !*is_hurried {
+            self.tries = self.tries.max(QUIET_TRIES);
+        }
         self.await_answer(shared.now);
         Ok(None)
     }
@@ -298,6 +316,7 @@ impl Lane {
         if lacking == 0 {
             return Ok(self.reach(shared, common, is_hurried));
         }
+        self.has_news = true;
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
             && lacking >= LEAST_HAULED
             && scan.haul(&mut common.hauls)
@@ -322,9 +341,13 @@ impl Lane {
     ) -> Option<Progress> {
         self.tries = 0;
         match (std::mem::replace(&mut self.step, Step::Resting), self.task) {
-            (Step::Copying(_, Goal::Tail { end, chunks, more, entries_read, .. }), _) => {
+            (Step::Copying(_, Goal::Tail { end, chunks, more, is_urgent, entries_read }), _) => {
                 *is_hurried |= more && self.is_awaited;
-                if entries_read > 0 {
+                let since = shared.now - std::mem::replace(&mut self.read_at, shared.now);
+                let is_fast =
+                    u128::from(entries_read) * QUIET_ENTRY_GAP.as_micros() > since.as_micros();
+                let has_news = std::mem::take(&mut self.has_news) || !chunks.is_empty();
+                if entries_read > 0 && (has_news || is_fast || is_urgent) {
                     self.busy_until = shared.now + shared.config.poll_interval / 2;
                 }
                 let is_at_once = more || *is_hurried;

@@ -172,3 +172,35 @@ fn a_wiped_neighbour_cannot_finish_the_copy_of_its_old_disk() {
     scene.world.settle();
     scene.world.run_for(SOON);
 }
+
+#[test]
+fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
+    let mut scene = Scene::new(7);
+    let node = scene.world.nodes()[0];
+    scene.world.run_for(Duration::from_secs(40));
+    let (polls, is_left_out) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
+    let (counted, leaves_out) = (polls.clone(), is_left_out.clone());
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Replication(replication::Message::Query(..)) if envelope.from == node => {
+            counted.set(counted.get() + 1);
+            Verdict::Pass
+        }
+        Message::Request { .. } | Message::Vote(_) if leaves_out.get() && envelope.to == node => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let mut purse = scene.world.purse(0);
+    for name in 10_000..10_060 {
+        let (spend, next) = purse.pay(name);
+        scene.write(&spend).unwrap();
+        scene.world.run_for(Duration::from_millis(900));
+        purse = next;
+    }
+    assert!((6 * 9..=6 * 14).contains(&polls.get()), "{} polls of 6 logs", polls.get());
+
+    is_left_out.set(true);
+    let missed = chain(&mut scene, 1, 1);
+    scene.world.run_for(Duration::from_secs(7));
+    assert!(holds_all(&scene, node, &missed));
+}

@@ -116,7 +116,10 @@ fn one_empty_page_does_not_make_a_busy_log_quiet() {
         }
         Verdict::Pass
     });
-    scene.write(&scene.world.purse(0).pay(100).0).unwrap();
+    // A vote and a mark each, which is over ten entries for each second of a quiet log's rest.
+    for coin in 0..40 {
+        scene.write(&scene.world.purse(coin).pay(100).0).unwrap();
+    }
     assert!(scene.world.run_until(2 * SOON, |_| pages.borrow().len() == 3));
     assert!(pages.borrow()[2] - pages.borrow()[0] < Duration::from_millis(2100), "{pages:?}");
 }
