@@ -25,6 +25,7 @@ pub struct Session {
     /// The wallet.
     pub wallet: Wallet,
     pub(crate) directory: Directory,
+    is_watch_only: bool,
     driver: Driver,
     host: Host,
     routes_version: u64,
@@ -86,7 +87,13 @@ impl Session {
             wallet.flush()?;
         }
         let routes_version = client.routes_version();
-        Ok(Session { wallet, directory, driver, host, routes_version, _lock: lock })
+        let is_watch_only = matches!(secret, Secret::View(..));
+        Ok(Session { wallet, directory, is_watch_only, driver, host, routes_version, _lock: lock })
+    }
+
+    /// Refuses a watch-only wallet, before a command records that it has begun to pay.
+    pub fn ensure_can_pay(&self) -> Result<()> {
+        if self.is_watch_only { Err(WalletError::WatchOnly.into()) } else { Ok(()) }
     }
 
     /// The client that the wallet uses.

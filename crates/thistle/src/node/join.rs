@@ -85,6 +85,7 @@ fn buy_ticket(
     args: &Args,
 ) -> Result<NodeDirectory> {
     let mut session = Session::open(&args.wallet)?;
+    session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
     let network = args.network.as_deref().map(read_network).transpose()?;
     let network = network.unwrap_or_else(|| client.network().clone());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::support::{Folder, Process, TOKEN};
+use crate::support::{Folder, Process, TOKEN, free_address};
 
 const NETWORK: &str = "net/network.toml";
 
@@ -167,6 +167,20 @@ fn mistakes_are_refused_before_anything_is_paid() {
     assert!(change.env("THISTLE_NEW_PASSPHRASE", "another").output().unwrap().status.success());
     folder.refuses(&scene.send("alice", "a"), "passphrase is wrong");
     assert_eq!(folder.synced_balance("bob"), 0);
+}
+
+#[test]
+fn a_watch_only_wallet_begins_no_payout_and_no_join() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("watch", "watcher", "wallet --dir alice view-key");
+    folder.write("rows.csv", &format!("address,amount\n{bob},1"));
+    folder.run("wallet --dir watcher payout rows.csv --dry-run");
+    folder
+        .refuses("wallet --dir watcher payout rows.csv", "nothing was paid: this wallet is watch");
+    let join = format!("node join --dir node --listen {} --wallet", free_address());
+    folder.refuses(&format!("{join} watcher"), "watch-only");
+    folder.run(&format!("{join} net/treasury"));
 }
 
 #[test]

@@ -118,6 +118,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let results =
         args.results.as_deref().map(|path| results::open(path, &args.file)).transpose()?;
     if !args.dry_run {
+        session.ensure_can_pay().context("nothing was paid")?;
         session.sync(args.patience.for_sync()).context("nothing new was paid")?;
     }
     for batch in &mut batches {
