@@ -6,20 +6,21 @@ mod held_checks;
 mod herald;
 mod kept;
 mod parents;
+mod proofs;
 mod read;
 mod repeats;
+mod votes;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use thistle_crypto::PublicKey;
-use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
+use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Certificate, CertificateError, Held, Message, Recent, Record, Refusal, Reply, SpendState,
-    Subnet, Time, Vote, position_of,
+    Held, Recent, Record, Refusal, Reply, SpendState, Subnet, Time, position_of,
 };
 use thistle_store::StoreError;
 
@@ -200,94 +201,6 @@ impl Spends {
             self.nudge(shared, address)?;
         }
         Ok(())
-    }
-
-    /// Takes another member's vote.
-    pub fn hear_vote(&mut self, shared: &mut Shared, from: Peer, vote: Vote) -> Result {
-        let Vote { address, tx, group, is_reminder } = vote;
-        let sealed = shared.sealed_group(&address);
-        // The sender may be in a group that this node is about to learn of.
-        let is_member = sealed.as_ref().is_some_and(|group| group.contains(&from.key));
-        if !is_member && shared.roster().get(&from.key).is_none() {
-            return Ok(());
-        }
-        let version = shared.records.spend_version(&address)?;
-        let is_saved = version.is_some_and(|version| version.is_saved);
-        if is_member && version.is_some_and(|version| version.is_burnt || version.tx != tx) {
-            self.herald.tell([from]);
-        }
-        let mut has_majority = false;
-        if !is_saved {
-            let quorum = shared.network.quorum();
-            let votes = self.votes.entry(address, || Vec::with_capacity(quorum.size()));
-            votes.retain(|(voter, ..)| *voter != from.key);
-            if is_member || votes.len() < 2 * quorum.size() {
-                votes.push((from.key, tx, group));
-            }
-            has_majority = votes.len() >= quorum.majority();
-            if is_member {
-                self.parents.promote(address);
-            }
-        }
-        if is_reminder && let Some(group) = sealed.filter(|_| is_member) {
-            let has_voted = |version: &SpendVersion| {
-                let flight = self.flights.get(&address);
-                !version.is_burnt
-                    && (is_saved || flight.is_some_and(|one| one.has_voted(group.id())))
-            };
-            match version.filter(has_voted) {
-                Some(SpendVersion { tx, .. }) => {
-                    let vote = Vote { address, tx, group: group.id(), is_reminder: false };
-                    shared.outbox.send(from, Message::Vote(vote));
-                }
-                None => self.revive(shared, address)?,
-            }
-        }
-        if has_majority { self.nudge(shared, address) } else { Ok(()) }
-    }
-
-    /// Marks a spend saved on a certificate.
-    pub fn commit(&mut self, shared: &mut Shared, certificate: &Certificate) -> Result<Reply> {
-        let statement = certificate.statement;
-        let current =
-            shared.sealed_group(&statement.address).filter(|one| one.id() == statement.group);
-        let mut past = Vec::new();
-        if current.is_none() {
-            past = shared.known_groups(&statement.address);
-            // A restart forgets the roster's past. Junk must not cost this read.
-            if shared.records.spend_state(&statement.address)? == SpendState::Pending {
-                past.extend(crate::past_views::groups(shared, position_of(&statement.address))?);
-            }
-        }
-        let known = current.as_deref().or(past.iter().find(|group| group.id() == statement.group));
-        let verdict = known.ok_or(CertificateError::UnknownGroup).and_then(|group| {
-            certificate.verify(shared.network.id(), shared.network.quorum(), group)
-        });
-        if let Err(error) = verdict {
-            return Ok(Reply::Refused(Refusal::Certificate(error)));
-        }
-        let flight = self.flights.get(&statement.address);
-        flight::mark_saved(shared, &statement.address, statement.tx, flight)?;
-        Ok(match shared.records.spend_state(&statement.address)? {
-            SpendState::Burnt(proof) => Reply::Burnt(proof),
-            SpendState::Saved(tx) if tx == statement.tx => Reply::Confirmed(tx),
-            _ => Reply::Refused(Refusal::NoRecord),
-        })
-    }
-
-    /// Records a burn. Proofs cost nothing to make, so only a key that has a record gets one.
-    pub fn burn(&mut self, shared: &mut Shared, proof: &BurnProof) -> Result<Reply> {
-        let address = proof.key.address();
-        if proof.verify(shared.network.id()).is_err() {
-            return Ok(Reply::Refused(Refusal::ForgedBurn));
-        }
-        if shared.records.spend_version(&address)?.is_none() {
-            return Ok(Reply::Refused(Refusal::NoRecord));
-        }
-        for signed in [proof.first, proof.second] {
-            shared.records.add_rival(&address, signed)?;
-        }
-        Ok(Reply::Done)
     }
 
     /// The transaction that is known to be saved at a ticket's address. A node that has left the
