@@ -12,8 +12,9 @@ use futures_util::future::{join, join_all};
 use thistle_client::{Host, Reading};
 use thistle_crypto::{SecretKey, hash};
 use thistle_daemon::{Config, Founding, NodeDirectory};
+use thistle_membership::wire::Fact;
 use thistle_money::{Address, Amount, Effect, OneTimeKey, Output, Spend, Transaction};
-use thistle_overlay::Quorum;
+use thistle_overlay::{Position, Quorum, Seat, Stage};
 use thistle_protocol::{Reply, Request};
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, Store, Table};
@@ -264,5 +265,29 @@ fn a_flipped_bit_in_an_old_record_is_noticed_when_read_and_repaired() {
     trial.load_until(|_| fs::read_dir(&tables).unwrap().count() >= 2);
     trial.nodes[VICTIM].kill();
     trial.damage(trial.signed_spend(0), |bytes, offset| bytes[offset] ^= 1);
+    trial.assert_it_recovers(1);
+}
+
+#[test]
+fn old_left_facts_reach_a_wiped_node_and_their_loss_is_noticed_and_repaired() {
+    let mut trial = Trial::start();
+    trial.wave(|| ());
+    trial.nodes.iter_mut().for_each(Process::kill);
+    let leaver = |number: u32| {
+        let (key, stage) = (coin_secret(COINS + number).public(), Stage::FOUNDER.left());
+        let position = Position::of(&Address::of(&key).0);
+        Fact { seat: Seat { position, key, stage, ..trial.founding.founders[0] }, moves: 0 }
+    };
+    let leavers: Vec<_> = (0..5_000).map(leaver).collect();
+    for index in 0..NODES {
+        let directory = NodeDirectory::open(trial.folder.path(format!("n{index}"))).unwrap();
+        directory.departed().unwrap().put(&leavers).unwrap();
+    }
+    fs::remove_dir_all(trial.victim.store_path()).unwrap();
+    trial.nodes = (0..NODES).map(|index| launch(&trial.folder, index)).collect();
+    wait_until("the victim has every record", || trial.victim_has_everything());
+
+    trial.nodes[VICTIM].kill();
+    fs::remove_dir_all(trial.victim.departed_path()).unwrap();
     trial.assert_it_recovers(1);
 }
