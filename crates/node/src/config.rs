@@ -21,7 +21,7 @@ pub struct Config {
     /// How many entries a second the node lists for repair, its own and its neighbours' together.
     /// Copying a record counts as 25, and an entry takes about a microsecond.
     pub repair_entries_per_s: u32,
-    /// The room for notes and slots, which no saved spend backs. Their toll rises as it fills.
+    /// The room for notes and slots, beyond 1 KiB for each saved spend. Their toll rises as it fills.
     pub unbacked_quota_bytes: u64,
 }
 

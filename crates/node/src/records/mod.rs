@@ -4,6 +4,7 @@
 //! ever merge upward, so the order in which requests and neighbours bring them does not matter.
 
 mod admissions;
+mod backing;
 mod cells;
 mod chunks;
 mod log;
@@ -20,6 +21,7 @@ use thistle_money::Address;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
+use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
 use self::log::Log;
 use self::memo::Memo;
@@ -56,6 +58,7 @@ pub(crate) struct Records {
     store: Box<dyn Store>,
     totals: Totals,
     saved_totals: Totals,
+    backing: Backing,
     is_retiring: bool,
     log: Log,
     memo: RefCell<Memo>,
@@ -80,6 +83,7 @@ impl Records {
         let totals = store.load(META, b"totals")?.unwrap_or_default();
         let mut records = Self {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),
+            backing: Backing::load(&*store)?,
             store,
             totals,
             saved_totals: totals,
@@ -137,8 +141,9 @@ impl Records {
         self.totals.drops += 1;
     }
 
+    /// The room that notes and slots take, beyond what the saved spends account for.
     pub fn unbacked_bytes(&self) -> u64 {
-        self.totals.unbacked_bytes
+        self.totals.unbacked_bytes.saturating_sub(self.backing.bytes())
     }
 
     pub fn get(&self, key: &Key) -> Result<Option<Item>> {
@@ -240,7 +245,7 @@ impl Records {
     }
 }
 
-/// The room that `item` takes although no saved spend pays for it.
+/// The room that `item` takes, if it is of a kind that needs no saved spend.
 fn unbacked_bytes(item: &Item) -> u64 {
     match item {
         Item::Slot(_) | Item::Note(_) => borsh::object_length(item).unwrap_or(0) as u64,

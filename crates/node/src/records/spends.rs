@@ -59,6 +59,9 @@ impl Records {
         }
         if record.is_saved() {
             self.drop_slot(address)?;
+            if !known.is_some_and(|known| known.is_saved) {
+                self.backing.count(&mut *self.store, 1);
+            }
         }
         self.note_ticket(address, &record);
         self.put(key(address), &Item::Spend(record));

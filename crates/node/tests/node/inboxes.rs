@@ -108,6 +108,35 @@ fn the_toll_rises_as_the_quota_fills_and_falls_when_notes_are_cleared() {
 }
 
 #[test]
+fn saved_spends_make_room_for_slots_and_notes_and_a_restart_keeps_it() {
+    let config = thistle_node::Config { unbacked_quota_bytes: 32 * 10_000, ..Default::default() };
+    let mut scene =
+        Scene::of(Plan { nodes: 7, config, outputs: Purse::outputs(1), ..Plan::default() });
+    let (client, key) = (scene.world.client(scene.client), Purse::secret(900).public());
+    scene.world.block_on(scene.client, async move {
+        for number in 0..100 {
+            client.post(key, &note(number)).await.unwrap();
+        }
+    });
+    let (node, mut purse) = (scene.world.nodes()[0], scene.world.purse(0));
+    let mut price_after = |scene: &mut Scene, names: std::ops::Range<u64>| {
+        for name in names {
+            let (spend, next) = purse.pay(name);
+            purse = next;
+            // A repeat earns nothing.
+            (0..8).for_each(|_| scene.write(&spend).unwrap());
+        }
+        scene.world.run_for(SOON);
+        price(scene, node, &Purse::secret(901))
+    };
+    assert!(price_after(&mut scene, 100..110) >= 16 * BASE_WORK);
+    assert_eq!(price_after(&mut scene, 110..240), BASE_WORK);
+    scene.world.restart(node);
+    scene.world.run_for(SOON);
+    assert_eq!(price(&mut scene, node, &Purse::secret(901)), BASE_WORK);
+}
+
+#[test]
 fn a_busy_inbox_lists_exactly_what_was_posted_and_not_cleared() {
     let (mut scene, inbox) = (Scene::new(7), Purse::secret(900));
     let client = scene.world.client(scene.client);
