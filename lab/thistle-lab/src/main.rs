@@ -50,7 +50,7 @@ enum Command {
     Mutants(thistle_mutants::Args),
     /// Measure what a payment costs on a simulated fleet of a given size.
     Scale(thistle_sim::scale::Args),
-    /// Lose many nodes of a simulated fleet at once, under load and on narrow links.
+    /// Lose one machine of a simulated fleet, under load and on narrow links.
     Outage(thistle_sim::scale::outage::Args),
     /// Time a recipient's check, the walk to genesis and the audit.
     Walk(thistle_walk::Args),

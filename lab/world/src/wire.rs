@@ -41,7 +41,8 @@ pub struct Envelope {
     pub message: Message,
     /// When it was sent.
     pub sent_at: Duration,
-    pub(crate) sender: Peer,
+    /// The sender's key and address.
+    pub sender: Peer,
     /// The receiver's key and address, which tell it apart in another district too.
     pub receiver: Peer,
 }

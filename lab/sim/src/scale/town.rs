@@ -14,11 +14,11 @@ use thistle_money::{Amount, WalletAddress};
 use thistle_store::MemoryStore;
 use thistle_ticket::Admission;
 use thistle_wallet::{Config, Kind, Payment, Seed, Wallet};
-use thistle_world::{Id, Script, World};
+use thistle_world::{Filter, Id, Script, World};
 
 use super::costs::{Counts, count};
 use super::incidents::{Incident, Undoing};
-use super::link::Link;
+use super::link::Port;
 
 /// The times between two polls of a quiet neighbour, and between two renewals of a watch.
 const NODES_START_WITHIN: Duration = Duration::from_secs(6);
@@ -60,7 +60,7 @@ pub struct Town {
     pub wallets: Vec<(u32, Wallet)>,
     pub diary: Rc<RefCell<Diary>>,
     pub counts: Rc<RefCell<Counts>>,
-    pub link: Rc<RefCell<Link>>,
+    pub port: Option<(Rc<RefCell<Port>>, Filter)>,
     /// The name of each thing that was done to the fleet.
     pub done: Vec<String>,
     /// By time, and then in the order in which they were planned.
@@ -114,7 +114,7 @@ impl Town {
             wallets: wallets.map(open).collect(),
             diary,
             counts: count(world),
-            link: Rc::default(),
+            port: None,
             done: Vec::new(),
             orders: BTreeMap::new(),
             planned: 0,

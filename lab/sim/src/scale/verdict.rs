@@ -63,7 +63,7 @@ fn wait(run: &mut Run, end: Duration, flaws: impl Fn(&mut Run) -> Vec<String>) -
 }
 
 /// One honest node's roster.
-fn some_roster(run: &mut Run) -> Roster {
+pub fn some_roster(run: &mut Run) -> Roster {
     let of_first = |world: &mut World, _: &mut Town| {
         world.honest_nodes().next().map(|(_, node)| node.roster().clone())
     };
