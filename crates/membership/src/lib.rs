@@ -30,6 +30,7 @@ mod proof;
 mod references;
 mod sightings;
 mod spread;
+mod stagger;
 mod stamps;
 mod tables;
 #[cfg(test)]

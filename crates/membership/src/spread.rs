@@ -19,7 +19,7 @@ use crate::message::Message;
 use crate::proof::{Verdict, judge};
 
 /// A fleet up to this size is told directly.
-const SMALL_FLEET: usize = 256;
+pub const SMALL_FLEET: usize = 256;
 /// In a larger one, so is a prefix with up to this many members.
 pub const LEAF_MEMBERS: usize = 64;
 /// A prefix is divided by up to this many bits, so 40,000 nodes are three trips away.

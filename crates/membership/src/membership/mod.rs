@@ -29,6 +29,7 @@ use crate::message::Need;
 use crate::petitions::{Petitions, admit};
 use crate::references::References;
 use crate::spread::Spread;
+use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
@@ -43,11 +44,6 @@ const BURST_COMPARES_ONE_IN: u32 = 16;
 /// A node that keeps finding facts is outside their trees. After this many catch-ups it leaves that to
 /// its ticks, each of which gives one back.
 const MOST_CATCH_UPS: u32 = 4;
-/// Each departure puts a node's own return off by a share of this, which is the node's own.
-const STAGGER_PER_DEPARTURE: Duration = Duration::from_millis(50);
-/// A shorter delay is not worth keeping, and there is no longer one.
-const SHORT_STAGGER: Duration = Duration::from_secs(1);
-const LONGEST_STAGGER: Duration = Duration::from_secs(30);
 
 /// Prepares a founder's empty store. `founders` is the genesis roster. The caller must sync.
 pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, founders: &[Seat]) {
@@ -82,8 +78,7 @@ pub struct Membership {
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
     catch_up: Option<Time>,
     catch_ups: u32,
-    /// Nodes that were lost together spread their returns out.
-    return_at: Time,
+    stagger: Stagger,
     /// Something has happened that [`Self::settle`] must look at.
     is_unsettled: bool,
     /// Tickets that were found saved in a call that had no store.
@@ -149,7 +144,7 @@ impl Membership {
             next_tick: now + context.tick.mul_f64(context.random.random()),
             catch_up: None,
             catch_ups: 0,
-            return_at: now,
+            stagger: Stagger::default(),
             is_unsettled: true,
             saved_tickets: Vec::new(),
             standing: Standing::Starting,
@@ -244,10 +239,10 @@ impl Membership {
     }
 
     /// Asks for a new incarnation, unless this life has a live one or has asked already.
-    /// After news of many departures it does nothing for some seconds, so the host must repeat it.
+    /// After news of many departures that waits for up to 30 s.
     pub fn announce(&mut self, now: Time) {
         self.context.now = now;
-        if self.return_at < now + SHORT_STAGGER {
+        if !self.stagger.holds_back(&mut self.context) {
             self.is_unsettled |= self.life.announce(&self.context);
         }
     }
@@ -289,6 +284,7 @@ impl Membership {
         let deadlines = [
             Some(self.next_tick),
             self.catch_up,
+            self.stagger.next_deadline(),
             self.is_unsettled.then_some(self.context.now),
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
             self.life.next_deadline(),
@@ -314,6 +310,9 @@ impl Membership {
         self.reports.advance(context, &mut self.votes);
         self.inquiries.advance(context);
         self.spread.advance(context);
+        if self.stagger.take_due(now) {
+            self.is_unsettled |= self.life.announce(context);
+        }
 
         // What goes unanswered may have been sent to a jury that has been replaced.
         let mut stuck = self.votes.advance(context);

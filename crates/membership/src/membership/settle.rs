@@ -2,7 +2,7 @@
 
 use thistle_store::Store;
 
-use super::{CATCH_UP_AFTER, LONGEST_STAGGER, Membership, STAGGER_PER_DEPARTURE};
+use super::{CATCH_UP_AFTER, Membership};
 use crate::Standing;
 
 impl Membership {
@@ -37,9 +37,7 @@ impl Membership {
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
             self.petitions.adopted(context, fact);
             if fact.is_departure() {
-                let step = STAGGER_PER_DEPARTURE * u32::from(context.run as u8) / 256;
-                self.return_at =
-                    (self.return_at.max(context.now) + step).min(context.now + LONGEST_STAGGER);
+                self.stagger.note_departure(context);
             }
             // News goes only to those whom its sender already knows as members.
             if fact.seat.key == context.key {

@@ -1,0 +1,49 @@
+//! Spreads out the returns of nodes that were lost together. Each return costs its cells a hearing
+//! and every node a fact.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use thistle_protocol::Time;
+
+use crate::context::Context;
+use crate::spread::SMALL_FLEET;
+
+/// Each departure that a node learns of adds this to the time over which returns are spread.
+const PER_DEPARTURE: Duration = Duration::from_millis(200);
+const LONGEST: Duration = Duration::from_secs(30);
+/// A few departures are no crowd.
+const SHORTEST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Stagger {
+    until: Time,
+    /// When this node's own return goes ahead.
+    due: Option<Time>,
+}
+
+impl Stagger {
+    pub fn note_departure(&mut self, context: &Context) {
+        if context.book.roster().live().len() > SMALL_FLEET {
+            self.until = (self.until.max(context.now) + PER_DEPARTURE).min(context.now + LONGEST);
+        }
+    }
+
+    /// This node is ready to return. Returns whether it must wait for [`Self::take_due`].
+    pub fn holds_back(&mut self, context: &mut Context) -> bool {
+        if self.due.is_none() && self.until > context.now + SHORTEST {
+            // Few go early, so that all nodes have turned to bulletins when most come.
+            let share = context.random.random::<f64>().max(context.random.random());
+            self.due = Some(context.now + (self.until - context.now).mul_f64(share));
+        }
+        self.due.is_some()
+    }
+
+    pub fn take_due(&mut self, now: Time) -> bool {
+        self.due.take_if(|due| now >= *due).is_some()
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.due
+    }
+}
