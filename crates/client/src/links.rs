@@ -17,7 +17,7 @@ use crate::Stats;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::pace::{BUSY_MEMORY, LONGEST_TIMEOUT, Pace, RoundTrip, busy_pause};
-use crate::strain::{LATE, Strain};
+use crate::strain::Strain;
 
 /// Idle links are forgotten when there are this many. They hold nothing but timing.
 const SWEEP_AT_LINKS: usize = 16_384;
@@ -285,9 +285,11 @@ impl Links {
             && matches!(call.lane, Lane::Lookup | Lane::Read | Lane::Store)
             && !matches!(delivery.reply, Reply::Refused(_))
         {
-            let is_prompt = call.sends == 1
-                && matches!(call.state, State::Flying { sent_at, .. } if now - sent_at <= LATE);
-            self.strain.answered(now, !is_prompt);
+            let took = match call.state {
+                State::Flying { sent_at, .. } if call.sends == 1 => Some(now - sent_at),
+                _ => None,
+            };
+            self.strain.answered(now, took);
         }
         if delivery.reply == Reply::Refused(Refusal::Busy) {
             return self.defer(now, delivery);

@@ -14,11 +14,16 @@ use crate::pace::{BUSY_MEMORY, LONGEST_TIMEOUT};
 const PERIOD: Duration = Duration::from_secs(1);
 const LEAST_ANSWERS: u32 = 16;
 /// An answer is late if it needed a resend, or took longer than this.
-pub(crate) const LATE: Duration = Duration::from_millis(800);
+const LATE: Duration = Duration::from_millis(800);
 /// A period is bad if one answer in this many is late.
 const LATE_ONE_IN: u32 = 3;
 /// One or two bad periods in a row may be a pause of this host, or of one cell.
 const BAD_PERIODS: u32 = 3;
+/// For this long after a strain, a backlog is probably draining. Nodes' timers make a queue wasteful
+/// long before it overflows, so one period is then enough, and is bad if its answers merely took
+/// this much longer than they used to.
+const WARY_FOR: Duration = Duration::from_secs(30);
+const WARY_DELAY: Duration = Duration::from_millis(100);
 /// Resends after a call's first are paid for by answers. Time pays for this many, and so many can be saved up.
 const FREE_RESEND_EVERY: Duration = Duration::from_millis(20);
 const SAVED_RESENDS: u32 = 1024;
@@ -28,27 +33,43 @@ pub(crate) struct Strain {
     period_ends: Time,
     answers: u32,
     late_answers: u32,
+    /// What this period's answers took together.
+    took: Duration,
+    /// The mean of the quickest period. It creeps up, since a host may move.
+    usual: Option<Duration>,
     bad_periods: u32,
+    wary_until: Time,
     strained_until: Time,
     /// When time will have paid for all resends so far.
     resends_paid_for: Duration,
 }
 
 impl Strain {
-    /// Takes the first answer to a call that a node serves without asking others.
-    pub fn answered(&mut self, now: Time, is_late: bool) {
+    /// Takes the first answer to a call that a node serves without asking others, and how long
+    /// it took unless the call was resent.
+    pub fn answered(&mut self, now: Time, took: Option<Duration>) {
         if self.answers == 0 {
             self.period_ends = now + PERIOD;
         }
         self.answers += 1;
-        self.late_answers += u32::from(is_late);
+        self.late_answers += u32::from(took.is_none_or(|took| took > LATE));
+        self.took += took.unwrap_or(LATE);
         if self.answers >= LEAST_ANSWERS && now >= self.period_ends {
-            let is_bad = self.late_answers * LATE_ONE_IN >= self.answers;
-            self.bad_periods = if is_bad { self.bad_periods.saturating_add(1) } else { 0 };
-            let is_strained = self.bad_periods >= BAD_PERIODS;
-            self.strained_until = if is_strained { now + BUSY_MEMORY } else { Time(0) };
-            (self.answers, self.late_answers) = (0, 0);
+            self.end_period(now);
         }
+    }
+
+    fn end_period(&mut self, now: Time) {
+        let mean = self.took / self.answers;
+        let usual = self.usual.map_or(mean, |usual| mean.min(usual + usual / 512));
+        let is_bad = self.late_answers * LATE_ONE_IN >= self.answers;
+        self.bad_periods = if is_bad { self.bad_periods.saturating_add(1) } else { 0 };
+        self.strained_until = Time(0);
+        if self.bad_periods >= BAD_PERIODS || now < self.wary_until && mean > usual + WARY_DELAY {
+            (self.strained_until, self.wary_until) = (now + BUSY_MEMORY, now + WARY_FOR);
+        }
+        (self.usual, self.took, self.answers, self.late_answers) =
+            (Some(usual), Duration::ZERO, 0, 0);
     }
 
     pub fn is_strained(&self, now: Time) -> bool {
