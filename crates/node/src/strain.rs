@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use thistle_protocol::Time;
 
-/// An answer is late if its question was sent this often: after two losses, or most of a second.
-const LATE_SENDS: u32 = 3;
+/// An answer is late if it took this long, resends included.
+const LATE: Duration = Duration::from_millis(800);
+/// One that took longer than this tells of an outage that has ended.
+const OUTAGE: Duration = Duration::from_secs(8);
 /// A late answer adds this to the score, and a prompt one takes 1 off. So over a third must be late,
 /// which `f` slow neighbours of `3f` cannot bring about.
 const LATE_SCORE: u32 = 2;
@@ -22,8 +24,11 @@ pub(crate) struct Strain {
 }
 
 impl Strain {
-    pub fn answered(&mut self, now: Time, sends: u32) {
-        if sends < LATE_SENDS {
+    pub fn answered(&mut self, now: Time, took: Duration) {
+        if took > OUTAGE {
+            return;
+        }
+        if took < LATE {
             self.score = self.score.saturating_sub(1);
         } else if self.score + LATE_SCORE < STRAINED_SCORE {
             self.score += LATE_SCORE;

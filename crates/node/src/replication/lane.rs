@@ -72,6 +72,7 @@ pub(super) struct Lane {
     /// When the last page of the log was done, and whether this one has shown something lacking.
     read_at: Time,
     has_news: bool,
+    polled_at: Time,
 }
 
 impl Lane {
@@ -85,6 +86,7 @@ impl Lane {
             busy_until: Time(0),
             read_at: Time(0),
             has_news: false,
+            polled_at: Time(0),
         }
     }
 
@@ -105,9 +107,10 @@ impl Lane {
         }
     }
 
-    /// How often the poll that is under way has been sent.
-    pub fn polls_sent(&self) -> Option<u32> {
-        matches!(self.step, Step::Asking { query: Query::Tail { .. }, .. }).then_some(self.tries)
+    /// When the poll that is under way was first sent.
+    pub fn polled_at(&self) -> Option<Time> {
+        matches!(self.step, Step::Asking { query: Query::Tail { .. }, .. })
+            .then_some(self.polled_at)
     }
 
     pub fn is_reconsidering(&self) -> bool {
@@ -258,6 +261,7 @@ impl Lane {
             }
             (Step::Resting, _) => {
                 self.is_awaited = std::mem::take(is_hurried);
+                self.polled_at = shared.now;
                 let is_urgent = self.is_awaited || shared.now < common.hearing_by;
                 let query = Query::Tail { after: cursor, cells: common.held.clone(), is_urgent };
                 self.step = Step::Asking { id: shared.request_id(), query };

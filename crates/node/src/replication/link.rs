@@ -231,8 +231,8 @@ impl Link {
             (self.coverage, self.settled) = (Coverage::default(), None);
             return self.waiting.clear();
         }
-        if let Some(sends) = lane.polls_sent() {
-            shared.strain.answered(shared.now, sends);
+        if let Some(polled_at) = lane.polled_at() {
+            shared.strain.answered(shared.now, shared.now - polled_at);
         }
         let progress = lane.hear(shared, answer);
         self.hear_drops(drops);
