@@ -1,6 +1,7 @@
 //! The asker's side of a hearing: one round for each zone that has cells to seal or release.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,11 @@ const LAST_RETRY: Duration = Duration::from_secs(2);
 /// A release voids this node's report. If liars made up the majority, an honest newcomer may still
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);
+
+/// Most of those who follow a zone only keep their lists short, and hold nobody up. In a fleet this
+/// large a lost machine changes many zones at once, so they ask at a random time within these bounds.
+const LARGE_FLEET: usize = 256;
+const BYSTANDER_WAIT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(12);
 
 /// Judging costs about the square of the views owed. When changes outrun seals, reports are left to
 /// gather, or judging each one would slow the seals down further.
@@ -199,6 +205,8 @@ impl Asking {
             let earlier = interrupted
                 .iter()
                 .filter(|(other, _)| other.cell().intersection(zone.cell()).is_some());
+            let may_wait = context.roster.live().len() > LARGE_FLEET
+                && patches.iter().all(Patch::is_bystander);
             let round = self.rounds.entry(zone).or_insert_with(|| Round {
                 id: self.rng.random(),
                 view: first.duty.view.clone(),
@@ -208,7 +216,8 @@ impl Asking {
                 hearings: BTreeMap::new(),
                 first_hearings: BTreeMap::new(),
                 asked: BTreeMap::new(),
-                retry_at: context.now + FIRST_RETRY,
+                retry_at: context.now
+                    + if may_wait { self.rng.random_range(BYSTANDER_WAIT) } else { FIRST_RETRY },
                 retry_after: FIRST_RETRY,
                 has_news: false,
                 rests_until: context.now,
@@ -219,7 +228,12 @@ impl Asking {
                 reported: Vec::new(),
             });
             round.survey(context.roster, &patches, farewells);
-            round.ask(context, me, &patches, actions);
+            if !may_wait {
+                round.retry_at = round.retry_at.min(context.now + round.retry_after);
+            }
+            if !may_wait || round.retry_at <= context.now {
+                round.ask(context, me, &patches, actions);
+            }
             round.rests_until = context.now + rest(round.witnesses.view_count());
         }
     }

@@ -108,6 +108,11 @@ impl Patch {
         !self.is_sealed() && (!self.duty.is_released || self.left.is_some() && !self.has_parted())
     }
 
+    /// Whether it has a base, and neither a vote nor records nor a farewell to give.
+    pub fn is_bystander(&self) -> bool {
+        !self.is_member && self.duty.has_base && !self.duty.is_custodian && self.left.is_none()
+    }
+
     pub fn has_parted(&self) -> bool {
         self.left.is_some() && self.duty.parted_as == self.left
     }

@@ -10,10 +10,10 @@ use crate::context::Context;
 use crate::spread::SMALL_FLEET;
 
 /// Each departure that a node learns of adds this to the time over which returns are spread.
-const PER_DEPARTURE: Duration = Duration::from_millis(200);
+const PER_DEPARTURE: Duration = Duration::from_millis(500);
 const LONGEST: Duration = Duration::from_secs(30);
 /// A few departures are no crowd.
-const SHORTEST: Duration = Duration::from_secs(2);
+const SHORTEST: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Stagger {

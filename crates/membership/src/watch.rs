@@ -17,6 +17,8 @@ use crate::votes::Votes;
 
 /// The grace period.
 pub const GRACE_TICKS: u32 = 9;
+/// While facts crowd, evictions are spread over this many ticks, since each costs its cells a hearing.
+const CROWD_TICKS: u32 = 3;
 /// A neighbour that has said nothing in this many whole ticks is pinged at each further one.
 const PING_AFTER_TICKS: u32 = 2;
 /// A neighbour counts as silent once a ping has gone unanswered for this long.
@@ -141,7 +143,7 @@ impl Watch {
         self.watched.extend(wards.into_iter().map(|seat| Watched::new(seat, true)));
     }
 
-    pub fn tick(&mut self, context: &mut Context, votes: &mut Votes) {
+    pub fn tick(&mut self, context: &mut Context, votes: &mut Votes, is_crowded: bool) {
         self.follow_roster(context);
         self.watched.retain(|watched| watched.is_ward || watched.first_unanswered_ping.is_some());
         let census = self.census.take();
@@ -166,13 +168,14 @@ impl Watch {
             {
                 continue;
             }
+            let grace = GRACE_TICKS + if is_crowded { position.0 as u32 % CROWD_TICKS } else { 0 };
             match &census {
                 // It is this node that is cut off, so the silence says nothing about the other.
                 Some(census) if !census.reached(1, 2) => {
                     (watched.ticks, watched.ticks_since_echo) = (GRACE_TICKS / 2 + 1, 0);
                 }
                 // Two sides of a partition cannot both reach two thirds.
-                Some(census) if census.reached(2, 3) && watched.ticks > GRACE_TICKS => {
+                Some(census) if census.reached(2, 3) && watched.ticks > grace => {
                     if let Some(fact) = context.book.at(position) {
                         votes.endorse(context, fact.left());
                     }

@@ -355,7 +355,8 @@ impl Membership {
         self.votes.tick(self.context.now);
         self.petitions.tick(&self.context);
         self.spread.bulletins.tick(&mut self.context);
-        self.watch.tick(&mut self.context, &mut self.votes);
+        let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
+        self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
         self.keeper.save(store);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
