@@ -73,3 +73,33 @@ fn a_measured_fleet_keeps_its_promises_and_replays_on_any_number_of_threads() {
         (other.fingerprint, other.per_payment.sent)
     );
 }
+
+fn outage(nodes: u32, machines: u32, choke_s: u32, after_s: u32) -> scale::outage::Report {
+    let threads = NonZeroUsize::new(4);
+    let (absent_s, datagrams, seed) = (70, 95, 0);
+    let args = scale::outage::Args {
+        nodes,
+        machines,
+        absent_s,
+        after_s,
+        datagrams,
+        choke_s,
+        seed,
+        threads,
+    };
+    let report = scale::outage::run(args).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.examples);
+    report
+}
+
+#[test]
+fn payments_stay_quick_on_narrow_links_while_a_machine_is_lost_and_returns() {
+    let report = outage(640, 20, 0, 30);
+    assert!(report.final_ms.p99 < Some(1000), "{report:?}");
+}
+
+#[test]
+fn a_fleet_whose_links_were_choked_works_off_its_backlog() {
+    let report = outage(320, 20, 30, 80);
+    assert!(report.p99_ms_by_10_s.iter().rev().take(2).all(|p99| *p99 < Some(1000)), "{report:?}");
+}
