@@ -28,8 +28,9 @@ const CHUNK_ROW: u8 = 1;
 const MAX_READ_ENTRIES: u64 = 8192;
 /// Younger entries are most likely on their way to the neighbour anyway.
 const SETTLING: Duration = Duration::from_millis(500);
-/// What the busiest node logs while entries settle. Six neighbours read each of them.
-const NEWEST_ENTRIES: usize = 16 * 1024;
+/// What the busiest node logs while entries settle, and until they are asked for. Six neighbours
+/// read each of them.
+const NEWEST_ENTRIES: usize = 32 * 1024;
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
