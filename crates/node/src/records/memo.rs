@@ -19,7 +19,10 @@ const ENTRIES: usize = 56 * 1024;
 /// Enough for the chunks that neighbours ask about in several seconds, which their logs then name.
 const CHUNKS: usize = 7168;
 
-const INBOXES: usize = 16;
+/// Inboxes with up to this many notes are small. Their ids take one node of a B-tree.
+const SMALL_INBOX_IDS: usize = 11;
+const SMALL_INBOXES: usize = 1792;
+const LARGE_INBOXES: usize = 16;
 pub(super) const MAX_INBOX_IDS: usize = 8192;
 
 pub(super) struct Memo {
@@ -33,7 +36,8 @@ pub(super) struct Memo {
     /// The digests of chunks that it has held.
     chunks: Recent<Hash, ()>,
     /// All the ids in some inboxes.
-    inboxes: Recent<Address, BTreeSet<NoteId>>,
+    small_inboxes: Recent<Address, BTreeSet<NoteId>>,
+    large_inboxes: Recent<Address, BTreeSet<NoteId>>,
     hasher: DefaultHasher,
     encoded: Vec<u8>,
 }
@@ -46,7 +50,8 @@ impl Memo {
             others: Recent::new(VERSIONS),
             held: Recent::new(ENTRIES),
             chunks: Recent::new(CHUNKS),
-            inboxes: Recent::new(INBOXES),
+            small_inboxes: Recent::new(SMALL_INBOXES),
+            large_inboxes: Recent::new(LARGE_INBOXES),
             hasher: std::hash::BuildHasher::build_hasher(&std::hash::RandomState::new()),
             encoded: Vec::new(),
         }
@@ -72,11 +77,20 @@ impl Memo {
     }
 
     pub fn inbox(&self, inbox: &Address) -> Option<&BTreeSet<NoteId>> {
-        self.inboxes.get(inbox)
+        self.small_inboxes.get(inbox).or_else(|| self.large_inboxes.get(inbox))
     }
 
+    /// Takes all the ids of an inbox that is not remembered.
     pub fn remember_inbox(&mut self, inbox: Address, ids: BTreeSet<NoteId>) {
-        self.inboxes.insert(inbox, ids);
+        if ids.len() <= SMALL_INBOX_IDS {
+            self.small_inboxes.insert(inbox, ids);
+        } else if ids.len() <= MAX_INBOX_IDS {
+            self.large_inboxes.insert(inbox, ids);
+        }
+    }
+
+    fn take_inbox(&mut self, inbox: &Address) -> Option<BTreeSet<NoteId>> {
+        self.small_inboxes.remove(inbox).or(self.large_inboxes.remove(inbox))
     }
 
     /// Takes in a write to the store.
@@ -91,12 +105,10 @@ impl Memo {
             }
         }
         if let Kind::Note(id) = key.kind
-            && let Some(mut ids) = self.inboxes.remove(&key.address)
+            && let Some(mut ids) = self.take_inbox(&key.address)
         {
             let _ = if version.is_some() { ids.insert(id) } else { ids.remove(&id) };
-            if ids.len() <= MAX_INBOX_IDS {
-                self.inboxes.insert(key.address, ids);
-            }
+            self.remember_inbox(key.address, ids);
         }
     }
 
@@ -141,7 +153,8 @@ impl Memo {
         self.others.age();
         self.held.age();
         self.chunks.age();
-        self.inboxes.age();
+        self.small_inboxes.age();
+        self.large_inboxes.age();
     }
 }
 

@@ -1,6 +1,7 @@
 //! Notes and clearances.
 
-use std::ops::{Bound, ControlFlow, RangeInclusive};
+use std::collections::BTreeSet;
+use std::ops::{Bound, ControlFlow};
 
 use thistle_money::{Address, Note};
 use thistle_protocol::inbox::{Clearance, NoteId};
@@ -10,10 +11,6 @@ use thistle_store::{StoreExt, decode};
 use super::memo::MAX_INBOX_IDS;
 use super::{CLEARED, INBOX_SIZES, ITEMS, Records, encode, misfiled};
 use crate::Result;
-
-/// A scan of an inbox also walks over the notes lately cleared from it, which at a busy shop are far
-/// more than it holds. So the ids of inboxes of these sizes are remembered.
-const BUSY_INBOX_NOTES: RangeInclusive<usize> = 8..=MAX_INBOX_IDS;
 
 fn key(inbox: &Address, id: NoteId) -> Key {
     Key { address: *inbox, kind: Kind::Note(id) }
@@ -35,24 +32,22 @@ impl Records {
         after: Option<NoteId>,
         limit: usize,
     ) -> Result<Vec<NoteId>> {
-        let size = self.inbox_size(inbox)? as usize;
-        if size == 0 {
-            return Ok(Vec::new());
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let page = |ids: &BTreeSet<NoteId>| {
+            ids.range((start, Bound::Unbounded)).take(limit).copied().collect()
+        };
+        if let Some(ids) = self.memo.borrow().inbox(inbox) {
+            return Ok(page(ids));
         }
-        let mut memo = self.memo.borrow_mut();
-        if BUSY_INBOX_NOTES.contains(&size) && memo.inbox(inbox).is_none() {
-            memo.remember_inbox(
-                *inbox,
-                self.scan_note_ids(inbox, None, size)?.into_iter().collect(),
-            );
-        }
-        match memo.inbox(inbox) {
-            Some(ids) => {
-                let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-                Ok(ids.range((start, Bound::Unbounded)).take(limit).copied().collect())
-            }
-            None => self.scan_note_ids(inbox, after, limit.min(size)),
-        }
+        // A scan reads a block of each of the store's runs, and walks over the notes lately cleared.
+        let ids = match self.inbox_size(inbox)? as usize {
+            0 => BTreeSet::new(),
+            size @ ..=MAX_INBOX_IDS => self.scan_note_ids(inbox, None, size)?.into_iter().collect(),
+            _ => return self.scan_note_ids(inbox, after, limit),
+        };
+        let listed = page(&ids);
+        self.memo.borrow_mut().remember_inbox(*inbox, ids);
+        Ok(listed)
     }
 
     fn scan_note_ids(
@@ -96,6 +91,9 @@ impl Records {
 
     /// Adds a note that has not been seen.
     pub fn add_note(&mut self, inbox: &Address, id: NoteId, note: Box<Note>) -> Result {
+        if self.memo.get_mut().inbox(inbox).is_none() && self.inbox_size(inbox)? == 0 {
+            self.memo.get_mut().remember_inbox(*inbox, BTreeSet::new());
+        }
         self.put(key(inbox, id), &Item::Note(note));
         self.resize_inbox(inbox, 1)
     }
@@ -116,5 +114,35 @@ impl Records {
         let key = Key { address: *inbox, kind: Kind::Clearance(clearance.id()) };
         self.put(key, &Item::Clearance(clearance));
         if removed == 0 { Ok(()) } else { self.resize_inbox(inbox, -removed) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+    use thistle_money::NOTE_BYTES;
+    use thistle_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn a_listing_from_memory_equals_a_scan_as_an_inbox_fills_empties_and_is_forgotten() {
+        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let (inbox, note) = (Address(hash("inbox", &0)), Box::new(Note([0; NOTE_BYTES])));
+        for step in 0..240_u8 {
+            let id = NoteId([(step % 40).wrapping_mul(37); 16]);
+            if step / 40 % 2 == 0 {
+                records.add_note(&inbox, id, note.clone()).unwrap();
+            } else {
+                records.retire(&key(&inbox, id), &Item::Note(note.clone()));
+                records.resize_inbox(&inbox, -1).unwrap();
+            }
+            (0..step % 13 / 6).for_each(|_| records.age_cache());
+            for (after, limit) in [(None, 100), (Some(id), 3)].into_iter().filter(|_| step % 3 > 0)
+            {
+                let scanned = records.scan_note_ids(&inbox, after, limit).unwrap();
+                assert_eq!(records.note_ids(&inbox, after, limit).unwrap(), scanned, "{step}");
+            }
+        }
     }
 }
