@@ -14,6 +14,7 @@ use crate::StoreError;
 /// Padding doubles the file from the first figure up to the second, so small stores stay small.
 const LEAST_PADDING_BYTES: u64 = 16 << 10;
 const MOST_PADDING_BYTES: u64 = 256 << 10;
+static PAGE: [u8; 4096] = [0; 4096];
 
 /// More frames than both journals can hold. It only saves checksums in the search beyond a gap.
 const MOST_FRAMES: u64 = 1 << 20;
@@ -79,8 +80,12 @@ impl Journal {
         self.used_bytes += frame.len() as u64;
         if self.used_bytes > self.file_bytes {
             let padding_bytes = self.used_bytes.clamp(LEAST_PADDING_BYTES, MOST_PADDING_BYTES);
-            self.file.write_all_at(&vec![0; padding_bytes as usize], self.used_bytes)?;
-            self.file_bytes = self.used_bytes + padding_bytes;
+            let end = self.used_bytes + padding_bytes;
+            // After one long write Linux caches the file in large pieces, and each sync walks a whole one.
+            for start in (self.used_bytes..end).step_by(PAGE.len()) {
+                self.file.write_all_at(&PAGE[..PAGE.len().min((end - start) as usize)], start)?;
+            }
+            self.file_bytes = end;
         }
         Ok(self.file.sync_data()?)
     }
