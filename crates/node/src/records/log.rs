@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::slice;
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use thistle_overlay::Cell;
 use thistle_protocol::limits::{MAX_LONG_PAGE_ENTRIES, MAX_PAGE_ENTRIES};
 use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Kind};
@@ -30,7 +30,7 @@ const MAX_READ_ENTRIES: u64 = 8192;
 const SETTLING: Duration = Duration::from_millis(500);
 /// What the busiest node logs while entries settle, and until they are asked for. Six neighbours
 /// read each of them.
-const NEWEST_ENTRIES: usize = 32 * 1024;
+const NEWEST_ENTRIES: usize = 64 * 1024;
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -45,6 +45,36 @@ pub(super) struct Log {
 impl Log {
     pub fn forget_newest(&mut self) {
         self.newest = VecDeque::new();
+    }
+}
+
+/// The entries of a page. An intent, a vote and its saved mark are usually in one page, and the last
+/// says it all, so the others take no room.
+#[derive(Default)]
+struct Latest {
+    entries: Vec<Option<Entry>>,
+    places: HashMap<Key, usize>,
+    has_slots: bool,
+}
+
+impl Latest {
+    fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    fn push(&mut self, entry: Entry) {
+        let Entry { key, version } = entry;
+        self.has_slots |= key.kind == Kind::Slot;
+        let ends_slot = self.has_slots && version.spend().is_some_and(|spend| spend.is_saved);
+        let slot = ends_slot.then(|| self.places.remove(&Key { kind: Kind::Slot, ..key }));
+        for place in self.places.insert(key, self.entries.len()).into_iter().chain(slot.flatten()) {
+            self.entries[place] = None;
+        }
+        self.entries.push(Some(entry));
+    }
+
+    fn newest_first(self) -> Vec<Entry> {
+        self.entries.into_iter().rev().flatten().collect()
     }
 }
 
@@ -136,27 +166,27 @@ impl Records {
         };
         let settled = self.log.marks.front().filter(|_| !is_urgent);
         let goal = settled.map_or(end.entries, |(_, entries)| *entries);
-        let (mut entries, mut chunks, mut reached) = (Vec::new(), Vec::new(), after.entries);
+        let (mut entries, mut chunks, mut reached) = (Latest::default(), Vec::new(), after.entries);
         // Saturated nodes write more than a page in each round trip. The reader would fall off the
         // log, and then compare all its cells when it can least afford to.
         let is_far_behind = goal.saturating_sub(after.entries) > FAR_BEHIND_ENTRIES;
         let most = if is_far_behind { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
-        let mut take =
-            |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
-                let seen = row.len().saturating_sub((row_end - reached) as usize);
-                entries.extend(row[seen..].iter().filter(|entry| {
-                    cells.iter().any(|cell| cell.contains(position_of(&entry.key.address)))
-                }));
-                chunks.extend(chunk.filter(|chunk| {
-                    cells.iter().any(|cell| cell.intersection(chunk.cell).is_some())
-                }));
-                reached = row_end;
-                reached < goal
-                    && reached - after.entries < MAX_READ_ENTRIES
-                    && entries.len() + chunks.len() + MAX_ROW_ENTRIES <= most
- // They are larger than entries, and a long page of them would not fit a message.
- && chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES
-            };
+        let mut take = |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
+            let seen = row.len().saturating_sub((row_end - reached) as usize);
+            for entry in &row[seen..] {
+                if cells.iter().any(|cell| cell.contains(position_of(&entry.key.address))) {
+                    entries.push(*entry);
+                }
+            }
+            let is_wanted =
+                |chunk: &Chunk| cells.iter().any(|cell| cell.intersection(chunk.cell).is_some());
+            chunks.extend(chunk.filter(is_wanted));
+            reached = row_end;
+            // Chunks are larger than entries, and a long page of them would not fit a message.
+            let has_room = entries.len() + chunks.len() + MAX_ROW_ENTRIES <= most
+                && chunks.len() + MAX_ROW_ENTRIES <= MAX_PAGE_ENTRIES;
+            has_room && reached < goal && reached - after.entries < MAX_READ_ENTRIES
+        };
         if after.entries < goal {
             self.flush_log();
             let newest = &self.log.newest;
@@ -173,17 +203,8 @@ impl Records {
                 })?,
             }
         }
-        // An intent, a vote and its saved mark are usually in one page, and the last says it all.
-        let mut listed = HashSet::default();
-        entries.reverse();
-        entries.retain(|Entry { key, version }| {
-            if version.spend().is_some_and(|spend| spend.is_saved) {
-                listed.insert(Key { kind: Kind::Slot, ..*key });
-            }
-            listed.insert(*key)
-        });
         let end = Cursor { entries: reached, ..end };
-        Ok(Answer::Tail { entries, chunks, end, more: reached < goal })
+        Ok(Answer::Tail { entries: entries.newest_first(), chunks, end, more: reached < goal })
     }
 }
 
@@ -191,12 +212,39 @@ impl Records {
 mod tests {
     use thistle_crypto::hash;
     use thistle_money::Address;
+    use thistle_money::TxId;
     use thistle_protocol::inbox::NoteId;
     use thistle_protocol::limits::MAX_MESSAGE_BYTES;
-    use thistle_protocol::replication::Version;
+    use thistle_protocol::replication::{Detail, SpendVersion, Version};
     use thistle_store::MemoryStore;
 
     use super::*;
+
+    #[test]
+    fn a_page_is_filled_with_the_last_word_on_each_spend() {
+        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let (start, mut marks) = (records.log_end(), Vec::new());
+        for number in 0..300 {
+            let key = Key { address: Address(hash("entry", &number)), kind: Kind::Spend };
+            let (tx, detail) = (TxId(key.address.0), Detail::Signature);
+            let [vote, mark] = [false, true].map(|is_saved| {
+                let spend =
+                    SpendVersion { tx, detail, has_witness: !is_saved, is_saved, is_burnt: false };
+                Entry { key, version: Version::Spend(spend) }
+            });
+            let version = Version::Slot { highest: None, accepted: None };
+            let intent = Entry { key: Key { kind: Kind::Slot, ..key }, version };
+            [intent, vote, mark].into_iter().for_each(|entry| records.append_to_log(entry));
+            marks.insert(0, mark);
+        }
+        let whole = Answer::Tail {
+            entries: marks,
+            chunks: Vec::new(),
+            end: records.log_end(),
+            more: false,
+        };
+        assert_eq!(records.tail(Some(start), &[Cell::ALL], true), Ok(whole));
+    }
 
     #[test]
     fn only_a_reader_that_is_far_behind_gets_long_pages_and_they_fit_a_message() {

@@ -13,8 +13,9 @@ use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
 const VERSIONS: usize = 3584;
 /// Enough for the last four seconds of a saturated node, so that a backlog's parents need no disk.
 const SAVED: usize = 56 * 1024;
-/// Enough for the changes of a busy node's last two seconds, which its neighbours' logs repeat.
-const ENTRIES: usize = 56 * 1024;
+/// Enough for the changes of a saturated node's last seven seconds, which its neighbours' logs repeat.
+/// A reader that is further behind asks the disk about each entry, and so falls further behind.
+const ENTRIES: usize = 224 * 1024;
 
 /// Enough for the chunks that neighbours ask about in several seconds, which their logs then name.
 const CHUNKS: usize = 7168;
