@@ -56,6 +56,10 @@ members as possible liars, which is true only if they are counted in a group tha
 The simulator had excused stranded nodes, and juries with `f+1` faulty members. With both excuses gone, all 22,554 storms of up
 to 9 founders in the same 100,000 seeds ended with one roster (`ca59888`).
 
+Seed 96152 at `e7cf482` still stranded one. A node that had heard only departures took its fleet to be short, and so adopted its
+own return on its own vouch and two liars'. Nobody else had ever had those three in one group. But a return needs no evidence
+except the node's wish, so a seat whose own fact is doubted now petitions again.
+
 ## Forgetting left facts
 
 Every node keeps every left fact, which at full scale is 2.8 MB of memory a day. Only a seat's neighbours need it for their views.

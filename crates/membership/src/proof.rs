@@ -63,6 +63,11 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
 pub fn show(context: &mut Context, to: Peer, doubted: &[Fact]) {
     let doubted = &doubted[..doubted.len().min(FEW_FACTS)];
     let own = context.seat().map(|seat| seat.position);
+    // A seat needs no certificate for its own fact: it can ask today's jury for another.
+    if let Some(fact) = context.book.get(&context.key).filter(|fact| doubted.contains(fact)) {
+        let jury = context.book.jury(fact.position());
+        context.send_seats(&jury, &Message::Petition { fact, admission: None });
+    }
     let kept = context.book.chronicle().certificates().filter(|(fact, _)| doubted.contains(fact));
     let news = |(&fact, certificate): (&Fact, &Certificate)| {
         let mut certificate = certificate.clone();

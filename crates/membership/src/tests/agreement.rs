@@ -49,6 +49,19 @@ fn a_lone_holder_convinces_all_after_the_signers_left_and_everyone_restarted() {
 }
 
 #[test]
+fn a_seat_whose_certificate_convinces_nobody_has_its_fact_voted_again() {
+    let mut fleet = Fleet::found(30, 8);
+    let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
+    let certificate = certificate(&fleet, &jury[..5], &fact);
+    fleet.nodes[10].is_eager = false;
+    fleet.filter = Some(Box::new(|from, _, message| {
+        (from != 10 || !matches!(message, Message::News { .. })).then_some(message)
+    }));
+    fleet.forge(jury[0], 10, &Message::News { fact, certificate, relay: None });
+    fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));
+}
+
+#[test]
 fn false_signatures_beside_the_true_ones_do_not_strand_their_holder() {
     let mut fleet = Fleet::found(30, 5);
     let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
