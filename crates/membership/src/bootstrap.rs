@@ -190,7 +190,10 @@ impl Bootstrap {
         for fact in facts {
             if fact.seat.stage.is_live() { &mut self.live } else { &mut self.idle }.push(fact);
         }
-        self.lanes.is_empty().then(|| self.live.drain(..).chain(self.idle.drain(..)).collect())
+        self.lanes.is_empty().then(|| {
+            self.live.append(&mut self.idle);
+            std::mem::take(&mut self.live)
+        })
     }
 
     /// Moves the idle seats so far to the disk, if they are more than a node keeps in memory.
