@@ -62,17 +62,36 @@ except the node's wish, so a seat whose own fact is doubted now petitions again.
 
 ## Forgetting left facts
 
-Every node keeps every left fact, which at full scale is 2.8 MB of memory a day. Only a seat's neighbours need it for their views.
-But everywhere else it is also what refuses an old certificate, since a certificate has no date. None of these was built:
+At full scale 10 million nodes leave in a year. Held in memory, at 96 bytes each, that is 1 GB. Only a seat's neighbours need a left
+fact for their views. But everywhere else it is also what refuses an old certificate, since a certificate has no date.
 
-| Option | What stands in the way |
+| Option | Verdict |
 |---|---|
-| Drop far left facts after a while | A liar replays the seat's certificates, which stay good while 5 of their signers remain. It can then fill a node's far groups with dead keys, and that node checks parents there. A new node never had the left facts at all. |
-| Keep them on disk only | Safe, and memory stays flat. But a first roster still grows by 600 MB a year, and comparing rosters would scan the disk. |
-| Confirm each far arrival with its own group | 40,000 strangers ask the same 7 nodes at every join. |
-| Give each fact an era, which advances after so many departures. Drop left facts that are two eras old, and refuse arrivals that old | It refuses every replay, and all nodes drop the same facts. It needs a new field in stored facts, a second sum for neighbours, a fresh roster for a node that missed two eras, and a way for an evicted and wiped node to find its seat. No seat that a stored view names may be dropped, or that view could go back. |
+| Drop far left facts after a while | Rejected on paper. A liar replays the seat's certificates, which stay good while 5 of their signers remain. It can then fill a node's far groups with dead keys, and that node checks parents there. |
+| Drop one once its jury has been replaced | Rejected on paper. Long-lived members never are, so memory is not bounded. |
+| Confirm each far arrival with its own group | Rejected on paper. 40,000 strangers ask the same 7 nodes at every join. |
+| Date each fact. Drop old far left facts, and refuse certificates that old | Not built. The word of 3 holders has no date, so 2 liars and one honest laggard could bring a seat back, unless a node that is far behind starts afresh. A key could take a second seat. It needs a second sum for neighbours, and a way for an evicted and wiped node to find its seat. And it leaves views as large as they are. |
+| Keep the neighbourhood in memory, and the rest on disk out of the roster's sight | Rejected on paper. Handover reports on zones five bits away and follows any cell whose records it holds, so a view could go back. |
+| Keep any idle seat on disk, behind the roster's own lookups | Chosen. No rule or message changes, so a test can compare every answer with that of a roster in memory. |
 
-The last is the one to build. The simulator's fleets are each one neighbourhood, so it also needs tests of its own.
+A second store, and not tables in the first, lets the roster read without a lock on the path of payments. The price is an order
+of writes: the second store syncs first, the first one's fact counts where both have a seat, and the first notes how many syncs
+it relies on. Sums are stored for prefixes of 12 and 16 bits, so a comparison reads rows by the dozen, and a restart reads no old fact.
+
+[The figures](../docs/membership.md#old-left-facts) miss the targets at a year: 42 MiB against 20, 0.33% of a core against 0.1, and
+a first roster in 523 s against 10. That run shared its cores with a build and the simulator, and nearly all members that
+the newcomer could ask for pages were silent. The seeds' budget alone would make it 2 minutes.
+
+- We guessed that the roster was all that grew. Views were the surprise: each lists about 2,400 left facts after a year, and a
+  node stores one for each of its cells, in syncs of 3 MB. A model of 40,000 random positions gave a farewell of 312, 449 and
+  645 KB (1st, 50th and 99th percentile), against a message limit of 256 KiB.
+- A smaller cache and journal for the second store took a node with 1 million from 24.5 to 23.2 MiB. Spare room in the index
+  of keys, to save the hole that its move leaves, gained nothing.
+- With every idle seat moved at once, 2,500 simulated seeds (`sim --shelves`) and a `storm` on 40 real processes broke no promise.
+
+So a year still needs left facts to end, in views too. That means eras which views carry, and so a change to handover's *later
+than*, with a model of its own. Before that, a newcomer could take its pages' digests from a group on the pages that it already
+believes, which would spare the seeds.
 
 ## Spreading
 

@@ -109,6 +109,26 @@ store after 90 s of `market` and a last sync of all wallets, in bytes of keys an
 
 The log is extra, and stops growing at about 35 MB. So short a run makes many small pages, and a longer one was not measured.
 
+Nothing there can be retired. A coin's slot already goes with its spend, an id's slot is what makes it pay once, and the pages are
+all that a restore has for addresses and memos. By their encodings, a payment with one input and no memo leaves:
+
+| The payer's record | The recipient's | A page's own bytes, at each of the two | A clearance of one note, and its mark |
+|---|---|---|---|
+| 252 | 94 | 173 | 215 |
+
+Busy wallets share the last two among up to 128 changes. These were weighed on paper, and none was built:
+
+| Option | Saves, of 780 | Why not |
+|---|---|---|
+| A tighter record: short integers, no transaction id | About 45 | Pages stay for ever, so every wallet would have to read both forms. |
+| No marks: search an inbox's clearances | 22 | A post to a busy shop would scan its whole past. |
+| Let marks and clearances expire | 59 | A laggard would bring notes back, and safety may not rest on a clock. |
+| Write pages less often | Most of the pages' own bytes | A lost disk would lose more addresses and memos. |
+
+The reading did find a fault. These slots counted against the fixed quota that sets the toll. At 418 bytes for each of 33
+million spends a year, the toll would have started to double every two weeks after two months. Each saved spend now makes
+room for 1 KiB. A flooder gains that room only by saving spends, which take 313 bytes each anyway.
+
 With 10 million copies of a real record put in its store (on a memory file system, so no disk reads), a node
 that was killed answered again after 88, 77 and 62 ms, in 15 MiB.
 
