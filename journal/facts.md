@@ -83,9 +83,10 @@ a first roster in 523 s against 10. That run shared its cores with a build and t
 the newcomer could ask for pages were silent. The seeds' budget alone would make it 2 minutes.
 
 - We guessed that the roster was all that grew. Views were the surprise: each lists about 2,400 left facts after a year, and a
-  node stores one for each of its cells, in syncs of 3 MB. A model of 40,000 random positions gave a farewell of 312, 449 and
+  node stores one for each of its cells. A model of 40,000 random positions gave a farewell of 312, 449 and
   645 KB (1st, 50th and 99th percentile), against a message limit of 256 KiB.
-- A smaller cache and journal for the second store took a node with 1 million from 24.5 to 23.2 MiB. Spare room in the index
+- A smaller cache and journal for the second store took a node with 1 million from 24.5 to 23.2 MiB, in one run each, with
+  other changes between them. Spare room in the index
   of keys, to save the hole that its move leaves, gained nothing.
 - With every idle seat moved at once, 2,500 simulated seeds (`sim --shelves`) and a `storm` on 40 real processes broke no promise.
 
