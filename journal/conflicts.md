@@ -70,7 +70,8 @@ In another seed a liar had shown one half only to a standby, which burnt the key
 later. Having every standby hand its cells back would close this fully, at the price of a release for each pause of a
 neighbour. It keeps its copy for 20 s more instead. At first every dropped cell lingered, which hid early drops from the
 simulator: two mutants survived. A standby that is cut off for all that time still loses the half, which
-no member and no reader ever saw.
+no member and no reader ever saw. Seed 194696 at `5bc030d` showed that lingering is not enough: the members had been down while the
+standby copied, so they never knew to read its log. It now also sends each burn to the group as it drops it.
 
 The five seeds that had failed `slow_burn` were not about conflicts. In each, honest nodes disagreed for good about a
 [roster fact](facts.md), so a cell never sealed.

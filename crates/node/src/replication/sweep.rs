@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use thistle_overlay::Cell;
-use thistle_protocol::Time;
-use thistle_protocol::replication::Key;
+use thistle_overlay::{Cell, GroupId};
+use thistle_protocol::replication::{Item, Key};
+use thistle_protocol::{Message, Request, Time, position_of};
 
 use crate::Result;
 use crate::shared::Shared;
@@ -15,13 +15,20 @@ const STEP_ITEMS: usize = 256;
 /// conflict. So its copy stays for as long as its members take to read a quiet log three times.
 const LINGER: Duration = Duration::from_secs(20);
 
+/// A cell that may still hold something.
+struct Unswept {
+    cell: Cell,
+    start: Time,
+    swept_through: Option<Key>,
+    is_handed_over: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Sweeper {
     /// Released and not held.
     unwanted: Vec<Cell>,
-    /// Those that may still hold something, each with when to start and how far it has been swept.
     /// The earliest is first.
-    unswept: VecDeque<(Cell, Time, Option<Key>)>,
+    unswept: VecDeque<Unswept>,
     /// The cells that become unwanted next have been handed over, and need not linger.
     pub has_handed_over: bool,
 }
@@ -29,28 +36,49 @@ pub(crate) struct Sweeper {
 impl Sweeper {
     /// Sets the cells to empty. It must be called whenever one stops being unwanted.
     pub fn aim(&mut self, now: Time, unwanted: Vec<Cell>) {
-        self.unswept.retain(|(cell, ..)| unwanted.contains(cell));
+        self.unswept.retain(|it| unwanted.contains(&it.cell));
         let new = unwanted.iter().filter(|cell| !self.unwanted.contains(cell));
-        let start = if std::mem::take(&mut self.has_handed_over) { now } else { now + LINGER };
-        self.unswept.extend(new.map(|cell| (*cell, start, None)));
-        self.unswept.make_contiguous().sort_by_key(|(_, start, _)| *start);
+        let is_handed_over = std::mem::take(&mut self.has_handed_over);
+        let start = if is_handed_over { now } else { now + LINGER };
+        self.unswept.extend(new.map(|&cell| Unswept {
+            cell,
+            start,
+            swept_through: None,
+            is_handed_over,
+        }));
+        self.unswept.make_contiguous().sort_by_key(|it| it.start);
         self.unwanted = unwanted;
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         if self.next_deadline(shared).is_some_and(|due| due <= shared.now)
-            && let Some((cell, start, after)) = self.unswept.pop_front()
+            && let Some(next) = self.unswept.pop_front()
         {
-            let (count, through) = shared.records.purge_items(cell, after, STEP_ITEMS)?;
-            shared.pacer.charge(shared.now, 4 * count);
-            if through.is_some() {
-                self.unswept.push_front((cell, start, through));
+            let (items, swept_through) =
+                shared.records.purge_items(next.cell, next.swept_through, STEP_ITEMS)?;
+            shared.pacer.charge(shared.now, 4 * items.len());
+            if !next.is_handed_over {
+                items.iter().for_each(|item| pass_on_burn(shared, item));
+            }
+            if swept_through.is_some() {
+                self.unswept.push_front(Unswept { swept_through, ..next });
             }
         }
         Ok(())
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        self.unswept.front().map(|(_, start, _)| shared.pacer.free_at().max(*start))
+        self.unswept.front().map(|it| shared.pacer.free_at().max(it.start))
+    }
+}
+
+/// Members that were down while this node copied ahead do not know to read its log.
+fn pass_on_burn(shared: &mut Shared, item: &Item) {
+    let Item::Spend(record) = item else { return };
+    let Some(proof) = record.burn_proof() else { return };
+    let id = shared.request_id();
+    for seat in shared.roster().group(position_of(&proof.key.address())).members() {
+        let burn = Request::Burn(Box::new(proof));
+        shared.outbox.send_now(seat.peer(), Message::request(id, GroupId::NONE, burn));
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::{Address, Spend};
 use thistle_protocol::{Message, position_of, replication};
-use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
+use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
 
@@ -74,8 +74,8 @@ fn conflicts_burn_within_seconds_of_the_return_of_9_evicted_nodes_in_30() {
     assert!(waited < LIMIT, "{waited:?}");
 }
 
-#[test]
-fn a_burn_that_only_a_standby_knows_reaches_the_group_after_it_stands_down() {
+/// A standby that has just stood down holds a burn, and no member can read its log until `Filter` is lifted.
+fn burn_at_a_standby() -> (Scene, Vec<Id>, Address, Filter) {
     let mut scene = Scene::new(20);
     let [first, second] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
     let address = first.address();
@@ -103,8 +103,21 @@ fn a_burn_that_only_a_standby_knows_reaches_the_group_after_it_stands_down() {
     scene.await_records(&[standby], address, is_burnt);
     scene.world.resume(napper);
     scene.world.run_for(SOON);
+    (scene, nearest[..7].to_vec(), address, gag)
+}
+
+#[test]
+fn a_burn_that_only_a_standby_knows_reaches_the_group_after_it_stands_down() {
+    let (mut scene, members, address, gag) = burn_at_a_standby();
     scene.world.lift(gag);
-    scene.await_records(&nearest[..7], address, is_burnt);
+    scene.await_records(&members, address, is_burnt);
+}
+
+#[test]
+fn a_standby_whose_log_nobody_reads_passes_a_burn_on_as_it_drops_its_copy() {
+    let (mut scene, members, address, _) = burn_at_a_standby();
+    scene.world.run_for(SOON);
+    scene.await_records(&members, address, is_burnt);
 }
 
 #[test]
