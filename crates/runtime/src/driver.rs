@@ -10,7 +10,9 @@ use thistle_transport::{Endpoint, Remote, Role, claimed_sender, limits::MESSAGE_
 use crate::{
     Link, RuntimeError, Statistics, Waker,
     intake::{Arrival, Intake, STRANGERS_PER_TURN, TRUSTED_PER_TURN},
-    now, random_seed,
+    now,
+    pacing::{Pacing, total_wait},
+    random_seed,
     socket::Socket,
 };
 
@@ -27,10 +29,12 @@ pub struct Driver {
     socket: Socket,
     endpoint: Endpoint,
     intake: Intake,
+    pacing: Pacing,
     waker: Waker,
     encoded: Vec<u8>,
     statistics: Statistics,
-    /// How long the machine took over its last turn.
+    /// When the machine began its last turn, and how long it took.
+    last_start: Time,
     last_work: Duration,
 }
 
@@ -63,9 +67,11 @@ impl Driver {
             socket: Socket::bind(address).map_err(|cause| RuntimeError::Bind { address, cause })?,
             endpoint: Endpoint::new(secret, network.0, role, random_seed()?),
             intake: Intake::new(),
+            pacing: Pacing::new(role),
             waker: Waker::new()?,
             encoded: Vec::new(),
             statistics: Statistics::default(),
+            last_start: Time(0),
             last_work: Duration::ZERO,
         })
     }
@@ -113,8 +119,15 @@ impl Driver {
         // The caller may have used the machine since the last turn.
         self.transmit(machine);
         let deadline = machine.next_deadline().into_iter().chain(self.intake.next_deadline()).min();
+        // Work that the last turn left over goes on at once.
+        if deadline.is_none_or(|deadline| deadline > self.last_start) {
+            // Not on the socket, so that senders need wake nobody.
+            std::thread::sleep(self.pacing.pause(now()));
+        }
         let timeout = deadline.map_or(max_wait, |deadline| max_wait.min(deadline - now()));
-        if self.socket.wait(timeout, &self.waker, !self.intake.is_next_known())? {
+        let is_readable = self.socket.wait(timeout, &self.waker, !self.intake.is_next_known())?;
+        let (woken, received) = (now(), self.statistics.datagrams_received);
+        if is_readable {
             self.receive(machine)?;
         }
         self.deliver(machine);
@@ -123,8 +136,9 @@ impl Driver {
         self.transmit(machine);
         machine.commit().map_err(RuntimeError::Machine)?;
         self.transmit(machine);
-        self.last_work = now() - start;
+        (self.last_start, self.last_work) = (start, now() - start);
         self.statistics.turns += 1;
+        self.pacing.note_turn(woken, self.statistics.datagrams_received - received, total_wait);
         Ok(())
     }
 

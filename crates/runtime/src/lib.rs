@@ -4,6 +4,7 @@ mod driver;
 mod error;
 mod host;
 mod intake;
+mod pacing;
 mod singles;
 mod socket;
 mod statistics;
