@@ -96,3 +96,42 @@ impl Strain {
         may
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives 100 answers a second, and returns whether the host was strained at any of them.
+    fn hear(strain: &mut Strain, now: &mut Time, seconds: u32, took_ms: Option<u64>) -> bool {
+        (0..100 * seconds).fold(false, |was_strained, _| {
+            *now = *now + Duration::from_millis(10);
+            strain.answered(*now, took_ms.map(Duration::from_millis));
+            was_strained | strain.is_strained(*now)
+        })
+    }
+
+    #[test]
+    fn only_lasting_lateness_is_a_strain_and_after_it_a_short_queue_is_one_too() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        assert!(!hear(strain, now, 5, Some(80)));
+        assert!(!hear(strain, now, 1, None));
+        assert!(!hear(strain, now, 20, Some(400)));
+        assert!(hear(strain, now, 4, None));
+        hear(strain, now, 3, Some(80));
+        assert!(!hear(strain, now, 3, Some(80)));
+        assert!(hear(strain, now, 3, Some(400)));
+        hear(strain, now, 35, Some(80));
+        assert!(!hear(strain, now, 3, Some(400)));
+    }
+
+    #[test]
+    fn resends_beyond_the_reserve_are_paid_for_by_answers_or_by_time() {
+        let (mut strain, now) = (Strain::default(), Time(1_000_000));
+        let allowed =
+            |strain: &mut Strain, now| (0..5000).filter(|_| strain.may_resend(now)).count();
+        assert_eq!(allowed(&mut strain, now), 1024);
+        (0..7).for_each(|_| strain.earn_resend());
+        assert_eq!(allowed(&mut strain, now), 7);
+        assert_eq!(allowed(&mut strain, now + Duration::from_secs(1)), 50);
+    }
+}
