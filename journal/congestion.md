@@ -3,12 +3,13 @@
 **Problem.** The [first run at the full size](full-size.md) collapsed when a lost machine's 501 evictions spread, and never
 recovered. A machine's link carried about 95 datagrams a second for each of its nodes, and the steady load took half.
 
-`thistle-lab outage` reproduces that. With 500 of 4,096 nodes lost, each node offered, in datagrams a second:
+A first form of `thistle-lab outage`, with one link for each district, reproduced that. With 500 of 4,096 nodes lost, each
+node offered, in datagrams a second:
 
 | Kind | Before | At the evictions | A minute later |
 |---|---|---|---|
 | Facts: certificates, bare facts, relays | 0 | 58 | 1 |
-| Roster comparisons and inquiries | 0 | 6 | 31 |
+| Roster comparisons and inquiries | 0 | 6 | 27 |
 | Wallets' lookups, and zones sent back | 0 | 88, and then 145 | 61 |
 | Wallets' other requests and their replies | 7 | 8 | 29 |
 | Parent checks and votes | 18 | 9 | 28 |
@@ -58,7 +59,20 @@ and rarer reminders, all 2,000 were saved in 318 s. The link would allow 100 s.
 
 ## Results
 
-RESULTS
+All on links of 95 datagrams a second for each node, with no violation. The steady load is now 37, since quiet logs are polled
+less often.
+
+| `outage` | Busiest 2 s | p99 | Worst 10 s |
+|---|---|---|---|
+| `--nodes 16384 --machines 32 --after-s 60`: 512 nodes lost and back | 59 | 492 ms | 551 ms |
+| `--nodes 640 --machines 20 --absent-s 70 --after-s 30`: a twentieth | 71 | 531 ms | 722 ms |
+
+In the first, 1,024 facts cost each node about 680 datagrams: 374 of bulletins, 161 between relays, and the rest singly or
+by comparison. That is two thirds of one for each fact, where the trees alone took over two, and it comes at no more than about 12 a
+second. Bulletins leave on time, not when full, so the pacing that keeps the rate low keeps the total high.
+
+With `--nodes 1024 --machines 20 --choke-s 40 --after-s 100`, payments were quick again about 90 s after the links were.
+40,000 nodes were not simulated: in a burst no two rosters are equal, and 16,384 took over 50 GB.
 
 ## Wrong guesses
 
