@@ -137,7 +137,6 @@ impl Driver {
         machine.commit().map_err(RuntimeError::Machine)?;
         self.transmit(machine);
         (self.last_start, self.last_work) = (start, now() - start);
-        self.statistics.turns += 1;
         self.pacing.note_turn(woken, self.statistics.datagrams_received - received, total_wait);
         Ok(())
     }

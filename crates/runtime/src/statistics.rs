@@ -3,8 +3,6 @@
 /// Running totals. Bytes are UDP payload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// Turns taken.
-    pub turns: u64,
     /// Messages given to the machine.
     pub messages_received: u64,
     /// Messages taken from the machine.
