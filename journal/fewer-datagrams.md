@@ -65,7 +65,7 @@ In the chosen row p50 fell from 79–112 to 60–77 ms, and node CPU by 7%. The 
 
 ## Wrong guesses
 
-- **That a seventh fewer messages is a seventh less CPU.** A check and its answer are the cheapest messages that there are.
+- **That an eighth fewer datagrams is an eighth less CPU.** A check and its answer are the cheapest messages that there are.
 - **That a quarter of the machine shows the whole.** 25 nodes on 8 cores had p99 22–40 ms at the load that gave 100 nodes on 32
   cores 156–204. A spacing of 4 ms saved a third of the CPU there, and none here.
 - **That a handover test failed because of the new polls.** The old code failed it too, in 3 of 12 seeds, and seconds before the handover.
