@@ -11,5 +11,5 @@ are under [`experiments/`](../experiments).
 | Wallets | [Intents](intents.md), [ready coins](ready-coins.md), [the client](client.md), [the shop's API](shop-api.md) |
 | Membership | [Roster facts](facts.md), [eviction and old disks](eviction.md), [the draw](draw.md) |
 | Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md), [the tail](the-tail.md) |
-| Foundations | [The transport](transport.md), [the store](store.md), [overload and floods](overload.md), [full links](congestion.md) |
+| Foundations | [The transport](transport.md), [the store](store.md), [overload and floods](overload.md), [a spend's CPU](cpu.md), [full links](congestion.md) |
 | Checking | [The simulator](simulator.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md) |

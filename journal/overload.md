@@ -97,5 +97,5 @@ transactions. Settles lag until the load ends, probably because a busy shop has 
 Nothing is done twice any more: with few clients 1% of requests are repeats, and a spend takes as many messages as at the
 best rate. But it takes more CPU. Behind a backlog its parent has left the nodes' caches, and the store has grown. The
 control has both of those costs and no overload, and in 5 of 7 runs it too was slower than the best.
-The rest may be the generator, which shares the 8 cores and is busier when open-loop. A cache of 65,536 parents might
-close the gap, and was not built, because real parents are cold anyway.
+The rest may be the generator, which shares the 8 cores and is busier when open-loop. [Later work](cpu.md#twice-the-load) added a cache
+of parents, and found another cause.
