@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from history import ids, outages, quorums, spends, wallets
-from history.events import History
+from history.events import History, Wait
 from verdict import Verdict
 
 RULES = [
@@ -25,6 +25,10 @@ RULES = [
 ]
 
 
+def _longest_ms(spans: Iterable[Wait]) -> int:
+    return max((span["until_us"] - span["from_us"] for span in spans), default=0) // 1000
+
+
 def check(history: History, trace: Iterable[str] | None = None) -> Verdict:
     violations = [violation for rule in RULES for violation in rule(history)]
     if trace is not None:
@@ -33,11 +37,14 @@ def check(history: History, trace: Iterable[str] | None = None) -> Verdict:
         violations += outages.sides(history)
     counts = {
         "payments": len(history.payments),
+        "writes": len(history.writes),
         "certificates": len(history.certified),
         "reads": len(history.reads),
         "far_operations": sum(bool(each.get("far")) for each in [*history.writes, *history.reads]),
         "burns": len(history.burns),
+        "longest_burn_ms": _longest_ms(history.burns),
         "repairs": len(history.repairs),
+        "longest_repair_ms": _longest_ms(history.repairs),
         "roster_changes": sum(seat["stage"] != quorums.FOUNDING_STAGE for seat in history.seats),
     }
     return Verdict(violations, counts)

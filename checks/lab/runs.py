@@ -40,6 +40,7 @@ LIARS: Step = ("lie", 0.3, 1000)
 """As many as the premise allows."""
 TWO_LIARS: Step = ("lie", 0.06, 1000)
 """For runs in which any honest node may be evicted, which would draw a third into a group."""
+TWO_LIARS_IN_A_CROWD: Step = ("lie", 0.006, 1000)
 DISKS: list[list[Step]] = [[("wipe", 0.04, 2500)], [("rollback", 0.04, 2500)]]
 
 SHORT = [
@@ -48,6 +49,14 @@ SHORT = [
 ]
 
 LONG = [
+    # Only a fleet of over 256 spreads facts by trees and bulletins, and staggers hearings and returns.
+    Run(
+        "crowd",
+        [TWO_LIARS_IN_A_CROWD, *outage("kill", 0.08, 65_000, 35_000), *DISKS[0], *DISKS[1]],
+        nodes=320,
+        rate_per_s=30,
+    ),
+    Run("heavy", [LIARS, *in_handover(*_disasters(1500))], True, nodes=25, rate_per_s=400),
     *SHORT,
     Run("inside-slow", in_handover(*_crashes(0.2, 3000), *DISKS, flapping(0.2, 9), *DISKS), rtt_ms=40),
     Run("beyond-slow", [LIARS, *in_handover(*_disasters(4000))], True, rtt_ms=40),
