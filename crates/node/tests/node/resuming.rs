@@ -100,8 +100,8 @@ fn a_liars_word_does_not_release_a_leaver_while_the_newcomer_is_hearing_it() {
     assert_eq!(drops.get(), 0);
 }
 
-#[test]
-fn one_empty_page_does_not_make_a_busy_log_quiet() {
+/// After `load`, node 1 reads node 0's log twice more within about two seconds.
+fn assert_log_is_busy_after(load: impl FnOnce(&mut Scene)) {
     let mut scene = Scene::new(7);
     let nodes = scene.world.nodes();
     let pages = Rc::new(RefCell::new(Vec::new()));
@@ -116,10 +116,30 @@ fn one_empty_page_does_not_make_a_busy_log_quiet() {
         }
         Verdict::Pass
     });
-    // A vote and a mark each, which is over ten entries for each second of a quiet log's rest.
-    for coin in 0..40 {
-        scene.write(&scene.world.purse(coin).pay(100).0).unwrap();
-    }
+    load(&mut scene);
     assert!(scene.world.run_until(2 * SOON, |_| pages.borrow().len() == 3));
     assert!(pages.borrow()[2] - pages.borrow()[0] < Duration::from_millis(2100), "{pages:?}");
+}
+
+#[test]
+fn one_empty_page_does_not_make_a_busy_log_quiet() {
+    assert_log_is_busy_after(|scene| {
+        // A vote and a mark each, which is over ten entries for each second of a quiet log's rest.
+        for coin in 0..40 {
+            scene.write(&scene.world.purse(coin).pay(100).0).unwrap();
+        }
+    });
+}
+
+#[test]
+fn one_entry_that_the_reader_lacks_makes_a_log_busy() {
+    assert_log_is_busy_after(|scene| {
+        let nodes = scene.world.nodes();
+        scene.world.partition(&nodes[..2], &nodes[2..]);
+        scene.world.filter(|envelope| match envelope.message {
+            Message::Vote(_) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        scene.send_write(nodes[0], &scene.world.purse(0).pay(100).0);
+    });
 }
