@@ -29,7 +29,14 @@ pub enum Event {
     /// An honest payment. `owed` says that the payer had the money.
     Payment { id: String, due_us: u64, final_us: Option<u64>, owed: bool },
     /// A wallet's spendable balance at the end, and the range that the payments allow.
-    Balance { wallet: u32, spendable: u64, least: u64, most: u64 },
+    Balance {
+        wallet: u32,
+        spendable: u64,
+        #[serde(default)]
+        pending: u64,
+        least: u64,
+        most: u64,
+    },
     /// A fault was complete at `at_us`. One that undoes another began then.
     Fault { at_us: u64, kind: FaultKind, nodes: Vec<PublicKey> },
     /// A node that is no founder and bought no ticket is in some node's roster.

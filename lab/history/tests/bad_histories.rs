@@ -425,7 +425,11 @@ fn wrong_wallets_and_slow_fleets_are_caught() {
         (Rule::Finality, "twice", credit("bob", 60)),
         (Rule::Finality, "before its settle", credit("change", 40)),
         (Rule::Finality, "not its amount", credit("alice", 99)),
-        (Rule::Balance, "has 5", Event::Balance { wallet: 1, spendable: 5, least: 6, most: 6 }),
+        (
+            Rule::Balance,
+            "has 5",
+            Event::Balance { wallet: 1, spendable: 5, pending: 1, least: 6, most: 6 },
+        ),
         (
             Rule::Progress,
             "never became final",

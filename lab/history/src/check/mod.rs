@@ -92,13 +92,13 @@ impl Checker {
                     "payment {id} never became final"
                 );
             }
-            Event::Balance { wallet, spendable, least, most } => {
+            Event::Balance { wallet, spendable, pending, least, most } => {
                 let right = (least..=most).contains(&spendable);
                 require!(
                     verdict,
                     Balance,
                     right,
-                    "wallet {wallet} has {spendable}, not {least} to {most}"
+                    "wallet {wallet} has {spendable}, not {least} to {most}; {pending} is pending"
                 );
             }
             Event::Crash { node, cause, .. } => {

@@ -175,8 +175,15 @@ fn read_back(world: &mut World, town: &mut Town) {
 fn close_diary(world: &World, town: &Town, owed: &[u64]) -> Vec<Event> {
     let mut events = std::mem::take(&mut town.diary.borrow_mut().events);
     for (number, wallet) in &town.wallets {
-        let (spendable, owed) = (wallet.balance().spendable.0, owed[*number as usize]);
-        events.push(Event::Balance { wallet: *number, spendable, least: owed, most: owed });
+        let (balance, owed) = (wallet.balance(), owed[*number as usize]);
+        let (spendable, pending) = (balance.spendable.0, balance.pending.0);
+        events.push(Event::Balance {
+            wallet: *number,
+            spendable,
+            pending,
+            least: owed,
+            most: owed,
+        });
     }
     let crash = |(id, cause): &(_, String)| Event::Crash {
         at_us: 0,

@@ -189,7 +189,7 @@ impl Score {
     pub fn balance_event(&self, trace: &Trace, wallet: u32, spendable: u64, pending: u64) -> Event {
         let (least, most) = (self.free_funds(trace, wallet), self.funds(trace, wallet));
         let least = if least < most { least.saturating_sub(pending) } else { least };
-        Event::Balance { wallet, spendable, least, most }
+        Event::Balance { wallet, spendable, pending, least, most }
     }
 }
 
