@@ -31,3 +31,43 @@ earlier overload test had run out of processor and never of link, and a node tha
   tunnel took 0.6, and the VM's supervisor and kernel threads another 0.6.
 - **That an audit of 400,000 spends says what one of millions does.** The first with 750,000 under load gave no verdict
   ([walking-the-graph.md](walking-the-graph.md#speed)). It would have failed at the very end of the second run.
+- **That the simulator's cause was the whole cause.** I blamed parent checks, and their first fix passed its test. With links that
+  fill, the simulator showed that wallets' lookups were the largest load, and that the fix alone did not end the collapse.
+
+## Rehearsals
+
+All on 3-core machines with 200 nodes each, at the full size's load for each node, with one machine lost and restored. Losing
+one of 15 to 24 machines is a far harder blow than one of 216. Each had 0 violations and a sound audit.
+
+| Commit | Nodes | Datagrams a payment, in the hold | While the evictions spread | p99 over the hold |
+|---|---|---|---|---|
+| `be7a5c0`: parent checks repeat through a window | 3,600 | 760 | Payments fell to a fifth, and took 35 s to recover | 14 s |
+| `4229aaa`: facts in bulletins, clients back off | 3,000 | 748 | They fell to two thirds for 5 s | 4.9 s |
+| `bc19c5c`: slow logs are read less often, hearings are spread | 4,800 | 500 | No dip, but this machine came back in mid-eviction | 447 ms |
+
+## The second run
+
+[The figures](../docs/performance.md#the-full-size) are in the manual. Small machines were chosen because each has its own tunnel, and
+because large ones were more often unavailable. In the hold a node machine sent about 6,000 datagrams a second and was 61 to 70% busy. At the
+evictions that rose to 6,800 and 74%. At 6,300 payments a second the median machine was 92% busy and 33 were over 95%, so the limit of
+about 5,600 was processor time, and not the links. The wallets' machines were 80% busy, so their one thread may have been full too. The 4,800-node rehearsal had passed the same load for each node. Its
+nodes had an eighth as many peers to exchange keys with, which is my guess at the difference and was not measured.
+
+### 390 balances were short
+
+The checker passed every rule but one. After the load, the lab syncs each wallet, 11,000 at once, beside the audit. It gives each 30 s, and
+3 s once any has failed. 6,747 ran out of time. A shop's sync merges its small coins, which are *pending* meanwhile, and the lab then closed the wallet
+and compared only `spendable`. All 390 were shops, and all were short, by at most 0.5%.
+
+| Evidence that no money was lost | |
+|---|---|
+| Short by exactly the merges that the history shows half written | 173 |
+| Short by exactly those and whole further merges of its smallest coins | 99 |
+| Not matched exactly. A merge that has written nothing leaves no trace, so I had to guess its coins | 118 |
+| The audit | Balanced |
+| `trace calm --seed 9 --rate 300 --seconds 25 \| run - --nodes 25 --rtt-ms 300 --threads 2 --patience-s 3`, which cuts syncs short too | 7 shops short, each by exactly its `pending` |
+
+Histories now record `pending`. The rule and its limits are unchanged, so this run counts as failed on it, and it could not be repeated. The
+same thing had happened once before on a starved machine ([lab.md](lab.md#the-last-look-at-a-wallet)), and bounding a sync's merges only made it rarer. There are two real
+fixes. A shop could merge as it goes, so that its last sync has nothing to do. Or the lab could look again at a wallet that it interrupted, once its own
+crowd of syncs has passed.

@@ -34,7 +34,8 @@ With 100 nodes the greedy choice reaches 23 victims, not the 28 that two seventh
 
 The second 10-minute churn run finished all 301,282 payments, and reported five shops short of money. The history
 showed why: a shop's sync was merging tens of thousands of coins, and the lab closed it in mid-merge after a fixed 30 s.
-The balance must still be exact, but the limit is now on time without progress.
+I first made that a limit on time without progress, and took that back, since it only loosened the check. A sync now starts at
+most 64 merges. That was [not enough at the full size](full-size.md#390-balances-were-short).
 
 ## An offline recipient
 

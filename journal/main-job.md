@@ -49,3 +49,13 @@ its goal from the first run. CPU did not.
   Skipping them changed nothing: 0.79, 0.68 and 0.73 of the best rate before, and 0.53, 0.71 and 0.66 after, on 8 cores.
   It was taken out again. The next suspect is that an acknowledgement frees a client's window, so fast members run
   thousands of spends ahead of the fifth, and reminders and commits follow.
+
+## Where it ended
+
+The wait met its goal at every size, up to 40,000 real nodes. What moved the tail was never raw speed: it was the pause of a cell that
+changes hands ([the-tail.md](the-tail.md)), and retries under overload ([overload.md](overload.md), [congestion.md](congestion.md)).
+
+CPU in `saturate` fell by about a fifth from the baseline, in steps of a few percent each ([cpu.md](cpu.md)). One was to keep the log's tail in memory, and
+to sift out entries that a node already holds before reading the disk: 448–480 µs became 420–457, on a noisy machine. A real payment is still
+about 350 messages, two thirds of them parent checks and votes ([fewer-datagrams.md](fewer-datagrams.md)). In the real fleet a node gets one write
+every second or so, and batches nothing, so a spend there costs some 60 times what it does in `saturate`. That, and not `saturate`, is the figure to work on.
