@@ -30,6 +30,10 @@ network gets fewer faults, so the report lists every fault with the nodes that i
 
 With 100 nodes the greedy choice reaches 23 victims, not the 28 that two sevenths would be.
 
+Three churn runs gave a longest repair of 287, 289 and 290 s, and I had blamed the first on a starved machine. The history of a light one
+(`trace churn --seed 700 --rate 50 --seconds 400`) showed the cause. Nodes leave every 40 s, each is evicted after 50, and the runner aims at groups that already have
+a fault. So seven losses in a row overlapped in one region, and all their repairs ended together, 50 s after the last.
+
 ## The last look at a wallet
 
 The second 10-minute churn run finished all 301,282 payments, and reported five shops short of money. The history
