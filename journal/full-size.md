@@ -55,15 +55,15 @@ nodes had an eighth as many peers to exchange keys with, which is my guess at th
 
 ### 390 balances were short
 
-The checker passed every rule but one. After the load, the lab syncs each wallet, 11,000 at once, beside the audit. It gives each 30 s, and
-3 s once any has failed. 6,747 ran out of time. A shop's sync merges its small coins, which are *pending* meanwhile, and the lab then closed the wallet
+The checker passed every rule but one. After the load, the lab syncs wallets, 11,000 at once, beside the audit, and in its 45 s it got to 12% of them. It gives each 30 s, and
+3 s once any has failed. 6,747 ran out of time, and the report does not say which. A shop's sync merges its small coins, which are *pending* meanwhile, and the lab then closed the wallet
 and compared only `spendable`. All 390 were shops, and all were short, by at most 0.5%.
 
 | Evidence that no money was lost | |
 |---|---|
 | Short by exactly the merges that the history shows half written | 173 |
-| Short by exactly those and whole further merges of its smallest coins | 99 |
-| Not matched exactly. A merge that has written nothing leaves no trace, so I had to guess its coins | 118 |
+| Short by exactly those and further merges that I inferred from its smallest coins (98), or by another set of merges (1) | 99 |
+| Not matched exactly. A merge that has written nothing leaves no trace, so I had to guess its coins. For 11 shops the shortfall is over my estimate of what one sync can merge | 118 |
 | The audit | Balanced |
 | `trace calm --seed 9 --rate 300 --seconds 25 \| run - --nodes 25 --rtt-ms 300 --threads 2 --patience-s 3`, which cuts syncs short too | 7 shops short, each by exactly its `pending` |
 

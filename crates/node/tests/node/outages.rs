@@ -103,6 +103,8 @@ fn burn_at_a_standby() -> (Scene, Vec<Id>, Address, Filter) {
     scene.await_records(&[standby], address, is_burnt);
     scene.world.resume(napper);
     scene.world.run_for(SOON);
+    let knows = |node: &Id| record(&scene.world, *node, address).is_some_and(|it| is_burnt(&it));
+    assert!(!nearest[1..7].iter().any(knows));
     (scene, nearest[..7].to_vec(), address, gag)
 }
 
