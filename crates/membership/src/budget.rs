@@ -8,6 +8,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
 
+use crate::debt::Debt;
 use crate::gossip::FEW_FACTS;
 use crate::message::{Message, Need, STEP_BITS};
 
@@ -20,9 +21,8 @@ const OUTSIDER_DIVISOR: u32 = 3;
 
 #[derive(Default)]
 pub struct Budget {
-    /// When each debt will have been paid.
-    paid_at: BTreeMap<PublicKey, Time>,
-    outsiders_paid_at: Time,
+    debts: BTreeMap<PublicKey, Debt>,
+    outsiders: Debt,
     next_sweep: Time,
 }
 
@@ -46,22 +46,21 @@ fn cost_us(message: &Message) -> u32 {
 impl Budget {
     /// Whether `message` may be handled. If so, it is charged to its sender.
     pub fn admits(&mut self, now: Time, key: PublicKey, is_live: bool, message: &Message) -> bool {
-        let limit = now + MAX_DEBT;
         if now >= self.next_sweep {
-            self.paid_at.retain(|_, paid_at| *paid_at > now);
-            self.next_sweep = limit;
+            self.debts.retain(|_, debt| !debt.left(now).is_zero());
+            self.next_sweep = now + MAX_DEBT;
         }
-        if !is_live && self.outsiders_paid_at > limit {
+        if !is_live && self.outsiders.left(now) > MAX_DEBT {
             return false;
         }
-        let paid_at = self.paid_at.entry(key).or_default();
-        if *paid_at > limit {
+        let debt = self.debts.entry(key).or_default();
+        if debt.left(now) > MAX_DEBT {
             return false;
         }
         let cost = Duration::from_micros(cost_us(message).into());
-        *paid_at = now.max(*paid_at) + cost * PEER_DIVISOR;
+        debt.add(now, cost * PEER_DIVISOR);
         if !is_live {
-            self.outsiders_paid_at = now.max(self.outsiders_paid_at) + cost * OUTSIDER_DIVISOR;
+            self.outsiders.add(now, cost * OUTSIDER_DIVISOR);
         }
         true
     }

@@ -12,6 +12,7 @@ use thistle_overlay::{Prefix, Seat};
 use thistle_protocol::Time;
 
 use crate::context::Context;
+use crate::debt::Debt;
 use crate::fact::{Certificate, Fact};
 use crate::message::{MAX_FACTS, Message};
 use crate::spread::{LEAF_MEMBERS, target};
@@ -30,7 +31,7 @@ const LASTS_TICKS: u32 = 2 * GAP_TICKS;
 
 #[derive(Default)]
 pub struct Bulletins {
-    paid_at: Time,
+    debt: Debt,
     burst_until: Time,
     crowded_until: Time,
     ticks: u32,
@@ -44,11 +45,11 @@ impl Bulletins {
     /// Notes that the tree has brought a new fact.
     pub fn count(&mut self, context: &Context) {
         let now = context.now;
-        self.paid_at = (self.paid_at.max(now) + DEBT_PER_FACT).min(now + MAX_DEBT);
-        if self.paid_at > now + BURST_DEBT {
+        self.debt.add_up_to(now, DEBT_PER_FACT, MAX_DEBT);
+        if self.debt.left(now) > BURST_DEBT {
             self.burst_until = now + context.tick * LASTS_TICKS;
         }
-        if self.paid_at > now + CROWDED_DEBT {
+        if self.debt.left(now) > CROWDED_DEBT {
             self.crowded_until = self.burst_until;
         }
     }

@@ -10,6 +10,7 @@ use thistle_overlay::{Peer, Seat};
 use thistle_protocol::Time;
 
 use crate::context::Context;
+use crate::debt::Debt;
 use crate::fact::{Certificate, Fact};
 use crate::gossip::FEW_FACTS;
 use crate::message::Message;
@@ -35,13 +36,13 @@ const LONG_LIST: usize = 8;
 #[derive(Default)]
 struct Pace {
     slow_until: Time,
-    /// When time will have paid for the rumours that were asked about in vain.
-    paid_at: Time,
+    /// For the rumours that were asked about in vain.
+    debt: Debt,
 }
 
 impl Pace {
     fn is_weary(&self, now: Time) -> bool {
-        self.paid_at > now + WEARY_DEBT
+        self.debt.left(now) > WEARY_DEBT
     }
 }
 
@@ -67,7 +68,7 @@ impl Inquiry {
         self.rumours.retain(|(fact, _)| context.book.lacks(fact));
         if self.can_wait && self.id != 0 {
             let debt = DEBT_PER_FAILURE * self.rumours.len() as u32;
-            pace.paid_at = (pace.paid_at.max(context.now) + debt).min(context.now + MAX_DEBT);
+            pace.debt.add_up_to(context.now, debt, MAX_DEBT);
             if pace.is_weary(context.now) {
                 self.rumours.retain(|(fact, _)| context.book.is_near(fact.position()));
             }

@@ -15,6 +15,7 @@ mod changes;
 mod chronicle;
 mod commons;
 mod context;
+mod debt;
 mod departed;
 mod equivocation;
 mod fact;

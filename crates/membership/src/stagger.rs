@@ -7,6 +7,7 @@ use rand::RngExt;
 use thistle_protocol::Time;
 
 use crate::context::Context;
+use crate::debt::Debt;
 use crate::spread::SMALL_FLEET;
 
 /// Each departure that a node learns of adds this to the time over which returns are spread.
@@ -17,7 +18,7 @@ const SHORTEST: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Stagger {
-    until: Time,
+    departures: Debt,
     /// When this node's own return goes ahead.
     due: Option<Time>,
 }
@@ -25,16 +26,17 @@ pub struct Stagger {
 impl Stagger {
     pub fn note_departure(&mut self, context: &Context) {
         if context.book.roster().live().len() > SMALL_FLEET {
-            self.until = (self.until.max(context.now) + PER_DEPARTURE).min(context.now + LONGEST);
+            self.departures.add_up_to(context.now, PER_DEPARTURE, LONGEST);
         }
     }
 
     /// This node is ready to return. Returns whether it must wait for [`Self::take_due`].
     pub fn holds_back(&mut self, context: &mut Context) -> bool {
-        if self.due.is_none() && self.until > context.now + SHORTEST {
+        let span = self.departures.left(context.now);
+        if self.due.is_none() && span > SHORTEST {
             // Few go early, so that all nodes have turned to bulletins when most come.
             let share = context.random.random::<f64>().max(context.random.random());
-            self.due = Some(context.now + (self.until - context.now).mul_f64(share));
+            self.due = Some(context.now + span.mul_f64(share));
         }
         self.due.is_some()
     }
