@@ -62,9 +62,7 @@ pub async fn join(
     store: &mut dyn Store,
     mut report: impl FnMut(Step),
 ) -> Result<Admission, JoinError> {
-    let orders = Orders::new(client, secret);
-    let journey =
-        Journey { client, secret, store, orders, report: &mut report, refused: RefCell::default() };
+    let journey = Journey::new(client, secret, store, &mut report);
     journey.run(async || pay(client, wallet, secret).await).await
 }
 
@@ -78,9 +76,7 @@ pub async fn redeem(
 ) -> Result<Admission, JoinError> {
     let price = client.network().rules().ticket_price;
     check_coin(&coin, &secret.public(), price)?;
-    let orders = Orders::new(client, secret);
-    let journey =
-        Journey { client, secret, store, orders, report: &mut report, refused: RefCell::default() };
+    let journey = Journey::new(client, secret, store, &mut report);
     journey.run(async || Ok(Funds { coin, origin })).await
 }
 
@@ -102,7 +98,17 @@ enum Standing {
     Burnt(BurnProof),
 }
 
-impl Journey<'_> {
+impl<'a> Journey<'a> {
+    fn new(
+        client: &'a Client,
+        secret: &'a SecretKey,
+        store: &'a mut dyn Store,
+        report: &'a mut dyn FnMut(Step),
+    ) -> Self {
+        let orders = Orders::new(client, secret);
+        Self { client, secret, store, orders, report, refused: RefCell::default() }
+    }
+
     async fn run(
         mut self,
         fund: impl AsyncFnOnce() -> Result<Funds, JoinError>,

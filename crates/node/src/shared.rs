@@ -9,7 +9,7 @@ use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
-use thistle_protocol::{Network, Refusal, Reply, Time, position_of};
+use thistle_protocol::{Message, Network, Refusal, Reply, Request, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
@@ -88,6 +88,13 @@ impl Shared {
     pub fn refuse(&mut self, asker: &Asker, group: GroupId, refusal: Refusal) {
         self.counters.refused += 1;
         self.outbox.send_now(asker.peer, asker.reply(group, Reply::Refused(refusal)));
+    }
+
+    /// Sends `request` to the present group of its address, as a client with no route would.
+    pub fn pass_on(&mut self, id: u64, request: &Request) {
+        for seat in self.roster().group(position_of(&request.address())).members() {
+            self.outbox.send_now(seat.peer(), Message::request(id, GroupId::NONE, request.clone()));
+        }
     }
 
     pub fn send_zone(&mut self, asker: &Asker, address: &Address) {

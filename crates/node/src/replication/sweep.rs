@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use thistle_overlay::{Cell, GroupId};
+use thistle_overlay::Cell;
 use thistle_protocol::replication::{Item, Key};
-use thistle_protocol::{Message, Request, Time, position_of};
+use thistle_protocol::{Request, Time};
 
 use crate::Result;
 use crate::shared::Shared;
@@ -77,8 +77,5 @@ fn pass_on_burn(shared: &mut Shared, item: &Item) {
     let Item::Spend(record) = item else { return };
     let Some(proof) = record.burn_proof() else { return };
     let id = shared.request_id();
-    for seat in shared.roster().group(position_of(&proof.key.address())).members() {
-        let burn = Request::Burn(Box::new(proof));
-        shared.outbox.send_now(seat.peer(), Message::request(id, GroupId::NONE, burn));
-    }
+    shared.pass_on(id, &Request::Burn(Box::new(proof)));
 }

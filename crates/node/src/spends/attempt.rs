@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
-use thistle_protocol::{Message, Request, Statement, Subnet, Time, Vote, position_of};
+use thistle_protocol::{Message, Request, Statement, Subnet, Time, Vote};
 
 use super::kept::{Kept, Row};
 use super::{ParentChecks, Purpose, Votes, parents};
@@ -174,11 +174,8 @@ impl Attempt {
             Step::Forwarded { again_at, .. } if *again_at > now => true,
             Step::Forwarded { id, again_at, takers } => {
                 (*again_at, *takers) = (now + FORWARD_PAUSE, 0);
-                for seat in shared.roster().group(position_of(address)).members() {
-                    let body =
-                        Request::Write { spend: self.spend.clone(), wait_for_parents: false };
-                    shared.outbox.send_now(seat.peer(), Message::request(*id, GroupId::NONE, body));
-                }
+                let write = Request::Write { spend: self.spend.clone(), wait_for_parents: false };
+                shared.pass_on(*id, &write);
                 true
             }
             _ => {
