@@ -48,7 +48,9 @@ one of 15 to 24 machines is a far harder blow than one of 216. Each had 0 violat
 ## The second run
 
 [The figures](../docs/performance.md#the-full-size) are in the manual. Small machines were chosen because each has its own tunnel, and
-because large ones were more often unavailable. In the hold a node machine sent about 6,000 datagrams a second and was 61 to 70% busy. At the
+because large ones were more often unavailable. **That also made it an easier test than the one that failed:** the lost machine held 185 nodes and
+not 501, and each link served as many fewer. The seed and the time for the last checks differed too. A loss of 500 has been shown only in
+[the simulator](congestion.md). In the hold a node machine sent about 6,000 datagrams a second and was 61 to 70% busy. At the
 evictions that rose to 6,800 and 74%. At 6,300 payments a second the median machine was 92% busy and 33 were over 95%, so the limit of
 about 5,600 was processor time, and not the links. The wallets' machines were 80% busy, so their one thread may have been full too. The 4,800-node rehearsal had passed the same load for each node. Its
 nodes had an eighth as many peers to exchange keys with, which is my guess at the difference and was not measured.
