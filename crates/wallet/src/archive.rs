@@ -51,6 +51,8 @@ pub(crate) enum Record {
     Unposted(Letter),
     /// So many addresses have been given out, beside the main one.
     Addresses(u32),
+    /// An application's name and value.
+    Attachment(String, Vec<u8>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -217,6 +219,8 @@ impl Wallet {
                 self.0.keys.seal(&self.0.keys.public_owner(&Lasting::Page(number)), &records);
             let decided = self.decide_page(number, &page).await?;
             if decided == page {
+                let attachments = records.iter().filter(|it| matches!(it, Record::Attachment(..)));
+                attachments.cloned().try_for_each(|record| self.take_in_record(record))?;
                 return self.turn_page();
             }
             self.take_in(number, &decided)?;
@@ -307,6 +311,9 @@ impl Wallet {
                 books.keep_letter(&letter);
                 Ok(())
             }),
+            Record::Attachment(name, value) => {
+                self.write(|books| books.record_attachment(name, value))
+            }
             Record::Addresses(count) => {
                 self.write(|books| {
                     books.totals.fresh_addresses = books.totals.fresh_addresses.max(count);

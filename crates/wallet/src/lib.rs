@@ -16,6 +16,7 @@
 //! ```
 
 mod archive;
+mod attachments;
 mod books;
 mod choose;
 mod claims;
@@ -40,6 +41,7 @@ mod transfer;
 mod uri;
 mod wallet;
 
+pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
 pub use error::{InvalidPayment, SendError, WalletError};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};

@@ -1,5 +1,6 @@
 //! Wallets against production nodes, on the virtual network.
 
+mod attachments;
 mod copies;
 mod handovers;
 mod hostile;

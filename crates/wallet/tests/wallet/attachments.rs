@@ -1,0 +1,35 @@
+//! Values that an application keeps with the wallet.
+
+use std::time::Duration;
+
+use thistle_wallet::Attachment;
+
+use crate::town::Town;
+
+#[test]
+fn two_copies_and_a_restore_agree_on_each_attachment() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let first = town.create(1);
+    town.sync(&first);
+    let second = town.restore(1);
+    for (holder, value) in [(&first, 1), (&second, 2)] {
+        let wallet = holder.wallet.clone();
+        town.world.block_on(holder.id, async move {
+            wallet.attach("both".into(), vec![value]).unwrap();
+            wallet.attach(format!("only {value}"), vec![value]).unwrap();
+            assert!(!wallet.attachment("both").unwrap().unwrap().is_archived);
+        });
+    }
+    town.world.run_for(Duration::from_secs(10));
+    let restored = town.restore(1);
+    let winner = restored.wallet.attachment("both").unwrap().unwrap().value;
+    let expected = [("both", winner), ("only 1", vec![1]), ("only 2", vec![2])]
+        .map(|(name, value)| Attachment { name: name.into(), value, is_archived: true });
+    for holder in [&first, &second, &restored] {
+        town.sync(holder);
+        let mut all = holder.wallet.attachments(0, 100).unwrap();
+        all.sort_by(|a, b| a.name.cmp(&b.name));
+        all.dedup();
+        assert_eq!(all, expected);
+    }
+}
