@@ -2,6 +2,9 @@
 
 use std::io;
 
+/// What a formula begins with. East Asian spreadsheets also take the full-width forms.
+const FORMULA_SIGNS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+
 /// The error as the operating system gave it, so that a reader who has gone is recognised.
 pub fn plain(error: csv::Error) -> io::Error {
     match error.kind() {
@@ -10,8 +13,55 @@ pub fn plain(error: csv::Error) -> io::Error {
     }
 }
 
-/// `text` in a CSV cell, where a spreadsheet would run whatever starts like a formula.
+/// `text` for a CSV cell, with an apostrophe before every sign that could begin a formula.
+///
+/// Quoting is not enough. A spreadsheet that splits at another character than our comma does not
+/// see our quotes as quotes, so a cell can begin after any punctuation, space or line break.
 pub fn inert(text: &str) -> String {
-    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-    if is_formula || text.starts_with(['\t', '\r']) { format!("'{text}") } else { text.to_owned() }
+    let mut safe = String::with_capacity(text.len());
+    for (at, character) in text.char_indices() {
+        if FORMULA_SIGNS.contains(&character)
+            && could_begin_formula(&text[..at], &text[at + character.len_utf8()..])
+        {
+            safe.push('\'');
+        }
+        safe.push(character);
+    }
+    safe
+}
+
+fn could_begin_formula(before: &str, after: &str) -> bool {
+    // As in `rent - March`: cut at its spaces, the sign is a cell of its own.
+    let stands_alone = before.ends_with(' ') && after.starts_with(' ');
+    let before = if stands_alone { before.trim_end_matches(' ') } else { before };
+    !before.ends_with(|last: char| last.is_alphanumeric() || FORMULA_SIGNS.contains(&last))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_separator_cuts_a_formula_out_of_a_memo() {
+        for separator in [',', ';', '\t', '|', ':', ' ', '\n', '\r', '~'] {
+            for lead in ["", " ", "\"", "\t", "\u{a0}", "\0"] {
+                for sign in FORMULA_SIGNS {
+                    let formula = format!("{lead}{sign}SUM(1)");
+                    let safe = inert(&format!("{formula}{separator}x{separator}{formula}"));
+                    for cell in safe.split(separator) {
+                        let cell = cell.trim_start_matches([' ', '"', '\t', '\u{a0}', '\0']);
+                        assert!(!cell.starts_with(FORMULA_SIGNS), "{safe:?}");
+                    }
+                }
+            }
+        }
+        assert_eq!(inert("x; = 1+1"), "x; '= 1+1");
+    }
+
+    #[test]
+    fn ordinary_text_is_unchanged() {
+        for text in ["rent - March", "2027-03", "ada@example.org", "C++, a=b", "payout/x-1/0.0"] {
+            assert_eq!(inert(text), text);
+        }
+    }
 }

@@ -8,6 +8,8 @@ use thistle_money::{ViewKeys, WalletKeys};
 use thistle_wallet::Seed;
 
 const WORDS: usize = 24;
+/// No two words of the list begin with the same four letters, and metal backups keep no more.
+const TELLING_LETTERS: usize = 4;
 const VIEW_KEY_PREFIX: &str = "thistleview1:";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,12 +33,19 @@ pub fn seed_words(seed: &Seed) -> String {
         .to_string()
 }
 
+/// The word that `typed` is short for, or else `typed`.
+fn whole_word(typed: &str) -> &str {
+    let mut words = Language::English.word_list().iter();
+    let whole = words.find(|word| typed.len() >= TELLING_LETTERS && word.starts_with(typed));
+    whole.map_or(typed, |word| word)
+}
+
 impl Secret {
     /// Words as people copy them from paper: in any case, perhaps numbered, on any number of lines.
     pub fn from_words(text: &str) -> Result<Secret> {
         let text = text.to_lowercase();
-        let words: Vec<_> =
-            text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).collect();
+        let words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty());
+        let words: Vec<_> = words.map(whole_word).collect();
         ensure!(
             words.len() == WORDS,
             "a wallet has {WORDS} seed words, but {} were given",
@@ -96,6 +105,17 @@ mod tests {
         assert_eq!(words, format!("{}art", "abandon ".repeat(23)));
         let numbered = words.split(' ').zip(1..).map(|(word, n)| format!("{n}. {word},\r\n"));
         assert_eq!(seed_of(&numbered.collect::<String>().to_uppercase()).unwrap(), [0; 32]);
+    }
+
+    #[test]
+    fn four_letters_stand_for_every_word() {
+        for word in Language::English.word_list() {
+            assert_eq!(whole_word(&word[..word.len().min(4)]), *word);
+            assert_eq!(whole_word(word), *word);
+        }
+        assert_eq!(seed_of(&format!("{}ART", "ABAN ".repeat(23))).unwrap(), [0; 32]);
+        let error = seed_of(&format!("{}art", "aba ".repeat(23))).unwrap_err();
+        assert!(error.to_string().contains("word 1 "));
     }
 
     #[test]

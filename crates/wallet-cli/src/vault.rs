@@ -9,6 +9,7 @@ use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, sealed};
 use thistle_program::files::{Readers, replace};
+use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 const PASSPHRASE_VARIABLE: &str = "THISTLE_PASSPHRASE";
@@ -39,6 +40,23 @@ struct Cost {
 
 /// Encrypts `secret` into a new file that only this user can read. It appears whole or not at all.
 pub fn write(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
+    write_as_spelt(path, secret, &composed(passphrase))
+}
+
+/// Keyboards and systems differ in whether an accent is part of its letter or follows it.
+fn composed(passphrase: &str) -> Passphrase {
+    Zeroizing::new(passphrase.nfc().collect())
+}
+
+/// What a file may be sealed under. Releases up to 0.2.0 took the passphrase as it was typed.
+fn spellings(typed: Passphrase) -> Vec<Passphrase> {
+    let mut spellings =
+        vec![composed(&typed), typed.clone(), Zeroizing::new(typed.nfd().collect())];
+    spellings.dedup();
+    spellings
+}
+
+fn write_as_spelt(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
     let argon2id =
         (!passphrase.is_empty()).then_some(Cost { memory_kib: MEMORY_KIB, passes: PASSES });
     let salt = Hash(thistle_runtime::random_seed()?);
@@ -68,15 +86,17 @@ pub fn read(
     );
     let sealed = hex::decode(&file.sealed).with_context(damaged)?;
     let passphrase = if file.argon2id.is_some() { passphrase()? } else { Passphrase::default() };
-    let key = stretch(&passphrase, &file.salt, file.argon2id).with_context(damaged)?;
-    match sealed::open(&key, &sealed) {
-        Some(secret) => Ok(Zeroizing::new(secret)),
-        None if file.argon2id.is_none() => bail!(damaged()),
-        None => bail!(
-            "the passphrase is wrong, or the key file is damaged. Nothing was changed. \
-             Try again, or run `restore` with your seed words and a new --dir"
-        ),
+    for spelling in spellings(passphrase) {
+        let key = stretch(&spelling, &file.salt, file.argon2id).with_context(damaged)?;
+        if let Some(secret) = sealed::open(&key, &sealed) {
+            return Ok(Zeroizing::new(secret));
+        }
     }
+    ensure!(file.argon2id.is_some(), damaged());
+    bail!(
+        "the passphrase is wrong, or the key file is damaged. Nothing was changed. \
+         Try again, or run `restore` with your seed words and a new --dir"
+    )
 }
 
 fn stretch(passphrase: &str, salt: &Hash, cost: Option<Cost>) -> Result<Hash> {
@@ -128,7 +148,8 @@ pub fn choose_passphrase_from(name: &str) -> Result<Passphrase> {
          (an empty value leaves the keys unprotected)"
     );
     let passphrase = prompt("Choose a passphrase (empty leaves the keys unprotected): ")?;
-    ensure!(passphrase == prompt("Again: ")?, "the two passphrases differ; nothing was changed");
+    let is_same = composed(&passphrase) == composed(&prompt("Again: ")?);
+    ensure!(is_same, "the two passphrases differ; nothing was changed");
     Ok(passphrase)
 }
 
@@ -154,6 +175,23 @@ mod tests {
         assert_eq!(*read(&path, given("correct horse")).unwrap(), [7; 32]);
         let error = read(&path, given("wrong horse")).unwrap_err();
         assert!(error.to_string().contains("passphrase is wrong"));
+    }
+
+    #[test]
+    fn a_passphrase_opens_its_file_however_its_accents_are_composed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("keys.json");
+        let forms @ [whole, apart, mixed] =
+            ["\u{e9}t\u{e9}", "e\u{301}te\u{301}", "\u{e9}te\u{301}"];
+        write(&path, &[7; 32], mixed).unwrap();
+        for typed in forms {
+            assert_eq!(*read(&path, given(typed)).unwrap(), [7; 32]);
+        }
+        assert!(read(&path, given("ete")).is_err());
+        for (old, typed) in [(apart, whole), (apart, apart), (whole, apart), (mixed, mixed)] {
+            write_as_spelt(&path, &[7; 32], old).unwrap();
+            assert_eq!(*read(&path, given(typed)).unwrap(), [7; 32]);
+        }
     }
 
     #[test]
