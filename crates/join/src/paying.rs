@@ -27,7 +27,7 @@ pub(crate) async fn pay(
         Ok(mut receipt) => {
             Ok(Funds { coin: receipt.outputs.remove(0), origin: receipt.origins.remove(0) })
         }
-        Err(error @ SendError::Insufficient { .. }) => {
+        Err(error @ (SendError::Insufficient { .. } | SendError::Withdrawn)) => {
             // This wallet has not paid and will not, so it makes way for another.
             while unless_final(client.prepare(&owner, generation + 1).await)?.is_none() {}
             Err(error.into())

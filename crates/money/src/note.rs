@@ -98,7 +98,7 @@ impl Delivery {
     }
 
     /// Each output has its own secret, or the notes of one transaction could be linked.
-    pub(crate) fn secret(entropy: &Hash, index: u32) -> Hash {
+    pub fn secret(entropy: &Hash, index: u32) -> Hash {
         hash("thistle/ephemeral", &(entropy, index))
     }
 

@@ -81,7 +81,7 @@ pub(crate) async fn send(
     result.map(|receipt| describe(&id, &receipt)).map_err(|error| match error {
         SendError::Invalid(_) => Code::Invalid.because(error),
         SendError::Insufficient { .. } => Code::InsufficientFunds.because(error),
-        SendError::IdReused => Code::Conflict.because(error),
+        SendError::IdReused | SendError::Withdrawn => Code::Conflict.because(error),
         SendError::WatchOnly => Code::Forbidden.because(error),
         SendError::Burnt => Code::Burnt.because(error),
         // An earlier request with this id may be among those that fill the queue.

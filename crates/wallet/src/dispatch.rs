@@ -1,6 +1,8 @@
 //! Turning the queue of payments into transactions.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -10,9 +12,10 @@ use thistle_money::{Amount, Coin};
 use thistle_protocol::Time;
 
 use crate::intent::{Intent, MAX_ORDERS_BYTES, Plan, indices_of};
+use crate::order::Refusal;
 use crate::payment::Order;
 use crate::pool::{Candidate, Opening, STUCK_AFTER};
-use crate::{MAX_RECIPIENTS, Receipt, SendError, Wallet, WalletError, choose};
+use crate::{MAX_RECIPIENTS, Receipt, Waiting, Wallet, WalletError, choose};
 
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);
@@ -24,8 +27,8 @@ const MAX_OVERTAKEN: usize = 1024;
 const MIN_READY_COINS: usize = 4;
 pub(crate) const MAX_READY_COINS: usize = 128;
 
-/// `Ok(None)` when the intent died, and the payment must be queued again.
-type Outcome = Result<Option<Receipt>, SendError>;
+/// `Ok(None)` when the intent died or the order left the queue, and its id must be looked at again.
+type Outcome = Result<Option<Receipt>, Refusal>;
 
 struct Request {
     order: Order,
@@ -33,6 +36,7 @@ struct Request {
     size_bytes: usize,
     /// The slot of the order's id.
     opening: Option<Opening>,
+    waiting: Rc<Cell<Waiting>>,
     reply: oneshot::Sender<Outcome>,
 }
 
@@ -64,6 +68,7 @@ impl Batch {
     }
 
     fn add(&mut self, request: Request) {
+        request.waiting.set(Waiting::Saving);
         self.units += request.units;
         self.lines += request.order.lines.len();
         self.size_bytes += request.size_bytes;
@@ -73,13 +78,23 @@ impl Batch {
 }
 
 impl Wallet {
-    pub(crate) async fn enqueue(&self, order: Order, opening: Option<Opening>) -> Outcome {
+    pub(crate) async fn enqueue(
+        &self,
+        order: Order,
+        opening: Option<Opening>,
+        waiting: Rc<Cell<Waiting>>,
+    ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
         let (units, size_bytes) = (order.total(), order.size_bytes());
-        let request = Request { order, units, size_bytes, opening, reply };
+        let request = Request { order, units, size_bytes, opening, waiting, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
-        outcome.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
+        outcome.await.unwrap_or(Ok(None))
+    }
+
+    /// Sends queued orders back to look at their ids.
+    pub(crate) fn unqueue(&self, is_meant: impl Fn(&Order) -> bool) {
+        self.0.queue.borrow_mut().requests.retain(|request| !is_meant(&request.order));
     }
 
     /// Some coin came, went or became ready.
@@ -153,10 +168,12 @@ impl Wallet {
                 batch.waiting.push(request.units);
                 overtaken.push(request);
             } else if self.0.config.wait_for_funds || request.units <= at_best {
+                let is_short = request.units > at_best;
+                request.waiting.set(if is_short { Waiting::Funds } else { Waiting::Coins });
                 overtaken.push(request);
             } else {
                 let (needed, available) = (Amount(request.units), Amount(available));
-                let _ = request.reply.send(Err(SendError::Insufficient { needed, available }));
+                let _ = request.reply.send(Err(Refusal::Insufficient { needed, available }));
             }
         }
         overtaken.into_iter().rev().for_each(|request| requests.push_front(request));
@@ -204,8 +221,7 @@ impl Wallet {
             let is_saved = wallet.finished(&built).await?;
             for ((order, paid), reply) in built.orders().zip(replies) {
                 let receipt = order.receipt(&built.assembled, &indices_of(paid));
-                let _ =
-                    reply.send(if is_saved { Ok(Some(receipt)) } else { Err(SendError::Burnt) });
+                let _ = reply.send(if is_saved { Ok(Some(receipt)) } else { Err(Refusal::Burnt) });
             }
             Ok(())
         };

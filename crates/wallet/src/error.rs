@@ -69,7 +69,7 @@ pub enum InvalidPayment {
     Address(AddressError),
 }
 
-/// Why a send gave no receipt. Only [`Wallet`](SendError::Wallet) leaves the outcome open.
+/// Why a send gave no receipt. [`SendError::is_refusal`] tells whether the outcome is known.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
     /// The request makes no sense.
@@ -86,12 +86,22 @@ pub enum SendError {
     /// The idempotency key belongs to a payment with other recipients, amounts or memos.
     #[error("this id already paid a different payment. Nothing more was paid; choose another id")]
     IdReused,
+    /// The id was cancelled, or another copy of the wallet refused it.
+    #[error(
+        "this id was cancelled, or refused by another copy of the wallet. Nothing was paid; \
+         repeat the request if you still want it paid"
+    )]
+    Withdrawn,
     /// Too many payments are waiting.
-    #[error("too many payments are in progress. Nothing was paid; try again shortly")]
+    #[error(
+        "too many payments are in progress to take this request. An earlier one with its id may \
+         still be paid; repeat it shortly"
+    )]
     Busy,
     /// The wallet holds no spending key.
     #[error(
-        "this wallet is watch-only. Nothing was paid; send from the wallet that holds the seed"
+        "this wallet is watch-only, so it can neither pay nor tell what another copy will pay; \
+         send from the wallet that holds the seed"
     )]
     WatchOnly,
     /// One of the coins was signed twice, which no wallet does.
@@ -103,6 +113,14 @@ pub enum SendError {
     /// The wallet stopped on the way.
     #[error("{0}. The payment may still complete: sync, then repeat it with the same id")]
     Wallet(WalletError),
+}
+
+impl SendError {
+    /// Whether no copy of the wallet will pay this payment unless it is asked for again. If not, the
+    /// outcome is unknown, and a repeat with the same id finds it out.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(self, Self::Busy | Self::WatchOnly | Self::Wallet(_))
+    }
 }
 
 impl From<WalletError> for SendError {

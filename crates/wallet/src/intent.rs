@@ -54,6 +54,8 @@ pub(crate) enum SlotValue {
     Intent(Intent),
     /// In every other slot.
     Pointer(Pointer),
+    /// In the slot of an id: no order made so far may be paid. The nonce tells refusals apart.
+    Refused { nonce: [u8; 16] },
 }
 
 /// Leads to an intent, or to its transaction once the first coin's slot has been dropped.

@@ -7,7 +7,7 @@
 //! A payment goes through these modules:
 //!
 //! ```text
-//! send      takes the idempotency key's slot, and queues the payment
+//! order     takes the idempotency key's slot, and queues the payment or has it refused
 //! dispatch  puts queued payments and ready coins (pool, choose) into an intent
 //! slots     has every slot decided for that intent, while the notes are posted (outbox)
 //! transfer  signs, and writes the spends
@@ -28,10 +28,12 @@ mod history;
 mod intent;
 mod keyring;
 mod online;
+mod order;
 mod outbox;
 mod payment;
 mod pool;
 mod proof;
+mod pursuits;
 mod send;
 mod settling;
 mod slots;
@@ -46,6 +48,7 @@ pub use error::{InvalidPayment, SendError, WalletError};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use online::MAX_ADDRESSES;
+pub use order::{OpenOrder, OrderState, Waiting};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;

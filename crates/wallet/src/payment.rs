@@ -165,6 +165,14 @@ impl Order {
 }
 
 impl Line {
+    pub fn recipient(&self, network: NetworkId) -> Recipient {
+        let payee = match self.to {
+            Destination::Wallet(keys) => Payee::Address(keys.address(network)),
+            Destination::Key(key) => Payee::Key(key),
+        };
+        Recipient { payee, amount: self.amount, memo: self.memo.clone() }
+    }
+
     pub fn payee(&self, network: NetworkId) -> thistle_money::Payee {
         let amount = self.amount;
         match self.to {

@@ -16,7 +16,9 @@ use thistle_protocol::{Reply, Request};
 
 use crate::intent::{Built, Intent, Pointer, SlotValue, Transfer, indices_of};
 use crate::keyring::Lasting;
+use crate::order::Generation;
 use crate::pool::Opening;
+use crate::pursuits::Finding;
 use crate::{Wallet, WalletError};
 
 /// What a slot turned out to be.
@@ -39,12 +41,8 @@ pub(crate) enum Verdict {
 
 impl Wallet {
     /// Prepares the slot, after finishing or outliving whatever was left in it.
-    pub(crate) async fn open_slot(&self, owner: &SecretKey) -> Result<Found, WalletError> {
-        self.open_slot_from(owner, 0).await
-    }
-
     /// All generations before this one must be known to be dead.
-    async fn open_slot_from(
+    pub(crate) async fn open_slot(
         &self,
         owner: &SecretKey,
         mut generation: u32,
@@ -62,14 +60,15 @@ impl Wallet {
             match decision {
                 Decision::Decided(value) => {
                     let value = self.0.keys.unseal(&owner.public(), &value)?;
-                    let pointer = match &value {
-                        SlotValue::Pointer(pointer) => Some(pointer.clone()),
-                        _ => None,
+                    let (pointer, next) = match &value {
+                        SlotValue::Pointer(pointer) => (Some(pointer.clone()), generation + 1),
+                        SlotValue::Refused { .. } => (None, Generation(generation).next_life().0),
+                        SlotValue::Void | SlotValue::Intent(_) => (None, generation + 1),
                     };
                     if self.pursue(value).await? != Verdict::Dead {
                         return Ok(Found::Used(pointer));
                     }
-                    generation += 1;
+                    generation = next;
                 }
                 Decision::Moved { generation: later } => generation = later,
                 Decision::Spent(_) => return Ok(Found::Spent),
@@ -77,7 +76,7 @@ impl Wallet {
         }
     }
 
-    async fn decide(
+    pub(crate) async fn decide(
         &self,
         owner: &SecretKey,
         generation: u32,
@@ -120,40 +119,62 @@ impl Wallet {
 
     /// Takes a value found in a slot to its end: signed or dead.
     async fn pursue(&self, value: SlotValue) -> Result<Verdict, WalletError> {
-        let intent = match value {
-            SlotValue::Void => return Ok(Verdict::Dead),
-            SlotValue::Intent(intent) => intent,
+        let pursuits = &self.0.transfers.pursuits;
+        let finding = match &value {
+            SlotValue::Void | SlotValue::Refused { .. } => Finding::Dead,
+            SlotValue::Intent(intent) => {
+                let pursuit = pursuits.begin(intent.plan.entropy).await;
+                match pursuit.known() {
+                    None | Some(Finding::LeadSigned) => pursuit.end(self.finish(intent).await?),
+                    Some(finding) => finding,
+                }
+            }
             SlotValue::Pointer(pointer) => {
-                let keys = &self.0.keys;
-                let lead =
-                    keys.spending()?.secret_of(pointer.lead_address_number, &pointer.lead_tweak);
-                let void = keys.seal(&lead.public(), &SlotValue::Void);
-                match self.decide(&lead, pointer.lead_generation, None, &void).await? {
-                    Decision::Decided(value) => match keys.unseal(&lead.public(), &value)? {
-                        SlotValue::Intent(intent) if intent.plan.entropy == pointer.entropy => {
-                            intent
-                        }
-                        _ => return Ok(Verdict::Dead),
-                    },
-                    Decision::Spent(signed) if signed.tx == pointer.transaction => {
-                        self.persist(async |_| self.follow(OneTimeKey(lead.public())).await)
-                            .await?;
-                        return Ok(Verdict::Signed);
-                    }
-                    Decision::Spent(_) | Decision::Moved { .. } => return Ok(Verdict::Dead),
+                let pursuit = pursuits.begin(pointer.entropy).await;
+                match pursuit.known() {
+                    None => pursuit.end(self.trace(pointer).await?),
+                    Some(finding) => finding,
                 }
             }
         };
-        let built = Rc::new(Built::new(
-            Transfer::Planned(intent.plan.clone()),
-            &intent.coins,
-            &self.0.keys,
-        )?);
-        let verdict = self.decide_all(&intent, &built, &[]).await?;
-        if verdict != Verdict::Dead {
-            self.commit(&built, &intent.coins, None)?;
+        if let (Finding::LeadSigned, SlotValue::Pointer(pointer)) = (finding, &value)
+            && !self.is_committed(&pointer.transaction)?
+        {
+            let lead = OneTimeKey(self.lead_of(pointer)?.public());
+            self.persist(async |_| self.follow(lead).await).await?;
         }
-        Ok(verdict)
+        Ok(if finding == Finding::Dead { Verdict::Dead } else { Verdict::Signed })
+    }
+
+    pub(crate) fn lead_of(&self, pointer: &Pointer) -> Result<SecretKey, WalletError> {
+        Ok(self.0.keys.spending()?.secret_of(pointer.lead_address_number, &pointer.lead_tweak))
+    }
+
+    /// Finds the pointer's intent and finishes it, or sees that it is never found.
+    async fn trace(&self, pointer: &Pointer) -> Result<Finding, WalletError> {
+        let (keys, lead) = (&self.0.keys, self.lead_of(pointer)?);
+        let void = keys.seal(&lead.public(), &SlotValue::Void);
+        Ok(match self.decide(&lead, pointer.lead_generation, None, &void).await? {
+            Decision::Decided(value) => match keys.unseal(&lead.public(), &value)? {
+                SlotValue::Intent(intent) if intent.plan.entropy == pointer.entropy => {
+                    self.finish(&intent).await?
+                }
+                _ => Finding::Dead,
+            },
+            Decision::Spent(signed) if signed.tx == pointer.transaction => Finding::LeadSigned,
+            Decision::Spent(_) | Decision::Moved { .. } => Finding::Dead,
+        })
+    }
+
+    /// Has an intent that was found in a slot decided, and starts to sign it.
+    async fn finish(&self, intent: &Intent) -> Result<Finding, WalletError> {
+        let transfer = Transfer::Planned(intent.plan.clone());
+        let built = Rc::new(Built::new(transfer, &intent.coins, &self.0.keys)?);
+        if self.decide_all(intent, &built, &[]).await? == Verdict::Dead {
+            return Ok(Finding::Dead);
+        }
+        self.commit(&built, &intent.coins, None)?;
+        Ok(Finding::Committed)
     }
 
     /// Proposes the intent in all its slots at once, with the ballots that we hold for them, if any.
@@ -230,7 +251,8 @@ impl Wallet {
     ) -> Result<Option<Opening>, WalletError> {
         let owner = self.0.keys.spending()?.secret(coin);
         let mut first_open = 0;
-        if fence && let Found::Free(Opening { generation, ballot }) = self.open_slot(&owner).await?
+        if fence
+            && let Found::Free(Opening { generation, ballot }) = self.open_slot(&owner, 0).await?
         {
             let void = self.0.keys.seal(&owner.public(), &SlotValue::Void);
             let decision = self.decide(&owner, generation, Some(ballot), &void).await?;
@@ -239,7 +261,7 @@ impl Wallet {
             }
         }
         // A read can miss a spend that few members hold. The slot then still tells the story.
-        self.persist(async |_| match self.open_slot_from(&owner, first_open).await? {
+        self.persist(async |_| match self.open_slot(&owner, first_open).await? {
             Found::Free(opening) => Ok(Some(opening)),
             Found::Used(_) => Ok(None),
             Found::Spent => self.follow(coin.input.key).await.map(|()| None),

@@ -34,7 +34,16 @@ impl Wallet {
     /// Settles what is in the inboxes, finishes interrupted payments, learns what other copies have
     /// done, merges some dust, and archives. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
-        self.run(async |wallet| wallet.sync_now().await).await
+        self.run(async |wallet| {
+            let mut report = wallet.sync_now().await?;
+            if wallet.0.orders.count() > 0 {
+                wallet.wait_while_progressing(|| Ok(wallet.0.orders.count())).await?;
+                report = SyncReport { received: report.received, ..wallet.sync_now().await? };
+                report.unfinished += wallet.0.orders.count();
+            }
+            Ok(report)
+        })
+        .await
     }
 
     pub(crate) async fn sync_now(&self) -> Result<SyncReport, WalletError> {

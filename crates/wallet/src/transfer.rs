@@ -15,6 +15,7 @@ use crate::books::{Fate, PROPOSED, SIGNING, Source};
 use crate::intent::{Built, Intent, Transfer};
 use crate::outbox::Letter;
 use crate::pool::Opening;
+use crate::pursuits::{Finding, Pursuits};
 use crate::slots::Verdict;
 use crate::{Wallet, WalletError};
 
@@ -27,6 +28,7 @@ pub(crate) struct Transfers {
     unfinished: RefCell<BTreeMap<TxId, Notify>>,
     /// What an earlier run left unfinished waits until the wallet is asked to use the network.
     awake: Cell<bool>,
+    pub pursuits: Pursuits,
 }
 
 impl Wallet {
@@ -41,7 +43,7 @@ impl Wallet {
         }
     }
 
-    async fn awake(&self) -> Result<(), WalletError> {
+    pub(crate) async fn awake(&self) -> Result<(), WalletError> {
         self.until(|| Ok(self.0.transfers.awake.get())).await
     }
 
@@ -51,16 +53,12 @@ impl Wallet {
             self.start_signing(Rc::new(Built::new(transfer, &[], &self.0.keys)?), None)?;
         }
         for (_, intent) in self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))? {
-            // A repeat of one of its payments waits for it, and does not race it.
-            let ids = intent.plan.orders.iter().filter_map(|order| order.id.clone());
-            let locks: Vec<_> = ids.filter_map(|id| self.try_lock_id(id)).collect();
             self.hold_coins(&intent)?;
             self.spawn(async move |wallet| {
                 wallet.awake().await?;
                 if let Some(built) = wallet.conduct(intent, Vec::new()).await? {
                     wallet.finished(&built).await?;
                 }
-                drop(locks);
                 Ok(())
             });
         }
@@ -86,6 +84,7 @@ impl Wallet {
         ballots: Vec<Ballot>,
     ) -> Result<Option<Rc<Built>>, WalletError> {
         let plan = &intent.plan;
+        let pursuit = self.0.transfers.pursuits.begin(plan.entropy).await;
         let built =
             Rc::new(Built::new(Transfer::Planned(plan.clone()), &intent.coins, &self.0.keys)?);
         self.write(|books| {
@@ -118,6 +117,7 @@ impl Wallet {
         })?;
         let is_new =
             verdict != Verdict::Dead && self.commit(&built, &intent.coins, Some(posting))?;
+        pursuit.end(if verdict == Verdict::Dead { Finding::Dead } else { Finding::Committed });
         if is_new && verdict == Verdict::Decided && !ballots.is_empty() {
             // One intent is ever decided for these inputs, and one run made it. So nobody else can
             // use round 0 of the change's slots, and we may skip Prepare.
@@ -147,7 +147,7 @@ impl Wallet {
         async move { wallet.post_notes(&built, since).await }.boxed_local()
     }
 
-    fn is_committed(&self, transaction: &TxId) -> Result<bool, WalletError> {
+    pub(crate) fn is_committed(&self, transaction: &TxId) -> Result<bool, WalletError> {
         Ok(self.0.transfers.unfinished.borrow().contains_key(transaction)
             || self.read(|books| books.fate(transaction))?.is_some())
     }
@@ -176,6 +176,11 @@ impl Wallet {
             Ok(())
         })?;
         self.forget_coins(built.inputs());
+        if is_foreign {
+            // In an intent, an id that has paid would only kill the orders that share it.
+            let ids: Vec<_> = built.orders().filter_map(|(order, _)| order.id.as_ref()).collect();
+            self.unqueue(|order| order.id.as_ref().is_some_and(|id| ids.contains(&id)));
+        }
         if !is_known {
             self.start_signing(Rc::clone(built), posting)?;
         }

@@ -18,6 +18,7 @@ use crate::claims::Claims;
 use crate::dispatch::Queue;
 use crate::keyring::Keyring;
 use crate::online::Online;
+use crate::order::Orders;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
 use crate::send::Sends;
@@ -59,6 +60,7 @@ pub(crate) struct Shared {
     pub keys: Keyring,
     pub config: Config,
     pub pool: RefCell<Pool>,
+    pub orders: Orders,
     pub queue: RefCell<Queue>,
     pub sends: Sends,
     pub transfers: Transfers,
@@ -116,6 +118,7 @@ impl Wallet {
             keys,
             config,
             pool: RefCell::default(),
+            orders: Orders::default(),
             queue: RefCell::default(),
             sends: Sends::default(),
             transfers: Transfers::default(),
@@ -136,6 +139,7 @@ impl Wallet {
             flushed: Notify::new(),
         }));
         wallet.reload_transfers()?;
+        wallet.reload_orders()?;
         Ok(wallet)
     }
 

@@ -2,6 +2,7 @@
 //! news of the same event can come from an inbox, a slot, a spend and the archive in any order.
 
 mod coins;
+mod orders;
 mod postings;
 
 use std::ops::ControlFlow;
@@ -11,6 +12,7 @@ use thistle_crypto::{Hash, hash};
 use thistle_store::{Store, StoreError, StoreExt, Table, decode};
 
 pub(crate) use coins::End;
+pub(crate) use orders::Placed;
 pub(crate) use postings::{Fate, Source};
 
 use crate::WalletError;
@@ -50,6 +52,12 @@ pub(crate) const PARKED: Table = Table(12);
 pub(crate) const OUTBOX: Table = Table(13);
 /// Key to amount, for payments that a watch-only wallet has seen saved but not settled.
 const UNSETTLED: Table = Table(14);
+/// Idempotency key to [`Placed`], for orders under way.
+const ORDERS: Table = Table(15);
+/// Idempotency key to why it was last refused, and where its slot goes on.
+const REFUSED: Table = Table(16);
+/// Order digest to the id minted for it, while its caller does not know the outcome.
+const MINTED: Table = Table(17);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -2,15 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Input, OneTimeKey, Paid, TxId};
+use thistle_money::{Coin, Delivery, Input, OneTimeKey, Paid, TxId};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, FATES, HISTORY, POSTED, RECEIPTS, SIGNING, missing};
+use super::{Books, FATES, HISTORY, POSTED, Placed, SIGNING, missing};
 use crate::Receipt;
 use crate::archive::{Chore, Record};
 use crate::history::{Cause, Direction, Posting};
 use crate::intent::{Built, indices_of, input_of};
-use crate::payment::{Destination, Order};
+use crate::payment::Destination;
 
 /// How a transaction ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -155,14 +155,23 @@ impl Books {
         self.post(Posting { unix_ms, output, memo: String::new(), cause: Cause::Lost })
     }
 
-    fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
-        if let Some(id) = &order.id {
-            self.store.save(RECEIPTS, id.as_bytes(), &(order.digest(), receipt()));
+    /// Adds whom an order paid to a transaction that was only seen.
+    pub fn record_recalled(
+        &mut self,
+        placed: &Placed,
+        receipt: &Receipt,
+        entropy: &Hash,
+    ) -> Result<(), StoreError> {
+        let (order, transaction) = (&placed.order, receipt.transaction);
+        self.save_receipt(order, || receipt.clone());
+        for (line, &output) in order.lines.iter().zip(&receipt.outputs) {
+            let to = match line.to {
+                Destination::Wallet(keys) => Some((keys, Delivery::secret(entropy, output.index))),
+                Destination::Key(_) => None,
+            };
+            let cause = Cause::Sent { transaction, to, id: order.id.clone() };
+            self.post(Posting { unix_ms: placed.unix_ms, output, memo: line.memo.clone(), cause })?;
         }
-    }
-
-    /// The digest of the order that `id` paid, and its receipt.
-    pub fn receipt(&self, id: &str) -> Result<Option<(Hash, Receipt)>, StoreError> {
-        self.store.load(RECEIPTS, id.as_bytes())
+        Ok(())
     }
 }

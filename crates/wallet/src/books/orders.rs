@@ -1,0 +1,111 @@
+//! What the books say of each id: under way, refused or paid.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Hash;
+use thistle_store::{StoreError, StoreExt};
+
+use super::{Books, MINTED, ORDERS, RECEIPTS, REFUSED};
+use crate::Receipt;
+use crate::order::{Generation, Refusal};
+use crate::payment::Order;
+
+/// An order under way.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Placed {
+    pub order: Order,
+    pub unix_ms: u64,
+    /// The order may be paid only in this generation's life of its id.
+    pub generation: Generation,
+}
+
+impl Books {
+    /// Keeps an order until its id is paid or refused.
+    pub fn place(&mut self, placed: &Placed) -> Result<(), StoreError> {
+        let id = placed.order.id.as_ref().expect("only orders with ids are stored");
+        if self.receipt(id)?.is_none() {
+            self.store.save(ORDERS, id.as_bytes(), placed);
+        }
+        Ok(())
+    }
+
+    pub fn placed(&self, id: &str) -> Result<Option<Placed>, StoreError> {
+        self.store.load(ORDERS, id.as_bytes())
+    }
+
+    /// Oldest first.
+    pub fn placed_orders(&self) -> Result<Vec<Placed>, StoreError> {
+        let mut orders = self.range::<Placed>(ORDERS, &[], usize::MAX)?;
+        orders.sort_by_key(|(_, placed)| placed.unix_ms);
+        Ok(orders.into_iter().map(|(_, placed)| placed).collect())
+    }
+
+    fn refused(&self, id: &str) -> Result<Option<(Refusal, Generation)>, StoreError> {
+        self.store.load(REFUSED, id.as_bytes())
+    }
+
+    pub fn refusal(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
+        Ok(self.refused(id)?.map(|(refusal, _)| refusal))
+    }
+
+    /// Where the id's slot goes on after the refusals that we know of.
+    pub fn first_generation(&self, id: &str) -> Result<Generation, StoreError> {
+        Ok(self.refused(id)?.map_or(Generation::FIRST, |(_, generation)| generation))
+    }
+
+    /// Ends the id's order.
+    pub fn record_refused(
+        &mut self,
+        id: &str,
+        refusal: &Refusal,
+        next: Generation,
+    ) -> Result<(), StoreError> {
+        let next = next.max(self.first_generation(id)?);
+        self.store.delete(ORDERS, id.as_bytes());
+        self.store.save(REFUSED, id.as_bytes(), &(refusal, next));
+        Ok(())
+    }
+
+    /// Records a refusal that no order asked for. One placed meanwhile finds its own fate.
+    pub fn record_unpaid(&mut self, id: &str, next: Generation) -> Result<(), StoreError> {
+        match self.placed(id)? {
+            Some(_) => Ok(()),
+            None => self.record_refused(id, &Refusal::Withdrawn, next),
+        }
+    }
+
+    pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
+        if let Some(id) = &order.id {
+            self.store.delete(ORDERS, id.as_bytes());
+            self.store.delete(REFUSED, id.as_bytes());
+            self.store.save(RECEIPTS, id.as_bytes(), &(order.digest(), receipt()));
+        }
+    }
+
+    /// The digest of the order that `id` paid, and its receipt.
+    pub fn receipt(&self, id: &str) -> Result<Option<(Hash, Receipt)>, StoreError> {
+        self.store.load(RECEIPTS, id.as_bytes())
+    }
+
+    /// How the order ends, if its id has paid.
+    pub fn receipt_for(
+        &self,
+        order: &Order,
+    ) -> Result<Option<Result<Receipt, Refusal>>, StoreError> {
+        let Some(id) = &order.id else { return Ok(None) };
+        Ok(self.receipt(id)?.map(|(digest, receipt)| match digest == order.digest() {
+            true => Ok(Receipt { repeated: true, ..receipt }),
+            false => Err(Refusal::IdReused),
+        }))
+    }
+
+    /// The id that was minted for the order with this digest, which is `fresh` if none was.
+    pub fn minted_id(&mut self, digest: &Hash, fresh: String) -> Result<String, StoreError> {
+        let id = self.store.load(MINTED, &digest.0)?.unwrap_or(fresh);
+        self.store.save(MINTED, &digest.0, &id);
+        Ok(id)
+    }
+
+    pub fn release_minted_id(&mut self, digest: &Hash) {
+        self.store.delete(MINTED, &digest.0);
+    }
+}

@@ -1,0 +1,283 @@
+//! The stages of one order.
+//!
+//! ```text
+//!            ┌───────────── its intent died, or it lacked money and a sync was due
+//!            v           │
+//! start ─> Opening ─> Paying ───────────────────────> Ended: paid
+//!            │  │        │ no money
+//!            │  └────────┴─> Refusing ──────────────> Ended: refused
+//!            │  withdrawn, or    └─> Opening, if another copy was first
+//!            │  refused elsewhere
+//!            └─> Recalling, if the id has paid ─────> Ended: paid, or the id is another's
+//! ```
+//!
+//! An order with no id has no slot. No other copy knows of it, so its refusal needs no record.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use futures_util::future::try_join;
+use thistle_client::sync::Notify;
+use thistle_client::{Backoff, Reading};
+use thistle_crypto::Hash;
+use thistle_money::OneTimeKey;
+use thistle_protocol::Time;
+
+use super::fate::{Generation, IdSlot, Standing};
+use super::{Refusal, Waiting};
+use crate::books::{Fate, Placed};
+use crate::intent::Pointer;
+use crate::payment::Order;
+use crate::pool::Opening;
+use crate::{Receipt, SendError, Wallet, WalletError};
+
+/// No clock can tell whether a request came before or after another copy's refusal. It counts as
+/// after, and so as asking again, only if its caller is still waiting when the refusal is found.
+/// A caller can give up unnoticed, so it counts as waiting for no longer than this.
+const REQUEST_IS_NEW_FOR: Duration = Duration::from_secs(3);
+
+type Answer = Result<Receipt, SendError>;
+
+enum Stage {
+    /// Finding out what has become of the id.
+    Opening,
+    /// In the queue, and then in an intent.
+    Paying(Option<Opening>),
+    Refusing(Option<Opening>, Refusal),
+    /// Another copy or an earlier run has used the id.
+    Recalling(Pointer),
+    Ended(Result<Receipt, Refusal>),
+}
+
+struct Caller {
+    /// `None` once the order has been tied to a life of its id on this caller's word.
+    asked_at: Option<Time>,
+    is_repeat: bool,
+    answer: oneshot::Sender<Answer>,
+}
+
+/// What callers share with an order that is under way.
+pub(super) struct Handle {
+    digest: Option<Hash>,
+    callers: RefCell<Vec<Caller>>,
+    /// Once set, the order is never queued again.
+    refusal: RefCell<Option<Refusal>>,
+    pub waiting: Rc<Cell<Waiting>>,
+    pub ended: Notify,
+}
+
+impl Handle {
+    /// A refusal answers only those who asked before it was proposed, so later callers start anew.
+    pub fn takes(&self, order: &Order) -> bool {
+        self.refusal.borrow().is_none() && self.digest == Some(order.digest())
+    }
+
+    pub fn ask(&self, now: Time, is_repeat: bool) -> oneshot::Receiver<Answer> {
+        assert!(self.refusal.borrow().is_none(), "an order that is being refused takes no caller");
+        let (answer, receiver) = oneshot::channel();
+        let mut callers = self.callers.borrow_mut();
+        callers.retain(|caller| !caller.answer.is_canceled());
+        callers.push(Caller { asked_at: Some(now), is_repeat, answer });
+        receiver
+    }
+
+    /// Has the order refused, unless an intent of it is decided first.
+    pub fn withdraw(&self) {
+        self.doom(Refusal::Withdrawn);
+    }
+
+    /// Returns the first reason given.
+    fn doom(&self, refusal: Refusal) -> Refusal {
+        self.refusal.borrow_mut().get_or_insert(refusal).clone()
+    }
+
+    /// Whether the order has just been asked for. Each request counts once.
+    fn take_new_request(&self, now: Time) -> bool {
+        let mut is_new = false;
+        for caller in self.callers.borrow_mut().iter_mut() {
+            let is_recent = caller.asked_at.take().is_some_and(|at| now - at < REQUEST_IS_NEW_FOR);
+            is_new |= is_recent && !caller.answer.is_canceled();
+        }
+        is_new
+    }
+}
+
+pub(super) struct Machine {
+    wallet: Wallet,
+    placed: Placed,
+    handle: Rc<Handle>,
+    backoff: Backoff,
+}
+
+impl Machine {
+    pub fn start(wallet: &Wallet, placed: Placed) -> Rc<Handle> {
+        let (orders, order) = (&wallet.0.orders, &placed.order);
+        let handle = Rc::new(Handle {
+            digest: order.id.as_ref().map(|_| order.digest()),
+            callers: RefCell::default(),
+            refusal: RefCell::default(),
+            waiting: Rc::new(Cell::new(Waiting::Network)),
+            ended: Notify::new(),
+        });
+        orders.recipients.update(|count| count + order.lines.len());
+        if let Some(id) = &order.id {
+            let rival = orders.by_id.borrow_mut().insert(id.clone(), Rc::clone(&handle));
+            assert!(rival.is_none(), "an id has one order under way");
+        }
+        let backoff = wallet.client().backoff();
+        let mut machine = Self { wallet: wallet.clone(), placed, handle: handle.clone(), backoff };
+        wallet.spawn(async move |_| {
+            let answer = machine.run().await;
+            machine.answer(&answer);
+            Ok(())
+        });
+        handle
+    }
+
+    async fn run(&mut self) -> Answer {
+        self.wallet.awake().await?;
+        let mut stage = Stage::Opening;
+        let ending = loop {
+            stage = match stage {
+                Stage::Opening => self.open().await?,
+                Stage::Paying(opening) => self.pay(opening).await?,
+                Stage::Refusing(opening, refusal) => self.refuse(opening, refusal).await?,
+                Stage::Recalling(pointer) => Stage::Ended(self.recall(pointer).await?),
+                Stage::Ended(ending) => break ending,
+            };
+        };
+        if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
+            self.wallet.write(|books| books.record_refused(id, refusal, self.placed.generation))?;
+        }
+        self.wallet.durable().await?;
+        Ok(ending?)
+    }
+
+    fn answer(&self, answer: &Answer) {
+        for caller in self.handle.callers.take() {
+            let mut answer = answer.clone();
+            if let Ok(receipt) = &mut answer {
+                receipt.repeated |= caller.is_repeat;
+            }
+            let _ = caller.answer.send(answer);
+        }
+    }
+
+    async fn open(&mut self) -> Result<Stage, WalletError> {
+        let (wallet, order) = (&self.wallet, &self.placed.order);
+        self.handle.waiting.set(Waiting::Network);
+        if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
+            return Ok(Stage::Ended(ending));
+        }
+        wallet.keep_coins_ready()?;
+        let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
+        // The order reaches the disk while the Prepare is on its way.
+        let slot = IdSlot::new(wallet, id)?;
+        let opening = match try_join(slot.open(self.placed.generation), wallet.durable()).await?.0 {
+            Standing::Open(opening) => opening,
+            Standing::Used(pointer) => return Ok(Stage::Recalling(pointer)),
+        };
+        let (found, known) = (Generation(opening.generation), self.placed.generation);
+        assert!(found >= known, "a slot never goes back");
+        let (was_refused, is_asked_again) =
+            (found.life() > known.life(), self.handle.take_new_request(wallet.now()));
+        if found.is_last_life() || (was_refused && !is_asked_again) {
+            self.handle.withdraw();
+        }
+        self.placed.generation = found;
+        if let Some(refusal) = self.handle.refusal.borrow().clone() {
+            return Ok(Stage::Refusing(Some(opening), refusal));
+        }
+        if was_refused {
+            wallet.write(|books| books.place(&self.placed))?;
+        }
+        Ok(Stage::Paying(Some(opening)))
+    }
+
+    async fn pay(&mut self, opening: Option<Opening>) -> Result<Stage, WalletError> {
+        let (wallet, order) = (&self.wallet, &self.placed.order);
+        assert!(self.handle.refusal.borrow().is_none(), "a refused order is never queued");
+        assert_eq!(opening.is_some(), order.id.is_some(), "an id is paid only through its slot");
+        self.handle.waiting.set(Waiting::Coins);
+        Ok(match wallet.enqueue(order.clone(), opening, self.handle.waiting.clone()).await {
+            Ok(Some(receipt)) => Stage::Ended(Ok(receipt)),
+            // Another copy took one of the slots. The jitter keeps us from meeting it again.
+            Ok(None) => {
+                self.backoff.wait().await;
+                Stage::Opening
+            }
+            // Its intent was decided, so the id is used.
+            Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
+            Err(Refusal::Insufficient { .. }) if !wallet.0.sends.knows_balance.get() => {
+                self.handle.waiting.set(Waiting::Funds);
+                wallet.learn_balance().await?;
+                Stage::Opening
+            }
+            // It never left the queue, so the ballot is unused.
+            Err(refusal) => Stage::Refusing(opening, self.handle.doom(refusal)),
+        })
+    }
+
+    async fn refuse(
+        &mut self,
+        opening: Option<Opening>,
+        refusal: Refusal,
+    ) -> Result<Stage, WalletError> {
+        assert!(self.handle.refusal.borrow().is_some(), "a refusal takes no more callers");
+        self.handle.waiting.set(Waiting::Refusal);
+        if let Some(id) = &self.placed.order.id {
+            let opening = opening.expect("an id is refused only through its slot");
+            match IdSlot::new(&self.wallet, id)?.refuse(opening).await? {
+                Some(next) => self.placed.generation = next,
+                None => return Ok(Stage::Opening),
+            }
+        }
+        Ok(Stage::Ended(Err(refusal)))
+    }
+
+    /// The slot and the order together hold all that the payment's history and proof need.
+    async fn recall(&self, pointer: Pointer) -> Result<Result<Receipt, Refusal>, WalletError> {
+        let (wallet, order, keys) = (&self.wallet, &self.placed.order, &self.wallet.0.keys);
+        let (digest, indices) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
+        if digest != order.digest() {
+            return Ok(Err(Refusal::IdReused));
+        }
+        self.handle.waiting.set(Waiting::Saving);
+        if !matches!(wallet.fate_of(pointer.transaction).await?, Some(Fate::Paid | Fate::Seen)) {
+            return Ok(Err(Refusal::Burnt));
+        }
+        if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
+            return Ok(ending);
+        }
+        let lead = wallet.lead_of(&pointer)?;
+        let assembled = wallet.persist(async |client| {
+            let (Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. }) =
+                client.read(OneTimeKey(lead.public())).await?
+            else {
+                return Err(WalletError::Unavailable);
+            };
+            let assembled =
+                spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
+            assembled.filter(|it| it.id() == pointer.transaction).ok_or(WalletError::NewerFormat)
+        });
+        let receipt = order.receipt(&assembled.await?, &indices);
+        wallet.write(|books| books.record_recalled(&self.placed, &receipt, &pointer.entropy))?;
+        Ok(Ok(Receipt { repeated: true, ..receipt }))
+    }
+}
+
+/// Also when the wallet stops, so that nobody waits for an order that has no task.
+impl Drop for Machine {
+    fn drop(&mut self) {
+        let (orders, order) = (&self.wallet.0.orders, &self.placed.order);
+        orders.recipients.update(|count| count - order.lines.len());
+        if let Some(id) = &order.id {
+            orders.by_id.borrow_mut().remove(id);
+            self.wallet.0.progress.notify_all();
+        }
+        self.handle.callers.take();
+        self.handle.ended.notify_all();
+    }
+}

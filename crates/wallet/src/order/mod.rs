@@ -1,0 +1,179 @@
+//! Orders: payments that the wallet has been asked for. Each has one fate, on every copy.
+//!
+//! ```text
+//! mod      what callers can ask, and how a repeat joins the order that is under way
+//! machine  the stages of one order
+//! fate     the id's slot, in which it is paid or refused for all copies
+//! state    what callers are told about an order
+//! ```
+
+mod fate;
+mod machine;
+mod state;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use thistle_crypto::Hash;
+
+pub(crate) use fate::Generation;
+pub(crate) use state::Refusal;
+pub use state::{OpenOrder, OrderState, Waiting};
+
+use crate::books::Placed;
+use crate::payment::Order;
+use crate::{Payment, Receipt, SendError, Wallet, WalletError};
+use fate::{IdSlot, Standing};
+use machine::{Handle, Machine};
+
+/// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
+const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
+
+/// The orders that this run is working on.
+#[derive(Default)]
+pub(crate) struct Orders {
+    recipients: Cell<usize>,
+    by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+}
+
+impl Orders {
+    fn find(&self, id: &str) -> Option<Rc<Handle>> {
+        self.by_id.borrow().get(id).cloned()
+    }
+
+    /// How many orders with ids are under way.
+    pub fn count(&self) -> u64 {
+        self.by_id.borrow().len() as u64
+    }
+}
+
+impl Wallet {
+    /// Pays, and returns once the spends are saved. Any number of calls may run at once.
+    ///
+    /// It keeps trying for as long as the network is unavailable, and dropping the future does not
+    /// cancel the payment. An order with an id is on disk before it can be paid, goes on after a
+    /// restart, and is joined by a repeat. See [`SendError::is_refusal`] for what an error promises.
+    pub async fn send(&self, payment: Payment) -> Result<Receipt, SendError> {
+        let order = Order::new(&payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        if self.0.keys.is_watch_only() {
+            return Err(SendError::WatchOnly);
+        }
+        self.wake();
+        let answer = loop {
+            let Some(id) = &order.id else { break self.place(order)?.ask(self.now(), false) };
+            if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
+                self.durable().await?;
+                return Ok(paid?);
+            }
+            let ended = match self.0.orders.find(id) {
+                None => break self.place(order)?.ask(self.now(), false),
+                Some(handle) if handle.takes(&order) => break handle.ask(self.now(), true),
+                Some(handle) => handle.ended.notified(),
+            };
+            ended.await;
+        };
+        answer.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
+    }
+
+    /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on
+    /// every copy, so this is also how to cancel one. It waits for as long as the network is unavailable.
+    pub async fn is_paid(&self, id: String) -> Result<bool, WalletError> {
+        let ended = self.0.orders.find(&id).map(|handle| {
+            handle.withdraw();
+            self.unqueue(|order| order.id.as_ref() == Some(&id));
+            handle.ended.notified()
+        });
+        self.run(async move |wallet| {
+            wallet.wake();
+            if let Some(ended) = ended {
+                ended.await;
+            }
+            let slot = IdSlot::new(&wallet, &id)?;
+            while wallet.receipt(&id)?.is_none() {
+                let known = wallet.read(|books| books.first_generation(&id))?;
+                let Standing::Open(opening) = slot.open(known).await? else { break };
+                if let Some(next) = slot.refuse(opening).await? {
+                    wallet.write(|books| books.record_unpaid(&id, next))?;
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+        .await
+    }
+
+    /// The receipt of the payment with this id, if this copy knows that it was paid.
+    pub fn receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
+        let known = self.read(|books| books.receipt(id))?;
+        Ok(known.map(|(_, receipt)| Receipt { repeated: true, ..receipt }))
+    }
+
+    /// What this copy knows of an id, without asking the network.
+    pub fn order(&self, id: &str) -> Result<OrderState, WalletError> {
+        if let Some(receipt) = self.receipt(id)? {
+            return Ok(OrderState::Paid(receipt));
+        }
+        if let Some(placed) = self.read(|books| books.placed(id))? {
+            return Ok(OrderState::UnderWay(self.describe(placed)));
+        }
+        let refusal = self.read(|books| books.refusal(id))?;
+        Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
+    }
+
+    /// This copy's orders that have an id and are under way, oldest first.
+    pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
+        let placed = self.read(|books| books.placed_orders())?;
+        Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
+    }
+
+    /// An id for a payment whose caller has none. The same recipients, amounts and memos get the same
+    /// id, also after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
+    pub fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
+        let digest = self.digest_of(payment)?;
+        let fresh = format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
+        Ok(self.write(|books| books.minted_id(&digest, fresh))?)
+    }
+
+    /// Has [`Wallet::mint_id`] take the next such payment for a new one.
+    pub fn release_id(&self, payment: &Payment) -> Result<(), SendError> {
+        let digest = self.digest_of(payment)?;
+        self.write(|books| {
+            books.release_minted_id(&digest);
+            Ok(())
+        })?;
+        Ok(self.flush()?)
+    }
+
+    fn digest_of(&self, payment: &Payment) -> Result<Hash, SendError> {
+        Ok(Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?.digest())
+    }
+
+    fn describe(&self, placed: Placed) -> OpenOrder {
+        let id = placed.order.id.expect("only orders with ids are stored");
+        let waiting = self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get());
+        let lines = placed.order.lines.iter();
+        let recipients = lines.map(|line| line.recipient(self.0.keys.network)).collect();
+        OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting }
+    }
+
+    fn place(&self, order: Order) -> Result<Rc<Handle>, SendError> {
+        if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
+            return Err(SendError::Busy);
+        }
+        let mut placed = Placed { order, unix_ms: self.unix_ms(), generation: Generation::FIRST };
+        if let Some(id) = &placed.order.id {
+            placed.generation = self.read(|books| books.first_generation(id))?;
+            self.write(|books| books.place(&placed))?;
+        }
+        Ok(Machine::start(self, placed))
+    }
+
+    /// Picks up the orders that an earlier run left under way.
+    pub(crate) fn reload_orders(&self) -> Result<(), WalletError> {
+        for placed in self.read(|books| books.placed_orders())? {
+            Machine::start(self, placed);
+        }
+        Ok(())
+    }
+}

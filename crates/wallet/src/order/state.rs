@@ -1,0 +1,94 @@
+//! What callers are told about an order.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_money::Amount;
+
+use crate::{Receipt, Recipient, SendError};
+
+/// What one copy of the wallet knows of an id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum OrderState {
+    /// It will be paid or refused with no further request.
+    UnderWay(OpenOrder),
+    /// Its spends are saved.
+    Paid(Receipt),
+    /// This copy refused it. No copy has paid it or will, unless it has been asked for again since.
+    Refused(SendError),
+    /// This copy has no record of it. Another may have paid it, or have it under way.
+    Unknown,
+}
+
+/// An order that is neither paid nor refused.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OpenOrder {
+    /// Its idempotency key.
+    pub id: String,
+    /// When this copy was first asked for it.
+    pub unix_ms: u64,
+    /// Who gets what.
+    pub recipients: Vec<Recipient>,
+    /// Why it has not ended.
+    pub waiting: Waiting,
+}
+
+/// What an order is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waiting {
+    /// The nodes that hold its id.
+    Network,
+    /// Coins that the wallet has, but cannot use yet.
+    Coins,
+    /// Money that the wallet has not found.
+    Funds,
+    /// Its transaction, which has been proposed.
+    Saving,
+    /// The nodes' record of its refusal. Until then another copy may pay it.
+    Refusal,
+}
+
+impl Waiting {
+    /// One word, for programs.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Network => "network",
+            Self::Coins => "coins",
+            Self::Funds => "funds",
+            Self::Saving => "saving",
+            Self::Refusal => "refusal",
+        }
+    }
+}
+
+impl fmt::Display for Waiting {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Network => "waiting for the network",
+            Self::Coins => "waiting for coins that are in use, or whose nodes have not answered",
+            Self::Funds => "looking for enough money",
+            Self::Saving => "waiting for the network to save it",
+            Self::Refusal => "waiting for the network to record that it is refused",
+        })
+    }
+}
+
+/// Why an order ended unpaid. It is stored: add variants at the end, and change nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    Insufficient { needed: Amount, available: Amount },
+    Withdrawn,
+    IdReused,
+    Burnt,
+}
+
+impl From<Refusal> for SendError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Insufficient { needed, available } => Self::Insufficient { needed, available },
+            Refusal::Withdrawn => Self::Withdrawn,
+            Refusal::IdReused => Self::IdReused,
+            Refusal::Burnt => Self::Burnt,
+        }
+    }
+}
