@@ -98,7 +98,7 @@ async fn address(
     } else if memo.len() > MAX_MEMO_BYTES {
         return Err(Code::Invalid.because(InvalidPayment::Memo));
     }
-    let uri = PaymentUri { address, amount, memo }.to_string();
+    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
     let code = QrCode::new(&uri).map_err(|error| Code::Invalid.because(error))?;
     Ok(Json(
         json!({ "address": address, "uri": uri, "qr_svg": code.render::<svg::Color>().build() }),
@@ -128,6 +128,7 @@ impl Bill {
             address,
             amount: Some(invoice.amount),
             memo: format!("{MEMO_PREFIX}{}", invoice.reference),
+            expires: None,
         };
         Json(Self { invoice, uri: request.to_string(), address, memo: request.memo })
     }

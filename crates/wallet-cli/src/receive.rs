@@ -50,7 +50,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
     let payee = Payee::Address(address);
     Recipient { payee, amount: amount.unwrap_or(Amount::TOKEN), memo: memo.clone() }
         .check(network)?;
-    let uri = PaymentUri { address, amount, memo }.to_string();
+    let uri = PaymentUri { address, amount, memo, expires: None }.to_string();
     let mut text = if is_request { uri.clone() } else { address.to_string() };
     if args.qr {
         // Terminals are light on dark, and a scanner wants dark on light.
