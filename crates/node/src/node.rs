@@ -201,6 +201,7 @@ impl Node {
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
+            Message::Reach(_) => {}
             Message::Membership(bytes) => {
                 shared.membership.handle(shared.now, from, &bytes, shared.records.store_mut())?;
                 duties.follow_membership(shared)?;

@@ -10,7 +10,8 @@ use crate::inbox::{Clearance, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, replication,
+    Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, reach,
+    replication,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -49,6 +50,8 @@ pub enum Message {
     Membership(Vec<u8>),
     /// Between a node that is about to retire and those that will take its place.
     Notice(Notice),
+    /// Tests of an address.
+    Reach(reach::Message),
 }
 
 /// It only prompts copying ahead. No rule of the handover rests on it.

@@ -1,5 +1,8 @@
 //! The network file: all that a wallet or a new node needs in order to start.
 
+use std::fmt;
+use std::net::SocketAddr;
+
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, hash};
@@ -62,6 +65,29 @@ pub struct Network {
     rules: Rules,
     /// First contacts. They are trusted as one group is: at most `f` of them may lie.
     pub seeds: Vec<Peer>,
+}
+
+/// A kind of IP address. All members of a network have the same, so that each can reach every
+/// other, and a wallet that reaches one reaches all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// IPv4.
+    V4,
+    /// IPv6.
+    V6,
+}
+
+impl Family {
+    /// The kind that `address` is.
+    pub fn of(address: SocketAddr) -> Self {
+        if address.ip().to_canonical().is_ipv4() { Self::V4 } else { Self::V6 }
+    }
+}
+
+impl fmt::Display for Family {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::V4 { "IPv4" } else { "IPv6" })
+    }
 }
 
 /// Why a network file cannot be used.
@@ -144,6 +170,12 @@ impl Network {
     /// The size of groups and quorums.
     pub fn quorum(&self) -> Quorum {
         self.rules.quorum
+    }
+
+    /// The kind of address that its members have: that of most seeds.
+    pub fn family(&self) -> Family {
+        let v6 = self.seeds.iter().filter(|seed| Family::of(seed.address) == Family::V6).count();
+        if 2 * v6 > self.seeds.len() { Family::V6 } else { Family::V4 }
     }
 
     /// Reads a network file.

@@ -1,11 +1,17 @@
 //! The turn: receive, advance, send, commit, send.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES};
-use thistle_transport::{Endpoint, Remote, Role, claimed_sender, limits::MESSAGE_BYTES};
+use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES, reach};
+use thistle_transport::{
+    Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, VERSION, claimed_sender,
+    limits::MESSAGE_BYTES,
+};
 
 use crate::{
     Link, RuntimeError, Statistics, Waker,
@@ -14,6 +20,7 @@ use crate::{
     pacing::{Pacing, total_wait},
     random_seed,
     socket::Socket,
+    versions::Versions,
 };
 
 const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES);
@@ -33,6 +40,7 @@ pub struct Driver {
     waker: Waker,
     encoded: Vec<u8>,
     statistics: Statistics,
+    pub(crate) versions: Versions,
     /// When the machine began its last turn, and how long it took.
     last_start: Time,
     last_work: Duration,
@@ -71,6 +79,7 @@ impl Driver {
             waker: Waker::new()?,
             encoded: Vec::new(),
             statistics: Statistics::default(),
+            versions: Versions::default(),
             last_start: Time(0),
             last_work: Duration::ZERO,
         })
@@ -99,6 +108,16 @@ impl Driver {
     /// The totals so far.
     pub fn statistics(&self) -> Statistics {
         Statistics { datagrams_shed: self.intake.shed, ..self.statistics }
+    }
+
+    /// The trusted peers that have lately spoken another wire version, and which.
+    pub fn foreign_peers(&self) -> Vec<(Peer, u8)> {
+        self.versions.recent(now()).collect()
+    }
+
+    /// Says by which address the node is known. A socket with several then speaks first from that.
+    pub fn set_home(&mut self, ip: IpAddr) {
+        self.socket.set_home(ip);
     }
 
     /// For the lab only: delays or drops incoming datagrams.
@@ -142,11 +161,16 @@ impl Driver {
     }
 
     fn receive(&mut self, machine: &(impl Machine + ?Sized)) -> std::io::Result<()> {
-        self.socket.receive(|address, time, datagram| {
+        self.socket.receive(|address, asked, time, datagram| {
             self.statistics.datagrams_received += 1;
             self.statistics.bytes_received += datagram.len() as u64;
-            match claimed_sender(datagram).map(|key| Peer { key, address }) {
-                Ok(from) => self.intake.push(from, machine.trusts(&from), time, datagram),
+            match claimed_sender(datagram) {
+                Ok((key, version)) => {
+                    // Another version always costs a Diffie-Hellman, so it waits among strangers.
+                    let from = Peer { key, address };
+                    let is_trusted = version == VERSION && machine.trusts(&from);
+                    self.intake.push(from, is_trusted, asked, time, datagram);
+                }
                 Err(_) => self.statistics.datagrams_rejected += 1,
             }
         })
@@ -170,16 +194,27 @@ impl Driver {
     }
 
     fn open(&mut self, machine: &mut (impl Machine + ?Sized), now: Time, mut arrival: Arrival) {
-        let Arrival { from, is_trusted, ref mut bytes, .. } = arrival;
-        let handle = |_, bytes: &[u8]| match Message::decode(bytes) {
-            Ok(message) => {
-                self.statistics.messages_received += 1;
-                machine.handle(now, from, message);
+        let Arrival { from, is_trusted, asked, ref mut bytes, .. } = arrival;
+        let received = self.statistics.messages_received;
+        let handle = |delivery: Delivery| {
+            let (Delivery::Message(bytes) | Delivery::Aside(bytes)) = delivery;
+            let is_aside = matches!(delivery, Delivery::Aside(_));
+            match Message::decode(bytes) {
+                Ok(message) if is_aside == matches!(message, Message::Reach(_)) => {
+                    self.statistics.messages_received += 1;
+                    machine.handle(now, from, message);
+                }
+                _ => self.statistics.messages_malformed += 1,
             }
-            Err(_) => self.statistics.messages_malformed += 1,
         };
-        if self.endpoint.receive(now.0, from.address, is_trusted, bytes, handle).is_err() {
-            self.statistics.datagrams_rejected += 1;
+        let origin = Origin { address: from.address, trusted: is_trusted, asked };
+        let outcome = self.endpoint.receive(now.0, origin, bytes, handle);
+        self.statistics.datagrams_rejected += u64::from(outcome.is_err());
+        if let Err(ReceiveError::Version(version)) = outcome {
+            self.statistics.datagrams_foreign += 1;
+            self.versions.hear(now, from, machine.trusts(&from), version);
+        } else if self.statistics.messages_received != received {
+            self.versions.forget(&from.key);
         }
         self.intake.recycle(arrival);
     }
@@ -190,10 +225,15 @@ impl Driver {
         while let Some((peer, message)) = machine.poll_transmit() {
             self.encoded.clear();
             message.encode_into(&mut self.encoded);
-            let to =
-                Remote { key: peer.key, address: peer.address, trusted: machine.trusts(&peer) };
             self.statistics.messages_sent += 1;
-            if let Err(error) = self.endpoint.send(now.0, to, &self.encoded) {
+            let outcome = if let Message::Reach(message) = message {
+                self.send_aside(peer, message)
+            } else {
+                let trusted = machine.trusts(&peer);
+                let to = Remote { key: peer.key, address: peer.address, trusted };
+                self.endpoint.send(now.0, to, &self.encoded)
+            };
+            if let Err(error) = outcome {
                 self.statistics.send_failures += 1;
                 tracing::debug!(peer = %peer.address, %error, "a message was not sent");
             }
@@ -204,6 +244,19 @@ impl Driver {
             }
         }
         self.flush(now);
+    }
+
+    /// Sends `message`, which has been encoded.
+    fn send_aside(&mut self, to: Peer, message: reach::Message) -> Result<(), SendError> {
+        let transmit = self.endpoint.aside(to.key, to.address, &self.encoded)?;
+        let send = match message {
+            reach::Message::Knock { .. } => Socket::knock,
+            // The address that the node is known by may be the very one that has stopped working.
+            reach::Message::Ask { .. } => Socket::send_unbound,
+            _ => Socket::send,
+        };
+        send(&mut self.socket, &transmit, &mut self.statistics);
+        Ok(())
     }
 
     fn flush(&mut self, now: Time) {

@@ -2,7 +2,8 @@
 
 use std::{io, net::SocketAddr};
 
-use thistle_protocol::Fatal;
+use thistle_protocol::{Family, Fatal};
+use thistle_transport::VERSION;
 
 /// A failure that ends a driver. Lost and bad datagrams are only counted.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +15,27 @@ pub enum RuntimeError {
         address: SocketAddr,
         /// What the operating system said.
         cause: io::Error,
+    },
+    /// This host cannot speak to the network's members.
+    #[error(
+        "this network's nodes have {family} addresses, and this machine cannot use {family} ({cause})"
+    )]
+    Family {
+        /// The network's.
+        family: Family,
+        /// What the operating system said.
+        cause: io::Error,
+    },
+    /// The network runs a release that this one cannot talk to.
+    #[error(
+        "the node at {address} and others speak wire version {version}, and this program speaks version {VERSION}; {}, then repeat the same request",
+        if *.version > VERSION { "upgrade this program" } else { "have the nodes upgraded, or use their release" }
+    )]
+    Version {
+        /// One of its nodes.
+        address: SocketAddr,
+        /// What that speaks.
+        version: u8,
     },
     /// The socket stopped working.
     #[error("the socket failed: {0}")]

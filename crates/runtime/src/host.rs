@@ -14,29 +14,34 @@ use std::{
 
 use thistle_client::Host;
 use thistle_crypto::SecretKey;
-use thistle_protocol::{Machine, Network};
+use thistle_protocol::{Family, Machine, Network};
 
-use crate::{Driver, RuntimeError, Waker, now, random_seed};
+use crate::{Driver, RuntimeError, Waker, now, random_seed, versions::Versions};
 
 impl Driver {
     /// A client of `network` with a random identity, on any free port.
     ///
-    /// It speaks IPv6 as well as IPv4 if any seed does. If all seeds are on loopback, so is it.
+    /// It speaks the network's address family. If all seeds are on loopback, so is it.
     pub fn host(network: &Network) -> Result<(Self, Host), RuntimeError> {
-        let seeds = || network.seeds.iter().map(|seed| seed.address.ip());
-        let ip: IpAddr = if seeds().any(|ip| ip.is_ipv6()) {
-            Ipv6Addr::UNSPECIFIED.into()
-        } else if seeds().all(|ip| ip.is_loopback()) {
-            Ipv4Addr::LOCALHOST.into()
-        } else {
-            Ipv4Addr::UNSPECIFIED.into()
+        let family = network.family();
+        let is_local = network.seeds.iter().all(|seed| seed.address.ip().is_loopback());
+        let ip: IpAddr = match (family, is_local) {
+            (Family::V4, true) => Ipv4Addr::LOCALHOST.into(),
+            (Family::V4, false) => Ipv4Addr::UNSPECIFIED.into(),
+            (Family::V6, true) => Ipv6Addr::LOCALHOST.into(),
+            (Family::V6, false) => Ipv6Addr::UNSPECIFIED.into(),
         };
-        Self::host_at(SocketAddr::new(ip, 0), network)
+        Self::host_at(SocketAddr::new(ip, 0), network).map_err(|error| match error {
+            RuntimeError::Bind { cause, .. } => RuntimeError::Family { family, cause },
+            other => other,
+        })
     }
 
     /// A client of `network` with a random identity, at `address`.
     pub fn host_at(address: SocketAddr, network: &Network) -> Result<(Self, Host), RuntimeError> {
-        let driver = Self::client(address, SecretKey::from_seed(&random_seed()?), network.id())?;
+        let mut driver =
+            Self::client(address, SecretKey::from_seed(&random_seed()?), network.id())?;
+        driver.versions = Versions::of_client(network);
         let host = Host::new(network, driver.key(), random_seed()?, now());
         let waker = driver.waker();
         host.set_waker(move || waker.wake());
@@ -64,6 +69,7 @@ impl Driver {
             }
             let is_woken = signal.is_woken.load(Ordering::Acquire);
             self.turn(host, if is_woken { Duration::ZERO } else { Duration::MAX })?;
+            self.versions.check(now(), self.statistics().messages_received > 0)?;
         }
     }
 }

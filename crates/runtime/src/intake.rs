@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, RandomState},
+    net::IpAddr,
     time::Duration,
 };
 
@@ -22,7 +23,7 @@ pub(crate) const TRUSTED_PER_TURN: usize = 2_048;
 pub(crate) const STRANGERS_PER_TURN: usize = 2_048;
 /// The most that it takes from one lane, so that a flood does not make every turn long.
 const LANE_PER_TURN: usize = 128;
-/// The most datagrams that wait, from each kind of peer: about 12 MiB each.
+/// The most datagrams that wait, from each kind of peer: about 10 MiB each.
 const TRUSTED_WAITING: usize = 8_192;
 const STRANGERS_WAITING: usize = 8_192;
 /// The most datagrams that a [`Link`] delays at once.
@@ -40,6 +41,8 @@ pub(crate) struct Arrival {
     /// The key is only claimed.
     pub from: Peer,
     pub is_trusted: bool,
+    /// The address that it was sent to, if the socket has several.
+    pub asked: Option<IpAddr>,
     pub time: Time,
     pub bytes: Vec<u8>,
 }
@@ -82,7 +85,14 @@ impl Intake {
         }
     }
 
-    pub fn push(&mut self, from: Peer, is_trusted: bool, time: Time, datagram: &[u8]) {
+    pub fn push(
+        &mut self,
+        from: Peer,
+        is_trusted: bool,
+        asked: Option<IpAddr>,
+        time: Time,
+        datagram: &[u8],
+    ) {
         let Some(delay) = self.link.as_mut().map_or(Some(Duration::ZERO), |link| link(&from))
         else {
             return;
@@ -91,7 +101,7 @@ impl Intake {
         self.streak = (delay, STEADY_DELAYS.min(equal + 1));
         let mut bytes = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(DATAGRAM_BYTES));
         bytes.extend_from_slice(datagram);
-        let arrival = Arrival { from, is_trusted, time: time + delay, bytes };
+        let arrival = Arrival { from, is_trusted, asked, time: time + delay, bytes };
         if delay.is_zero() {
             self.admit(arrival);
         } else if self.delayed.len() < DELAYED {
@@ -209,7 +219,7 @@ mod tests {
         let mut intake = Intake::new();
         for number in 0..1000 {
             let address = ([0x2001, 0xdb8, 1, number, 0, 0, 0, number], 1).into();
-            intake.push(Peer { address, ..peer(1) }, false, Time(0), b"flood");
+            intake.push(Peer { address, ..peer(1) }, false, None, Time(0), b"flood");
         }
         intake.begin_turn(Time(0));
         assert_eq!(from_fn(|| intake.pop_stranger(Time(0))).count(), LANE_PER_TURN);
@@ -221,10 +231,10 @@ mod tests {
         let mut intake = Intake::new();
         let lane = |number| intake.hasher.hash_one(Subnet::of(&peer(number))) as usize % LANES;
         let bystander = peer((2..).find(|&number| lane(number) != lane(1)).unwrap());
-        intake.push(peer(0), true, Time(0), b"member");
-        intake.push(bystander, false, Time(0), b"wallet");
+        intake.push(peer(0), true, None, Time(0), b"member");
+        intake.push(bystander, false, None, Time(0), b"wallet");
         for time in 0..10_000 {
-            intake.push(peer(1), false, Time(time), b"flood");
+            intake.push(peer(1), false, None, Time(time), b"flood");
         }
         assert_eq!(intake.pop_trusted().unwrap().bytes, b"member");
         let served = strangers(&mut intake, Time(10_000));
@@ -239,10 +249,10 @@ mod tests {
     #[test]
     fn stale_datagrams_are_dropped_only_under_overload() {
         let (mut intake, late) = (Intake::new(), Time(0) + 5 * STALE);
-        (0..LANE_PER_TURN).for_each(|_| intake.push(peer(1), false, Time(0), b"old"));
+        (0..LANE_PER_TURN).for_each(|_| intake.push(peer(1), false, None, Time(0), b"old"));
         assert_eq!(strangers(&mut intake, late).len(), LANE_PER_TURN);
-        (0..500).for_each(|_| intake.push(peer(1), false, Time(0), b"old"));
-        (0..500).for_each(|_| intake.push(peer(1), false, late, b"new"));
+        (0..500).for_each(|_| intake.push(peer(1), false, None, Time(0), b"old"));
+        (0..500).for_each(|_| intake.push(peer(1), false, None, late, b"new"));
         let served = strangers(&mut intake, late);
         assert!(served.len() == 500 && served.iter().all(|arrival| arrival.bytes == b"new"));
     }
@@ -252,8 +262,8 @@ mod tests {
         let mut intake = Intake::new();
         intake.link =
             Some(Box::new(|from| (*from == peer(1)).then_some(Duration::from_micros(40))));
-        intake.push(peer(1), true, Time(100), b"delayed");
-        intake.push(peer(2), true, Time(100), b"dropped");
+        intake.push(peer(1), true, None, Time(100), b"delayed");
+        intake.push(peer(2), true, None, Time(100), b"dropped");
         intake.begin_turn(Time(139));
         assert_eq!(intake.next_deadline(), Some(Time(140)));
         intake.begin_turn(Time(140));
@@ -266,7 +276,7 @@ mod tests {
         let mut intake = Intake::new();
         intake.link = Some(Box::new(|from| Some(Duration::from_millis(from.key.0[0].into()))));
         let mut after = |number, count| {
-            (0..count).for_each(|_| intake.push(peer(number), true, Time(0), b""));
+            (0..count).for_each(|_| intake.push(peer(number), true, None, Time(0), b""));
             intake.is_next_known()
         };
         assert!(!after(40, STEADY_DELAYS - 1));

@@ -8,6 +8,7 @@ mod pacing;
 mod singles;
 mod socket;
 mod statistics;
+mod versions;
 mod waker;
 
 use std::{sync::LazyLock, time::Instant};
@@ -17,6 +18,7 @@ pub use error::RuntimeError;
 pub use intake::Link;
 pub use statistics::Statistics;
 use thistle_protocol::Time;
+pub use thistle_transport::VERSION as WIRE_VERSION;
 pub use waker::Waker;
 
 /// The time on the clock that all drivers of this process share.

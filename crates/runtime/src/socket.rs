@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, IoSliceMut},
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr, UdpSocket},
     time::{Duration, SystemTime},
 };
 
@@ -10,6 +10,7 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
+    net::{AddressFamily, SocketType, sockopt},
 };
 use thistle_protocol::Time;
 use thistle_transport::{Transmit, limits::DATAGRAM_BYTES};
@@ -25,17 +26,33 @@ const BUFFER_BYTES: usize = 64 * 1024;
 /// The most receive calls in one turn, so that a flood cannot keep the machine from running.
 const CALLS_PER_TURN: usize = 256;
 
+/// A socket of `address`'s family alone, whatever the system's default is.
+fn open(address: SocketAddr) -> io::Result<UdpSocket> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = rustix::net::socket(family, SocketType::DGRAM, None)?;
+    rustix::io::fcntl_setfd(&socket, rustix::io::FdFlags::CLOEXEC)?;
+    if address.is_ipv6() {
+        sockopt::set_ipv6_v6only(&socket, true)?;
+    }
+    rustix::net::bind(&socket, &address)?;
+    Ok(socket.into())
+}
+
 pub(crate) struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
     pub address: SocketAddr,
+    /// The address that the node is known by, and whether this host has it.
+    home: Option<(IpAddr, bool)>,
+    /// Only ever sends, so that no firewall is opened for it. Made when first needed.
+    back_door: Option<UdpSocket>,
     buffers: Vec<u8>,
     singles: Singles,
 }
 
 impl Socket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let udp = UdpSocket::bind(address)?;
+        let udp = open(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         // A system that refuses any of these still works, with more loss or less precision.
         let _ = state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES);
@@ -52,6 +69,8 @@ impl Socket {
             address: udp.local_addr()?,
             udp,
             state,
+            home: None,
+            back_door: None,
             singles: Singles::default(),
             buffers: vec![0; BUFFERS * BUFFER_BYTES],
         })
@@ -77,8 +96,12 @@ impl Socket {
         Ok(is_readable || !is_listening)
     }
 
-    /// Passes each waiting datagram to `take`, with its source and the time the kernel got it.
-    pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, Time, &[u8])) -> io::Result<()> {
+    /// Passes each waiting datagram to `take`, with its source, the address that it was sent to if
+    /// this socket has several, and the time the kernel got it.
+    pub fn receive(
+        &mut self,
+        mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
+    ) -> io::Result<()> {
         let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
         let mut buffers: [IoSliceMut; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
@@ -94,9 +117,10 @@ impl Socket {
                 let age =
                     detail.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));
                 let arrival = Time(now.0.saturating_sub(age.as_micros() as u64));
-                let source = SocketAddr::new(detail.addr.ip().to_canonical(), detail.addr.port());
+                let source = SocketAddr::new(detail.addr.ip(), detail.addr.port());
+                let asked = detail.dst_ip.filter(|_| self.address.ip().is_unspecified());
                 for datagram in buffer[..detail.len].chunks(detail.stride.max(1)) {
-                    take(source, arrival, datagram);
+                    take(source, asked, arrival, datagram);
                 }
             }
             if count < BUFFERS.min(quinn_udp::BATCH_SIZE) {
@@ -106,28 +130,65 @@ impl Socket {
         Ok(())
     }
 
+    /// Makes `ip` the source for peers that have asked no other, if it is this host's.
+    pub fn set_home(&mut self, ip: IpAddr) {
+        if self.address.ip().is_unspecified() && self.home.is_none_or(|(home, _)| home != ip) {
+            self.home = Some((ip, open(SocketAddr::new(ip, 0)).is_ok()));
+        }
+    }
+
     /// A train goes at once, and a lone datagram by the next [`Self::flush`].
     pub fn send(&mut self, transmit: &Transmit, statistics: &mut Statistics) {
-        let destination = match transmit.address {
-            SocketAddr::V4(address) if self.address.is_ipv6() => {
-                SocketAddr::new(address.ip().to_ipv6_mapped().into(), address.port())
-            }
-            address => address,
-        };
-        let (contents, count) = (transmit.bytes, transmit.datagrams().len());
-        let segment_size = Some(DATAGRAM_BYTES);
-        let train =
-            quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+        let home = self.home.and_then(|(ip, is_here)| is_here.then_some(ip));
+        let (to, source) = (transmit.address, transmit.source.or(home));
         // Some network cards and narrow paths refuse a train, yet take its datagrams one by one.
-        if (2..=self.state.max_gso_segments()).contains(&count)
-            && self.state.try_send((&self.udp).into(), &train).is_ok()
+        if (2..=self.state.max_gso_segments()).contains(&transmit.datagrams().len())
+            && self.send_now(to, source, transmit.bytes, statistics)
         {
-            statistics.datagrams_sent += count as u64;
-            statistics.bytes_sent += contents.len() as u64;
             return;
         }
         for datagram in transmit.datagrams() {
-            self.singles.push(&self.udp, destination, datagram, statistics);
+            // The host may have lost the address since.
+            if source.is_none() || !self.send_now(to, source, datagram, statistics) {
+                self.singles.push(&self.udp, to, datagram, statistics);
+            }
+        }
+    }
+
+    fn send_now(
+        &self,
+        destination: SocketAddr,
+        src_ip: Option<IpAddr>,
+        contents: &[u8],
+        statistics: &mut Statistics,
+    ) -> bool {
+        let segment_size = Some(DATAGRAM_BYTES);
+        let train = quinn_udp::Transmit { destination, ecn: None, contents, segment_size, src_ip };
+        let is_sent = self.state.try_send((&self.udp).into(), &train).is_ok();
+        if is_sent {
+            statistics.datagrams_sent += contents.len().div_ceil(DATAGRAM_BYTES) as u64;
+            statistics.bytes_sent += contents.len() as u64;
+        }
+        is_sent
+    }
+
+    /// Sends one datagram from whichever address the system picks, by the next [`Self::flush`].
+    pub fn send_unbound(&mut self, transmit: &Transmit, statistics: &mut Statistics) {
+        self.singles.push(&self.udp, transmit.address, transmit.bytes, statistics);
+    }
+
+    /// Sends one datagram as a stranger would: from a port that its recipient has never sent to.
+    pub fn knock(&mut self, transmit: &Transmit, statistics: &mut Statistics) {
+        if self.back_door.is_none() {
+            let socket = open(SocketAddr::new(self.address.ip(), 0));
+            self.back_door = socket.and_then(|it| it.set_nonblocking(true).map(|()| it)).ok();
+        }
+        match self.back_door.as_ref().map(|udp| udp.send_to(transmit.bytes, transmit.address)) {
+            Some(Ok(bytes)) => {
+                statistics.datagrams_sent += 1;
+                statistics.bytes_sent += bytes as u64;
+            }
+            _ => statistics.send_failures += 1,
         }
     }
 

@@ -19,6 +19,8 @@ pub struct Statistics {
     pub datagrams_shed: u64,
     /// Datagrams that were malformed, not authentic, duplicates, or from an unproved new address.
     pub datagrams_rejected: u64,
+    /// Those of them that were authentic, but of another wire version.
+    pub datagrams_foreign: u64,
     /// Authentic messages that did not decode.
     pub messages_malformed: u64,
     /// Messages that the transport refused, and datagrams that the socket refused.

@@ -117,7 +117,7 @@ fn a_turn_packs_its_messages() {
     (0..260).for_each(|_| client.send(&server, &message(95)));
     client.turn(Duration::ZERO);
     server.turn_until(|server| server.machine.received.len() == 260);
-    assert_eq!(server.driver.statistics().datagrams_received, 20);
+    assert_eq!(server.driver.statistics().datagrams_received, 24);
 }
 
 #[test]

@@ -6,13 +6,18 @@
 //!
 //! A pair's keys outlive both processes, so nonces cannot simply count from zero. Each link draws
 //! a random *stream* and counts within it, which is why the cipher has a 128-bit nonce.
+//!
+//! The box is the same in every version, so that two can prove to each other that they differ.
 
 use aegis::aegis128l::Aegis128L;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
-const VERSION: u8 = 2;
+/// The wire version. It covers everything that travels, and two versions share nothing but the box.
+pub const VERSION: u8 = 3;
+/// No version has had longer datagrams.
+const LONGEST_BYTES: usize = 1_452;
 const TAG_BYTES: usize = 16;
 pub(crate) const HEADER_BYTES: usize = 1 + 32 + 16;
 pub(crate) const OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
@@ -35,7 +40,9 @@ impl Nonce {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Header {
+    pub version: u8,
     pub sender: PublicKey,
     pub nonce: Nonce,
 }
@@ -43,10 +50,8 @@ pub(crate) struct Header {
 impl Header {
     pub fn read(datagram: &[u8]) -> Result<Self, ReceiveError> {
         let (&version, rest) = datagram.split_first().ok_or(ReceiveError::Malformed)?;
-        if version != VERSION {
-            return Err(ReceiveError::Version(version));
-        }
-        if !(OVERHEAD_BYTES..=DATAGRAM_BYTES).contains(&datagram.len()) {
+        let longest = if version == VERSION { DATAGRAM_BYTES } else { LONGEST_BYTES };
+        if !(OVERHEAD_BYTES..=longest).contains(&datagram.len()) {
             return Err(ReceiveError::Malformed);
         }
         let fields = || {
@@ -54,21 +59,22 @@ impl Header {
             let (stream, rest) = rest.split_first_chunk()?;
             let nonce =
                 Nonce { stream: *stream, counter: u32::from_le_bytes(*rest.first_chunk()?) };
-            Some(Self { sender: PublicKey(*sender), nonce })
+            Some(Self { version, sender: PublicKey(*sender), nonce })
         };
         fields().ok_or(ReceiveError::Malformed)
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(VERSION);
+        out.push(self.version);
         out.extend_from_slice(&self.sender.0);
         out.extend_from_slice(&self.nonce.bytes());
     }
 }
 
-/// The key that a datagram says it is from. Nothing is checked, so use it only to rank work.
-pub fn claimed_sender(datagram: &[u8]) -> Result<PublicKey, ReceiveError> {
-    Header::read(datagram).map(|header| header.sender)
+/// The key that a datagram says it is from, and its version. Nothing is checked, so use them only
+/// to rank work.
+pub fn claimed_sender(datagram: &[u8]) -> Result<(PublicKey, u8), ReceiveError> {
+    Header::read(datagram).map(|header| (header.sender, header.version))
 }
 
 /// One key for each direction, so that a datagram cannot be reflected at its sender.
@@ -78,10 +84,15 @@ pub(crate) struct PairKeys {
 }
 
 impl PairKeys {
-    pub fn derive(secret: &SecretKey, peer: &PublicKey, network: &Hash) -> Option<Self> {
+    pub fn derive(
+        secret: &SecretKey,
+        peer: &PublicKey,
+        network: &Hash,
+        version: u8,
+    ) -> Option<Self> {
         let shared = secret.shared(peer)?;
         let key = |from: &PublicKey, to: &PublicKey| {
-            truncated(hash("thistle/transport/key", &(VERSION, network, &shared, from, to)))
+            truncated(hash("thistle/transport/key", &(version, network, &shared, from, to)))
         };
         let own = secret.public();
         Some(Self { sending: key(&own, peer), receiving: key(peer, &own) })

@@ -1,18 +1,19 @@
 //! Messages in and datagrams out, and the reverse.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::{
     ReceiveError, SendError, Transmit,
-    datagram::{Header, Nonce},
+    datagram::{Header, Nonce, VERSION},
     frame::{self, Frame, Token},
-    limits::{MESSAGE_BYTES, OUTBOX_BYTES},
+    limits::{MESSAGE_BYTES, OUTBOX_BYTES, SINGLE_MESSAGE_BYTES},
     links::{Identity, Links},
     outbox::{Outbox, Warrant},
     path::Path,
     reassembly::Reassembly,
+    versions::{self, Foreign, SILENT_VERSIONS, Silence},
 };
 
 /// Whether peers can be expected to trust this endpoint's address.
@@ -35,8 +36,29 @@ pub struct Remote {
     pub trusted: bool,
 }
 
+/// Where a datagram came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Its source.
+    pub address: SocketAddr,
+    /// [`Remote::trusted`], for that source and the [`claimed_sender`](crate::claimed_sender).
+    pub trusted: bool,
+    /// The address that it was sent to, if the socket has several.
+    pub asked: Option<IpAddr>,
+}
+
+/// An authentic message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery<'a> {
+    /// From [`Endpoint::send`].
+    Message(&'a [u8]),
+    /// From [`Endpoint::aside`]. Whoever copied the datagram may have chosen its source.
+    Aside(&'a [u8]),
+}
+
 /// One identity's end of the transport. Times are microseconds on any monotonic clock.
 pub struct Endpoint {
+    role: Role,
     identity: Identity,
     links: Links,
     outbox: Outbox,
@@ -63,6 +85,7 @@ impl Control {
                 }
                 Frame::Proof(token) => control.proof = Some(token),
                 Frame::Message(_) | Frame::Fragment(_) => {}
+                Frame::Aside(_) => return Err(ReceiveError::Malformed),
             }
         }
         Ok(control)
@@ -75,6 +98,7 @@ impl Endpoint {
     /// `seed` must be secret and never used twice with one key, because nonces come from it.
     pub fn new(secret: SecretKey, network: Hash, role: Role, seed: [u8; 32]) -> Self {
         Self {
+            role,
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
             outbox: Outbox::new(role),
@@ -99,16 +123,12 @@ impl Endpoint {
         if self.outbox.queued_bytes() + message.len() > OUTBOX_BYTES {
             return Err(SendError::Full);
         }
-        let slot = match self.links.find(&to.key) {
-            Some(slot) => slot,
-            None => {
-                let keys = self.identity.pair_keys(&to.key).ok_or(SendError::BadKey)?;
-                self.links.insert(to.key, keys, to.address)
-            }
-        };
+        let slot = self.slot_for(to.key, to.address)?;
         let link = &mut self.links[slot];
         link.touch(to.trusted);
-        link.path.lapse(now_micros);
+        if link.path.lapse(now_micros) {
+            link.asked = None;
+        }
         let rotation = || u64::from_le_bytes(self.identity.random());
         let write = |frames: &mut Vec<u8>| frame::write_message(message, rotation, frames);
         let is_heard_there = !link.path.is_unheard() && link.path.address == to.address;
@@ -128,7 +148,37 @@ impl Endpoint {
             write(&mut frames);
             self.outbox.hold(now_micros, to.key, &frames);
         }
+        if self.role == Role::Client && link.path.is_unheard() && link.silence.is_due(now_micros) {
+            for version in SILENT_VERSIONS {
+                self.outbox.queue((slot, link), to.address, Warrant::Sealed, |out| {
+                    versions::greet(&mut self.identity, version, &to.key, out);
+                });
+            }
+        }
         Ok(())
+    }
+
+    /// One datagram for exactly `address`, wherever else `key` is known to be. It may leave from any
+    /// socket, and changes nothing about where the peer takes this endpoint to be.
+    ///
+    /// The address is not validated, so the caller must bound what strangers can make it send.
+    pub fn aside(
+        &mut self,
+        key: PublicKey,
+        address: SocketAddr,
+        message: &[u8],
+    ) -> Result<Transmit<'_>, SendError> {
+        assert!(message.len() <= SINGLE_MESSAGE_BYTES, "an aside fits one datagram");
+        let slot = self.slot_for(key, address)?;
+        Ok(self.outbox.aside(&mut self.identity, &mut self.links[slot], address, message))
+    }
+
+    fn slot_for(&mut self, key: PublicKey, address: SocketAddr) -> Result<usize, SendError> {
+        if let Some(slot) = self.links.find(&key) {
+            return Ok(slot);
+        }
+        let keys = self.identity.pair_keys(&key).ok_or(SendError::BadKey)?;
+        Ok(self.links.insert(key, keys, address))
     }
 
     /// The next datagrams to put on the wire. Call it until `None` after sending or receiving.
@@ -138,21 +188,31 @@ impl Endpoint {
     }
 
     /// Decrypts a datagram in place, and passes each whole message in it to `deliver`.
-    ///
-    /// `trusted` is [`Remote::trusted`] for `source` and the [`claimed_sender`](crate::claimed_sender).
     pub fn receive(
         &mut self,
         now_micros: u64,
-        source: SocketAddr,
-        trusted: bool,
+        origin: Origin,
         datagram: &mut [u8],
-        mut deliver: impl FnMut(PublicKey, &[u8]),
+        mut deliver: impl FnMut(Delivery),
     ) -> Result<(), ReceiveError> {
-        let Header { sender, nonce } = Header::read(datagram)?;
-        let from = Remote { key: sender, address: source, trusted };
+        let header = Header::read(datagram)?;
+        let (Header { version, sender, nonce }, Origin { address, trusted, asked }) =
+            (header, origin);
+        if version != VERSION {
+            return self.meet_version(now_micros, &header, origin, datagram);
+        }
+        let from = Remote { key: sender, address, trusted };
         let datagram_bytes = datagram.len();
         let (slot, mut frames) = self.authenticate(from, nonce, datagram)?;
+        let link = &mut self.links[slot];
+        if let Some(Frame::Aside(message)) = Frame::read(&mut { frames })? {
+            link.window.record(nonce);
+            link.asked = asked;
+            deliver(Delivery::Aside(message));
+            return Ok(());
+        }
         let control = Control::read(frames)?;
+        (link.asked, link.silence) = (asked, Silence::default());
         self.locate(now_micros, slot, from, &control)?;
 
         let link = &mut self.links[slot];
@@ -168,13 +228,13 @@ impl Endpoint {
         let reassembly = if trusted { &mut self.from_trusted } else { &mut self.from_strangers };
         while let Some(frame) = Frame::read(&mut frames)? {
             match frame {
-                Frame::Message(message) => deliver(sender, message),
+                Frame::Message(message) => deliver(Delivery::Message(message)),
                 Frame::Fragment(fragment) => {
                     if let Some(message) = reassembly.add(now_micros, sender, &fragment) {
-                        deliver(sender, &message);
+                        deliver(Delivery::Message(&message));
                     }
                 }
-                Frame::Challenge { .. } | Frame::Proof(_) => {}
+                Frame::Challenge { .. } | Frame::Proof(_) | Frame::Aside(_) => {}
             }
         }
         Ok(())
@@ -194,6 +254,37 @@ impl Endpoint {
         self.outbox.held.trim(now_micros);
         self.from_trusted.expire(now_micros);
         self.from_strangers.expire(now_micros);
+    }
+
+    /// Takes a datagram of another version. The answer is smaller than it.
+    fn meet_version(
+        &mut self,
+        now_micros: u64,
+        header: &Header,
+        origin: Origin,
+        datagram: &mut [u8],
+    ) -> Result<(), ReceiveError> {
+        match Foreign::open(&self.identity, header, datagram)? {
+            Foreign::Greeting => return Ok(()),
+            Foreign::Talk if self.role == Role::Node => {
+                let slot = self.slot_for(header.sender, origin.address);
+                let slot = slot.map_err(|_| ReceiveError::NotAuthentic)?;
+                let link = &mut self.links[slot];
+                link.asked = origin.asked;
+                if self.outbox.queued_bytes() < OUTBOX_BYTES && link.may_probe(now_micros) {
+                    let nonce = link.next_nonce(&mut self.identity);
+                    let mut empty = Vec::new();
+                    Header { version: VERSION, sender: self.identity.secret.public(), nonce }
+                        .write(&mut empty);
+                    link.keys.seal(nonce, &mut empty, 0);
+                    self.outbox.queue((slot, link), origin.address, Warrant::Sealed, |out| {
+                        out.extend(empty)
+                    });
+                }
+            }
+            Foreign::Talk | Foreign::Empty => {}
+        }
+        Err(ReceiveError::Version(header.version))
     }
 
     /// Only an authentic datagram earns its sender a place in the cache.

@@ -22,8 +22,8 @@ pub enum ReceiveError {
     /// Too short, too long, or with frames that do not parse.
     #[error("the datagram is malformed")]
     Malformed,
-    /// From a release that speaks another format.
-    #[error("the datagram has format version {0}; upgrade the older side")]
+    /// Authentic, but from a release that speaks another wire version.
+    #[error("the datagram has wire version {0}; upgrade the older side")]
     Version(u8),
     /// Damaged, forged, for another key, or from another network.
     #[error("the datagram is not authentic, or is meant for another key or network")]

@@ -14,11 +14,13 @@ const FRAGMENT: u8 = 2;
 const CHALLENGE: u8 = 3;
 const URGENT_CHALLENGE: u8 = 4;
 const PROOF: u8 = 5;
+const ASIDE: u8 = 6;
 
 const HEAD_BYTES: usize = 3;
-/// A challenge and a proof. Any other frame fits in a datagram beside both.
-pub(crate) const CONTROL_BYTES: usize = 2 * (HEAD_BYTES + size_of::<Token>());
-const BODY_BYTES: usize = DATAGRAM_BYTES - datagram::OVERHEAD_BYTES - CONTROL_BYTES - HEAD_BYTES;
+/// A challenge or a proof. Any other frame fits in a datagram beside one.
+pub(crate) const CONTROL_BYTES: usize = HEAD_BYTES + size_of::<Token>();
+pub(crate) const BODY_BYTES: usize =
+    DATAGRAM_BYTES - datagram::OVERHEAD_BYTES - CONTROL_BYTES - HEAD_BYTES;
 pub(crate) const FRAGMENT_BYTES: usize = BODY_BYTES - size_of::<MessageId>() - 4 - 1;
 const _: () = assert!(MESSAGE_BYTES.div_ceil(FRAGMENT_BYTES) <= u8::MAX as usize);
 
@@ -36,6 +38,8 @@ pub(crate) enum Frame<'a> {
         urgent: bool,
     },
     Proof(Token),
+    /// A message that says nothing about where its sender is. It has its datagram to itself.
+    Aside(&'a [u8]),
 }
 
 /// A piece whose index and length are consistent with `message_bytes`.
@@ -56,6 +60,7 @@ impl<'a> Frame<'a> {
             Self::Challenge { token, urgent: false } => put(out, CHALLENGE, &[token]),
             Self::Challenge { token, urgent: true } => put(out, URGENT_CHALLENGE, &[token]),
             Self::Proof(token) => put(out, PROOF, &[token]),
+            Self::Aside(bytes) => put(out, ASIDE, &[bytes]),
         }
     }
 
@@ -77,6 +82,7 @@ impl<'a> Frame<'a> {
                 urgent: kind == URGENT_CHALLENGE,
             }),
             PROOF => body.try_into().ok().map(Self::Proof),
+            ASIDE => Some(Self::Aside(body)),
             _ => None,
         }
     }

@@ -15,9 +15,10 @@ mod path;
 mod pool;
 mod reassembly;
 mod replay;
+mod versions;
 
-pub use datagram::claimed_sender;
-pub use endpoint::{Endpoint, Remote, Role};
+pub use datagram::{VERSION, claimed_sender};
+pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};
 pub use error::{ReceiveError, SendError};
 pub use outbox::Transmit;
 

@@ -1,14 +1,17 @@
 //! Every bound of the transport, with its reason.
 
-/// The largest datagram: an MTU of 1,500 less the IPv6 and UDP headers.
-pub const DATAGRAM_BYTES: usize = 1_500 - NETWORK_HEADER_BYTES;
+/// The largest datagram: the MTU that every IPv6 path has, less the IPv6 and UDP headers.
+pub const DATAGRAM_BYTES: usize = 1_280 - NETWORK_HEADER_BYTES;
+
+/// The largest message that goes in one datagram. A longer one goes in fragments.
+pub const SINGLE_MESSAGE_BYTES: usize = crate::frame::BODY_BYTES;
 
 /// The largest message.
 pub const MESSAGE_BYTES: usize = 256 * 1024;
 
 /// The most datagrams in one [`Transmit`](crate::Transmit): what fits the 64 KiB that the kernel
 /// takes in one segmented send.
-pub const TRAIN_DATAGRAMS: usize = 44;
+pub const TRAIN_DATAGRAMS: usize = 53;
 
 /// Peers whose keys are cached, at about 330 bytes each. A miss costs one Diffie-Hellman.
 pub const CACHED_PEERS: usize = 16_384;

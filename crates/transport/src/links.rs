@@ -1,7 +1,7 @@
 //! This endpoint's secrets, and the bounded cache of what it knows about each peer.
 
 use std::{
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     ops::{Index, IndexMut},
 };
 
@@ -9,12 +9,13 @@ use foldhash::HashMap;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{
-    datagram::{Nonce, PairKeys},
+    datagram::{Nonce, PairKeys, VERSION},
     frame::Token,
     limits::{CACHED_PEERS, VALIDATION_MICROS},
     path::Path,
     replay::ReplayWindow,
     truncated,
+    versions::Silence,
 };
 
 /// A key is probed once in this time, with a burst for one that is sought at several addresses.
@@ -39,7 +40,11 @@ impl Identity {
     }
 
     pub fn pair_keys(&self, peer: &PublicKey) -> Option<PairKeys> {
-        PairKeys::derive(&self.secret, peer, &self.network)
+        self.pair_keys_in(VERSION, peer)
+    }
+
+    pub fn pair_keys_in(&self, version: u8, peer: &PublicKey) -> Option<PairKeys> {
+        PairKeys::derive(&self.secret, peer, &self.network, version)
     }
 
     /// Tokens are computed and not stored, so a forged source address costs no memory.
@@ -72,6 +77,9 @@ pub(crate) struct Link {
     pub keys: PairKeys,
     pub window: ReplayWindow,
     pub path: Path,
+    /// Which of this host's addresses the peer last sent to.
+    pub asked: Option<IpAddr>,
+    pub silence: Silence,
     /// The peer's last challenge, until a datagram has carried it back.
     pub proof: Option<Token>,
     /// The serial number of the outbox batch that last took a message for this peer.
@@ -133,6 +141,8 @@ impl Links {
             keys,
             window,
             path,
+            asked: None,
+            silence: Silence::default(),
             proof: None,
             batch: None,
             nonce: None,

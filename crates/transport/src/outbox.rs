@@ -1,12 +1,15 @@
 //! Frames that wait to go out, and their packing into datagrams.
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{
+    collections::VecDeque,
+    net::{IpAddr, SocketAddr},
+};
 
 use thistle_crypto::PublicKey;
 
 use crate::{
     Role,
-    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES},
+    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES, VERSION},
     frame::{self, Frame},
     limits::{
         COLD_REQUEST_BYTES, DATAGRAM_BYTES, HELD_BYTES, HELD_MICROS, MESSAGE_BYTES,
@@ -31,6 +34,8 @@ const HELD_PEER_BYTES: usize = MESSAGE_BYTES + 32 * 1024;
 pub struct Transmit<'a> {
     /// Where they go.
     pub address: SocketAddr,
+    /// The address of this host that the peer asked. A firewall lets in no reply from another.
+    pub source: Option<IpAddr>,
     /// The datagrams, back to back.
     pub bytes: &'a [u8],
 }
@@ -51,6 +56,8 @@ pub(crate) enum Warrant {
     Credit,
     /// It is not where the peer was last heard. It gets one bare challenge.
     Stray,
+    /// The batch is one small datagram that is sealed already.
+    Sealed,
 }
 
 /// The frames for one peer at one address.
@@ -97,7 +104,9 @@ impl Outbox {
         let open = link.batch.and_then(|serial| serial.checked_sub(self.first_serial));
         let index = open.map(|index| index as usize).filter(|&index| {
             let batch = &self.batches[index];
-            batch.address == address && batch.warrant == warrant && warrant != Warrant::Stray
+            batch.address == address
+                && batch.warrant == warrant
+                && matches!(warrant, Warrant::Known | Warrant::Credit)
         });
         let index = index.unwrap_or_else(|| {
             let (peer, frames) = (link.peer, self.spare.pop().unwrap_or_default());
@@ -122,6 +131,7 @@ impl Outbox {
             let batch = self.batches.front_mut()?;
             let address = batch.address;
             let link = &mut links[batch.slot];
+            let source = link.asked;
             // The slot has another owner if the link was evicted since; its frames are then lost.
             let finished = link.peer != batch.peer || {
                 if batch.warrant == Warrant::Credit && link.path.is_validated() {
@@ -134,15 +144,35 @@ impl Outbox {
                     Warrant::Known => packer.pack_train(self.role),
                     Warrant::Credit => packer.pack_on_credit(),
                     Warrant::Stray => packer.pack_stray(),
+                    Warrant::Sealed => {
+                        packer.train.extend_from_slice(&packer.batch.frames);
+                        true
+                    }
                 }
             };
             if finished {
                 self.retire_first(now_micros);
             }
             if !self.train.is_empty() {
-                return Some(Transmit { address, bytes: &self.train });
+                return Some(Transmit { address, source, bytes: &self.train });
             }
         }
+    }
+
+    /// Seals an aside at once, past everything that is queued.
+    pub fn aside(
+        &mut self,
+        identity: &mut Identity,
+        link: &mut Link,
+        address: SocketAddr,
+        message: &[u8],
+    ) -> Transmit<'_> {
+        self.train.clear();
+        let nonce = link.next_nonce(identity);
+        Header { version: VERSION, sender: identity.secret.public(), nonce }.write(&mut self.train);
+        Frame::Aside(message).write(&mut self.train);
+        link.keys.seal(nonce, &mut self.train, 0);
+        Transmit { address, source: link.asked, bytes: &self.train }
     }
 
     /// Keeps `frames` until the peer is validated, as far as there is room.
@@ -177,7 +207,7 @@ struct Packer<'a> {
     train: &'a mut Vec<u8>,
 }
 
-/// The room for messages in a datagram that also carries a challenge and a proof.
+/// The room for messages in a datagram that also carries a challenge or a proof.
 const ROOM_BYTES: usize = DATAGRAM_BYTES - OVERHEAD_BYTES - frame::CONTROL_BYTES;
 
 impl Packer<'_> {
@@ -235,8 +265,10 @@ impl Packer<'_> {
         let Self { now_micros, identity, link, batch, train } = self;
         let start = train.len();
         let nonce = link.next_nonce(identity);
-        Header { sender: identity.secret.public(), nonce }.write(train);
-        if let Some(token) = link.proof.take() {
+        Header { version: VERSION, sender: identity.secret.public(), nonce }.write(train);
+        // Beside a challenge and a full load, the proof waits for the next datagram.
+        let has_room = challenge.is_none() || frame_bytes + frame::CONTROL_BYTES <= ROOM_BYTES;
+        if let Some(token) = link.proof.take_if(|_| has_room) {
             Frame::Proof(token).write(train);
         }
         if let Some(urgent) = challenge {

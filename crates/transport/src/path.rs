@@ -12,7 +12,7 @@ use crate::{
 
 /// What a datagram costs in credit beside its messages, at most.
 const ENVELOPE_BYTES: usize =
-    NETWORK_HEADER_BYTES + datagram::OVERHEAD_BYTES + frame::CONTROL_BYTES;
+    NETWORK_HEADER_BYTES + datagram::OVERHEAD_BYTES + 2 * frame::CONTROL_BYTES;
 /// Messages leave enough credit for two bare challenges, as one may be lost.
 const RESERVE_BYTES: usize = 2 * ENVELOPE_BYTES;
 /// Credit stops growing here, so that it cannot be saved up for one burst.
@@ -68,11 +68,13 @@ impl Path {
         }
     }
 
-    /// Forgets a peer that has been silent for too long.
-    pub fn lapse(&mut self, now_micros: u64) {
-        if !self.is_unheard() && !self.is_heard_within(now_micros, VALIDATION_MICROS) {
+    /// Forgets a peer that has been silent for too long, and says whether it did.
+    pub fn lapse(&mut self, now_micros: u64) -> bool {
+        let is_over = !self.is_unheard() && !self.is_heard_within(now_micros, VALIDATION_MICROS);
+        if is_over {
             *self = Self::unheard(self.address);
         }
+        is_over
     }
 
     /// Counts a new, authentic datagram from this address.

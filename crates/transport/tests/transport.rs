@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, net::SocketAddr};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
-use thistle_transport::{Endpoint, ReceiveError, Remote, Role, SendError, limits::*};
+use thistle_transport::{
+    Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, limits::*,
+};
 
 const NETWORK: Hash = Hash([7; 32]);
 const SECOND: u64 = 1_000_000;
@@ -65,8 +67,12 @@ impl Host {
     }
 
     fn receive(&mut self, source: SocketAddr, datagram: &[u8]) -> Result<(), ReceiveError> {
-        let deliver = |_, message: &[u8]| self.inbox.push(message.to_vec());
-        self.endpoint.receive(self.now, source, self.trusting, &mut datagram.to_vec(), deliver)
+        let deliver = |(Delivery::Message(message) | Delivery::Aside(message)): Delivery| {
+            self.inbox.push(message.to_vec());
+        };
+        let origin =
+            Origin { address: source, trusted: self.trusting, asked: Some(self.address.ip()) };
+        self.endpoint.receive(self.now, origin, &mut datagram.to_vec(), deliver)
     }
 
     /// Carries this host's output across, and returns the number of datagrams that arrived.
@@ -107,7 +113,7 @@ fn after_a_request() -> (Host, Host) {
 #[test]
 fn messages_of_every_awkward_size_arrive_whole() {
     let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
-    for bytes in (0..3).chain(1_330..1_400).chain(2_675..2_690).chain([65_536, MESSAGE_BYTES]) {
+    for bytes in (0..3).chain(1_120..1_190).chain(2_257..2_272).chain([65_536, MESSAGE_BYTES]) {
         sender.send(&receiver, &pattern(bytes));
         sender.flush_to(&mut receiver);
         assert_eq!(receiver.take(), [pattern(bytes)], "{bytes} bytes");
@@ -121,7 +127,7 @@ fn small_messages_share_datagrams_and_one_send() {
     for _ in 0..130 {
         sender.send(&receiver, &[1; 100]);
     }
-    assert_eq!(sender.endpoint.poll_transmit(0).unwrap().datagrams().len(), 10);
+    assert_eq!(sender.endpoint.poll_transmit(0).unwrap().datagrams().len(), 12);
     assert!(sender.endpoint.poll_transmit(0).is_none());
 }
 
@@ -150,7 +156,7 @@ fn damaged_truncated_and_oversized_datagrams_deliver_nothing() {
     long.resize(DATAGRAM_BYTES + 1, 0);
     assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::Malformed));
     long[0] = 1;
-    assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::Version(1)));
+    assert_eq!(receiver.receive(sender.address, &long), Err(ReceiveError::NotAuthentic));
     assert_eq!((receiver.inbox.len(), receiver.endpoint.cached_peers()), (0, 0));
     assert_eq!(receiver.receive(sender.address, &datagram), Ok(()));
 }
@@ -399,17 +405,126 @@ fn a_flood_of_strangers_is_bounded_and_spares_a_members_message() {
 }
 
 #[test]
+fn no_datagram_is_too_long_for_the_narrowest_ipv6_path() {
+    for bytes in (1_100..1_200).chain([MESSAGE_BYTES]) {
+        // Two strangers owe each other proofs while they challenge, which is the fullest case.
+        let (mut first, mut second) = (Host::node(1), Host::node(2));
+        second.trusting = true;
+        second.send(&first, &pattern(2_000));
+        second.flush_to(&mut first);
+        second.trusting = false;
+        second.address = address(3);
+        second.send(&first, b"a challenge");
+        second.address = address(2);
+        second.flush_to(&mut first);
+        first.send(&second, &pattern(bytes));
+        for _ in 0..3 {
+            for (_, datagram) in first.output() {
+                assert!(datagram.len() + 48 <= 1_280, "{bytes} bytes");
+                second.receive(first.address, &datagram).unwrap();
+            }
+            second.flush_to(&mut first);
+        }
+        assert!(second.take() == [pattern(bytes)], "{bytes} bytes");
+    }
+}
+
+#[test]
+fn the_longest_single_message_takes_one_datagram_also_beside_a_token() {
+    let (mut client, mut node) = after_a_request();
+    node.send(&client, &pattern(SINGLE_MESSAGE_BYTES));
+    assert_eq!(node.flush_to(&mut client), 1);
+    assert_eq!(client.datagrams_for(&node, &pattern(SINGLE_MESSAGE_BYTES)).len(), 1);
+    assert_eq!(client.datagrams_for(&node, &pattern(SINGLE_MESSAGE_BYTES + 1)).len(), 2);
+}
+
+#[test]
+fn a_reply_names_the_address_that_was_asked_until_the_peer_is_forgotten() {
+    let (client, mut node) = after_a_request();
+    for (now, source) in [(0, Some(node.address.ip())), (VALIDATION_MICROS, None)] {
+        node.endpoint.send(now, client.remote(true), b"reply").unwrap();
+        assert_eq!(node.endpoint.poll_transmit(now).unwrap().source, source);
+    }
+}
+
+#[test]
+fn an_aside_goes_where_it_is_sent_and_moves_nobody() {
+    let (mut client, mut node) = after_a_request();
+    let aside = client.endpoint.aside(node.endpoint.key(), address(77), b"knock").unwrap();
+    assert_eq!(aside.address, address(77));
+    let aside = aside.bytes.to_vec();
+    assert_eq!(node.receive(address(66), &aside), Ok(()));
+    assert_eq!(node.receive(address(66), &aside), Err(ReceiveError::Replayed));
+    assert_eq!((node.take(), node.output()), (vec![b"knock".to_vec()], Vec::new()));
+    node.send(&client, b"reply");
+    assert_eq!(node.flush_to(&mut client), 1);
+}
+
+/// A datagram from host 1 to host 2 in any version, sealed as `docs/transport.md` says.
+fn sealed_in(version: u8, frames: &[u8]) -> Vec<u8> {
+    let [from, to] = [1u32, 2].map(|number| SecretKey::from_seed(&hash("key", &number).0));
+    let subject =
+        (version, NETWORK, from.shared(&to.public()).unwrap(), from.public(), to.public());
+    let key = *hash("thistle/transport/key", &subject).0.first_chunk().unwrap();
+    let header = [&[version], &from.public().0[..], &[9; 16]].concat();
+    let (sealed, tag) =
+        aegis::aegis128l::Aegis128L::<16>::new(&key, &[9; 16]).encrypt(frames, &header);
+    [&header, &sealed, &tag[..]].concat()
+}
+
+#[test]
+fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
+    for (version, bytes) in [(1, 1), (2, 1_387), (4, 100)] {
+        let (mut node, datagram) = (Host::node(2), sealed_in(version, &vec![1; bytes]));
+        for _ in 0..100 {
+            assert_eq!(node.receive(address(1), &datagram), Err(ReceiveError::Version(version)));
+        }
+        let answers = node.output();
+        assert_eq!(answers.len(), 4);
+        for (to, answer) in answers {
+            assert_eq!((to, answer[0], answer.len()), (address(1), 3, 65));
+            assert_eq!(Host::client(1).receive(node.address, &answer), Ok(()));
+        }
+        assert!(node.take().is_empty());
+    }
+    let mut node = Host::node(2);
+    assert_eq!(node.receive(address(1), &sealed_in(4, &[])), Err(ReceiveError::Version(4)));
+    assert!(node.output().is_empty(), "two versions would answer each other for ever");
+}
+
+#[test]
+fn a_client_greets_only_a_silent_peer_in_the_old_versions() {
+    let (mut client, mut node) = (Host::client(1), Host::node(2));
+    let mut greetings = Vec::new();
+    for tenth in 0..100 {
+        client.now = tenth * SECOND / 10;
+        let datagrams = client.datagrams_for(&node, b"request");
+        greetings.extend(datagrams.into_iter().filter(|it| it[0] != 3).map(|it| (tenth, it)));
+    }
+    let sent: Vec<_> = greetings.iter().map(|(tenth, datagram)| (*tenth, datagram[0])).collect();
+    assert_eq!(sent, [(10, 1), (10, 2), (30, 1), (30, 2), (70, 1), (70, 2)]);
+    // A node that was only slow does not take the client for an old one.
+    assert_eq!(node.receive(client.address, &greetings[1].1), Ok(()));
+    client.send(&node, b"request");
+    client.flush_to(&mut node);
+    node.send(&client, b"reply");
+    node.flush_to(&mut client);
+    client.now += 60 * SECOND;
+    assert_eq!(client.datagrams_for(&node, b"request").len(), 1);
+}
+
+#[test]
 fn the_wire_format_is_pinned() {
     let (mut client, mut node) = after_a_request();
     let challenge = node.datagrams_for(&client, b"reply").remove(0);
     assert_eq!(
         hex::encode(&challenge),
-        "026f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a0000000001fa30d3554b40bf809a61733e89c43c602a0cd71d4b403f6f72393464a9b5d9ed822e0"
+        "036f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a00000000027da2d8390d0b2f9cf5af0a3634848cc6d6544d1fac59d5133ade0b9bc4ef9102ee16c"
     );
     client.receive(node.address, &challenge).unwrap();
     let proof_and_fragments = client.datagrams_for(&node, &[5; 2_000]);
     assert_eq!(
         hash("pin", &proof_and_fragments).to_string(),
-        "b6172ce5e45ce724fa43f9927d825fb74cc250c0e802e7db7808485acd9da166"
+        "67a60e90f826ba0910bb09fd37b6144434c5cd6164c9318a8e324b17c685f644"
     );
 }

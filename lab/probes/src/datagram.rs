@@ -6,9 +6,8 @@ use std::{net::SocketAddr, sync::LazyLock};
 
 use aegis::aegis128l::Aegis128L;
 use thistle_crypto::{Hash, SecretKey, hash};
-use thistle_transport::{Endpoint, Remote, Role};
+use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role, VERSION};
 
-const VERSION: u8 = 2;
 const NETWORK: Hash = Hash([3; 32]);
 const HEADER_BYTES: usize = 49;
 const TAG_BYTES: usize = 16;
@@ -63,10 +62,11 @@ pub fn feed(mut input: &[u8]) -> bool {
         let mut messages = Vec::new();
         _ = endpoint.receive(
             now_micros,
-            from.address,
-            from.trusted,
+            Origin { address: from.address, trusted: from.trusted, asked: None },
             &mut datagram,
-            |_, message| messages.push(message.to_vec()),
+            |(Delivery::Message(message) | Delivery::Aside(message))| {
+                messages.push(message.to_vec())
+            },
         );
         for message in messages {
             is_delivered = true;
@@ -103,7 +103,7 @@ pub fn examples() -> Vec<Vec<u8>> {
     [
         (0, Role::Node, 5),
         (TRUSTED, Role::Node, 40),
-        (0, Role::Client, 1200),
+        (0, Role::Client, 1150),
         (TRUSTED, Role::Node, 1500),
         (0, Role::Client, 3000),
     ]

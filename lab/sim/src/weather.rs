@@ -34,7 +34,7 @@ impl Kinds {
         let kind = match message {
             Message::Request { .. } | Message::Reply { .. } => Self::CLIENTS,
             Message::Vote(_) => Self::VOTES,
-            Message::Membership(_) => Self::FACTS,
+            Message::Membership(_) | Message::Reach(_) => Self::FACTS,
             Message::Handover(handover::Message::Ask(_))
             | Message::Replication(replication::Message::Query(..)) => Self::QUESTIONS,
             Message::Handover(_) => Self::REPORTS,
@@ -46,7 +46,7 @@ impl Kinds {
 
 /// Whether `message` shows that its sender is alive, and nothing else.
 fn is_heartbeat(message: &Message) -> bool {
-    let Message::Membership(bytes) = message else { return false };
+    let Message::Membership(bytes) = message else { return matches!(message, Message::Reach(_)) };
     matches!(
         wire::Message::decode(bytes),
         Some(wire::Message::Ping { .. } | wire::Message::Pong { .. })

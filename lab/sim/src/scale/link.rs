@@ -21,7 +21,7 @@ use super::town::Town;
 
 const LONGEST_QUEUE_S: f64 = 1.0;
 /// The transport's room for messages.
-const DATAGRAM_BYTES: usize = 1340;
+const DATAGRAM_BYTES: usize = 1132;
 
 /// The number of each node's machine.
 pub type Machines = Arc<HashMap<PublicKey, usize>>;
@@ -162,6 +162,7 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Request { .. } | Message::Reply { body: Reply::State(_), .. } => "checks",
         Message::Reply { .. } => "wallet_replies",
         Message::Vote(_) => "votes",
+        Message::Reach(_) => "pings",
         Message::Replication(_) => "copying",
         Message::Handover(_) | Message::Notice(_) => "hearings",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),

@@ -12,7 +12,7 @@ use thistle_money::{
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_NOTE_IDS};
 use thistle_protocol::{Certificate, Message, Reply, Request};
-use thistle_transport::{Endpoint, Remote, Role};
+use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role};
 
 use crate::rig::{LIMIT, Rig};
 
@@ -249,8 +249,11 @@ fn truncated_and_oversized_messages() {
         let (mut datagram, mut replies) = ([0; 2048], Vec::new());
         while replies.is_empty() {
             let (length, from) = socket.recv_from(&mut datagram).unwrap();
-            let keep = |_, bytes: &[u8]| replies.push(Message::decode(bytes).unwrap());
-            endpoint.receive(0, from, true, &mut datagram[..length], keep).unwrap();
+            let keep = |(Delivery::Message(bytes) | Delivery::Aside(bytes)): Delivery| {
+                replies.push(Message::decode(bytes).unwrap())
+            };
+            let origin = Origin { address: from, trusted: true, asked: None };
+            endpoint.receive(0, origin, &mut datagram[..length], keep).unwrap();
         }
         assert!(
             matches!(replies[..], [Message::Reply { body: Reply::Payout(_), .. }]),
