@@ -88,7 +88,7 @@ class Fleet:
         """The seeds stay, since a restore starts from the network file."""
         self.settle()
         number = self._draw.choice([number for number in self._nodes if number > 3 * FAULTS])
-        command = ["node", "retire", f"--dir={_folder(number)}"]
+        command = ["node", "retire", "--yes", f"--dir={_folder(number)}"]
         self._program.run("retire", {"node": number}, command)
         wait_for(f"node {number} to retire", lambda: self._nodes[number].poll() is not None)
         del self._nodes[number]

@@ -5,6 +5,7 @@
 //! | `node.key` | the secret key, which is the seat |
 //! | `node.toml` | the settings |
 //! | `network.toml` | the network; written last, so it also marks a node that has a seat |
+//! | `network-id` | the only network that it will ever take a file of |
 //! | `admission` | the proof of a ticket and its draw; founders have none |
 //! | `ticket/` | how far a join has come |
 //! | `control/` | the control socket |
@@ -19,9 +20,10 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_membership::Departed;
 use thistle_overlay::{Peer, Seat};
-use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace};
+use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, replace};
+use thistle_program::home;
 use thistle_protocol::{Network, Rules};
-use thistle_store::DiskStore;
+use thistle_store::{DiskStore, damaged};
 use thistle_ticket::Admission;
 
 use crate::files::{self, Version};
@@ -79,10 +81,12 @@ impl NodeDirectory {
             return Err(DaemonError::Occupied(path.into()));
         }
         // The new key would take these for a seat and records of its own.
-        for leftover in [NETWORK_FILE, STORE_FOLDER].map(|name| path.join(name)) {
-            if files::exists(&leftover)? {
-                return Err(DaemonError::Leftover(leftover));
-            }
+        let [network, store] = [NETWORK_FILE, STORE_FOLDER].map(|name| path.join(name));
+        if files::exists(&network)? {
+            return Err(DaemonError::Leftover(network));
+        }
+        if DiskStore::exists(&store)? {
+            return Err(DaemonError::Leftover(store));
         }
         let secret = SecretKey::from_seed(seed);
         let key = KeyFile { version: Version, public: secret.public(), seed: Hash(*seed) };
@@ -171,7 +175,26 @@ impl NodeDirectory {
         if !self.has_seat()? {
             return Err(DaemonError::NoSeat(self.path.clone()));
         }
-        Ok(read_network(&self.path.join(NETWORK_FILE))?)
+        Ok(home::network(&self.path)?)
+    }
+
+    /// Binds the directory to `network` for good, unless it holds something of another.
+    pub fn bind(&self, network: &Network) -> Result<(), DaemonError> {
+        if !home::is_bound(&self.path, network.id())? && self.holds_another(network)? {
+            return Err(home::foreign(&self.path, network.id()).into());
+        }
+        Ok(home::bind(&self.path, network.id())?)
+    }
+
+    /// An admission and a spend are each signed for one network.
+    fn holds_another(&self, network: &Network) -> Result<bool, DaemonError> {
+        if let Some(admission) = self.admission()? {
+            let (genesis, price) = (network.genesis(), network.rules().ticket_price);
+            return Ok(admission.verify(genesis, network.quorum(), price).is_err());
+        }
+        let store = self.store_path();
+        Ok(DiskStore::exists(&store)?
+            && thistle_node::holds_foreign_spends(&DiskStore::open(store)?, network.id())?)
     }
 
     /// Takes a founder's seat.
@@ -188,6 +211,7 @@ impl NodeDirectory {
         if founders.iter().all(|seat| seat.key != self.secret.public()) {
             return Err(DaemonError::Founders("this node is not one of them; join instead".into()));
         }
+        self.bind(network)?;
         let mut store = DiskStore::open(self.store_path())?;
         thistle_node::found(&mut store, network, &self.secret, founders)?;
         self.write_network(network)
@@ -196,6 +220,7 @@ impl NodeDirectory {
     /// Takes the seat that a ticket bought.
     pub fn admit(&self, network: &Network, admission: &Admission) -> Result<(), DaemonError> {
         self.refuse_second_seat()?;
+        self.bind(network)?;
         let path = self.path.join(ADMISSION_FILE);
         let bytes = borsh::to_vec(admission).map_err(DaemonError::file(&path))?;
         replace(&path, &[ADMISSION_MAGIC, &bytes].concat(), Readers::Anyone)?;
@@ -204,9 +229,7 @@ impl NodeDirectory {
 
     /// Takes the seeds of a newer file of the node's own network.
     pub fn renew_seeds(&self, newer: &Network) -> Result<(), DaemonError> {
-        let same = (self.network()?.id() == newer.id()).then_some(());
-        same.ok_or("it is for another network than the file that was given")
-            .map_err(DaemonError::malformed(&self.path.join(NETWORK_FILE)))?;
+        self.bind(newer)?;
         self.write_network(newer)
     }
 
@@ -224,19 +247,16 @@ impl NodeDirectory {
 
     /// The damaged stores that were set aside and are still there.
     pub(crate) fn damaged_stores(&self) -> Vec<PathBuf> {
-        self.places_for_damaged_stores().filter(|path| path.exists()).collect()
+        damaged::list(&self.store_path())
     }
 
     /// Moves the store out of the way, so that the node starts as one that was wiped.
     pub(crate) fn set_store_aside(&self) -> Result<PathBuf, DaemonError> {
-        let place = self.places_for_damaged_stores().find(|path| !path.exists());
-        let place = place.ok_or_else(|| DaemonError::DamagedAgain(self.path.clone()))?;
-        fs::rename(self.store_path(), &place).map_err(DaemonError::file(&place))?;
-        Ok(place)
-    }
-
-    fn places_for_damaged_stores(&self) -> impl Iterator<Item = PathBuf> {
-        (1..=MOST_DAMAGED_STORES).map(|number| self.path.join(format!("store.damaged-{number}")))
+        if self.damaged_stores().len() >= MOST_DAMAGED_STORES {
+            return Err(DaemonError::DamagedAgain(self.path.clone()));
+        }
+        let store = self.store_path();
+        damaged::set_aside(&store).map_err(DaemonError::file(&store))
     }
 
     fn refuse_second_seat(&self) -> Result<(), DaemonError> {

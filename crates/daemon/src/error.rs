@@ -88,7 +88,7 @@ pub enum DaemonError {
     },
     /// Stores keep turning out damaged.
     #[error(
-        "the store is damaged again; check the disk, then delete the store.damaged-* folders in {0} and start the node"
+        "the store is damaged again; check the disk, then delete the store.damaged-* folders under {0} and start the node"
     )]
     DamagedAgain(PathBuf),
     /// The node cannot go on.

@@ -107,6 +107,7 @@ fn serve<H: Hooks>(
     stop: &AtomicBool,
 ) -> Result<Exit, DaemonError> {
     let started = Instant::now();
+    directory.bind(network)?;
     let store = DiskStore::open(directory.store_path())?;
     let (config, peer) = (directory.config(), directory.peer());
     let address_in_doubt = config.doubts_advertise();

@@ -23,6 +23,16 @@ pub struct FileError {
     cause: Box<dyn std::error::Error + Send + Sync>,
 }
 
+impl FileError {
+    pub(crate) fn new(
+        verb: &'static str,
+        path: &Path,
+        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+    ) -> Self {
+        Self { verb, path: path.into(), cause: cause.into() }
+    }
+}
+
 /// Who may read a file.
 #[derive(Clone, Copy)]
 pub enum Readers {
@@ -45,12 +55,11 @@ pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileEr
         draft.persist(&path)?;
         File::open(folder)?.sync_all()
     };
-    write().map_err(|cause| FileError { verb: "write", path: path.into(), cause: cause.into() })
+    write().map_err(|cause| FileError::new("write", path, cause))
 }
 
 /// Reads a network file.
 pub fn read_network(path: &Path) -> Result<Network, FileError> {
-    let failed = |verb, cause| FileError { verb, path: path.into(), cause };
-    let text = fs::read_to_string(path).map_err(|cause| failed("read", cause.into()))?;
-    Network::from_toml(&text).map_err(|cause| failed("use", cause.into()))
+    let text = fs::read_to_string(path).map_err(|cause| FileError::new("read", path, cause))?;
+    Network::from_toml(&text).map_err(|cause| FileError::new("use", path, cause))
 }

@@ -1,4 +1,5 @@
 //! What the commands share: small files, and printing.
 
 pub mod files;
+pub mod home;
 pub mod output;

@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use disk::DiskStore;
+pub use disk::{DiskStore, damaged};
 pub use error::StoreError;
 pub use memory::MemoryStore;
 

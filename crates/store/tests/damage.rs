@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempDir;
-use thistle_store::{DiskStore, Store, StoreError, Table};
+use thistle_store::{DiskStore, Store, StoreError, Table, damaged};
 
 const RECORDS: Table = Table(1);
 const FILLER: Table = Table(2);
@@ -203,4 +203,59 @@ fn a_failed_checkpoint_stops_the_store_before_its_journal_is_overwritten() {
     assert!(store.sync().is_err() && store.get(RECORDS, &[0]).is_err());
     drop(store);
     assert_eq!(count_records(folder.path()), Ok(2));
+}
+
+#[test]
+fn what_other_programs_leave_in_any_folder_costs_nothing_and_is_kept() {
+    let names = [".nfs0001", "@eaDir", "1.bak", "01", "v0.orig", "blobs", "Thumbs.db"];
+    for place in ["", "tree", "tree/tables"] {
+        for (name, is_folder) in names.iter().flat_map(|name| [(name, false), (name, true)]) {
+            let folder = store_of(6, 3);
+            for _ in 0..2 {
+                let mut stray = folder.path().join(place).join(name);
+                if is_folder {
+                    fs::create_dir_all(&stray).unwrap();
+                    stray.push("inner");
+                }
+                fs::write(&stray, "not ours").unwrap();
+                assert_eq!(count_records(folder.path()), Ok(6), "{}", stray.display());
+            }
+            let files = files_under(folder.path());
+            let kept = files.iter().filter(|file| fs::read(file).unwrap() == b"not ours").count();
+            assert_eq!(kept, if place.is_empty() { 1 } else { 2 }, "{place}/{name}");
+        }
+    }
+}
+
+/// A link to another file system stands for a mount point: nothing can be renamed out of either.
+#[test]
+fn a_store_on_a_disk_of_its_own_is_set_aside_there() {
+    let (home, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let store = home.path().join("store");
+    std::os::unix::fs::symlink(&disk, &store).unwrap();
+    fs::create_dir(store.join("lost+found")).unwrap();
+    assert_eq!(DiskStore::exists(&store), Ok(false));
+    for number in 1..=2 {
+        put_record(&mut DiskStore::open(&store).unwrap(), 0);
+        let place = damaged::set_aside(&store).unwrap();
+        assert_eq!(place, store.join(format!("store.damaged-{number}")));
+        assert_eq!((count_records(&place), count_records(&store)), (Ok(1), Ok(0)));
+        assert_eq!(damaged::list(&store).len(), number);
+    }
+    assert!(disk.path().join("head").exists() && disk.path().join("lost+found").exists());
+}
+
+#[test]
+fn a_store_that_was_half_set_aside_is_never_served() {
+    let home = tempfile::tempdir().unwrap();
+    let store = home.path().join("store");
+    put_record(&mut DiskStore::open(&store).unwrap(), 0);
+    fs::create_dir(store.join("setting-aside")).unwrap();
+    for name in ["head", "journal-0"] {
+        fs::rename(store.join(name), store.join("setting-aside").join(name)).unwrap();
+    }
+    assert!(matches!(count_records(&store), Err(StoreError::Damaged(_))));
+    let place = damaged::set_aside(&store).unwrap();
+    assert_eq!(place, home.path().join("store.damaged-1"));
+    assert_eq!((count_records(&place), count_records(&store)), (Ok(1), Ok(0)));
 }

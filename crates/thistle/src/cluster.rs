@@ -39,14 +39,16 @@ impl Cluster {
     /// Founds a network of `count` nodes in `folder`, with a treasury.
     pub fn found(folder: &Path, count: usize, terms: &Terms) -> Result<Self> {
         genesis::check_vacant(folder)?;
-        let (quorum, addresses) = (terms.quorum()?, free_addresses(count)?);
+        let (quorum, addresses) = (terms.check()?, free_addresses(count)?);
         ensure!(count >= quorum.size(), "a network needs at least {} nodes", quorum.size());
+        // Its money is for play, so nobody is asked for a passphrase.
+        let passphrase = thistle_wallet_cli::passphrase_from_environment()?.unwrap_or_default();
         let create = |(index, address)| {
             NodeDirectory::create(node_path(folder, index), &Config::new(address))
         };
         let nodes = addresses.into_iter().enumerate().map(create).collect::<Result<Vec<_>, _>>()?;
         let founders: Vec<Peer> = nodes.iter().map(NodeDirectory::peer).collect();
-        genesis::create(folder, &founders, terms)?.0.install(&nodes)?;
+        genesis::create(folder, &founders, terms, || Ok(passphrase))?.0.install(&nodes)?;
         Ok(Self::of(folder, count))
     }
 

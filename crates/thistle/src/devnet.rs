@@ -22,7 +22,8 @@ Examples:
   thistle wallet --dir net/treasury balance
   thistle node status --dir net/nodes/0
 
-The supply, the ticket price and f count only when the network is first made.";
+The supply, the ticket price and f count only when the network is first made.
+The treasury has no passphrase, unless THISTLE_PASSPHRASE is set then.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

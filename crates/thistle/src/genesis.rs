@@ -11,6 +11,7 @@ use thistle_overlay::{Peer, Quorum};
 use thistle_program::files::NETWORK_FILE;
 use thistle_program::output::Format;
 use thistle_wallet::Seed;
+use thistle_wallet_cli::{Passphrase, choose_passphrase};
 
 pub const TREASURY_FOLDER: &str = "treasury";
 
@@ -21,7 +22,7 @@ Example:
   thistle genesis --founders all.toml --supply 21000000 --ticket-price 500 --dir launch
   thistle node found --dir node --network launch/network.toml        (each founder)
 
-The treasury is encrypted with THISTLE_PASSPHRASE.";
+It asks for the treasury's passphrase, unless THISTLE_PASSPHRASE gives it.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -59,7 +60,14 @@ impl Terms {
         faults: 2,
     };
 
-    pub fn quorum(&self) -> Result<Quorum> {
+    /// The size of groups, if a network could work on these terms.
+    pub fn check(&self) -> Result<Quorum> {
+        let Self { supply, ticket_price, .. } = self;
+        ensure!(
+            ticket_price <= supply,
+            "a ticket would cost {ticket_price} tokens, more than the supply of {supply}, so no \
+             node could ever join; give a lower --ticket-price"
+        );
         Ok(Quorum::new(self.faults)?)
     }
 }
@@ -72,21 +80,26 @@ fn positive(text: &str) -> Result<Amount> {
 
 pub fn run(args: &Args) -> Result<()> {
     check_vacant(&args.dir)?;
-    let (founding, seed) = create(&args.dir, &Founders::read(&args.founders)?, &args.terms)?;
+    let (founders, terms) = (Founders::read(&args.founders)?, &args.terms);
+    let (founding, seed) = create(&args.dir, &founders, terms, choose_passphrase)?;
+    let tickets = terms.supply.0 / terms.ticket_price.0;
     let (id, words) = (founding.network.id(), thistle_wallet_cli::seed_words(&seed));
     let (network, treasury) = (args.dir.join(NETWORK_FILE), args.dir.join(TREASURY_FOLDER));
     args.format.print(
-        &json!({"network_id": id, "network": network, "treasury": treasury, "seed_words": words}),
+        &json!({"network_id": id, "network": network, "treasury": treasury, "seed_words": words,
+            "ticket_price": terms.ticket_price}),
         format_args!(
             "Made network {id}.\n\
+             A ticket costs {} tokens, for good. The supply pays for {tickets} of them.\n\
              Publish network.toml, founders.toml and genesis.bin from {}.\n\
              Keep the wallet {} private: it holds all {} tokens.\n\
              Write down its seed words:\n\n{words}\n\n\
              Each founder now runs `thistle node found`, then `thistle node run`.\n\
              Then run `sync` once in that wallet: until then the words alone do not restore it.",
+            terms.ticket_price,
             args.dir.display(),
             treasury.display(),
-            args.terms.supply,
+            terms.supply,
         ),
     )
 }
@@ -100,17 +113,23 @@ pub fn check_vacant(folder: &Path) -> Result<()> {
 }
 
 /// Writes a new network's files and its treasury into `folder`.
-pub fn create(folder: &Path, founders: &[Peer], terms: &Terms) -> Result<(Founding, Seed)> {
+pub fn create(
+    folder: &Path,
+    founders: &[Peer],
+    terms: &Terms,
+    passphrase: impl FnOnce() -> Result<Passphrase>,
+) -> Result<(Founding, Seed)> {
     let seed = thistle_wallet_cli::new_seed();
     let treasury = WalletKeys::from_seed(&seed.0).view().public();
     let secret = Hash(thistle_runtime::random_seed()?);
     let delivery = Delivery::new(&treasury, &secret, Source::Genesis, 0, terms.supply)?;
     let outputs = vec![delivery.input().output()];
-    let founding = Founding::new(terms.quorum()?, terms.ticket_price, founders, outputs)?;
+    let founding = Founding::new(terms.check()?, terms.ticket_price, founders, outputs)?;
     let (_, origin) = founding.tree.output(0).context("genesis has no output")?;
     let note = delivery.note(origin, "genesis")?;
+    let passphrase = passphrase()?;
     founding.write(folder)?;
     let (wallet, network) = (folder.join(TREASURY_FOLDER), folder.join(NETWORK_FILE));
-    thistle_wallet_cli::create_funded(&wallet, &network, &seed, &[note])?;
+    thistle_wallet_cli::create_funded(&wallet, &network, &seed, &[note], passphrase)?;
     Ok((founding, seed))
 }

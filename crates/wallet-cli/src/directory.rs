@@ -1,7 +1,7 @@
 //! A wallet's folder. Only the key file cannot be rebuilt from the network.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,8 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use thistle_program::files::{
     GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace,
 };
+use thistle_program::home;
 use thistle_program::output::notice;
 use thistle_protocol::Network;
+use thistle_store::{DiskStore, damaged};
 use zeroize::Zeroizing;
 
 use crate::secret::Secret;
@@ -100,7 +102,7 @@ impl Directory {
         self.ensure_unused()?;
         // Without a key file, a store is left from an interrupted `create`, or is not ours to delete.
         ensure!(
-            !self.store().try_exists()?,
+            !DiskStore::exists(&self.store())?,
             "{} has a store but no keys; choose an empty --dir",
             self.0.display()
         );
@@ -112,6 +114,7 @@ impl Directory {
             );
             replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
         }
+        home::bind(&self.0, network.id())?;
         if let Ok(genesis) = network_file.with_file_name(GENESIS_FILE).canonicalize() {
             // Only `verify` wants it, and that can be told where it is.
             let _ = std::os::unix::fs::symlink(genesis, self.genesis_file());
@@ -122,8 +125,8 @@ impl Directory {
     /// Waits until no other command is using the wallet. The lock ends with the file, or the process.
     pub fn lock(&self) -> Result<File> {
         let path = self.0.join("lock");
-        let file =
-            File::create(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        let file = File::options().append(true).create(true).mode(0o600).open(&path);
+        let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let (start, mut has_told) = (Instant::now(), false);
         loop {
             match file.try_lock() {
@@ -147,7 +150,7 @@ impl Directory {
 
     pub fn network(&self) -> Result<Network> {
         self.ensure_wallet()?;
-        Ok(read_network(&self.network_file())?)
+        Ok(home::network(&self.0)?)
     }
 
     pub fn unlock(&self) -> Result<Secret> {
@@ -164,11 +167,9 @@ impl Directory {
 
     /// Moves a damaged store out of the way, so that the next session rebuilds it.
     pub fn set_store_aside(&self) -> Result<()> {
-        let aside = self.0.join("store.damaged");
-        if aside.try_exists()? {
-            fs::remove_dir_all(&aside)?;
-        }
-        fs::rename(self.store(), &aside).context("cannot move the damaged store aside")?;
+        damaged::list(&self.store()).iter().try_for_each(fs::remove_dir_all)?;
+        let aside =
+            damaged::set_aside(&self.store()).context("cannot move the damaged store aside")?;
         notice!(
             "The wallet's local records were damaged, and have been moved to {}. \
              No money is lost: `sync` rebuilds them from the network.",

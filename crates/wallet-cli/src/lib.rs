@@ -24,6 +24,7 @@ use crate::directory::Directory;
 pub use crate::secret::{new_seed, seed_words};
 pub use crate::session::Session;
 pub use crate::setup::create_funded;
+pub use crate::vault::{Passphrase, choose_passphrase, passphrase_from_environment};
 
 const EXAMPLES: &str = "\
 Examples:

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressFinish};
 use thistle_client::{Client, Host};
 use thistle_program::files::{Readers, replace};
+use thistle_program::home;
 use thistle_program::output::notice;
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, StoreError};
@@ -76,8 +77,12 @@ impl Session {
                 directory.set_store_aside()?;
                 open()?
             }
+            Err(WalletError::WrongStore) if !home::is_bound(directory.path(), network.id())? => {
+                return Err(home::foreign(directory.path(), network.id()).into());
+            }
             opened => opened?,
         };
+        home::bind(directory.path(), network.id())?;
         if wallet.last_sequence() == 0
             && let Ok(notes) = fs::read_to_string(directory.first_notes())
         {

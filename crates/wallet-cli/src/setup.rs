@@ -62,15 +62,16 @@ fn make(
 
 /// Makes a wallet in `folder` that holds the genesis coins in `notes`, without using the network.
 ///
-/// Its keys are encrypted under `THISTLE_PASSPHRASE`, or unprotected if that is not set. The seed
+/// An empty `passphrase` leaves its keys unprotected. The seed
 /// alone leads to these coins only after the wallet's first sync or payment.
 pub fn create_funded(
     folder: &Path,
     network_file: &Path,
     seed: &Seed,
     notes: &[Note],
+    passphrase: vault::Passphrase,
 ) -> Result<()> {
-    let passphrase = || Ok(vault::passphrase_from_environment()?.unwrap_or_default());
+    let passphrase = || Ok(passphrase);
     let directory = Directory::new(folder.to_owned());
     make(&directory, network_file, || Ok(Secret::Seed(seed.0)), passphrase, Past::None(notes))
         .map(drop)

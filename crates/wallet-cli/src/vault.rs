@@ -21,6 +21,7 @@ const PASSES: u32 = 2;
 const MAX_MEMORY_KIB: u32 = 2 * 1024 * 1024;
 const MAX_PASSES: u32 = 64;
 
+/// Text that is wiped from memory when it is dropped.
 pub type Passphrase = Zeroizing<String>;
 
 #[derive(Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod admissions;
 mod backing;
 mod cells;
 mod chunks;
+mod foreign;
 mod log;
 mod memo;
 mod notes;
@@ -23,6 +24,7 @@ use thistle_store::{Store, StoreError, StoreExt, Table};
 
 use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
+pub use self::foreign::holds_foreign_spends;
 use self::log::Log;
 use self::memo::Memo;
 use crate::Result;

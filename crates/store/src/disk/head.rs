@@ -13,6 +13,7 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::private;
 use crate::StoreError;
 
 const NAME: &str = "head";
@@ -62,7 +63,8 @@ impl Head {
     pub fn create(directory: &Path) -> io::Result<()> {
         let salt = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let draft = directory.join("head.new");
-        let head = Self { file: File::create(&draft)?, contents: Contents { salt, synced: 0 } };
+        let head =
+            Self { file: private::open_file(&draft)?, contents: Contents { salt, synced: 0 } };
         head.write()?;
         head.file.sync_all()?;
         fs::rename(draft, directory.join(NAME))?;
@@ -74,7 +76,7 @@ impl Head {
         if !Self::exists(directory)? {
             return Err(StoreError::Damaged("its head file is missing".into()));
         }
-        let file = File::options().read(true).write(true).open(directory.join(NAME))?;
+        let file = private::open_file(&directory.join(NAME))?;
         let mut bytes = Vec::new();
         (&file).take((COPIES * SECTOR_BYTES) as u64).read_to_end(&mut bytes)?;
         bytes.resize(COPIES * SECTOR_BYTES, 0);

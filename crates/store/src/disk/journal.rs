@@ -5,9 +5,10 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::frame::Sealed;
+use super::private;
 use super::recent::Recent;
 use crate::StoreError;
 
@@ -35,11 +36,17 @@ pub struct Recovered {
     pub beyond_gap: u64,
 }
 
+fn path(directory: &Path, index: usize) -> PathBuf {
+    directory.join(format!("journal-{index}"))
+}
+
 impl Journal {
+    pub fn exists(directory: &Path) -> std::io::Result<bool> {
+        path(directory, 0).try_exists()
+    }
+
     pub fn open(directory: &Path, index: usize) -> Result<Self, StoreError> {
-        let path = directory.join(format!("journal-{index}"));
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let file = private::open_file(&path(directory, index))?;
         Ok(Self { file_bytes: file.metadata()?.len(), file, used_bytes: 0 })
     }
 

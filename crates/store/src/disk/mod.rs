@@ -5,17 +5,21 @@
 //! | `head` | the format version, and the number of the last completed sync |
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
+//! | `strays/` | what other programs left in `tree/` |
 //!
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
 //! a thread writes the full one's records into the tree.
 
+pub mod damaged;
 mod files;
 mod frame;
 mod head;
 mod journal;
 mod key;
+mod private;
 mod recent;
 mod scan;
+mod strays;
 mod tree;
 mod trickle;
 
@@ -72,9 +76,17 @@ impl DiskStore {
         Self::open_as(path.as_ref(), true)
     }
 
+    /// Whether the folder `path` holds a store, or what is left of one. An empty mount point does not.
+    pub fn exists(path: &Path) -> Result<bool, StoreError> {
+        Ok(Head::exists(path)? || Journal::exists(path)?)
+    }
+
     fn open_as(path: &Path, is_small: bool) -> Result<Self, StoreError> {
         fs::create_dir_all(path)?;
         let lock = Lock::take(path)?;
+        if damaged::is_half_moved(path)? {
+            return Err(StoreError::Damaged("it was being set aside".into()));
+        }
         let journals = [Journal::open(path, 0)?, Journal::open(path, 1)?];
         // The head is made last, so without it and without frames nothing was ever synced.
         if !Head::exists(path)? && journals.iter().all(Journal::was_never_written) {

@@ -22,6 +22,7 @@ use super::files::{Files, Listing};
 use super::key::{self, Key};
 use super::recent::Recent;
 use super::trickle::Folder;
+use super::{private, strays};
 use crate::{StoreError, Table, decode};
 
 const NAME: &str = "tree";
@@ -61,12 +62,16 @@ pub struct Tree {
 
 impl Tree {
     pub fn create(directory: &Path) -> Result<(), StoreError> {
+        private::make_folder(&directory.join(NAME))?;
+        strays::remove(directory, &directory.join(NAME))?;
         config(directory, &SequenceNumberCounter::default()).open()?;
         Ok(())
     }
 
     pub fn open(directory: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
         check_manifest(&directory.join(NAME))?;
+        private::close(&directory.join(NAME))?;
+        strays::remove(directory, &directory.join(NAME))?;
         // The last process may have died before its newest list of files was durable.
         fs::File::open(directory.join(NAME))?.sync_all()?;
         let writes = SequenceNumberCounter::default();

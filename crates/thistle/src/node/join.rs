@@ -97,6 +97,7 @@ fn buy_ticket(
         .with_context(|| format!("cannot listen on {}", config.listen))?;
     config.check_payout(network.id())?;
     let node = node.map_or_else(|| NodeDirectory::create(directory, config), Ok)?;
+    node.bind(&network)?;
     let mut progress = DiskStore::open(directory.join(TICKET_FOLDER))?;
     session.sync(None)?;
 

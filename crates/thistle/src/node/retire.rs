@@ -14,7 +14,7 @@ const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Do not ask; the question is never asked when standard input is not a terminal
+    /// Do not ask; needed when standard input is not a terminal
     #[arg(long)]
     yes: bool,
 }
@@ -25,7 +25,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         node => {
             let node = node?;
             check_there_is_a_successor(&node)?;
-            if !args.yes && stdin().is_terminal() {
+            if !args.yes {
                 confirm()?;
             }
             follow(&node)?;
@@ -50,7 +50,9 @@ fn check_there_is_a_successor(node: &NodeDirectory) -> Result<()> {
 }
 
 fn confirm() -> Result<()> {
-    eprint!("The seat is lost for good, and its ticket is not refunded. Type `retire` to go on: ");
+    let warning = "The seat is lost for good, and its ticket is not refunded.";
+    ensure!(stdin().is_terminal(), "nothing was changed. {warning} Add --yes to go on");
+    eprint!("{warning} Type `retire` to go on: ");
     let mut answer = String::new();
     stdin().read_line(&mut answer)?;
     ensure!(answer.trim() == "retire", "nothing was changed");

@@ -47,7 +47,7 @@ fn a_devnet_pays_stops_and_resumes_with_its_money() {
 fn a_devnet_resumes_without_a_node_that_retired() {
     let folder = Folder::new();
     let mut devnet = start(&folder);
-    folder.run("node retire --dir net/nodes/2");
+    folder.run("node retire --yes --dir net/nodes/2");
     devnet.signal(Signal::TERM);
     devnet.end();
     let _devnet = start(&folder);

@@ -77,7 +77,7 @@ fn replace_founders(folder: &Folder) -> Vec<Process> {
         *seed = NodeDirectory::open(folder.path(heir)).unwrap().peer();
     }
     for index in 0..7 {
-        assert_eq!(folder.json(&format!("node retire --dir n{index}"))["retired"], true);
+        assert_eq!(folder.json(&format!("node retire --yes --dir n{index}"))["retired"], true);
     }
     // A restart makes them forget the groups that there have been.
     for (index, heir) in heirs.iter_mut().enumerate() {

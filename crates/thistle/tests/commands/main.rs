@@ -5,6 +5,7 @@ mod demo;
 mod devnet;
 #[cfg(target_os = "linux")]
 mod disk_faults;
+mod folders;
 mod holder;
 mod joining;
 mod old_files;

@@ -184,7 +184,9 @@ fn a_newcomer_joins_in_two_commands_and_a_founder_retires() {
     folder.run(&join);
     assert_eq!(folder.synced_balance("alice"), 50 * TOKEN, "the ticket is paid for once");
 
-    assert_eq!(folder.json("node retire --dir n0")["retired"], true);
+    folder.refuses("node retire --dir n0", "Add --yes");
+    assert!(folder.path("n0/node.key").exists());
+    assert_eq!(folder.json("node retire --yes --dir n0")["retired"], true);
     assert!(nodes[0].end().success());
     assert!(!folder.path("n0/node.key").exists());
     assert_eq!(folder.json("node status --dir n0")["phase"], "retired");

@@ -11,6 +11,7 @@ fn bad_terms_and_founders_make_no_network() {
     folder.refuses("devnet --nodes 6 --dir net", "at least 7");
     folder.refuses("devnet --nodes 9 --dir net --faults 3", "at least 10");
     folder.refuses("devnet --dir net --supply 0", "more than 0");
+    folder.refuses("devnet --dir net --supply 999", "more than the supply");
     assert!(!folder.path("net").exists());
 
     let one = folder.run("node init --dir one --listen 127.0.0.1:7400");
@@ -22,6 +23,12 @@ fn bad_terms_and_founders_make_no_network() {
         folder.write("all.toml", &list);
         folder.refuses("genesis --founders all.toml --dir launch", cause);
     }
+    let entry = |n| folder.run(&format!("node init --dir n{n} --listen 127.0.0.{n}:7400"));
+    folder.write("all.toml", &(1..=7).map(entry).collect::<String>());
+    let genesis = "genesis --founders all.toml --dir launch";
+    folder.refuses(&format!("{genesis} --supply 100"), "more than the supply");
+    let unprotected = folder.command(genesis).env_remove("THISTLE_PASSPHRASE").output().unwrap();
+    assert!(String::from_utf8(unprotected.stderr).unwrap().contains("set THISTLE_PASSPHRASE"));
     assert!(!folder.path("launch").exists());
 }
 

@@ -93,6 +93,13 @@ impl Folder {
         Process::start(self.command(&format!("--supervised {line}")), self.path(log))
     }
 
+    /// Starts or resumes a devnet of 7 nodes in the folder `name`.
+    pub fn devnet(&self, name: &str) -> Devnet {
+        let mut devnet = self.start(&format!("devnet --nodes 7 --dir {name}"), "devnet.log");
+        devnet.wait_for_line("ready:");
+        Devnet(devnet)
+    }
+
     /// Makes a wallet, and returns its address.
     pub fn create_wallet(&self, name: &str, network: &str) -> String {
         let created = self.json(&format!("wallet --dir {name} create --network {network}"));
@@ -109,6 +116,16 @@ impl Folder {
             let status = thistle_daemon::control::status(&self.path(node));
             status.is_ok_and(|status| status.node.is_serving())
         });
+    }
+}
+
+/// A running devnet, whose nodes have all ended once this is dropped.
+pub struct Devnet(Process);
+
+impl Drop for Devnet {
+    fn drop(&mut self) {
+        self.0.signal(Signal::TERM);
+        self.0.end();
     }
 }
 

@@ -1,0 +1,49 @@
+//! The one network that a node's or a wallet's folder belongs to.
+//!
+//! People replace `network.toml` for fresh seeds, and stores get lost, so a file of its own says it.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use thistle_money::NetworkId;
+use thistle_protocol::Network;
+
+use crate::files::{FileError, NETWORK_FILE, Readers, read_network, replace};
+
+const ID_FILE: &str = "network-id";
+
+/// The network in the folder's own network file. Another network's file is refused.
+pub fn network(folder: &Path) -> Result<Network, FileError> {
+    let network = read_network(&folder.join(NETWORK_FILE))?;
+    is_bound(folder, network.id())?;
+    Ok(network)
+}
+
+/// Whether the folder is bound to `network`, or to none yet. Any other is an error.
+pub fn is_bound(folder: &Path, network: NetworkId) -> Result<bool, FileError> {
+    let path = folder.join(ID_FILE);
+    match fs::read_to_string(&path) {
+        Ok(own) if own.trim() == network.to_string() => Ok(true),
+        Ok(_) => Err(foreign(folder, network)),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(false),
+        Err(cause) => Err(FileError::new("read", &path, cause)),
+    }
+}
+
+/// Binds the folder to `network` for good.
+pub fn bind(folder: &Path, network: NetworkId) -> Result<(), FileError> {
+    if !is_bound(folder, network)? {
+        replace(&folder.join(ID_FILE), format!("{network}\n").as_bytes(), Readers::Anyone)?;
+    }
+    Ok(())
+}
+
+/// The refusal of `network`, which is not the folder's.
+pub fn foreign(folder: &Path, network: NetworkId) -> FileError {
+    let cause = format!(
+        "it belongs to another network than {network}. Nothing was changed; \
+         give it its own network's {NETWORK_FILE}"
+    );
+    FileError::new("use", folder, cause)
+}
