@@ -53,6 +53,8 @@ struct Row {
     id: Option<String>,
     key: OneTimeKey,
     transaction: Option<TxId>,
+    /// The `--id` of the payout that this was a row of.
+    payout: Option<String>,
 }
 
 impl Row {
@@ -67,10 +69,10 @@ impl Row {
         let seconds = i64::try_from(entry.unix_ms / 1000).unwrap_or(i64::MAX);
         let time = Timestamp::from_second(seconds).unwrap_or(Timestamp::MAX).to_string();
         let Entry { sequence, amount, key, memo, .. } = entry;
-        Ok(Row { sequence, time, kind, amount, address, memo, id, key, transaction })
+        Ok(Row { sequence, time, kind, amount, address, memo, id, key, transaction, payout: None })
     }
 
-    fn cells(&self) -> [String; 9] {
+    fn cells(&self) -> [String; 10] {
         let shown = |value: Option<String>| value.unwrap_or_default();
         [
             self.sequence.to_string(),
@@ -82,6 +84,7 @@ impl Row {
             shown(self.id.as_deref().map(inert)),
             self.key.to_string(),
             shown(self.transaction.map(|id| id.to_string())),
+            shown(self.payout.as_deref().map(inert)),
         ]
     }
 
@@ -95,7 +98,9 @@ impl Row {
         if !self.memo.is_empty() {
             line += &format!("  memo {:?}", self.memo);
         }
-        if let Some(id) = &self.id {
+        if let Some(payout) = &self.payout {
+            line += &format!("  payout {payout:?}");
+        } else if let Some(id) = &self.id {
             line += &format!("  id {id:?}");
         }
         line
@@ -107,11 +112,15 @@ fn each_row(
     mut after: u64,
     mut visit: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
+    let payouts = crate::payout::names(&session.wallet)?;
     loop {
         let entries = session.wallet.history(after, ENTRIES_PER_READ)?;
         let Some(last) = entries.last() else { return Ok(()) };
         after = last.sequence;
-        entries.into_iter().try_for_each(|entry| visit(Row::new(entry, session)?))?;
+        for entry in entries {
+            let row = Row::new(entry, session)?;
+            visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })?;
+        }
     }
 }
 
@@ -122,8 +131,18 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
         let mut writer = csv::Writer::from_writer(&mut out);
-        let header =
-            ["sequence", "time", "kind", "amount", "address", "memo", "id", "key", "transaction"];
+        let header = [
+            "sequence",
+            "time",
+            "kind",
+            "amount",
+            "address",
+            "memo",
+            "id",
+            "key",
+            "transaction",
+            "payout",
+        ];
         writer.write_record(header)?;
         each_row(session, args.after, |row| {
             Ok(writer.write_record(row.cells()).map_err(plain)?)

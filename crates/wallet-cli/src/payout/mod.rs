@@ -1,10 +1,24 @@
-//! `payout`: the rows of a file, paid in batches whose ids follow from the rows themselves.
+//! `payout`: the rows of a file, each paid once.
+//!
+//! ```text
+//! sheet     reads the rows
+//! register  knows what earlier payouts booked and paid
+//! plan      gives each row the id that pays it
+//! repeats   refuses what may be a second payment
+//! results   reports each row
+//! ```
 
+mod months;
 mod numbers;
+mod plan;
+mod register;
+mod repeats;
 mod results;
 pub mod sheet;
+#[cfg(test)]
+mod tests;
 
-use std::fs::{self, File};
+use std::collections::{BTreeSet, HashSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,30 +27,31 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::{Deserialize, Serialize};
-use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, NetworkId, WalletAddress};
-use thistle_program::files::{Readers, replace};
-use thistle_program::output::Format;
-use thistle_wallet::Payment;
+use thistle_money::{Amount, NetworkId};
+use thistle_program::output::{Format, notice};
+use thistle_wallet::{Payment, Wallet, WalletError};
 
 use self::numbers::DecimalMark;
-use self::results::Status;
-use self::sheet::Row;
+use self::plan::{Batch, File, Plan};
+pub use self::register::names;
+use self::register::{Digest, MAX_NAME_BYTES, Past};
+use self::repeats::Leave;
+use self::results::{Outcome, Results, Status};
+use self::sheet::Sheet;
 use crate::Session;
 use crate::directory::Directory;
 use crate::patience::Patience;
 
-/// Never change it: a payout that is run again must cut the same batches, or rows are paid twice.
-const ROWS_PER_BATCH: usize = 500;
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
+const PEEKS_IN_FLIGHT: usize = 256;
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 The file needs the columns `address` and `amount` (in tokens), and may have `memo`.
-Running it again pays only what is still unpaid. To pay the same rows anew, give a new --id.")]
+Running it again pays only what is still unpaid. The same rows are paid anew under the next month's
+--id (2027-04 after 2027-03, april after march), or under any new --id with --again.")]
 pub struct Args {
     /// The CSV file
     file: PathBuf,
@@ -52,178 +67,245 @@ pub struct Args {
     /// Write each row's result to this CSV file, not to the screen
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
-    /// Start although an earlier, different payout is unfinished
-    #[arg(long)]
-    ignore_unfinished: bool,
+    #[command(flatten)]
+    leave: Leave,
     #[command(flatten)]
     patience: Patience,
 }
 
-/// Rows that one transaction pays, or does not.
-struct Batch {
-    id: String,
-    rows: Vec<Row>,
-    status: Status,
-}
-
-/// Kept while a payout is unfinished. An edited file is another payout, which would pay every row again.
-#[derive(Serialize, Deserialize)]
-struct Marker {
-    payout: Hash,
-    file: String,
-}
-
-fn total<'a>(batches: impl IntoIterator<Item = &'a Batch>) -> Option<Amount> {
-    let rows = batches.into_iter().flat_map(|batch| &batch.rows);
-    Amount::checked_sum(rows.map(|row| row.amount))
-}
-
-fn read_rows(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Result<Vec<Row>> {
+fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+    std::fs::File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(
         bytes.len() as u64 <= MAX_FILE_BYTES,
         "it is over {} MiB; split it",
         MAX_FILE_BYTES >> 20
     );
-    sheet::read(&bytes, network, mark)
-}
-
-/// Names the payout by its rows, in an order of their own: sorting or saving the file again changes nothing.
-fn cut(mut rows: Vec<Row>, name: Option<&str>) -> (Hash, Vec<Batch>) {
-    fn contents(row: &Row) -> (WalletAddress, Amount, &str) {
-        (row.address, row.amount, &row.memo)
-    }
-    rows.sort_by(|left, right| contents(left).cmp(&contents(right)));
-    let payout = hash("thistle/payout", &(name, rows.iter().map(contents).collect::<Vec<_>>()));
-    let mut rows = rows.into_iter();
-    let batches = (0..rows.len().div_ceil(ROWS_PER_BATCH)).map(|number| Batch {
-        id: format!("payout-{}-{number}", hex::encode(&payout.0[..16])),
-        rows: rows.by_ref().take(ROWS_PER_BATCH).collect(),
-        status: Status::Unpaid,
-    });
-    (payout, batches.collect())
+    let sheet = sheet::read(&bytes, network, mark)?;
+    Amount::checked_sum(sheet.rows.iter().map(|row| row.amount))
+        .context("the amounts add up to more money than can exist")?;
+    Ok(sheet)
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
-    let rows = read_rows(&args.file, directory.network()?.id(), args.decimal)
+    let id = args.id.as_deref();
+    ensure!(id.map_or(0, str::len) <= MAX_NAME_BYTES, "--id is at most {MAX_NAME_BYTES} bytes");
+    let sheet = read_sheet(&args.file, directory.network()?.id(), args.decimal)
         .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
-    let (payout, mut batches) = cut(rows, args.id.as_deref());
-    total(&batches).context("nothing was paid: the amounts add up to more money than can exist")?;
-    let mut session = Session::open_in(directory)?;
-    let marker = session.directory.unfinished_payout();
-    if !args.ignore_unfinished {
-        ensure_no_other(&marker, payout)?;
+    let results = Results::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
+        .context("nothing was paid")?;
+    let run = Run { session: Session::open_in(directory)?, file: File::new(&sheet.rows, id), args };
+    if args.dry_run { run.rehearse(&results) } else { run.pay(&results) }
+}
+
+/// One run of the command.
+struct Run<'a> {
+    session: Session,
+    file: File<'a>,
+    args: &'a Args,
+}
+
+impl<'a> Run<'a> {
+    fn rehearse(self, results: &Results) -> Result<()> {
+        let mut past = Past::load(&self.session.wallet, self.args.id.as_deref())?;
+        // Only the network can tell which ids those paid.
+        past.untold.clear();
+        let plan = Plan::new(&self.file, &past);
+        self.check(&plan, &past)?;
+        let balance = self.session.wallet.balance();
+        results.rehearse(&self.outcomes(plan)?, balance)
     }
-    let results =
-        args.results.as_deref().map(|path| results::open(path, &args.file)).transpose()?;
-    if !args.dry_run {
-        session.ensure_can_pay().context("nothing was paid")?;
-        session.sync(args.patience.for_sync()).context("nothing new was paid")?;
-    }
-    for batch in &mut batches {
-        if let Some(receipt) = session.wallet.receipt(&batch.id)? {
-            batch.status = Status::Paid(receipt);
+
+    fn pay(mut self, results: &Results) -> Result<()> {
+        self.session.ensure_can_pay().context("nothing was paid")?;
+        let marker = self.session.directory.unfinished_payout();
+        match self.args.leave.ignore_unfinished {
+            true => self.stop_other_payouts()?,
+            false => repeats::ensure_no_old_marker(&marker, self.file.digest)?,
         }
+        let plan = self.book()?;
+        if marker.exists() {
+            std::fs::remove_file(marker)?;
+        }
+        if let gone @ 1.. = plan.batches.iter().flat_map(Batch::missing).count() {
+            notice!(
+                "{gone} rows of {} are not in this file, and are left as they are.",
+                plan.payout
+            );
+        }
+        let mut outcomes = self.outcomes(plan)?;
+        let failure = self.send(&mut outcomes, |_| true)?;
+        let printed = results.report(&outcomes, self.session.wallet.balance());
+        self.session.archive_payments()?;
+        if let Some(failure) = failure {
+            bail!(
+                "the payout is unfinished: {failure}. Run the same command again; no row is paid twice"
+            );
+        }
+        printed
     }
-    if args.dry_run {
-        let balance = session.wallet.balance();
-        results::print(&batches, balance, true, results, format)?;
-        ensure!(
-            total(batches.iter().filter(|batch| !batch.status.is_paid()))
-                <= Some(balance.spendable),
-            "the balance as of the last sync does not cover the unpaid rows"
-        );
-        return Ok(());
-    }
-    ensure_funds(&mut session, &batches, args.patience.for_payment())?;
-    let file = args.file.display().to_string();
-    replace(&marker, &serde_json::to_vec(&Marker { payout, file })?, Readers::Owner)?;
-    let (batches, failure) = pay(&mut session, batches, args.patience.for_payment())?;
-    if failure.is_none() {
-        fs::remove_file(&marker)?;
-    }
-    let printed = results::print(&batches, session.wallet.balance(), false, results, format);
-    session.archive_payments()?;
-    if let Some(failure) = failure {
-        bail!(
-            "the payout is unfinished: {failure}. Run the same command again; no row is paid twice"
-        );
-    }
-    printed
-}
 
-fn ensure_no_other(marker: &Path, payout: Hash) -> Result<()> {
-    let earlier = fs::read(marker).ok().and_then(|it| serde_json::from_slice::<Marker>(&it).ok());
-    match earlier {
-        Some(earlier) if earlier.payout != payout => bail!(
-            "a payout of {} with other rows or another --id is unfinished, and this one would pay \
-             any rows that they share again. Nothing was paid. Finish that one first, or pass \
-             --ignore-unfinished",
-            earlier.file
-        ),
-        _ => Ok(()),
+    fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>> {
+        repeats::check(&self.file, plan, past, self.args.leave).with_context(|| {
+            format!("nothing new was paid, because of {}", self.args.file.display())
+        })
     }
-}
 
-fn ensure_funds(session: &mut Session, batches: &[Batch], patience: Duration) -> Result<()> {
-    let mut unpaid: Vec<_> = batches.iter().filter(|batch| !batch.status.is_paid()).collect();
-    if total(unpaid.iter().copied()) > Some(session.wallet.balance().spendable) {
-        // Another copy of the wallet may have paid some, and not archived that.
-        let (wallet, client) = (session.wallet.clone(), session.client());
-        let ids: Vec<_> = unpaid.iter().map(|batch| batch.id.clone()).collect();
-        let asked = session.block_on(async move {
-            client
-                .timeout(patience, try_join_all(ids.into_iter().map(|id| wallet.is_paid(id))))
-                .await
-        })?;
-        let mut is_paid =
-            asked.context("too few nodes answered; nothing new was paid")??.into_iter();
-        unpaid.retain(|_| is_paid.next() == Some(false));
-    }
-    let (needed, spendable) =
-        (total(unpaid).unwrap_or_default(), session.wallet.balance().spendable);
-    ensure!(
-        needed <= spendable,
-        "the unpaid rows need {needed} tokens, but the wallet has {spendable}. Nothing new was paid; \
-         add funds and run it again"
-    );
-    Ok(())
-}
-
-/// Pays the unpaid batches. Returns them all, and why some are not paid.
-fn pay(
-    session: &mut Session,
-    mut batches: Vec<Batch>,
-    patience: Duration,
-) -> Result<(Vec<Batch>, Option<String>)> {
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    let unpaid = batches.iter().filter(|batch| !batch.status.is_paid());
-    let style = ProgressStyle::with_template("Paying {wide_bar} {pos}/{len} rows")?;
-    let bar = ProgressBar::new(unpaid.map(|batch| batch.rows.len() as u64).sum()).with_style(style);
-    session.block_on(async move {
-        let sends = batches.iter_mut().filter(|batch| !batch.status.is_paid()).map(async |batch| {
-            let recipients = batch.rows.iter().map(Row::recipient).collect();
-            batch.status = Status::Unknown;
-            let sent = wallet.send(Payment { id: Some(batch.id.clone()), recipients }).await;
-            bar.inc(batch.rows.len() as u64);
-            sent.map(|receipt| batch.status = Status::Paid(receipt))
-        });
-        let mut sends = stream::iter(sends).buffer_unordered(BATCHES_IN_FLIGHT);
-        let mut failure = None;
-        loop {
-            match client.timeout(patience, sends.next()).await {
-                Some(Some(Ok(()))) => {}
-                Some(Some(Err(error))) => failure = Some(error.to_string()),
-                Some(None) => break,
-                None => {
-                    failure = Some("too few nodes answered in time".to_owned());
-                    break;
+    /// Makes a plan that is safe and affordable, and has it in the register before anything is paid.
+    fn book(&mut self) -> Result<Plan<'a>> {
+        let mut paid = HashSet::new();
+        'plan: loop {
+            let mut past = self.learn_past().context("nothing new was paid")?;
+            past.paid.extend(paid.iter().cloned());
+            let plan = Plan::new(&self.file, &past);
+            let rivals = self.check(&plan, &past)?;
+            let unpaid = plan.batches.iter().filter(|batch| !batch.is_paid);
+            let needed = results::total(unpaid.clone());
+            let doubtful = match needed <= self.funds() {
+                true => rivals,
+                // Another copy may be paying them now, with the money that seems to be lacking.
+                false => {
+                    unpaid.filter(|it| it.place.is_some()).map(|it| it.booking.id.clone()).collect()
+                }
+            };
+            let found = self.stop_unless_paid(doubtful)?;
+            if !found.is_empty() {
+                paid.extend(found);
+                continue;
+            }
+            let funds = self.funds();
+            ensure!(
+                needed <= funds,
+                "the unpaid rows need {needed} tokens, but the wallet has {funds}. Nothing new \
+                 was paid; add funds and run it again"
+            );
+            for (number, page) in (past.pages..).zip(register::pages(&plan.to_register(&past))?) {
+                if !self.ask(async |wallet| wallet.extend_register(number, page).await)? {
+                    continue 'plan;
                 }
             }
+            return Ok(plan);
         }
-        drop(sends);
+    }
+
+    /// What is spendable, with the change that is on its way back.
+    fn funds(&self) -> Amount {
+        let balance = self.session.wallet.balance();
+        Amount(balance.spendable.0.saturating_add(balance.pending.0))
+    }
+
+    /// Stops the batches that other payouts have under way here, since a sync would finish them.
+    fn stop_other_payouts(&mut self) -> Result<()> {
+        let ids = self.session.wallet.orders()?.into_iter().map(|order| order.id);
+        let others = ids.filter(|id| Digest::in_id(id).is_some_and(|it| it != self.file.digest));
+        self.stop_unless_paid(others.collect()).map(drop)
+    }
+
+    /// What every copy of the wallet has booked and paid.
+    fn learn_past(&mut self) -> Result<Past> {
+        self.session.sync(self.args.patience.for_sync())?;
+        ensure!(
+            self.session.wallet.balance().complete,
+            "this wallet has not found all its past payments yet; run `sync` until it has"
+        );
+        self.ask(async |wallet| wallet.read_register().await)?;
+        let wallet = self.session.wallet.clone();
+        let mut past = Past::load(&wallet, self.args.id.as_deref())?;
+        if past.untold.is_empty() {
+            return Ok(past);
+        }
+        let booked: HashSet<String> = past.bookings.iter().map(|it| it.id.clone()).collect();
+        let mut unbooked = self.file.first_bookings();
+        unbooked.retain(|booking| !booked.contains(&booking.id));
+        let ids = booked.iter().chain(unbooked.iter().map(|booking| &booking.id));
+        let peek = async |id: &String| Some((id.clone(), wallet.untold_payer_of(id).await.ok()??));
+        // An id that does not answer counts as unpaid, which pays nothing twice.
+        let peeks = stream::iter(ids.filter(|id| !past.paid.contains(*id))).map(peek);
+        let payers: Vec<_> =
+            self.session.block_on(peeks.buffer_unordered(PEEKS_IN_FLIGHT).collect())?;
+        for (id, transaction) in payers.into_iter().flatten() {
+            past.untold.remove(&transaction);
+            past.paid.insert(id);
+        }
+        unbooked.retain(|booking| past.paid.contains(&booking.id));
+        unbooked.into_iter().for_each(|booking| past.add_unregistered(booking));
+        Ok(past)
+    }
+
+    /// Those of the ids that have paid. The others will not, until they are asked for again.
+    fn stop_unless_paid(&mut self, ids: BTreeSet<String>) -> Result<Vec<String>> {
+        let paid = self.ask(async |wallet| {
+            try_join_all(ids.iter().map(|id| wallet.is_paid(id.clone()))).await
+        })?;
+        Ok(ids.into_iter().zip(paid).filter_map(|(id, is_paid)| is_paid.then_some(id)).collect())
+    }
+
+    /// Waits for an answer that is needed before anything is paid.
+    fn ask<T>(
+        &mut self,
+        question: impl AsyncFnOnce(Wallet) -> Result<T, WalletError>,
+    ) -> Result<T> {
+        let (wallet, client) = (self.session.wallet.clone(), self.session.client());
+        let answer = self.session.block_on(client.timeout(self.patience(), question(wallet)))?;
+        Ok(answer.context("too few nodes answered in time; nothing new was paid")??)
+    }
+
+    fn patience(&self) -> Duration {
+        self.args.patience.for_payment()
+    }
+
+    /// The batches that have rows in the file, each with what this copy knows of it.
+    fn outcomes(&self, plan: Plan<'a>) -> Result<Vec<Outcome<'a>>> {
+        let outcome = |batch: Batch<'a>| {
+            let status = match self.session.wallet.receipt(&batch.booking.id)? {
+                Some(receipt) => Status::Paid(receipt),
+                None if batch.is_paid => Status::PaidElsewhere,
+                None => Status::Unpaid,
+            };
+            Ok(Outcome { batch, status })
+        };
+        plan.batches.into_iter().filter(|it| it.present().next().is_some()).map(outcome).collect()
+    }
+
+    /// Gets a receipt for each `wanted` batch, by paying it unless its id has paid. Returns why some
+    /// are not paid.
+    fn send(
+        &mut self,
+        outcomes: &mut [Outcome],
+        wanted: impl Fn(&Outcome) -> bool,
+    ) -> Result<Option<String>> {
+        let (wallet, client, patience) =
+            (self.session.wallet.clone(), self.session.client(), self.patience());
+        let is_due = |it: &Outcome| {
+            wanted(it) && !matches!(it.status, Status::Paid(_)) && it.batch.is_whole()
+        };
+        let rows = outcomes.iter().filter(|it| is_due(it)).map(|it| it.batch.rows.len() as u64);
+        let style = ProgressStyle::with_template("Paying {wide_bar} {pos}/{len} rows")?;
+        let bar = ProgressBar::new(rows.sum()).with_style(style);
+        let sends = outcomes.iter_mut().filter(|it| is_due(it)).map(async |outcome| {
+            let Outcome { batch, status } = outcome;
+            let recipients = batch.present().map(|(_, row)| row.recipient()).collect();
+            if !batch.is_paid {
+                *status = Status::Unknown;
+            }
+            let sent =
+                wallet.send(Payment { id: Some(batch.booking.id.clone()), recipients }).await;
+            bar.inc(batch.rows.len() as u64);
+            sent.map(|receipt| *status = Status::Paid(receipt))
+        });
+        let failure = self.session.block_on(async {
+            let mut sends = stream::iter(sends).buffer_unordered(BATCHES_IN_FLIGHT);
+            let mut failure = None;
+            loop {
+                match client.timeout(patience, sends.next()).await {
+                    Some(Some(Ok(()))) => {}
+                    Some(Some(Err(error))) => failure = Some(error.to_string()),
+                    Some(None) => return failure,
+                    None => return Some("too few nodes answered in time".to_owned()),
+                }
+            }
+        });
         bar.finish_and_clear();
-        (batches, failure)
-    })
+        failure
+    }
 }

@@ -1,37 +1,57 @@
 //! What became of each row of a payout.
 
-use std::fs::File;
-use std::path::Path;
+use std::collections::{BTreeMap, HashSet};
+use std::fmt::Write;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
+use thistle_program::files::{Readers, replace};
 use thistle_program::output::Format;
 use thistle_wallet::{Balance, Receipt};
 
-use super::{Batch, total};
+use super::plan::Batch;
+use super::sheet::Sheet;
 use crate::cells::inert;
+use crate::directory::Directory;
+
+const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 
 pub enum Status {
     Unpaid,
     /// It was sent, and may yet go through.
     Unknown,
+    /// By another copy, which has not archived its receipt.
+    PaidElsewhere,
     Paid(Receipt),
 }
 
 impl Status {
-    pub fn is_paid(&self) -> bool {
-        matches!(self, Status::Paid(_))
+    fn is_paid(&self) -> bool {
+        matches!(self, Status::Paid(_) | Status::PaidElsewhere)
     }
 
     fn name(&self) -> &'static str {
         match self {
             Status::Unpaid => "unpaid",
             Status::Unknown => "unknown",
-            Status::Paid(receipt) if receipt.repeated => "already_paid",
-            Status::Paid(_) => "paid",
+            Status::Paid(receipt) if !receipt.repeated => "paid",
+            Status::Paid(_) | Status::PaidElsewhere => "already_paid",
         }
     }
+}
+
+pub struct Outcome<'a> {
+    pub batch: Batch<'a>,
+    pub status: Status,
+}
+
+pub fn total<'a>(batches: impl Iterator<Item = &'a Batch<'a>>) -> Amount {
+    let amounts = batches.flat_map(Batch::present).map(|(_, row)| row.amount);
+    Amount::checked_sum(amounts).expect("the whole file's sum was checked")
 }
 
 #[derive(Serialize)]
@@ -42,6 +62,8 @@ struct RowResult<'a> {
     memo: &'a str,
     status: &'static str,
     key: Option<OneTimeKey>,
+    /// The sheet's other cells.
+    columns: BTreeMap<&'a str, &'a str>,
 }
 
 #[derive(Serialize)]
@@ -57,85 +79,165 @@ struct Report<'a> {
     results: Vec<RowResult<'a>>,
 }
 
-/// Opens the results file before anything is paid, so that a wrong path costs nothing.
-pub fn open(path: &Path, payout_file: &Path) -> Result<File> {
-    ensure!(
-        path.canonicalize().ok() != Some(payout_file.canonicalize()?),
-        "--results names the payout file itself. Nothing was paid"
-    );
-    File::create(path).with_context(|| format!("nothing was paid: cannot write {}", path.display()))
-}
-
-fn row_results(batch: &Batch) -> impl Iterator<Item = RowResult<'_>> {
-    batch.rows.iter().enumerate().map(|(position, row)| RowResult {
-        row: row.line,
-        address: row.address,
-        amount: row.amount,
-        memo: &row.memo,
-        status: batch.status.name(),
-        key: match &batch.status {
-            Status::Paid(receipt) => receipt.outputs.get(position).map(|output| output.key),
-            _ => None,
-        },
-    })
-}
-
-fn write_csv(results: &[RowResult], to: impl std::io::Write) -> Result<()> {
-    let mut writer = csv::Writer::from_writer(to);
-    writer.write_record(["row", "address", "amount", "memo", "status", "key"])?;
-    for it in results {
-        writer.serialize((
-            it.row,
-            it.address,
-            it.amount.to_string(),
-            inert(it.memo),
-            it.status,
-            it.key,
-        ))?;
-    }
-    Ok(writer.flush()?)
-}
-
-pub fn print(
-    batches: &[Batch],
-    balance: Balance,
-    dry_run: bool,
-    file: Option<File>,
+/// Where the results go, and in what form.
+pub struct Results {
+    path: Option<PathBuf>,
+    /// The names of the sheet's other columns, each unlike every other.
+    columns: Vec<String>,
     format: Format,
-) -> Result<()> {
-    let mut results: Vec<_> = batches.iter().flat_map(row_results).collect();
-    results.sort_by_key(|result| result.row);
-    let count = |status| results.iter().filter(|result| result.status == status).count();
-    let (rows, paid, already_paid) = (results.len(), count("paid"), count("already_paid"));
-    let report = Report {
-        dry_run,
-        rows,
-        total: total(batches).unwrap_or_default(),
-        paid,
-        already_paid,
-        unpaid: rows - paid - already_paid,
-        unpaid_total: total(batches.iter().filter(|it| !it.status.is_paid())).unwrap_or_default(),
-        spendable: balance.spendable,
-        results,
-    };
-    let mut text = String::new();
-    match file {
-        Some(file) => write_csv(&report.results, file).context("cannot write the results")?,
-        None if format.json => {}
-        None => {
-            for RowResult { row, address, amount, status, .. } in &report.results {
-                text += &format!("row {row:<6} {status:<12} {amount:>14}  {address}\n");
+}
+
+impl Results {
+    /// Checks `path` before anything is paid, and leaves what it holds as it is.
+    pub fn new(
+        sheet: &Sheet,
+        path: Option<&Path>,
+        payout_file: &Path,
+        directory: &Directory,
+        format: Format,
+    ) -> Result<Results> {
+        let mut taken: HashSet<String> = COLUMNS.map(str::to_owned).into();
+        let distinct = |name: &String| match taken.insert(name.to_lowercase()) {
+            true => name.clone(),
+            false => {
+                let mut names = (taken.len()..).map(|number| format!("{name} ({number})"));
+                names.find(|name| taken.insert(name.to_lowercase())).expect("numbers never end")
+            }
+        };
+        let columns = sheet.other_columns.iter().map(distinct).collect();
+        let usable = |path: &Path| {
+            usable(path, payout_file, directory)
+                .with_context(|| format!("cannot write the results to {}", path.display()))
+        };
+        Ok(Results { path: path.map(usable).transpose()?, columns, format })
+    }
+
+    pub fn report(&self, outcomes: &[Outcome], balance: Balance) -> Result<()> {
+        let report = self.tally(outcomes, balance);
+        self.print(&report, &report.results, summary(&report))
+    }
+
+    pub fn rehearse(&self, outcomes: &[Outcome], balance: Balance) -> Result<()> {
+        let report = Report { dry_run: true, ..self.tally(outcomes, balance) };
+        let (summary, last) = (summary(&report), "This was a dry run: nothing was paid.");
+        if report.unpaid_total <= report.spendable {
+            return self.print(&report, &report.results, format!("{summary}\n{last}"));
+        }
+        self.format.print(&report, format!("{summary}, which is NOT enough\n{last}"))?;
+        anyhow::bail!("the balance as of the last sync does not cover the unpaid rows")
+    }
+
+    fn rows<'a>(&'a self, outcomes: &'a [Outcome]) -> Vec<RowResult<'a>> {
+        let mut results = Vec::new();
+        for Outcome { batch, status } in outcomes {
+            for (position, row) in batch.rows.iter().enumerate() {
+                let Some(row) = row else { continue };
+                let cells = self.columns.iter().zip(&row.other_cells);
+                results.push(RowResult {
+                    row: row.line,
+                    address: row.address,
+                    amount: row.amount,
+                    memo: &row.memo,
+                    status: status.name(),
+                    key: match status {
+                        Status::Paid(receipt) => receipt.outputs.get(position).map(|it| it.key),
+                        _ => None,
+                    },
+                    columns: cells.map(|(name, cell)| (&name[..], &cell[..])).collect(),
+                });
             }
         }
+        results.sort_by_key(|result| result.row);
+        results
     }
-    let Report { total, unpaid, unpaid_total, spendable, .. } = report;
-    text += &format!(
+
+    fn tally<'a>(&'a self, outcomes: &'a [Outcome], balance: Balance) -> Report<'a> {
+        let results = self.rows(outcomes);
+        let (rows, paid) = (results.len(), count(&results, "paid"));
+        let already_paid = count(&results, "already_paid");
+        let unpaid = outcomes.iter().filter(|it| !it.status.is_paid());
+        Report {
+            dry_run: false,
+            rows,
+            total: total(outcomes.iter().map(|it| &it.batch)),
+            paid,
+            already_paid,
+            unpaid: rows - paid - already_paid,
+            unpaid_total: total(unpaid.map(|it| &it.batch)),
+            spendable: balance.spendable,
+            results,
+        }
+    }
+
+    fn print(&self, report: &impl Serialize, rows: &[RowResult], summary: String) -> Result<()> {
+        let mut text = String::new();
+        let saved = self.path.as_ref().map_or(Ok(()), |path| self.save(rows, path));
+        if self.path.is_none() && !self.format.json {
+            for RowResult { row, address, amount, status, .. } in rows {
+                writeln!(text, "row {row:<6} {status:<12} {amount:>14}  {address}")?;
+            }
+        }
+        self.format.print(report, text + &summary)?;
+        saved.context("cannot write the results; the same command writes them again")
+    }
+
+    fn save(&self, rows: &[RowResult], path: &Path) -> Result<()> {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        let others = self.columns.iter().map(|name| inert(name));
+        writer.write_record(COLUMNS.map(str::to_owned).into_iter().chain(others))?;
+        for it in rows {
+            let key = it.key.map(|key| key.to_string()).unwrap_or_default();
+            let (row, address, amount) =
+                (it.row.to_string(), it.address.to_string(), it.amount.to_string());
+            let ours = [row, address, amount, inert(it.memo), it.status.to_owned(), key];
+            let others =
+                self.columns.iter().map(|name| inert(it.columns.get(&name[..]).unwrap_or(&"")));
+            writer.write_record(ours.into_iter().chain(others))?;
+        }
+        let bytes = writer.into_inner()?;
+        if is_stream(path) {
+            return Ok(fs::write(path, bytes)?);
+        }
+        Ok(replace(path, &bytes, Readers::Owner)?)
+    }
+}
+
+fn count(results: &[RowResult], status: &str) -> usize {
+    results.iter().filter(|result| result.status == status).count()
+}
+
+fn summary(report: &Report) -> String {
+    let Report { rows, total, paid, already_paid, unpaid, unpaid_total, spendable, .. } = report;
+    format!(
         "{rows} rows, {total} tokens: {paid} paid now, {already_paid} paid before, {unpaid} to pay \
          ({unpaid_total} tokens).\nSpendable: {spendable} tokens"
-    );
-    if dry_run {
-        let verdict = if unpaid_total <= spendable { "" } else { ", which is NOT enough" };
-        text += &format!("{verdict}\nThis was a dry run: nothing was paid.");
+    )
+}
+
+/// A pipe or a terminal, which must be written to and not replaced.
+fn is_stream(path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|it| !it.is_file() && !it.is_dir())
+}
+
+/// The file that `path` leads to, if it may be replaced by the results.
+fn usable(path: &Path, payout_file: &Path, directory: &Directory) -> Result<PathBuf> {
+    if is_stream(path) {
+        return Ok(path.to_owned());
     }
-    format.print(&report, text)
+    ensure!(
+        !path.as_os_str().as_encoded_bytes().ends_with(b"/") && !path.is_dir(),
+        "it is a folder"
+    );
+    let identity = |path| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+    ensure!(identity(path).ok() != Some(identity(payout_file)?), "it is the payout file itself");
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    if path.exists() {
+        let is_csv = path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"));
+        let is_ours = path.starts_with(directory.path().canonicalize()?);
+        ensure!(is_csv || !is_ours, "it is one of the wallet's own files");
+        // A file that its owner has made read-only stays.
+        fs::File::options().append(true).open(&path)?;
+    }
+    tempfile::tempfile_in(path.parent().context("it is a folder")?)?;
+    Ok(path)
 }

@@ -1,6 +1,8 @@
 //! Reads a payout file, whichever spreadsheet saved it.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use rayon::prelude::*;
 use thistle_money::{Amount, NetworkId, WalletAddress};
@@ -11,6 +13,16 @@ use super::numbers::{Convention, DecimalMark};
 /// Titles and notes may stand above the header, but not without end.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
 const MAX_PROBLEMS_SHOWN: usize = 20;
+/// Each is repeated in every row of the results.
+const MAX_OTHER_COLUMNS: usize = 256;
+/// An address is over twice as long, and no word of a title comes near.
+const ADDRESS_LIKE_LETTERS: usize = 48;
+
+pub struct Sheet {
+    pub rows: Vec<Row>,
+    /// The names of the columns that mean nothing to us.
+    pub other_columns: Vec<String>,
+}
 
 /// One payment of the file.
 pub struct Row {
@@ -19,9 +31,15 @@ pub struct Row {
     pub address: WalletAddress,
     pub amount: Amount,
     pub memo: String,
+    /// One for each of [`Sheet::other_columns`], as far as the row goes.
+    pub other_cells: Vec<String>,
 }
 
 impl Row {
+    pub fn contents(&self) -> (WalletAddress, Amount, &str) {
+        (self.address, self.amount, &self.memo)
+    }
+
     pub fn recipient(&self) -> Recipient {
         Recipient {
             payee: Payee::Address(self.address),
@@ -35,7 +53,7 @@ struct Layout {
     delimiter: u8,
     /// Records up to and including the header.
     skipped: usize,
-    width: usize,
+    header: StringRecord,
     address: usize,
     amount: usize,
     memo: Option<usize>,
@@ -44,16 +62,18 @@ struct Layout {
 }
 
 /// Every payment in the file, or an error that names the bad rows.
-pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<Vec<Row>> {
+pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Result<Sheet> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     // The CSV reader counts only line feeds, and before it has passed the one of a CR LF.
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let layout = find_header(&text)?;
-    let records: Vec<_> = records(&text, layout.delimiter)
-        .skip(layout.skipped)
-        .filter(|(_, record)| record.iter().any(|cell| !cell.trim().is_empty()))
-        .collect();
+    let mut records = records(&text, layout.delimiter);
+    records.by_ref().take(layout.skipped).try_for_each(|(line, it)| ensure_title(line, &it))?;
+    let records: Vec<_> =
+        records.filter(|(_, record)| record.iter().any(|cell| !cell.trim().is_empty())).collect();
     ensure!(!records.is_empty(), "it has a header but no payments");
+
+    let others = other_columns(&layout, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
     // Where commas separate cells, a point is what the spreadsheet uses for decimals.
@@ -62,20 +82,64 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
     let mut rows = Vec::with_capacity(records.len());
     let mut problems = Vec::new();
     // Checking an address takes two curve multiplications.
-    let read = |(line, record): &(u64, _)| read_row(*line, record, &layout, &convention, network);
+    let read =
+        |(line, record): &(u64, _)| read_row(*line, record, &layout, &others, &convention, network);
     let results: Vec<_> = records.par_iter().map(read).collect();
     for ((line, _), result) in records.iter().zip(results) {
         match result {
             Ok(row) => rows.push(row),
-            Err(problem) => problems.push(format!("  row {line}: {problem}")),
+            Err(problem) => problems.push((*line, problem)),
         }
     }
     if !problems.is_empty() {
         let count = problems.len();
-        problems.truncate(MAX_PROBLEMS_SHOWN);
-        bail!("{count} of its {} rows cannot be paid:\n{}", records.len(), problems.join("\n"));
+        bail!("{count} of its {} rows cannot be paid:\n{}", records.len(), list_problems(problems));
     }
-    Ok(rows)
+    let name = |column: usize| match cell(&layout.header, column) {
+        "" => format!("column {}", column + 1),
+        name => name.to_owned(),
+    };
+    Ok(Sheet { rows, other_columns: others.into_iter().map(name).collect() })
+}
+
+/// The first problems, each after its row.
+pub fn list_problems(mut problems: Vec<(u64, String)>) -> String {
+    problems.sort_unstable();
+    let shown = problems.iter().take(MAX_PROBLEMS_SHOWN);
+    shown.map(|(line, problem)| format!("  row {line}: {problem}")).collect::<Vec<_>>().join("\n")
+}
+
+/// Sorting a sheet can move its header down among the rows. But a title may name the treasury's own
+/// address and a total, so a row up there is neither skipped nor paid.
+fn ensure_title(line: u64, record: &StringRecord) -> Result<()> {
+    let mut words =
+        record.iter().flat_map(|cell| cell.split(|it: char| !it.is_ascii_alphanumeric()));
+    let is_address = |word: &str| {
+        word.len() >= ADDRESS_LIKE_LETTERS || word.to_ascii_lowercase().starts_with("thistle1")
+    };
+    ensure!(
+        !words.any(is_address),
+        "row {line} has an address, but is above the header; move the header to the top, and delete \
+         the row if it is not a payment"
+    );
+    Ok(())
+}
+
+/// The columns that the results repeat: those that have a name or a value.
+fn other_columns(layout: &Layout, records: &[(u64, StringRecord)]) -> Result<Vec<usize>> {
+    let mut used = BTreeSet::new();
+    for record in records.iter().map(|(_, record)| record).chain([&layout.header]) {
+        let columns = 0..record.len().min(layout.header.len());
+        used.extend(columns.filter(|column| !cell(record, *column).is_empty()));
+    }
+    used.retain(|it| {
+        ![Some(layout.address), Some(layout.amount), layout.memo].contains(&Some(*it))
+    });
+    ensure!(
+        used.len() <= MAX_OTHER_COLUMNS,
+        "it has over {MAX_OTHER_COLUMNS} other columns; delete some"
+    );
+    Ok(used.into_iter().collect())
 }
 
 fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
@@ -106,13 +170,13 @@ fn find_header(text: &str) -> Result<Layout> {
                 Ok(first)
             };
             if let (Some(address), Some(amount)) = (column("address")?, column("amount")?) {
-                let (skipped, width, memo) = (index + 1, record.len(), column("memo")?);
+                let (skipped, memo) = (index + 1, column("memo")?);
                 let unnamed_after_amount = Some(amount + 1)
                     .filter(|next| delimiter == b',' && cell(&record, *next).is_empty());
                 return Ok(Layout {
                     delimiter,
                     skipped,
-                    width,
+                    header: record,
                     address,
                     amount,
                     memo,
@@ -121,17 +185,21 @@ fn find_header(text: &str) -> Result<Layout> {
             }
         }
     }
-    None.context("it has no header row with the columns \"address\" and \"amount\"; add one")
+    bail!(
+        "it has no header row with the columns \"address\" and \"amount\" in its first \
+         {MAX_ROWS_ABOVE_HEADER} rows; add one, or move it to the top"
+    )
 }
 
 fn read_row(
     line: u64,
     record: &StringRecord,
     layout: &Layout,
+    others: &[usize],
     convention: &Convention,
     network: NetworkId,
 ) -> Result<Row, String> {
-    let mut unnamed = (layout.width..record.len()).chain(layout.unnamed_after_amount);
+    let mut unnamed = (layout.header.len()..record.len()).chain(layout.unnamed_after_amount);
     if unnamed.any(|column| !cell(record, column).is_empty()) {
         return Err("it has more cells than the header; is a comma in the amount unquoted?".into());
     }
@@ -151,7 +219,9 @@ fn read_row(
     if memo.contains(char::REPLACEMENT_CHARACTER) {
         return Err("the memo is not UTF-8; save the file as \"CSV UTF-8\"".into());
     }
-    let row = Row { line, address, amount, memo: memo.to_owned() };
+    let others = others.iter().take_while(|column| **column < record.len());
+    let other_cells = others.map(|column| cell(record, *column).to_owned()).collect();
+    let row = Row { line, address, amount, memo: memo.to_owned(), other_cells };
     row.recipient().check(network).map_err(|error| error.to_string())?;
     Ok(row)
 }
@@ -172,7 +242,7 @@ mod tests {
 
     fn rows(bytes: &[u8]) -> Result<Vec<(u64, u64)>, String> {
         let rows = read(bytes, NETWORK, None).map_err(|error| error.to_string())?;
-        Ok(rows.iter().map(|row| (row.line, row.amount.0)).collect())
+        Ok(rows.rows.iter().map(|row| (row.line, row.amount.0)).collect())
     }
 
     #[test]
@@ -199,6 +269,8 @@ mod tests {
         for (text, cause) in [
             ("@,1\n", "no header row"),
             ("address,amount\n", "no payments"),
+            ("March\nada,@,1\nname,address,amount\nzoe,@,2", "row 2 has an address, but is above"),
+            ("x@x;1\naddress;amount\n@;2", "row 1 has an address, but is above"),
             ("address,amount,Amount\n@,1,2", "two \"amount\" columns"),
             ("address,amount\n@,1\n\n@,1,5", "row 4: it has more cells"),
             ("address,amount,\n@,1,5", "row 2: it has more cells"),

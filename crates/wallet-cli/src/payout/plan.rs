@@ -1,0 +1,127 @@
+//! Which id pays each row of a file. A row that the payout has booked keeps its id, wherever it
+//! now stands and whatever became of the other rows. Only the rest get new ids.
+
+use std::collections::{HashMap, HashSet};
+
+use super::register::{Booking, Digest, Mark, Name, Past, ROWS_PER_BATCH};
+use super::sheet::Row;
+
+/// A file's rows, in an order of their own: sorting or saving the file again changes nothing.
+pub struct File<'a> {
+    pub rows: Vec<(Mark, &'a Row)>,
+    pub digest: Digest,
+    name: Name,
+}
+
+impl<'a> File<'a> {
+    pub fn new(rows: &'a [Row], id: Option<&str>) -> Self {
+        let mut rows: Vec<&Row> = rows.iter().collect();
+        rows.sort_by_key(|row| row.contents());
+        let digest = Digest::of(id, &rows.iter().map(|row| row.contents()).collect::<Vec<_>>());
+        let rows = rows.into_iter().map(|row| (Mark::of(row.contents()), row)).collect();
+        File { rows, digest, name: Name::new(id, digest) }
+    }
+
+    /// The batches of a payout that has no rows but these.
+    pub fn first_bookings(&self) -> Vec<Booking> {
+        Plan::new(self, &Past::default()).batches.into_iter().map(|it| it.booking).collect()
+    }
+
+    /// A file without `--id` continues the latest such payout that has one of its addresses.
+    fn payout(&self, past: &Past) -> Name {
+        let Name::Unnamed(_) = self.name else { return self.name.clone() };
+        let payees: HashSet<_> = self.rows.iter().map(|(mark, _)| mark.payee).collect();
+        let unnamed = past.bookings.iter().rev().filter(|it| matches!(it.payout, Name::Unnamed(_)));
+        let shares = |it: &&Booking| it.rows.iter().any(|(mark, _)| payees.contains(&mark.payee));
+        let earlier = unnamed.clone().find(|it| self.brought(it)).or(unnamed.clone().find(shares));
+        earlier.map_or(&self.name, |it| &it.payout).clone()
+    }
+
+    /// Whether this very file, under this very `--id`, made the booking.
+    pub fn brought(&self, booking: &Booking) -> bool {
+        Digest::in_id(&booking.id) == Some(self.digest)
+    }
+}
+
+pub struct Batch<'a> {
+    pub booking: Booking,
+    /// Its place among the earlier bookings, or `None` if it is new.
+    pub place: Option<usize>,
+    /// One for each booked row: `None` if the file no longer has it.
+    pub rows: Vec<Option<&'a Row>>,
+    pub is_paid: bool,
+}
+
+impl<'a> Batch<'a> {
+    pub fn present(&self) -> impl Iterator<Item = (Mark, &'a Row)> {
+        self.booking
+            .rows
+            .iter()
+            .zip(&self.rows)
+            .filter_map(|((mark, _), row)| Some((*mark, (*row)?)))
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.rows.iter().all(Option::is_some)
+    }
+
+    /// The booked rows that the file no longer has, with their old lines.
+    pub fn missing(&self) -> impl Iterator<Item = (Mark, u32)> + Clone {
+        self.booking.rows.iter().zip(&self.rows).filter(|(_, row)| row.is_none()).map(|(it, _)| *it)
+    }
+}
+
+/// All the batches of one payout.
+pub struct Plan<'a> {
+    pub payout: Name,
+    pub batches: Vec<Batch<'a>>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(file: &File<'a>, past: &Past) -> Self {
+        let payout = file.payout(past);
+        let mut free: HashMap<Mark, Vec<usize>> = HashMap::new();
+        for (at, (mark, _)) in file.rows.iter().enumerate().rev() {
+            free.entry(*mark).or_default().push(at);
+        }
+        let bookings = past.bookings.iter().enumerate();
+        let mut ours: Vec<_> =
+            bookings.filter(|(_, it)| it.payout == payout || file.brought(it)).collect();
+        // Of equal rows, those that the file still has are the paid ones.
+        ours.sort_by_key(|(_, booking)| !past.paid.contains(&booking.id));
+        let mut batches = Vec::new();
+        for (place, booking) in &ours {
+            let mut take = |mark| Some(file.rows[free.get_mut(mark)?.pop()?].1);
+            batches.push(Batch {
+                booking: Booking { payout: payout.clone(), ..(*booking).clone() },
+                place: Some(*place),
+                rows: booking.rows.iter().map(|(mark, _)| take(mark)).collect(),
+                is_paid: past.paid.contains(&booking.id),
+            });
+        }
+        let mut left: Vec<usize> = free.into_values().flatten().collect();
+        left.sort_unstable();
+        let used: HashSet<&String> = ours.iter().map(|(_, booking)| &booking.id).collect();
+        let ids = (0..).map(|number| file.digest.batch_id(number)).filter(|id| !used.contains(id));
+        for (id, chunk) in ids.zip(left.chunks(ROWS_PER_BATCH)) {
+            let rows = chunk.iter().map(|at| file.rows[*at]);
+            let booked = rows.clone().map(|(mark, row)| (mark, row.line as u32)).collect();
+            batches.push(Batch {
+                booking: Booking { payout: payout.clone(), id, rows: booked },
+                place: None,
+                rows: rows.map(|(_, row)| Some(row)).collect(),
+                is_paid: false,
+            });
+        }
+        Plan { payout, batches }
+    }
+
+    /// What must be in the register before anything is paid.
+    pub fn to_register(&self, past: &Past) -> Vec<Booking> {
+        if self.batches.iter().all(|batch| batch.is_paid) {
+            return Vec::new();
+        }
+        let is_missing = |batch: &&Batch| batch.place.is_none_or(|place| place < past.unregistered);
+        self.batches.iter().filter(is_missing).map(|batch| batch.booking.clone()).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! Plans and refusals, over a past that is kept in memory.
+
+use proptest::prelude::*;
+use thistle_crypto::{Hash, hash};
+use thistle_money::WalletAddress;
+use thistle_wallet::{Seed, address_of};
+
+use super::register::Name;
+use super::sheet::Row;
+use super::*;
+
+const AGAIN: Leave = Leave { again: true, ignore_unfinished: false };
+const IGNORE: Leave = Leave { again: false, ignore_unfinished: true };
+
+fn address(person: u8) -> WalletAddress {
+    static ALL: std::sync::OnceLock<Vec<WalletAddress>> = std::sync::OnceLock::new();
+    let address = |person| address_of(&Seed([person; 32]), NetworkId(Hash([1; 32])));
+    ALL.get_or_init(|| (0..=u8::MAX).map(address).collect())[usize::from(person)]
+}
+
+fn rows(payments: &[(u8, u64)]) -> Vec<Row> {
+    let row = |(line, (person, units)): (u64, &(u8, u64))| Row {
+        line,
+        address: address(*person),
+        amount: Amount(*units),
+        memo: String::new(),
+        other_cells: Vec::new(),
+    };
+    (2..).zip(payments).map(row).collect()
+}
+
+#[derive(Default)]
+struct Treasury {
+    past: Past,
+    paid: Vec<(WalletAddress, u64)>,
+}
+
+impl Treasury {
+    /// Runs a payout that is killed after so many batches. Returns how many rows it paid.
+    fn run(
+        &mut self,
+        id: &str,
+        payments: &[(u8, u64)],
+        leave: Leave,
+        batches: usize,
+    ) -> Result<usize> {
+        let rows = rows(payments);
+        let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
+        let plan = Plan::new(&file, &self.past);
+        repeats::check(&file, &plan, &self.past, leave)?;
+        let bookings = plan.to_register(&self.past);
+        self.past.bookings.extend(bookings);
+        let before = self.paid.len();
+        for batch in plan.batches.iter().filter(|it| !it.is_paid && it.is_whole()).take(batches) {
+            assert!(self.past.paid.insert(batch.booking.id.clone()));
+            self.paid.extend(batch.present().map(|(_, row)| (row.address, row.amount.0)));
+        }
+        Ok(self.paid.len() - before)
+    }
+
+    fn pay(&mut self, id: &str, payments: &[(u8, u64)]) -> usize {
+        self.run(id, payments, Leave::default(), usize::MAX).unwrap()
+    }
+
+    #[track_caller]
+    fn refuses(&mut self, id: &str, payments: &[(u8, u64)], cause: &str) {
+        let error = self.run(id, payments, Leave::default(), usize::MAX).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+fn many(count: u64) -> Vec<(u8, u64)> {
+    (0..count).map(|row| ((row % 200) as u8, 1 + row)).collect()
+}
+
+#[test]
+fn a_changed_file_pays_its_late_additions_and_nothing_else() {
+    for id in ["march", ""] {
+        let mut treasury = Treasury::default();
+        assert_eq!(treasury.pay(id, &[(1, 10), (2, 20), (2, 20), (3, 30)]), 4);
+        assert_eq!(treasury.pay(id, &[(3, 30), (2, 20), (1, 10), (2, 20)]), 0);
+        assert_eq!(treasury.pay(id, &[(3, 30), (2, 20)]), 0);
+        treasury.refuses(id, &[(2, 20), (1, 11)], "row 3: it is row 2 of the earlier file");
+        treasury.refuses(id, &[(9, 10), (2, 20)], "row 2: it may be row 2 of the earlier file");
+        treasury.refuses(id, &[(1, 10), (1, 10)], "row 3: it was added, but");
+        assert_eq!(treasury.pay(id, &[(0, 10), (1, 10), (2, 20), (2, 20), (3, 30)]), 1);
+        assert_eq!(treasury.pay(id, &[(0, 10), (1, 10), (4, 40)]), 1);
+        assert_eq!(treasury.paid.len(), 6);
+    }
+}
+
+#[test]
+fn the_same_rows_are_paid_again_only_next_month_or_with_leave() {
+    let (mut treasury, payroll) = (Treasury::default(), [(1, 10), (2, 20)]);
+    treasury.pay("2027-03", &payroll);
+    for slip in ["", " ", "2027-3", "2027-30", "march", "2027-03-v2", "2027-02"] {
+        treasury.refuses(slip, &payroll, "was paid by the payout with --id \"2027-03\"");
+    }
+    treasury.refuses("", &[(1, 11)], "row 2: its address was paid");
+    assert_eq!(treasury.pay("2027-04", &payroll[..1]), 1);
+    assert_eq!(treasury.pay("2027-05", &payroll), 2);
+    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
+    assert_eq!(treasury.run("june", &payroll, AGAIN, 9).unwrap(), 2);
+    assert_eq!(treasury.run("june", &payroll, AGAIN, 9).unwrap(), 0);
+    treasury.refuses("2027-06", &payroll, "--id \"june\"");
+    assert_eq!(treasury.pay("", &[(7, 10)]), 1);
+}
+
+#[test]
+fn an_unfinished_payout_is_finished_or_taken_over_but_never_both() {
+    let (mut treasury, all) = (Treasury::default(), many(1200));
+    assert_eq!(treasury.run("march", &all, Leave::default(), 1).unwrap(), 500);
+    let is_paid = |it: &(u8, u64)| treasury.paid.contains(&(address(it.0), it.1));
+    let rest: Vec<_> = all.iter().copied().filter(|it| !is_paid(it)).collect();
+    treasury.refuses("march", &rest[1..], "were changed or removed");
+    treasury.refuses("april", &all, "rows belong to a payout that is unfinished");
+    treasury.refuses("rest", &rest, "still to be paid by the payout with --id \"march\"");
+    assert!(treasury.run("rest", &all, IGNORE, 9).is_err());
+    assert_eq!(treasury.run("rest", &rest, IGNORE, 9).unwrap(), 700);
+    treasury.refuses("march", &all, "700 of its rows would be paid a second time");
+}
+
+#[test]
+fn a_file_gets_the_ids_that_the_last_release_gave_it_whichever_of_them_have_paid() {
+    let rows = rows(&many(1700));
+    let mut sorted: Vec<_> = rows.iter().map(Row::contents).collect();
+    sorted.sort();
+    let digest = hex::encode(&hash("thistle/payout", &(Some("march"), &sorted)).0[..16]);
+    let file = File::new(&rows, Some("march"));
+    let mut past = Past::default();
+    let mut old = file.first_bookings().swap_remove(1);
+    old.payout = Name::Forgotten(Digest::in_id(&old.id).unwrap());
+    past.paid.insert(old.id.clone());
+    past.add_unregistered(old);
+    let mut plan = Plan::new(&file, &past);
+    repeats::check(&file, &plan, &past, Leave::default()).unwrap();
+    plan.batches.sort_by(|left, right| left.booking.id.cmp(&right.booking.id));
+    assert_eq!(plan.batches.len(), 4);
+    for (number, (batch, cut)) in plan.batches.iter().zip(sorted.chunks(500)).enumerate() {
+        assert_eq!(batch.booking.id, format!("payout-{digest}-{number}"));
+        assert!(batch.present().map(|(_, row)| row.contents()).eq(cut.iter().copied()));
+        assert_eq!(batch.is_paid, number == 1);
+    }
+}
+
+#[test]
+fn amounts_that_an_unknown_copy_paid_to_unknown_people_stop_the_rows_that_have_them() {
+    let mut treasury = Treasury::default();
+    let untold = [(1, vec![Amount(10), Amount(20)]), (2, vec![Amount(7)])];
+    treasury.past.untold = untold.map(|(id, it)| (thistle_money::TxId(Hash([id; 32])), it)).into();
+    treasury.refuses("march", &[(1, 10), (2, 20), (3, 5)], "2 of its rows may have been paid");
+    assert_eq!(treasury.pay("march", &[(1, 7), (2, 8), (3, 9)]), 3);
+}
+
+#[test]
+fn a_page_of_the_register_keeps_its_encoding() {
+    let rows = rows(&[(1, 10)]);
+    let pages = register::pages(&File::new(&rows, Some("m")).first_bookings()).unwrap();
+    assert_eq!(
+        hex::encode(&pages[0]),
+        concat!(
+            "000100000000010000006d290000007061796f75742d3463623362346163363831623730363662393234",
+            "3035353339353933346238352d3001000000fc1d6f511c6337684e1e224f0a000000000000001a7ff0f5",
+            "02000000"
+        )
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn no_edits_slips_or_kills_pay_a_row_twice(
+        runs in prop::collection::vec((0..4usize, 0..5u8, 0..1100usize, 0..4usize), 1..8)
+    ) {
+        let (mut treasury, original) = (Treasury::default(), many(1100));
+        for (id, edit, at, batches) in runs {
+            let mut payments = original.clone();
+            match edit {
+                0 => payments[at].1 += 10_000,
+                1 => drop(payments.remove(at)),
+                2 => payments.push((250, 5000 + at as u64)),
+                3 => payments.rotate_left(at),
+                _ => {}
+            }
+            let _ = treasury.run(["m", "m", "M", ""][id], &payments, Leave::default(), batches);
+            // An edited amount stands for the row that it was.
+            let rows: HashSet<_> = treasury.paid.iter().map(|(to, units)| (to, units % 10_000)).collect();
+            prop_assert_eq!(rows.len(), treasury.paid.len());
+        }
+    }
+}
