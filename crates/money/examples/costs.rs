@@ -53,11 +53,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let payment = view.pay(network, &coins[..2], &payees, &entropy)?;
     let payout = view.pay(network, &coins[..2], &vec![payee(1); 1024], &entropy)?;
     let Paid::Wallet { note, .. } = &payment.paid[0] else { return Err("no note".into()) };
-    let received = view.open(note, &genesis)?.coin;
-    let settle = view.settle(network, &received)?.assembled;
+    let received = view.open(note, &genesis)?;
+    let settle = view.settle(network, &received.coin, received.version)?.assembled;
 
     for (name, spend) in [
-        ("settle", keys.sign(&settle, &received)?),
+        ("settle", keys.sign(&settle, &received.coin)?),
         ("genesis coin, 2 in 2 out", keys.sign(&payment.assembled, &coins[0])?),
         ("1,024 outputs", keys.sign(&payout.assembled, &coins[0])?),
     ] {
@@ -73,10 +73,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for size in [1, 2, 8, 32, 256] {
         time(&format!("verify: each in a batch of {size}"), size, || verify_batch(&items[..size]));
     }
-    time("tweak a public key", 1, || received.input.key.0.tweaked(&entropy));
+    time("tweak a public key", 1, || received.coin.input.key.0.tweaked(&entropy));
     time("build a payment with change", 1, || view.pay(network, &coins[..2], &payees, &entropy));
-    time("derive a coin's key and sign", 1, || keys.sign(&settle, &received));
+    time("derive a coin's key and sign", 1, || keys.sign(&settle, &received.coin));
     time("open a note", 1, || view.open(note, &genesis));
-    time("build a settle", 1, || view.settle(network, &received));
+    time("build a settle", 1, || view.settle(network, &received.coin, received.version));
     Ok(())
 }

@@ -5,9 +5,12 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
+use crate::delivery::settle_tweak;
+use crate::payment::map_all;
 use crate::{
-    Amount, Assembled, Effect, Genesis, Input, NetworkId, Note, NoteError, Origin, Output,
-    PublicKeys, Received, Receiver, Source, Spend, SpendError, Transaction, WalletAddress,
+    Amount, Assembled, COUNTERS, Effect, Genesis, Input, NetworkId, Note, NoteError, NoteVersion,
+    Origin, Output, PublicKeys, Received, Receiver, Source, Spend, SpendError, Transaction,
+    WalletAddress,
 };
 
 /// An output that a wallet can sign for. It holds no secret that spends, but links the key to the wallet.
@@ -19,7 +22,7 @@ pub struct Coin {
     pub origin: Origin,
     /// What turns the wallet's spend key into this coin's key.
     pub tweak: Hash,
-    /// The wallet's address that was paid: see [`ViewKeys::receiver`]. 0 for change and settled coins.
+    /// The wallet's address that was paid: see [`ViewKeys::receiver`]. 0 for change.
     pub address_number: u32,
 }
 
@@ -141,36 +144,62 @@ impl ViewKeys {
         hash(tag, &(self.scan_seed, context))
     }
 
-    /// The settle of a received coin. Its id depends on `received.input` alone, and must never change between releases:
-    /// two copies of a wallet that disagreed would burn the coin.
-    pub fn settle(&self, network: NetworkId, received: &Coin) -> Result<Settle, SpendError> {
-        let input = received.input;
-        let (output, tweak) = self.own(Source::Lead(input.key), 0, input.amount);
-        let transaction = Transaction { inputs: vec![input], effect: Effect::Pay(vec![output]) };
+    /// The settle of a coin that came by a note of `version`. Its id depends on the paid key alone, which
+    /// commits to all the rest, and must never change between releases: two copies of a wallet that
+    /// disagreed would burn the coin.
+    pub fn settle(
+        &self,
+        network: NetworkId,
+        received: &Coin,
+        version: NoteVersion,
+    ) -> Result<Settle, SpendError> {
+        let Input { key, amount, .. } = received.input;
+        let (address_number, tweak) = match version {
+            NoteVersion::One => (0, self.own_tweak(Source::Lead(key), 0, amount, 0)),
+            NoteVersion::Two => (received.address_number, settle_tweak(&received.tweak)),
+        };
+        let output = Output { key: self.receiver(address_number).key(&tweak), amount };
+        let transaction =
+            Transaction { inputs: vec![received.input], effect: Effect::Pay(vec![output]) };
         let assembled = transaction.assemble_after(network, [&received.origin])?;
         let (input, origin) = assembled.output(0).expect("a settle has one output");
-        Ok(Settle { assembled, coin: Coin { input, origin, tweak, address_number: 0 } })
+        Ok(Settle { assembled, coin: Coin { input, origin, tweak, address_number } })
     }
 
-    /// An output that pays this wallet and needs no note: change, a settle or a genesis coin.
+    /// An output that pays this wallet and needs no note, such as a genesis coin.
     pub fn own_output(&self, source: Source, index: u32, amount: Amount) -> Output {
-        self.own(source, index, amount).0
+        self.own(source, index, amount, 0).0
     }
 
-    /// The coin, if `input` was made by [`ViewKeys::own_output`].
+    /// The coin, if `input` is change or was made by [`ViewKeys::own_output`].
     pub fn own_coin(&self, input: Input, origin: Origin) -> Option<Coin> {
-        let (output, tweak) = self.own(input.source, input.index, input.amount);
-        (output.key == input.key).then_some(Coin { input, origin, tweak, address_number: 0 })
+        let own = |counter| self.own(input.source, input.index, input.amount, counter);
+        let (_, tweak) = (0..COUNTERS).map(own).find(|(output, _)| output.key == input.key)?;
+        Some(Coin { input, origin, tweak, address_number: 0 })
     }
 
-    /// The outputs of `assembled` that were made by [`ViewKeys::own_output`].
+    /// The outputs of `assembled` that [`ViewKeys::own_coin`] takes.
     pub fn own_coins(&self, assembled: &Assembled) -> Vec<Coin> {
-        let outputs = (0..).map_while(|index| assembled.output(index));
-        outputs.filter_map(|(input, origin)| self.own_coin(input, origin)).collect()
+        let outputs: Vec<_> = (0..).map_while(|index| assembled.output(index)).collect();
+        let coins = map_all(&outputs, |(input, origin)| self.own_coin(*input, origin.clone()));
+        coins.into_iter().flatten().collect()
     }
 
-    pub(crate) fn own(&self, source: Source, index: u32, amount: Amount) -> (Output, Hash) {
-        let tweak = self.derive("thistle/own-key", &(source, index, amount));
+    fn own_tweak(&self, source: Source, index: u32, amount: Amount, counter: u8) -> Hash {
+        match counter {
+            0 => self.derive("thistle/own-key", &(source, index, amount)),
+            _ => self.derive("thistle/own-key/2", &(source, index, amount, counter)),
+        }
+    }
+
+    pub(crate) fn own(
+        &self,
+        source: Source,
+        index: u32,
+        amount: Amount,
+        counter: u8,
+    ) -> (Output, Hash) {
+        let tweak = self.own_tweak(source, index, amount, counter);
         (Output { key: self.main.key(&tweak), amount }, tweak)
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! What a wallet does:
 //! - [`ViewKeys::pay`] builds a [`Payment`] to some [`WalletAddress`]es, with a [`Note`] for each;
+//! - [`ViewKeys::steer`] first keeps its keys away from addresses that are out of reach;
 //! - [`ViewKeys::open`] turns a note into a [`Coin`], and [`ViewKeys::settle`] makes it final;
 //! - [`WalletKeys::sign`] makes the spends.
 
@@ -15,6 +16,7 @@ mod address;
 mod amount;
 mod assembled;
 mod burn;
+mod delivery;
 mod error;
 mod genesis;
 mod ids;
@@ -32,13 +34,14 @@ pub use address::{AddressError, PublicKeys, WalletAddress};
 pub use amount::{Amount, AmountError};
 pub use assembled::Assembled;
 pub use burn::{BurnError, BurnProof};
+pub use delivery::Delivery;
 pub use error::SpendError;
 pub use genesis::{Genesis, GenesisError, GenesisTree, MAX_GENESIS_OUTPUTS};
 pub use ids::{Address, NetworkId, OneTimeKey, TxId};
 pub use keys::{Coin, Settle, ViewKeys, WalletKeys};
-pub use note::{Delivery, MAX_MEMO_BYTES, NOTE_BYTES, Note, NoteError};
+pub use note::{MAX_MEMO_BYTES, NOTE_BYTES, Note, NoteError, NoteVersion, SHORT_NOTE_BYTES};
 pub use origin::{Origin, Parents};
-pub use payment::{Paid, PayError, Payee, Payment};
+pub use payment::{COUNTERS, Paid, PayError, Payee, Payment, Steering};
 pub use receiver::{Received, Receiver};
 pub use spend::{Body, Checked, Compact, Signed, Spend};
 pub use trail::{MAX_SHORTCUTS, Trail};

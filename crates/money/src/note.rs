@@ -1,27 +1,36 @@
-//! Paying a stranger: the one-time key, and the note that tells them of it.
+//! The note that tells a recipient of a coin.
 
 use std::{fmt, str::FromStr};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 
-use crate::{Amount, Input, OneTimeKey, Origin, PayError, PublicKeys, Source, SpendError};
+use crate::{Amount, Origin, SpendError};
 
-/// The size of every note, so that size tells nothing. With its envelope it fits in one datagram.
+/// The size of every note, so that size tells nothing.
 pub const NOTE_BYTES: usize = 1148;
+/// A note of version 2 is zeros from here on, unless its transaction has both over 12 inputs and over 64
+/// outputs. The zeros are not sent, so that a note and its envelope fit in one datagram.
+pub const SHORT_NOTE_BYTES: usize = 1024;
 /// The longest memo, in bytes of UTF-8. It is what is left of a note beside the largest origin.
 pub const MAX_MEMO_BYTES: usize = 80;
 
-const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 1 + size_of::<PublicKey>();
-const PLAINTEXT_BYTES: usize = NOTE_BYTES - HEADER_BYTES - sealed::OVERHEAD_BYTES;
 const TEXT_PREFIX: &str = "thistlenote:";
 
 /// Tells a recipient of one coin. All but a version byte looks random to anyone else.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Note(pub [u8; NOTE_BYTES]);
+
+/// A note's first byte. It says how the paid key was made, and how it is settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoteVersion {
+    /// The memo is only the word of whoever wrote the note. The settle pays one of the wallet's own keys.
+    One = 1,
+    /// The paid key commits to the memo, and the settle's key follows from the payment.
+    Two = 2,
+}
 
 /// Why a note yields no coin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,92 +61,6 @@ pub(crate) struct Contents {
     pub memo: String,
 }
 
-/// A one-time key made for a recipient, before the transaction that pays it is complete.
-#[derive(Clone)]
-pub struct Delivery {
-    input: Input,
-    ephemeral: PublicKey,
-    shared: Hash,
-}
-
-impl Delivery {
-    /// Derives the key for output `index` of the transaction named by `source`.
-    ///
-    /// `secret` must be unpredictable. Whoever is shown it can repeat this call, and so sees that the
-    /// output paid `to`, but cannot spend it.
-    pub fn new(
-        to: &PublicKeys,
-        secret: &Hash,
-        source: Source,
-        index: u32,
-        amount: Amount,
-    ) -> Result<Self, PayError> {
-        let ephemeral = SecretKey::from_seed(&secret.0);
-        let shared = ephemeral.shared(&to.scan).ok_or(PayError::UnusableKeys)?;
-        let key = to
-            .spend
-            .tweaked(&payment_tweak(&shared, source, index, amount))
-            .ok_or(PayError::UnusableKeys)?;
-        Ok(Delivery {
-            input: Input { key: OneTimeKey(key), source, index, amount },
-            ephemeral: ephemeral.public(),
-            shared,
-        })
-    }
-
-    /// A genesis output for each grant, in order, derived on all cores. `entropy` must be unpredictable.
-    pub fn to_all(
-        grants: &[(PublicKeys, Amount)],
-        entropy: &Hash,
-    ) -> Result<Vec<Delivery>, PayError> {
-        let deliver = |(index, (to, amount)): (usize, &(PublicKeys, Amount))| {
-            let index = u32::try_from(index).map_err(|_| SpendError::OutputCount)?;
-            Delivery::new(to, &Self::secret(entropy, index), Source::Genesis, index, *amount)
-        };
-        grants.par_iter().enumerate().map(deliver).collect()
-    }
-
-    /// Each output has its own secret, or the notes of one transaction could be linked.
-    pub fn secret(entropy: &Hash, index: u32) -> Hash {
-        hash("thistle/ephemeral", &(entropy, index))
-    }
-
-    /// The coin that the recipient will hold. [`Input::output`] is what the transaction must pay.
-    pub fn input(&self) -> Input {
-        self.input
-    }
-
-    /// The note, once the paying transaction is complete and `origin` is known.
-    pub fn note(&self, origin: Origin, memo: &str) -> Result<Note, PayError> {
-        if memo.len() > MAX_MEMO_BYTES {
-            return Err(PayError::MemoTooLong);
-        }
-        let mut contents = Contents {
-            index: self.input.index,
-            amount: self.input.amount,
-            origin,
-            memo: memo.to_owned(),
-        };
-        let mut plaintext = [0; PLAINTEXT_BYTES];
-        while contents.serialize(&mut &mut plaintext[..]).is_err() {
-            // The trail gets what room is left. Without it, every valid origin fits.
-            contents.origin.trail.landmarks.pop().ok_or(SpendError::FalseProof)?;
-            plaintext.fill(0);
-        }
-        let mut note = Note([VERSION; NOTE_BYTES]);
-        note.0[1..HEADER_BYTES].copy_from_slice(&self.ephemeral.0);
-        note.0[HEADER_BYTES..]
-            .copy_from_slice(&sealed::seal(&note_key(&self.shared, &self.ephemeral), &plaintext));
-        Ok(note)
-    }
-}
-
-/// Binding the key to all that an [`Input`] says of it leaves one possible input, and so one possible
-/// settle, for each key. No set of notes can make a wallet sign twice.
-pub(crate) fn payment_tweak(shared: &Hash, source: Source, index: u32, amount: Amount) -> Hash {
-    hash("thistle/payment-key", &(shared, source, index, amount))
-}
-
 fn note_key(shared: &Hash, ephemeral: &PublicKey) -> Hash {
     hash("thistle/note-key", &(shared, ephemeral))
 }
@@ -148,15 +71,60 @@ impl Note {
         hash("thistle/note", self)
     }
 
+    /// Its first [`SHORT_NOTE_BYTES`] if the rest are zeros, and otherwise all of it.
+    pub fn trimmed(&self) -> &[u8] {
+        let (short, rest) = self.0.split_at(SHORT_NOTE_BYTES);
+        if rest.iter().all(|byte| *byte == 0) { short } else { &self.0 }
+    }
+
+    /// The note whose [`Note::trimmed`] is `bytes`.
+    pub fn from_trimmed(bytes: &[u8]) -> Option<Note> {
+        let mut note = Note([0; NOTE_BYTES]);
+        note.0.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        (note.trimmed().len() == bytes.len()).then_some(note)
+    }
+
+    pub(crate) fn seal(
+        version: NoteVersion,
+        shared: &Hash,
+        ephemeral: &PublicKey,
+        mut contents: Contents,
+    ) -> Result<Note, SpendError> {
+        let room = |note_bytes| note_bytes - HEADER_BYTES - sealed::OVERHEAD_BYTES;
+        let least_bytes = borsh::object_length(&contents).expect("the contents are small")
+            - size_of_val(contents.origin.trail.landmarks.as_slice());
+        let is_short = version == NoteVersion::Two && least_bytes <= room(SHORT_NOTE_BYTES);
+        let end = if is_short { SHORT_NOTE_BYTES } else { NOTE_BYTES };
+        let mut plaintext = vec![0; room(end)];
+        while contents.serialize(&mut &mut plaintext[..]).is_err() {
+            // The trail gets what room is left. Without it, every valid origin fits.
+            contents.origin.trail.landmarks.pop().ok_or(SpendError::FalseProof)?;
+            plaintext.fill(0);
+        }
+        let mut note = Note([0; NOTE_BYTES]);
+        note.0[0] = version as u8;
+        note.0[1..HEADER_BYTES].copy_from_slice(&ephemeral.0);
+        note.0[HEADER_BYTES..end]
+            .copy_from_slice(&sealed::seal(&note_key(shared, ephemeral), &plaintext));
+        Ok(note)
+    }
+
+    pub(crate) fn version(&self) -> Result<NoteVersion, NoteError> {
+        match self.0[0] {
+            0 => Err(NoteError::NotOurs),
+            1 => Ok(NoteVersion::One),
+            2 => Ok(NoteVersion::Two),
+            _ => Err(NoteError::Version),
+        }
+    }
+
     /// The secret shared with the payer, and the unchecked contents.
     pub(crate) fn decrypt(&self, scan: &SecretKey) -> Result<(Hash, Contents), NoteError> {
-        if self.0[0] != VERSION {
-            return Err(NoteError::Version);
-        }
         let ephemeral = PublicKey(std::array::from_fn(|position| self.0[1 + position]));
         let shared = scan.shared(&ephemeral).ok_or(NoteError::NotOurs)?;
-        let plaintext = sealed::open(&note_key(&shared, &ephemeral), &self.0[HEADER_BYTES..])
-            .ok_or(NoteError::NotOurs)?;
+        let plaintext =
+            sealed::open(&note_key(&shared, &ephemeral), &self.trimmed()[HEADER_BYTES..])
+                .ok_or(NoteError::NotOurs)?;
         let contents =
             Contents::deserialize(&mut &plaintext[..]).map_err(|_| NoteError::Malformed)?;
         if contents.memo.len() > MAX_MEMO_BYTES {

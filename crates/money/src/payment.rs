@@ -5,12 +5,40 @@ use rayon::prelude::*;
 use thistle_crypto::{Hash, hash};
 
 use crate::{
-    AddressError, Amount, Assembled, Coin, Delivery, Effect, Input, MAX_MEMO_BYTES, MAX_OUTPUTS,
-    NetworkId, Note, Origin, Output, Source, SpendError, Transaction, ViewKeys, WalletAddress,
+    Address, AddressError, Amount, Assembled, Coin, Delivery, Effect, Input, MAX_MEMO_BYTES,
+    MAX_OUTPUTS, NetworkId, Note, Origin, Output, Source, SpendError, Transaction, ViewKeys,
+    WalletAddress,
 };
 
 /// Fewer keys than this take under 5 ms to derive, which is not worth starting threads for.
 const MIN_PARALLEL_PAYEES: usize = 64;
+
+/// How many keys a payer may choose from for each output. Whoever looks for change tries them all.
+pub const COUNTERS: u8 = 16;
+
+/// Which of its possible keys each output of a payment gets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Steering {
+    /// No choice, and notes of version 1. It rebuilds the payments of releases that had no other.
+    Version1,
+    /// Notes of version 2, and a number below [`COUNTERS`] for each payee. Zeros at the end are left out.
+    Counters(Vec<u8>),
+}
+
+impl Default for Steering {
+    fn default() -> Self {
+        Self::Counters(Vec::new())
+    }
+}
+
+impl Steering {
+    fn counter(&self, position: usize) -> Option<u8> {
+        match self {
+            Self::Version1 => None,
+            Self::Counters(counters) => Some(counters.get(position).copied().unwrap_or(0)),
+        }
+    }
+}
 
 /// One output to make.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +67,7 @@ pub enum Paid {
         input: Input,
         /// What to leave in its inbox.
         note: Box<Note>,
-        /// Proves the payment to a third party: see [`Delivery::new`].
+        /// Proves the payment to a third party: see [`Delivery::proven`].
         secret: Hash,
     },
     /// A change coin.
@@ -69,6 +97,15 @@ pub enum PayError {
     /// A memo does not fit in a note.
     #[error("a memo is at most {MAX_MEMO_BYTES} bytes")]
     MemoTooLong,
+    /// A note would carry another memo than its key commits to.
+    #[error("the memo is not the one that the payment was made with")]
+    OtherMemo,
+    /// A counter is too high for the change to be found again.
+    #[error("an output's counter must be below {COUNTERS}")]
+    Counter,
+    /// No key of the payee at this position avoids the addresses that are out of reach.
+    #[error("every key that could pay recipient {0} is in a stalled cell")]
+    Unreachable(usize),
     /// The transaction breaks a money rule.
     #[error(transparent)]
     Rule(#[from] SpendError),
@@ -76,17 +113,13 @@ pub enum PayError {
 
 /// A payee whose key is known.
 enum Keyed<'a> {
-    Wallet { delivery: Delivery, secret: Hash, memo: &'a str },
+    Wallet { delivery: Box<Delivery>, secret: Hash, memo: &'a str },
     Own { tweak: Hash },
     Key,
 }
 
 impl ViewKeys {
-    /// Builds the transaction that pays `coins` to `payees`, whose amounts must add up to theirs.
-    ///
-    /// `entropy` must be secret and fresh: it hides the recipients, and shuffles the outputs so that
-    /// no position gives away the change. The same arguments give the same transaction and notes, in
-    /// every release, so a wallet may store the arguments in place of the result.
+    /// [`ViewKeys::pay_steered`], with no address to avoid.
     pub fn pay(
         &self,
         network: NetworkId,
@@ -94,26 +127,70 @@ impl ViewKeys {
         payees: &[Payee],
         entropy: &Hash,
     ) -> Result<Payment, PayError> {
-        let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
-        if payees.len() > MAX_OUTPUTS {
-            return Err(SpendError::OutputCount.into());
-        }
-        let mut shuffled: Vec<usize> = (0..payees.len()).collect();
-        shuffled
-            .sort_by_cached_key(|&position| hash("thistle/shuffle", &(entropy, position as u32)));
+        self.pay_steered(network, coins, payees, entropy, &Steering::default())
+    }
 
-        let derive = |(index, &position): (usize, &usize)| {
+    /// The steering with which no output of the transaction named by `source`, and no output of a
+    /// recipient's settle, is at an address that `avoid` takes.
+    pub fn steer(
+        &self,
+        network: NetworkId,
+        source: Source,
+        payees: &[Payee],
+        entropy: &Hash,
+        avoid: impl Fn(Address) -> bool + Sync,
+    ) -> Result<Steering, PayError> {
+        let first_clear = |&(index, position): &(u32, usize)| {
+            for counter in 0..COUNTERS {
+                let (output, payee) = self.key_for(
+                    &payees[position],
+                    network,
+                    source,
+                    index,
+                    entropy,
+                    Some(counter),
+                )?;
+                let settled = match payee {
+                    Keyed::Wallet { delivery, .. } => delivery.settled_key(),
+                    Keyed::Own { .. } | Keyed::Key => None,
+                };
+                if !settled.into_iter().chain([output.key]).any(|key| avoid(key.address())) {
+                    return Ok((position, counter));
+                }
+            }
+            Err(PayError::Unreachable(position))
+        };
+        let mut counters = vec![0; payees.len()];
+        for chosen in map_all(&shuffle(payees, entropy)?, first_clear) {
+            let (position, counter) = chosen?;
+            counters[position] = counter;
+        }
+        while counters.pop_if(|counter| *counter == 0).is_some() {}
+        Ok(Steering::Counters(counters))
+    }
+
+    /// Builds the transaction that pays `coins` to `payees`, whose amounts must add up to theirs.
+    ///
+    /// `entropy` must be secret and fresh: it hides the recipients, and shuffles the outputs so that
+    /// no position gives away the change. The same arguments give the same transaction and notes, in
+    /// every release, so a wallet may store the arguments in place of the result.
+    pub fn pay_steered(
+        &self,
+        network: NetworkId,
+        coins: &[Coin],
+        payees: &[Payee],
+        entropy: &Hash,
+        steering: &Steering,
+    ) -> Result<Payment, PayError> {
+        let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
+        let derive = |&(index, position): &(u32, usize)| {
+            let counter = steering.counter(position);
             let (output, payee) =
-                self.key_for(&payees[position], network, source, index as u32, entropy)?;
-            Ok((output, (position, index as u32, payee)))
+                self.key_for(&payees[position], network, source, index, entropy, counter)?;
+            Ok((output, (position, index, payee)))
         };
-        let derived: Result<(Vec<Output>, Vec<_>), PayError> = if payees.len() < MIN_PARALLEL_PAYEES
-        {
-            shuffled.iter().enumerate().map(derive).collect()
-        } else {
-            // Collected in order first, so that the error is the first one whatever the threads did.
-            shuffled.par_iter().enumerate().map(derive).collect::<Vec<_>>().into_iter().collect()
-        };
+        let derived: Result<(Vec<Output>, Vec<_>), PayError> =
+            map_all(&shuffle(payees, entropy)?, derive).into_iter().collect();
         let (outputs, mut keyed) = derived?;
 
         let transaction = Transaction {
@@ -137,20 +214,53 @@ impl ViewKeys {
         source: Source,
         index: u32,
         entropy: &Hash,
+        counter: Option<u8>,
     ) -> Result<(Output, Keyed<'a>), PayError> {
+        if counter >= Some(COUNTERS) {
+            return Err(PayError::Counter);
+        }
         Ok(match payee {
             Payee::Wallet { address, amount, memo } => {
-                let secret = Delivery::secret(entropy, index);
-                let delivery =
-                    Delivery::new(&address.keys_on(network)?, &secret, source, index, *amount)?;
-                (delivery.input().output(), Keyed::Wallet { delivery, secret, memo })
+                let to = address.keys_on(network)?;
+                let secret = match counter {
+                    None => Delivery::secret(entropy, index),
+                    Some(counter) => Delivery::steered_secret(entropy, index, counter),
+                };
+                let bound = counter.map(|_| memo.as_str());
+                let delivery = Delivery::derive(&to, &secret, source, index, *amount, bound)?;
+                (
+                    delivery.input().output(),
+                    Keyed::Wallet { delivery: Box::new(delivery), secret, memo },
+                )
             }
             Payee::Own(amount) => {
-                let (output, tweak) = self.own(source, index, *amount);
+                let (output, tweak) = self.own(source, index, *amount, counter.unwrap_or(0));
                 (output, Keyed::Own { tweak })
             }
             Payee::Key(output) => (*output, Keyed::Key),
         })
+    }
+}
+
+/// Each output's index, in order, and the position of the payee that it pays.
+fn shuffle(payees: &[Payee], entropy: &Hash) -> Result<Vec<(u32, usize)>, SpendError> {
+    if payees.len() > MAX_OUTPUTS {
+        return Err(SpendError::OutputCount);
+    }
+    let mut positions: Vec<usize> = (0..payees.len()).collect();
+    positions.sort_by_cached_key(|&position| hash("thistle/shuffle", &(entropy, position as u32)));
+    Ok((0..).zip(positions).collect())
+}
+
+/// Derives a key for each item, on all cores if they are many. The results are in order either way.
+pub(crate) fn map_all<T: Sync, R: Send>(
+    items: &[T],
+    derive: impl Fn(&T) -> R + Sync + Send,
+) -> Vec<R> {
+    if items.len() < MIN_PARALLEL_PAYEES {
+        items.iter().map(derive).collect()
+    } else {
+        items.par_iter().map(derive).collect()
     }
 }
 

@@ -3,8 +3,8 @@
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::{
-    Coin, Genesis, NetworkId, Note, NoteError, OneTimeKey, Output, Parents, PublicKeys,
-    WalletAddress, address::network_tag, note::payment_tweak,
+    Coin, Genesis, NetworkId, Note, NoteError, NoteVersion, OneTimeKey, Output, Parents,
+    PublicKeys, WalletAddress, address::network_tag, delivery::payment_tweak,
 };
 
 /// What a note says. Nothing in it shows that the payer's spends were saved.
@@ -16,6 +16,8 @@ pub struct Received {
     pub parents: Option<Parents>,
     /// The payer's own words, to be shown as text only.
     pub memo: String,
+    /// The note's, which [`ViewKeys::settle`](crate::ViewKeys::settle) needs. The key commits to it.
+    pub version: NoteVersion,
 }
 
 /// Reads the notes sent to one address. It cannot spend.
@@ -45,14 +47,16 @@ impl Receiver {
 
     /// Decrypts a note, and checks that the transaction in it pays the key that it leads to.
     pub fn open(&self, note: &Note, genesis: &Genesis) -> Result<Received, NoteError> {
+        let version = note.version()?;
         let (shared, contents) = note.decrypt(&self.scan)?;
         let source = contents.origin.source().ok_or(NoteError::Malformed)?;
-        let tweak = payment_tweak(&shared, source, contents.index, contents.amount);
+        let memo = (version == NoteVersion::Two).then_some(contents.memo.as_str());
+        let tweak = payment_tweak(&shared, source, contents.index, contents.amount, memo);
         let input = Output { key: self.key(&tweak), amount: contents.amount }
             .as_input(source, contents.index);
         let parents = contents.origin.check(&input, genesis).map_err(NoteError::Unpaid)?;
         let coin = Coin { input, origin: contents.origin, tweak, address_number: self.number };
-        Ok(Received { coin, parents, memo: contents.memo })
+        Ok(Received { coin, parents, memo: contents.memo, version })
     }
 
     pub(crate) fn key(&self, tweak: &Hash) -> OneTimeKey {

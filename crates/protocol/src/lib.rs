@@ -18,6 +18,7 @@ mod refusal;
 pub mod replication;
 pub mod slot;
 mod subnet;
+mod trimmed;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use machine::{Fatal, Machine, Time};

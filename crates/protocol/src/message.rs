@@ -11,7 +11,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
     Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, reach,
-    replication,
+    replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -130,6 +130,7 @@ pub enum Request {
         /// The inbox.
         inbox: Address,
         /// The note.
+        #[borsh(serialize_with = "trimmed::write", deserialize_with = "trimmed::read")]
         note: Box<Note>,
         /// Solves the puzzle of [`toll_subject`](crate::inbox::toll_subject).
         nonce: u64,
@@ -227,7 +228,10 @@ pub enum Reply {
         more: bool,
     },
     /// Notes that were taken or are pushed.
-    Notes(Vec<Note>),
+    Notes(
+        #[borsh(serialize_with = "trimmed::write_all", deserialize_with = "trimmed::read_all")]
+        Vec<Note>,
+    ),
     /// Where the node's operator is paid, if it has said.
     Payout(Option<Box<WalletAddress>>),
     /// A step of a ticket's draw.

@@ -23,7 +23,7 @@ pub struct ProveArgs {
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
-    /// The proof, which begins with `thistleproof1:`
+    /// The proof, which begins with `thistleproof`
     proof: String,
     #[command(flatten)]
     file: NetworkFile,
@@ -76,13 +76,17 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let (client, checked) = (host.client(), proof.clone());
     let is_final = driver.block_on(&mut host, async move { checked.check(&client).await })??;
     let (address, amount, key) = (proof.to, proof.amount(), proof.output.key);
+    let memo = match &proof.memo {
+        Some(memo) => format!("Memo: {memo:?}"),
+        None => "The payment is from an earlier release, so its memo is not proved.".to_owned(),
+    };
     let state = match is_final {
         true => "The payment is final.",
         false => "It is NOT final: until the recipient's wallet syncs, the payer can destroy it.",
     };
     format.print(
-        &json!({ "address": address, "amount": amount, "key": key, "final": is_final }),
-        format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{state}"),
+        &json!({ "address": address, "amount": amount, "key": key, "memo": proof.memo, "final": is_final }),
+        format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{memo}\n{state}"),
     )?;
     ensure!(is_final, "the payment is not final; check again once the recipient has synced");
     Ok(())

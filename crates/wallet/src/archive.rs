@@ -12,7 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
 use thistle_client::{Decision, NoteId, Peeked};
-use thistle_money::{Coin, Input, Note, TxId};
+use thistle_crypto::Hash;
+use thistle_money::{Coin, Input, Note, NoteVersion, Received, TxId};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
@@ -53,6 +54,19 @@ pub(crate) enum Record {
     Addresses(u32),
     /// An application's name and value.
     Attachment(String, Vec<u8>),
+    /// Like `Settled`, for a note of version 2, whose settle follows from the paid key's tweak.
+    Steered(Arrival, Hash),
+}
+
+impl Record {
+    /// What leads from the seed to the coin that a final payment brought.
+    pub fn of_final(arrival: Arrival, received: &Received) -> Self {
+        match (&received.parents, received.version) {
+            (None, _) => Self::Genesis(arrival, Box::new(received.coin.clone())),
+            (Some(_), NoteVersion::One) => Self::Settled(arrival),
+            (Some(_), NoteVersion::Two) => Self::Steered(arrival, received.coin.tweak),
+        }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -288,11 +302,15 @@ impl Wallet {
         let credit = |arrival: &Arrival, coin: &Coin| {
             self.write(|books| books.record_received(arrival.posting(), coin, true)).map(drop)
         };
+        let credit_settled = |arrival: &Arrival, tweak, version| {
+            let address_number = arrival.address_number;
+            let paid = Coin { tweak, address_number, ..bare_coin(arrival.output) };
+            let settle = keys.view.settle(keys.network, &paid, version);
+            credit(arrival, &settle.map_err(|_| WalletError::NewerFormat)?.coin)
+        };
         match record {
-            Record::Settled(arrival) => {
-                let settle = keys.view.settle(keys.network, &bare_coin(arrival.output));
-                credit(&arrival, &settle.map_err(|_| WalletError::NewerFormat)?.coin)
-            }
+            Record::Settled(arrival) => credit_settled(&arrival, Hash::default(), NoteVersion::One),
+            Record::Steered(arrival, tweak) => credit_settled(&arrival, tweak, NoteVersion::Two),
             Record::Genesis(arrival, coin) => credit(&arrival, &coin),
             Record::Sent { transaction, plan } => {
                 if self.read(|books| books.fate(&transaction))? != Some(Fate::Paid) {

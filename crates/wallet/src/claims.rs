@@ -13,7 +13,7 @@ use futures_util::future::try_join_all;
 use thistle_client::NoteId;
 use thistle_client::sync::{Permit, Semaphore};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Note, NoteError, Received, Receiver};
+use thistle_money::{Coin, Note, NoteError, NoteVersion, Received, Receiver};
 use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt};
 
@@ -120,13 +120,17 @@ impl Books {
         self.park(&claim);
     }
 
-    fn credit(&mut self, arrival: Arrival, coin: &Coin, unchecked: bool) -> Result<(), StoreError> {
+    fn credit(
+        &mut self,
+        received: &Received,
+        coin: &Coin,
+        unix_ms: u64,
+        unchecked: bool,
+    ) -> Result<(), StoreError> {
+        let arrival = Arrival::of(&received.coin, received.memo.clone(), unix_ms);
         let unchecked = unchecked || self.totals.restoring;
         if self.record_received(arrival.posting(), coin, unchecked)? {
-            self.add_chore(&Chore::Archive(match coin.origin.summary {
-                Some(_) => Record::Settled(arrival),
-                None => Record::Genesis(arrival, Box::new(coin.clone())),
-            }));
+            self.add_chore(&Chore::Archive(Record::of_final(arrival, received)));
         }
         Ok(())
     }
@@ -144,7 +148,7 @@ impl Wallet {
         let received = opened.find(|result| !matches!(result, Err(NoteError::NotOurs)));
         let received = received.unwrap_or(Err(NoteError::NotOurs)).map_err(WalletError::Note)?;
         if received.parents.is_none() {
-            return self.import_genesis(received.coin, received.memo);
+            return self.import_genesis(&received);
         }
         if self.read(|books| books.is_credited(&received.coin.input.key))? {
             return Ok(());
@@ -169,14 +173,19 @@ impl Wallet {
         let parents = coin.origin.check(&coin.input, self.client().network().genesis());
         let parents = parents.map_err(|error| WalletError::Note(NoteError::Unpaid(error)))?;
         match self.0.keys.view.own_coin(coin.input, coin.origin) {
-            Some(coin) if parents.is_none() => self.import_genesis(coin, String::new()),
+            Some(coin) if parents.is_none() => self.import_genesis(&Received {
+                coin,
+                parents,
+                memo: String::new(),
+                version: NoteVersion::One,
+            }),
             _ => Err(WalletError::Note(NoteError::NotOurs)),
         }
     }
 
-    fn import_genesis(&self, coin: Coin, memo: String) -> Result<(), WalletError> {
-        let arrival = Arrival::of(&coin, memo, self.unix_ms());
-        self.write(|books| books.credit(arrival, &coin, true))?;
+    fn import_genesis(&self, received: &Received) -> Result<(), WalletError> {
+        let unix_ms = self.unix_ms();
+        self.write(|books| books.credit(received, &received.coin, unix_ms, true))?;
         self.credited();
         Ok(())
     }
@@ -252,7 +261,9 @@ impl Wallet {
             self.0.claims.held.borrow_mut().push(claim);
             return Ok(());
         }
-        let Ok(settle) = self.0.keys.view.settle(self.0.keys.network, &received.coin) else {
+        let Ok(settle) =
+            self.0.keys.view.settle(self.0.keys.network, &received.coin, received.version)
+        else {
             return self.discard(&claim);
         };
         let (coin, outcome) = if received.parents.is_none() {
@@ -265,8 +276,8 @@ impl Wallet {
         };
         match outcome {
             Outcome::Final { by_us } => {
-                let arrival = Arrival::of(&received.coin, received.memo.clone(), self.unix_ms());
-                self.write(|books| books.credit(arrival, coin, !by_us))?;
+                let unix_ms = self.unix_ms();
+                self.write(|books| books.credit(&received, coin, unix_ms, !by_us))?;
                 self.offer_early(coin)?;
                 self.credited();
                 self.discard(&claim)

@@ -244,6 +244,7 @@ impl Wallet {
             inputs: coins.iter().map(|coin| coin.input).collect(),
             orders: orders.into_iter().map(|(order, _)| order).collect(),
             change,
+            steering: thistle_money::Steering::default(),
         };
         let (generations, ballots) =
             openings.iter().map(|opening| (opening.generation, opening.ballot)).unzip();

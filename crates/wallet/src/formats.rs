@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_money::{Amount, Coin, NetworkId, OneTimeKey, Output, Source, WalletKeys};
+use thistle_money::{Amount, Coin, NetworkId, OneTimeKey, Output, Source, Steering, WalletKeys};
 use thistle_store::{MemoryStore, Store, Table};
 
 use crate::archive::{Arrival, Record};
@@ -27,6 +27,10 @@ fn coin() -> Coin {
 }
 
 fn built() -> Built {
+    built_with(Steering::Version1)
+}
+
+fn built_with(steering: Steering) -> Built {
     let payees = [
         Payee::Address(address_of(&Seed([5; 32]), NETWORK)),
         Payee::Key(OneTimeKey(PublicKey([6; 32]))),
@@ -36,7 +40,7 @@ fn built() -> Built {
     let order =
         Order::new(&Payment { id: Some("id".into()), recipients: recipients.to_vec() }, NETWORK);
     let (inputs, orders, change) = (vec![coin().input], vec![order.unwrap()], vec![Amount(40)]);
-    let plan = Plan { entropy: Hash([7; 32]), unix_ms: 8, inputs, orders, change };
+    let plan = Plan { entropy: Hash([7; 32]), unix_ms: 8, inputs, orders, change, steering };
     Built::new(Transfer::Planned(plan), &[], &keys()).unwrap()
 }
 
@@ -77,6 +81,26 @@ fn slots_keep_their_keys_and_encodings() {
         pins.join(" "),
         "1ab63af315b9f6c8 9cfd4c9a6bc22bc5 962cb62bb9308b8e a7c65491e76594b7 5f649c59e5ffbbeb 3934da1b1d58103d"
     );
+}
+
+#[test]
+fn steered_plans_and_payments_keep_their_encodings() {
+    let built = built_with(Steering::Counters(vec![3, 0, 15]));
+    let sent = Record::Sent { transaction: built.id(), plan: built.plan().unwrap().clone() };
+    let page = [sent, Record::Steered(Arrival::of(&coin(), "memo".into(), 14), Hash([15; 32]))];
+    assert_eq!(digest(&borsh::to_vec(&page).unwrap()), "5ad40fbe52fd3fb3");
+}
+
+#[test]
+fn a_stored_plan_of_either_version_builds_the_same_transaction_again() {
+    let steerings = [Steering::Version1, Steering::default(), Steering::Counters(vec![3, 0, 15])];
+    let ids = steerings.map(|steering| {
+        let built = built_with(steering);
+        let stored = borsh::from_slice(&borsh::to_vec(&built.transfer).unwrap()).unwrap();
+        assert_eq!(Built::new(stored, &[], &keys()).unwrap().id(), built.id());
+        built.id()
+    });
+    assert_eq!(std::collections::BTreeSet::from(ids).len(), 3);
 }
 
 #[test]

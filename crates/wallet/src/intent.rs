@@ -2,12 +2,14 @@
 //!
 //! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::{
-    Amount, Assembled, Coin, Input, MAX_INPUTS, NOTE_BYTES, NetworkId, Note, OneTimeKey, Origin,
-    Paid, Proof, PublicKeys, Trail, Transaction, TxId,
+    Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note,
+    OneTimeKey, Origin, Paid, Proof, PublicKeys, Steering, Trail, Transaction, TxId,
 };
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 
@@ -15,17 +17,18 @@ use crate::WalletError;
 use crate::keyring::Keyring;
 use crate::payment::{Destination, Order};
 
-/// An origin always fits in a note. The rest is the input, listed twice, a tweak and a generation.
-const MAX_COIN_BYTES: usize = NOTE_BYTES + 256;
-/// What a slot has left for orders, beside the largest coins and all the change.
+/// An origin fits in a note, but for its trail. The rest is the input, listed twice, a tweak and a
+/// generation.
+const MAX_COIN_BYTES: usize = NOTE_BYTES + 448;
+/// What a slot has left for orders, beside the largest coins, a counter for each output and all the change.
 pub(crate) const MAX_ORDERS_BYTES: usize =
-    MAX_SLOT_VALUE_BYTES - MAX_INPUTS * MAX_COIN_BYTES - 1024;
+    MAX_SLOT_VALUE_BYTES - MAX_INPUTS * MAX_COIN_BYTES - MAX_OUTPUTS - 1024;
 
 /// An inbox's key takes a curve multiplication. From this many, they are worth other threads.
 const PARALLEL_FROM_LINES: usize = 64;
 
 /// The arguments from which any copy of the wallet builds the same transaction and notes.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Plan {
     /// Fresh for each attempt, so it also names the intent.
     pub entropy: Hash,
@@ -33,6 +36,43 @@ pub(crate) struct Plan {
     pub inputs: Vec<Input>,
     pub orders: Vec<Order>,
     pub change: Vec<Amount>,
+    pub steering: Steering,
+}
+
+impl Plan {
+    /// The lines of each order, and then the change.
+    pub fn payees(&self, network: NetworkId) -> Vec<thistle_money::Payee> {
+        let lines = self.orders.iter().flat_map(|order| &order.lines);
+        let change = self.change.iter().copied().map(thistle_money::Payee::Own);
+        lines.map(|line| line.payee(network)).chain(change).collect()
+    }
+}
+
+/// A plan of version 1 has no counters. In its place of the inputs, of which there is always one, a
+/// later plan has an empty list and its counters. So whatever holds a plan keeps its own encoding.
+impl BorshSerialize for Plan {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.entropy, self.unix_ms).serialize(writer)?;
+        if let Steering::Counters(counters) = &self.steering {
+            (Vec::<Input>::new(), counters).serialize(writer)?;
+        }
+        (&self.inputs, &self.orders, &self.change).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Plan {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (entropy, unix_ms, mut inputs): (_, _, Vec<Input>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut steering = Steering::Version1;
+        if inputs.is_empty() {
+            let counters;
+            (counters, inputs) = BorshDeserialize::deserialize_reader(reader)?;
+            steering = Steering::Counters(counters);
+        }
+        let (orders, change) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Plan { entropy, unix_ms, inputs, orders, change, steering })
+    }
 }
 
 /// A plan, and the slots that must all be decided for it before it is signed.
@@ -103,14 +143,11 @@ impl Built {
                 return Some(Built { transfer, assembled, change, paid: Vec::new() });
             }
         };
-        let lines = plan.orders.iter().flat_map(|order| &order.lines);
-        let payees: Vec<_> = lines
-            .map(|line| line.payee(keys.network))
-            .chain(plan.change.iter().copied().map(thistle_money::Payee::Own))
-            .collect();
+        let payees = plan.payees(keys.network);
         let bare: Vec<_> = plan.inputs.iter().copied().map(bare_coin).collect();
         let coins = if coins.is_empty() { &bare } else { coins };
-        let payment = keys.view.pay(keys.network, coins, &payees, &plan.entropy);
+        let payment =
+            keys.view.pay_steered(keys.network, coins, &payees, &plan.entropy, &plan.steering);
         let thistle_money::Payment { assembled, mut paid } = payment.ok()?;
         let own = paid.split_off(payees.len() - plan.change.len());
         let change = own.into_iter().map(|paid| match paid {

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::str::FromStr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
@@ -14,16 +13,19 @@ use thistle_money::{
 use crate::history::{Cause, Direction};
 use crate::{Wallet, WalletError};
 
-const TEXT_PREFIX: &str = "thistleproof1:";
+/// Then comes the version of the payment's note, and a colon.
+const TEXT_PREFIX: &str = "thistleproof";
 
 /// Shows that one output paid one address. It reveals nothing else of either wallet, and it does not
 /// say who paid: anyone who is given it can show it again.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentProof {
     /// Who was paid.
     pub to: WalletAddress,
     /// The output, with its amount and its key.
     pub output: Input,
+    /// The payer's memo. `None` for a payment with a note of version 1, whose memo cannot be proved.
+    pub memo: Option<String>,
     secret: Hash,
 }
 
@@ -34,7 +36,9 @@ pub enum ProofError {
     #[error("this is not a whole payment proof: one begins with `{TEXT_PREFIX}`; copy it again")]
     Text,
     /// The output's key does not come from the address.
-    #[error("the proof is false: its output does not belong to that address on this network")]
+    #[error(
+        "the proof is false: its output does not belong to that address and memo on this network"
+    )]
     False,
     /// No saved transaction has the output.
     #[error("the payment is not saved on this network, so the recipient does not have the money")]
@@ -78,7 +82,9 @@ impl Wallet {
         Ok(posting.and_then(|posting| match posting.cause {
             Cause::Sent { to: Some((keys, secret)), .. } => {
                 let to = keys.address(self.0.keys.network);
-                Some((PaymentProof { to, output: posting.output, secret }, posting.memo))
+                let bound = Delivery::proven(&keys, &secret, &posting.output, Some(&posting.memo));
+                let memo = bound.map(|_| posting.memo.clone());
+                Some((PaymentProof { to, output: posting.output, memo, secret }, posting.memo))
             }
             _ => None,
         }))
@@ -108,10 +114,9 @@ impl PaymentProof {
     /// Derives the output's key again, and reads the transaction that pays it.
     async fn find(&self, client: &Client) -> Result<(Delivery, Assembled), ProofError> {
         let network = client.network().id();
-        let Input { key, source, index, amount } = self.output;
+        let Input { source, index, .. } = self.output;
         let to = self.to.keys_on(network).map_err(|_| ProofError::False)?;
-        let delivery = Delivery::new(&to, &self.secret, source, index, amount).ok();
-        let delivery = delivery.filter(|delivery| delivery.input().key == key);
+        let delivery = Delivery::proven(&to, &self.secret, &self.output, self.memo.as_deref());
         let (Some(delivery), Source::Lead(lead)) = (delivery, source) else {
             return Err(ProofError::False);
         };
@@ -140,8 +145,12 @@ async fn read(client: &Client, key: OneTimeKey) -> Result<(Option<Compact>, bool
 
 impl fmt::Display for PaymentProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = borsh::to_vec(self).map_err(|_| fmt::Error)?;
-        write!(formatter, "{TEXT_PREFIX}{}", hex::encode(bytes))
+        let shown = (self.to, self.output, self.secret);
+        let (version, bytes) = match &self.memo {
+            None => (1, borsh::to_vec(&shown)),
+            Some(memo) => (2, borsh::to_vec(&(shown, memo))),
+        };
+        write!(formatter, "{TEXT_PREFIX}{version}:{}", hex::encode(bytes.map_err(|_| fmt::Error)?))
     }
 }
 
@@ -149,7 +158,15 @@ impl FromStr for PaymentProof {
     type Err = ProofError;
 
     fn from_str(text: &str) -> Result<Self, ProofError> {
-        let bytes = text.strip_prefix(TEXT_PREFIX).and_then(|digits| hex::decode(digits).ok());
-        bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).ok_or(ProofError::Text)
+        let parts = text.strip_prefix(TEXT_PREFIX).and_then(|rest| rest.split_once(':'));
+        let (version, digits) = parts.ok_or(ProofError::Text)?;
+        let bytes = hex::decode(digits).map_err(|_| ProofError::Text)?;
+        let decoded = match version {
+            "1" => borsh::from_slice(&bytes).map(|shown| (shown, None)),
+            "2" => borsh::from_slice(&bytes).map(|(shown, memo)| (shown, Some(memo))),
+            _ => return Err(ProofError::Text),
+        };
+        let ((to, output, secret), memo) = decoded.map_err(|_| ProofError::Text)?;
+        Ok(Self { to, output, memo, secret })
     }
 }

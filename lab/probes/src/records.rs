@@ -49,8 +49,8 @@ pub static SAMPLES: LazyLock<Samples> = LazyLock::new(|| {
         .shared(&ephemeral)
         .expect("the note opened");
     let note_key = hash("thistle/note-key", &(shared, ephemeral));
-    let mut contents =
-        sealed::open(&note_key, &note.0[NOTE_HEADER_BYTES..]).expect("the format is as documented");
+    let mut contents = sealed::open(&note_key, &note.trimmed()[NOTE_HEADER_BYTES..])
+        .expect("the format is as documented");
     while contents.pop_if(|byte| *byte == 0).is_some() {}
     examples.extend([contents, encode(burn.expect("a key was burnt"))]);
     examples.extend(
@@ -94,7 +94,7 @@ fn opens_as_note(contents: &[u8]) -> bool {
     let settle = SAMPLES
         .keys
         .view()
-        .settle(SAMPLES.network.id(), &received.coin)
+        .settle(SAMPLES.network.id(), &received.coin, received.version)
         .expect("what opens can be settled");
     let spend = SAMPLES.keys.sign(&settle.assembled, &received.coin).expect("the key is ours");
     spend.verify(SAMPLES.network.genesis()).expect("the settle is valid");

@@ -109,11 +109,12 @@ fn no_one_time_key_repeats_and_no_note_points_to_a_spend_or_to_another_note() {
     assert_eq!(keys.iter().collect::<BTreeSet<_>>().len(), keys.len());
 
     let notes = scene.messages.iter().filter_map(|envelope| match &envelope.message {
-        Message::Request { body: Request::Post { note, .. }, .. } => Some(note.0.to_vec()),
+        Message::Request { body: Request::Post { note, .. }, .. } => Some(note.trimmed().to_vec()),
         _ => None,
     });
     let notes = Vec::from_iter(notes.collect::<BTreeSet<_>>());
     assert_eq!(notes.len(), scene.addresses.len());
+    assert!(notes.iter().all(|note| note.len() == thistle_money::SHORT_NOTE_BYTES));
     let ids = transactions
         .values()
         .map(|transaction| transaction.id(scene.world.network().id()).unwrap().0.0);

@@ -45,7 +45,10 @@ impl Owner {
     }
 
     pub fn settle(&self, network: NetworkId, coin: &Coin) -> Result<Spend> {
-        Ok(self.0.sign(&self.view().settle(network, coin)?.assembled, coin)?)
+        Ok(self.0.sign(
+            &self.view().settle(network, coin, thistle_money::NoteVersion::Two)?.assembled,
+            coin,
+        )?)
     }
 
     /// Pays `coins` to one large coin, which comes first, and `crumbs` small ones.

@@ -3,12 +3,14 @@
 mod notes;
 mod properties;
 mod refusals;
+mod steering;
 mod text;
 mod vectors;
 
 use thistle_crypto::{Hash, hash};
 use thistle_money::{
-    Amount, Coin, Delivery, Genesis, GenesisTree, NetworkId, Note, Paid, Payee, Payment, WalletKeys,
+    Amount, Coin, Delivery, Genesis, GenesisTree, NetworkId, Note, Paid, Payee, Payment, Steering,
+    WalletKeys,
 };
 
 /// A network in which Alice holds every genesis coin.
@@ -61,9 +63,16 @@ impl World {
 
     /// Alice pays `amount` to Bob out of all her coins, with change.
     fn pay_bob(&self, amount: u64, seed: u64) -> Payment {
+        self.pay_bob_steered(amount, seed, &Steering::default())
+    }
+
+    fn pay_bob_steered(&self, amount: u64, seed: u64, steering: &Steering) -> Payment {
         let payees =
             [self.to_bob(amount, "thanks"), Payee::Own(Amount(self.genesis.supply.0 - amount))];
-        self.alice.view().pay(self.network, &self.coins, &payees, &entropy(seed)).unwrap()
+        self.alice
+            .view()
+            .pay_steered(self.network, &self.coins, &payees, &entropy(seed), steering)
+            .unwrap()
     }
 }
 

@@ -96,8 +96,9 @@ fn no_set_of_notes_gives_one_key_two_settles() {
     let variants = [1, 2]
         .map(|number| handmade(&world, 0, &delivery, vec![paid, rest(number, 30)], 0).unwrap());
     assert_ne!(variants[0].parents, variants[1].parents);
-    let [first, second] =
-        variants.map(|received| world.bob.view().settle(world.network, &received.coin).unwrap());
+    let [first, second] = variants.map(|received| {
+        world.bob.view().settle(world.network, &received.coin, received.version).unwrap()
+    });
     assert_eq!(first.assembled.id(), second.assembled.id());
 
     let unpaid = Err(NoteError::Unpaid(SpendError::FalseProof));
@@ -125,7 +126,11 @@ fn a_watch_only_copy_finds_every_coin() {
     assert_eq!(alice.own_coins(&payment.assembled), [change(&payment.paid[1]).clone()]);
     assert_eq!(bob.own_coins(&payment.assembled), []);
     let settle = bob
-        .settle(world.network, &bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin)
+        .settle(
+            world.network,
+            &bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin,
+            NoteVersion::Two,
+        )
         .unwrap();
     assert_eq!(world.bob.secret(&settle.coin).public(), settle.coin.input.key.0);
 }
@@ -144,7 +149,7 @@ fn each_numbered_address_has_its_own_keys_and_inbox_and_can_be_spent_from() {
         let payment =
             world.alice.view().pay(world.network, &world.coins, &payees, &entropy(2)).unwrap();
         let coin = receiver.open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().settle(world.network, &coin).unwrap();
+        let settle = world.bob.view().settle(world.network, &coin, NoteVersion::Two).unwrap();
         world.bob.sign(&settle.assembled, &coin).unwrap().verify(&world.genesis).unwrap();
     }
     assert_eq!(seen.len(), 12);
@@ -157,9 +162,16 @@ fn a_payments_secret_shows_a_third_party_who_was_paid() {
         panic!("no note")
     };
     let derive = |keys: &WalletKeys| {
-        Delivery::new(&keys.view().public(), &secret, input.source, input.index, input.amount)
-            .unwrap()
-            .input()
+        Delivery::with_memo(
+            &keys.view().public(),
+            &secret,
+            input.source,
+            input.index,
+            input.amount,
+            "thanks",
+        )
+        .unwrap()
+        .input()
     };
     assert_eq!(derive(&world.bob), input);
     assert_ne!(derive(&world.alice), input);
@@ -202,7 +214,7 @@ fn shortcuts_bring_every_link_of_a_long_chain_within_a_few_dozen_reads_of_its_ti
         let payer = if seed == 0 { &world.alice } else { &world.bob };
         chain.push(payer.sign(&payment.assembled, &coin).unwrap());
         let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().settle(world.network, &received).unwrap();
+        let settle = world.bob.view().settle(world.network, &received, NoteVersion::Two).unwrap();
         chain.push(world.bob.sign(&settle.assembled, &received).unwrap());
         coin = settle.coin;
     }

@@ -21,7 +21,10 @@ fn scene() -> Scene {
     let coin = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
     let settle = world
         .bob
-        .sign(&world.bob.view().settle(world.network, &coin).unwrap().assembled, &coin)
+        .sign(
+            &world.bob.view().settle(world.network, &coin, NoteVersion::Two).unwrap().assembled,
+            &coin,
+        )
         .unwrap();
     Scene { world, lead, other, settle }
 }

@@ -14,11 +14,11 @@ fn encoded(value: &impl BorshSerialize) -> String {
 fn formats_and_derivations_have_not_changed() {
     let world = World::new(&[60, 30, 10]);
     let (bob, network) = (world.bob.view(), world.network);
-    let payment = world.pay_bob(70, 2);
+    let payment = world.pay_bob_steered(70, 2, &Steering::Version1);
     let [lead, other] = [0, 2]
         .map(|position| world.alice.sign(&payment.assembled, &world.coins[position]).unwrap());
     let coin = bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-    let settle = bob.settle(network, &coin).unwrap();
+    let settle = bob.settle(network, &coin, NoteVersion::One).unwrap();
     let ticket =
         Transaction { inputs: vec![world.coins[0].input], effect: Effect::Ticket(entropy(3)) }
             .assemble(network)
@@ -59,4 +59,27 @@ fn formats_and_derivations_have_not_changed() {
     .map(|(name, value)| format!("{name} {value}\n"))
     .concat();
     assert!(actual == include_str!("../vectors.txt"), "tests/vectors.txt differs from:\n{actual}");
+}
+
+#[test]
+fn notes_of_version_2_have_not_changed() {
+    let world = World::new(&[60, 30, 10]);
+    let payment = world.pay_bob_steered(70, 2, &Steering::Counters(vec![3, 15]));
+    let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap();
+    let settle = world.bob.view().settle(world.network, &received.coin, received.version).unwrap();
+    let actual = [
+        ("unsteered_payment_id", world.pay_bob(70, 2).assembled.id().to_string()),
+        ("payment_id", payment.assembled.id().to_string()),
+        ("note", note(&payment.paid[0]).to_string()),
+        ("coin", encoded(&received.coin)),
+        ("change", encoded(crate::change(&payment.paid[1]))),
+        ("settle_id", settle.assembled.id().to_string()),
+        ("settled_coin", encoded(&settle.coin)),
+    ]
+    .map(|(name, value)| format!("{name} {value}\n"))
+    .concat();
+    assert!(
+        actual == include_str!("../vectors-2.txt"),
+        "tests/vectors-2.txt differs from:\n{actual}"
+    );
 }

@@ -166,7 +166,10 @@ impl Books {
         self.save_receipt(order, || receipt.clone());
         for (line, &output) in order.lines.iter().zip(&receipt.outputs) {
             let to = match line.to {
-                Destination::Wallet(keys) => Some((keys, Delivery::secret(entropy, output.index))),
+                Destination::Wallet(keys) => {
+                    Delivery::find_secret(&keys, entropy, &output, &line.memo)
+                        .map(|secret| (keys, secret))
+                }
                 Destination::Key(_) => None,
             };
             let cause = Cause::Sent { transaction, to, id: order.id.clone() };

@@ -44,7 +44,7 @@ impl Loose {
     }
 }
 
-fn post(town: &mut Town, to: &Holder, notes: Vec<Note>) {
+pub fn post(town: &mut Town, to: &Holder, notes: Vec<Note>) {
     let id = town.world.add_client();
     let (client, inbox) = (town.world.client(id), to.wallet.address().inbox_key());
     town.world.block_on(id, async move {

@@ -4,6 +4,7 @@ mod attachments;
 mod copies;
 mod handovers;
 mod hostile;
+mod memos;
 mod paying;
 mod restoring;
 mod stalls;

@@ -112,8 +112,9 @@ pub async fn offer(game: Arc<Game>, client: Client, side: Side, half: Half) {
 fn settle_of(game: &Game, half: &Half) -> Result<Spend> {
     let (network, keys) =
         (game.fleet.network(), WalletKeys::from_seed(&game.cast[&half.recipient].seed.0));
-    let coin = keys.view().open(&half.note, network.genesis())?.coin;
-    Ok(keys.sign(&keys.view().settle(network.id(), &coin)?.assembled, &coin)?)
+    let thistle_money::Received { coin, version, .. } =
+        keys.view().open(&half.note, network.genesis())?;
+    Ok(keys.sign(&keys.view().settle(network.id(), &coin, version)?.assembled, &coin)?)
 }
 
 /// Writes until the spend has reached an honest member, and no longer: from then on the nodes alone must

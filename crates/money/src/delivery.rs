@@ -1,0 +1,170 @@
+//! Paying a stranger: the one-time key, and the key that its settle will pay.
+
+use rayon::prelude::*;
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
+
+use crate::note::Contents;
+use crate::{
+    Amount, COUNTERS, Input, MAX_MEMO_BYTES, Note, NoteVersion, OneTimeKey, Origin, PayError,
+    PublicKeys, Source, SpendError,
+};
+
+/// A one-time key made for a recipient, before the transaction that pays it is complete.
+#[derive(Clone)]
+pub struct Delivery {
+    input: Input,
+    /// The recipient's spend key, and what turns it into the paid key.
+    spend: PublicKey,
+    tweak: Hash,
+    ephemeral: PublicKey,
+    shared: Hash,
+    /// What the key commits to. `None` in version 1.
+    memo: Option<String>,
+}
+
+impl Delivery {
+    /// Derives a version 1 key for output `index` of the transaction named by `source`. Genesis grants
+    /// have such keys. New payments use [`Delivery::with_memo`].
+    ///
+    /// `secret` must be unpredictable. Whoever is shown it can repeat this call, and so sees that the
+    /// output paid `to`, but cannot spend it.
+    pub fn new(
+        to: &PublicKeys,
+        secret: &Hash,
+        source: Source,
+        index: u32,
+        amount: Amount,
+    ) -> Result<Self, PayError> {
+        Self::derive(to, secret, source, index, amount, None)
+    }
+
+    /// Like [`Delivery::new`], but of version 2: the key commits to `memo`, and fixes its settle's key.
+    pub fn with_memo(
+        to: &PublicKeys,
+        secret: &Hash,
+        source: Source,
+        index: u32,
+        amount: Amount,
+        memo: &str,
+    ) -> Result<Self, PayError> {
+        Self::derive(to, secret, source, index, amount, Some(memo))
+    }
+
+    /// The delivery behind `output`, if `secret` shows that it paid `to`. A key of version 2 is shown
+    /// only with its `memo`, and one of version 1 only without.
+    pub fn proven(
+        to: &PublicKeys,
+        secret: &Hash,
+        output: &Input,
+        memo: Option<&str>,
+    ) -> Option<Self> {
+        let delivery = Self::derive(to, secret, output.source, output.index, output.amount, memo);
+        delivery.ok().filter(|delivery| delivery.input == *output)
+    }
+
+    /// The secret with which a transaction of this `entropy` paid `output` to `to`, whatever its version
+    /// and its steering were.
+    pub fn find_secret(
+        to: &PublicKeys,
+        entropy: &Hash,
+        output: &Input,
+        memo: &str,
+    ) -> Option<Hash> {
+        let steered =
+            (0..COUNTERS).map(|it| (Self::steered_secret(entropy, output.index, it), Some(memo)));
+        let mut candidates = steered.chain([(Self::secret(entropy, output.index), None)]);
+        let found =
+            candidates.find(|(secret, memo)| Self::proven(to, secret, output, *memo).is_some());
+        found.map(|(secret, _)| secret)
+    }
+
+    pub(crate) fn derive(
+        to: &PublicKeys,
+        secret: &Hash,
+        source: Source,
+        index: u32,
+        amount: Amount,
+        memo: Option<&str>,
+    ) -> Result<Self, PayError> {
+        let ephemeral = SecretKey::from_seed(&secret.0);
+        let shared = ephemeral.shared(&to.scan).ok_or(PayError::UnusableKeys)?;
+        let tweak = payment_tweak(&shared, source, index, amount, memo);
+        let key = to.spend.tweaked(&tweak).ok_or(PayError::UnusableKeys)?;
+        Ok(Delivery {
+            input: Input { key: OneTimeKey(key), source, index, amount },
+            spend: to.spend,
+            tweak,
+            ephemeral: ephemeral.public(),
+            shared,
+            memo: memo.map(str::to_owned),
+        })
+    }
+
+    /// A genesis output for each grant, in order, derived on all cores. `entropy` must be unpredictable.
+    pub fn to_all(
+        grants: &[(PublicKeys, Amount)],
+        entropy: &Hash,
+    ) -> Result<Vec<Delivery>, PayError> {
+        let deliver = |(index, (to, amount)): (usize, &(PublicKeys, Amount))| {
+            let index = u32::try_from(index).map_err(|_| SpendError::OutputCount)?;
+            Delivery::new(to, &Self::secret(entropy, index), Source::Genesis, index, *amount)
+        };
+        grants.par_iter().enumerate().map(deliver).collect()
+    }
+
+    /// Each output has its own secret, or the notes of one transaction could be linked.
+    pub(crate) fn secret(entropy: &Hash, index: u32) -> Hash {
+        hash("thistle/ephemeral", &(entropy, index))
+    }
+
+    /// The counter reaches the paid key through the secret, so a note needs no room for it.
+    pub(crate) fn steered_secret(entropy: &Hash, index: u32, counter: u8) -> Hash {
+        hash("thistle/ephemeral/2", &(entropy, index, counter))
+    }
+
+    /// The coin that the recipient will hold. [`Input::output`] is what the transaction must pay.
+    pub fn input(&self) -> Input {
+        self.input
+    }
+
+    /// The key that the recipient's settle will pay. In version 1 only the recipient can tell.
+    pub fn settled_key(&self) -> Option<OneTimeKey> {
+        self.memo.as_ref()?;
+        self.spend.tweaked(&settle_tweak(&self.tweak)).map(OneTimeKey)
+    }
+
+    /// The note, once the paying transaction is complete and `origin` is known.
+    pub fn note(&self, origin: Origin, memo: &str) -> Result<Note, PayError> {
+        if memo.len() > MAX_MEMO_BYTES {
+            return Err(PayError::MemoTooLong);
+        }
+        let version = match &self.memo {
+            None => NoteVersion::One,
+            Some(bound) if bound == memo => NoteVersion::Two,
+            Some(_) => return Err(PayError::OtherMemo),
+        };
+        let Input { index, amount, .. } = self.input;
+        let contents = Contents { index, amount, origin, memo: memo.to_owned() };
+        Ok(Note::seal(version, &self.shared, &self.ephemeral, contents)?)
+    }
+}
+
+/// Binding the key to all that an [`Input`] says of it, and to the version that says how it is settled,
+/// leaves one possible settle for each key. No set of notes can make a wallet sign twice.
+pub(crate) fn payment_tweak(
+    shared: &Hash,
+    source: Source,
+    index: u32,
+    amount: Amount,
+    memo: Option<&str>,
+) -> Hash {
+    match memo {
+        None => hash("thistle/payment-key", &(shared, source, index, amount)),
+        Some(memo) => hash("thistle/payment-key/2", &(shared, source, index, amount, memo)),
+    }
+}
+
+/// Turns the paid address's spend key into the key that a version 2 settle pays.
+pub(crate) fn settle_tweak(payment_tweak: &Hash) -> Hash {
+    hash("thistle/settle-key/2", payment_tweak)
+}
