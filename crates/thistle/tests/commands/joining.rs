@@ -54,7 +54,7 @@ fn a_folder_with_a_network_file_or_a_store_is_refused_before_the_price_is_paid()
     let before = folder.synced_balance("launch/treasury");
     fs::create_dir(folder.path("copied")).unwrap();
     folder.write("copied/network.toml", &folder.read(NETWORK));
-    fs::create_dir_all(folder.path("keyless/store")).unwrap();
+    drop(thistle_store::DiskStore::open(folder.path("keyless/store")).unwrap());
     for name in ["copied", "keyless", "launch/treasury"] {
         let address = free_address();
         let join = format!("node join --dir {name} --wallet launch/treasury --listen {address}");

@@ -13,3 +13,4 @@ mod operator;
 mod refusals;
 mod support;
 mod treasurer;
+mod upgrade;

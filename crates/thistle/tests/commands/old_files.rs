@@ -21,7 +21,7 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/first-release"
 const ITEMS: Table = Table(1);
 
 /// Sockets and links are left out, as they are not data.
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     let kind = fs::symlink_metadata(from).unwrap().file_type();
     if kind.is_dir() {
         fs::create_dir_all(to).unwrap();

@@ -1,0 +1,72 @@
+//! A whole network that a released program left goes on under this one.
+//!
+//! `tests/released/record` made each folder. Never record one again to make this pass.
+
+use std::fs::File;
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::old_files::copy;
+use crate::support::{Folder, TOKEN};
+
+const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
+
+fn memos(folder: &Folder, wallet: &str) -> Vec<String> {
+    let history = folder.json(&format!("wallet --dir {wallet} history"));
+    let memo = |entry: &Value| entry["memo"].as_str().unwrap().to_owned();
+    let mut memos: Vec<_> = history.as_array().unwrap().iter().map(memo).collect();
+    memos.sort();
+    memos
+}
+
+fn goes_on(release: &str) {
+    // The nodes' addresses are in their files, so two runs of this test must take turns.
+    let turn = File::create(std::env::temp_dir().join(format!("thistle-{release}.lock"))).unwrap();
+    turn.lock().unwrap();
+    let folder = Folder::new();
+    copy(&Path::new(RELEASED).join(release), &folder.path(""));
+    let start = |n| folder.start(&format!("node run --dir n{n}"), &format!("n{n}.log"));
+    let _nodes: Vec<_> = (1..=7).map(start).collect();
+    (1..=7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));
+    let made = |name: &str| folder.read(&format!("{name}.json")).parse::<Value>().unwrap();
+    let [alice, bob] = ["alice", "bob"].map(|name| made(name)["address"].take());
+    let [alice, bob] = [alice, bob].map(|address| address.as_str().unwrap().to_owned());
+    let check_proof = format!(
+        "wallet check-proof {} --network launch/network.toml",
+        folder.read("proof.txt").trim()
+    );
+    let rent = format!("send {bob} 30 --memo March --id rent");
+
+    // The words alone lead to the archive, the id, the fresh address and its uncollected note.
+    folder.write("words", made("alice")["seed_words"].as_str().unwrap());
+    let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
+    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    for wallet in ["again", "alice"] {
+        assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
+        assert_eq!(folder.json(&format!("wallet --dir {wallet} {rent}"))["repeated"], true);
+        assert_eq!(folder.synced_balance(wallet), 77 * TOKEN);
+        assert_eq!(memos(&folder, wallet), ["March", "tip", "wages"]);
+    }
+    folder.refuses(&check_proof, "not final");
+    assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
+    assert_eq!(folder.json(&check_proof)["final"], true);
+
+    // Old coins pay old addresses, and an address that was given out is not given again.
+    let fresh = folder.read("fresh.txt");
+    assert_ne!(folder.run("wallet --dir alice address --fresh"), fresh);
+    folder.run(&format!("wallet --dir bob send {} 29", fresh.trim()));
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 4"));
+    assert_eq!(folder.synced_balance("again"), 110 * TOKEN);
+    assert_eq!(folder.json("audit --network launch/network.toml")["unspent"], 1_000_000 * TOKEN);
+}
+
+#[test]
+fn a_network_of_0_1_0_goes_on() {
+    goes_on("0.1.0");
+}
+
+#[test]
+fn a_network_of_0_2_0_goes_on() {
+    goes_on("0.2.0");
+}
