@@ -66,6 +66,8 @@ enum Command {
     History(report::HistoryArgs),
     /// Pay an address or a payment request
     Send(send::Args),
+    /// Stop a payment that has not finished, on every copy of the wallet
+    Cancel(send::CancelArgs),
     /// Pay every row of a CSV file, exactly once
     Payout(payout::Args),
     /// Run the HTTP API and its page
@@ -109,6 +111,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Balance => report::balance(&Session::open_in(directory?)?, format),
         Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
         Command::Send(args) => send::run(directory?, args, format),
+        Command::Cancel(args) => send::cancel(&mut Session::open_in(directory?)?, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),

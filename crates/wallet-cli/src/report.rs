@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{Balance, Entry, Kind};
+use thistle_wallet::{Balance, Entry, Kind, OpenOrder, Payee, Recipient};
 
 use crate::Session;
 use crate::cells::{inert, plain};
@@ -21,9 +21,9 @@ pub struct HistoryArgs {
     /// Print CSV, with amounts in tokens
     #[arg(long, conflicts_with = "json")]
     csv: bool,
-    /// List only the entries after this number
-    #[arg(long, default_value_t = 0, value_name = "NUMBER")]
-    after: u64,
+    /// List only the entries after this number, and no payments that are under way
+    #[arg(long, value_name = "NUMBER")]
+    after: Option<u64>,
 }
 
 pub fn balance_json(balance: Balance) -> Value {
@@ -43,7 +43,8 @@ pub fn balance(session: &Session, format: Format) -> Result<()> {
 
 #[derive(Serialize)]
 struct Row {
-    sequence: u64,
+    /// An order that is under way has no number, and no key.
+    sequence: Option<u64>,
     time: String,
     kind: &'static str,
     amount: Amount,
@@ -51,10 +52,15 @@ struct Row {
     address: Option<WalletAddress>,
     memo: String,
     id: Option<String>,
-    key: OneTimeKey,
+    key: Option<OneTimeKey>,
     transaction: Option<TxId>,
     /// The `--id` of the payout that this was a row of.
     payout: Option<String>,
+}
+
+fn time_of(unix_ms: u64) -> String {
+    let seconds = i64::try_from(unix_ms / 1000).unwrap_or(i64::MAX);
+    Timestamp::from_second(seconds).unwrap_or(Timestamp::MAX).to_string()
 }
 
 impl Row {
@@ -66,23 +72,44 @@ impl Row {
             Kind::Sent { transaction, to, id } => ("sent", to, id, Some(transaction)),
             Kind::Lost => ("lost", None, None, None),
         };
-        let seconds = i64::try_from(entry.unix_ms / 1000).unwrap_or(i64::MAX);
-        let time = Timestamp::from_second(seconds).unwrap_or(Timestamp::MAX).to_string();
-        let Entry { sequence, amount, key, memo, .. } = entry;
+        let Entry { sequence, unix_ms, amount, key, memo, .. } = entry;
+        let (sequence, time, key) = (Some(sequence), time_of(unix_ms), Some(key));
         Ok(Row { sequence, time, kind, amount, address, memo, id, key, transaction, payout: None })
+    }
+
+    fn waiting(order: &OpenOrder, recipient: &Recipient) -> Row {
+        Row {
+            sequence: None,
+            time: time_of(order.unix_ms),
+            kind: "waiting",
+            amount: recipient.amount,
+            address: match recipient.payee {
+                Payee::Address(address) => Some(address),
+                Payee::Key(_) => None,
+            },
+            memo: recipient.memo.clone(),
+            id: Some(order.id.clone()),
+            key: None,
+            transaction: None,
+            payout: None,
+        }
+    }
+
+    fn number(&self) -> String {
+        self.sequence.map(|sequence| sequence.to_string()).unwrap_or_default()
     }
 
     fn cells(&self) -> [String; 10] {
         let shown = |value: Option<String>| value.unwrap_or_default();
         [
-            self.sequence.to_string(),
+            self.number(),
             self.time.clone(),
             self.kind.to_owned(),
             self.amount.to_string(),
             shown(self.address.map(|address| address.to_string())),
             inert(&self.memo),
             shown(self.id.as_deref().map(inert)),
-            self.key.to_string(),
+            shown(self.key.map(|key| key.to_string())),
             shown(self.transaction.map(|id| id.to_string())),
             shown(self.payout.as_deref().map(inert)),
         ]
@@ -90,8 +117,8 @@ impl Row {
 
     fn line(&self) -> String {
         let mut line =
-            format!("{:>4}  {}  {:<8} {:>14}", self.sequence, self.time, self.kind, self.amount);
-        if let (Some(address), Some(_)) = (self.address, self.transaction) {
+            format!("{:>4}  {}  {:<8} {:>14}", self.number(), self.time, self.kind, self.amount);
+        if let Some(address) = self.address.filter(|_| self.kind != "received") {
             line += &format!("  to {address}");
         }
         // Quoted and escaped, so that a memo cannot pass for another line or move the cursor.
@@ -103,25 +130,33 @@ impl Row {
         } else if let Some(id) = &self.id {
             line += &format!("  id {id:?}");
         }
+        if self.sequence.is_none() {
+            line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
+        }
         line
     }
 }
 
 fn each_row(
     session: &Session,
-    mut after: u64,
+    after: Option<u64>,
     mut visit: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
     let payouts = crate::payout::names(&session.wallet)?;
+    let mut visit = |row: Row| {
+        visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })
+    };
+    let orders = if after.is_none() { session.wallet.orders()? } else { Vec::new() };
+    let mut after = after.unwrap_or(0);
     loop {
         let entries = session.wallet.history(after, ENTRIES_PER_READ)?;
-        let Some(last) = entries.last() else { return Ok(()) };
+        let Some(last) = entries.last() else { break };
         after = last.sequence;
-        for entry in entries {
-            let row = Row::new(entry, session)?;
-            visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })?;
-        }
+        entries.into_iter().try_for_each(|entry| visit(Row::new(entry, session)?))?;
     }
+    orders.iter().try_for_each(|order| {
+        order.recipients.iter().try_for_each(|recipient| visit(Row::waiting(order, recipient)))
+    })
 }
 
 pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<()> {
@@ -156,10 +191,15 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
             Ok(write!(out, "{before}{}", serde_json::to_string(&row)?)?)
         })?;
         writeln!(out, "]")?;
-    } else if session.wallet.last_sequence() <= args.after {
-        writeln!(out, "No payments. `sync` collects any that are waiting.")?;
     } else {
-        each_row(session, args.after, |row| Ok(writeln!(out, "{}", row.line())?))?;
+        let mut is_empty = true;
+        each_row(session, args.after, |row| {
+            is_empty = false;
+            Ok(writeln!(out, "{}", row.line())?)
+        })?;
+        if is_empty {
+            writeln!(out, "No payments. `sync` collects any that are waiting.")?;
+        }
     }
     Ok(out.flush()?)
 }

@@ -1,12 +1,11 @@
-//! `send`.
-
-use std::time::Duration;
+//! `send` and `cancel`.
 
 use anyhow::{Context, Result, bail, ensure};
+use jiff::Timestamp;
 use serde_json::json;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, Payment, PaymentUri, Receipt, Recipient};
+use thistle_wallet::{OrderState, Payee, Payment, PaymentUri, Receipt, Recipient, SendError};
 
 use crate::Session;
 use crate::directory::Directory;
@@ -29,9 +28,28 @@ pub struct Args {
     patience: Patience,
 }
 
+#[derive(clap::Args)]
+pub struct CancelArgs {
+    /// The payment's id, as `history` shows it
+    id: String,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+/// Where a payment's id comes from. Every payment has one, so that any command can be repeated.
+enum Naming {
+    Given(String),
+    /// From a request that is meant to be paid once.
+    Request(String),
+    /// The wallet keeps it for a repeat of this command, until the user has been told the outcome.
+    Minted,
+}
+
 /// The request with the arguments merged in. No amount means the whole balance.
-fn request(args: &Args, network: NetworkId) -> Result<PaymentUri> {
+fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
     let mut request = PaymentUri::parse(&args.address, network)?;
+    let naming = args.id.clone().map(Naming::Given);
+    let naming = naming.or(request.payment_id().map(Naming::Request)).unwrap_or(Naming::Minted);
     let amount = match args.amount.as_deref() {
         Some("all") => None,
         Some(text) => Some(text.parse::<Amount>()?),
@@ -44,58 +62,142 @@ fn request(args: &Args, network: NetworkId) -> Result<PaymentUri> {
         ensure!(request.memo.is_empty(), "the request has a memo of its own; leave out --memo");
         request.memo.clone_from(memo);
     }
-    Ok(PaymentUri { amount, ..request })
+    Ok((PaymentUri { amount, ..request }, naming))
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
-    let request = request(&args, directory.network()?.id()).context("nothing was paid")?;
+    let (request, naming) =
+        request(&args, directory.network()?.id()).context("this command paid nothing")?;
     let mut session = Session::open_in(directory)?;
-    if request.amount.is_none() {
-        session.sync(args.patience.for_sync()).context("nothing was paid")?;
-    }
+    let (wallet, patience) = (session.wallet.clone(), &args.patience);
     let amount = match request.amount {
         Some(amount) => amount,
-        None => whole_balance(&session, args.id.as_deref())?,
+        None => whole_balance(&mut session, args.id.as_deref(), patience)?,
     };
-    let recipient =
-        Recipient { payee: Payee::Address(request.address), amount, memo: request.memo };
-    let payment = Payment { id: args.id, recipients: vec![recipient] };
+    let (payee, memo) = (Payee::Address(request.address), request.memo.clone());
+    let mut payment = Payment { id: None, recipients: vec![Recipient { payee, amount, memo }] };
+    let id = match &naming {
+        Naming::Given(id) | Naming::Request(id) => id.clone(),
+        Naming::Minted => wallet.mint_id(&payment)?,
+    };
+    payment.id = Some(id.clone());
+    let was_under_way = matches!(wallet.order(&id)?, OrderState::UnderWay(_));
+    if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
+        let is_paid = is_paid(&mut session, &id, patience)?;
+        ensure!(is_paid, "the request has expired. Nothing was paid; ask for a new one");
+    }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
-    let receipt = send(&mut session, &payment, args.patience.for_payment())?;
-    let (transaction, key) = (receipt.transaction, receipt.outputs[0].key);
-    let verb = if receipt.repeated { "This id has already paid" } else { "Paid" };
-    let printed = format.print(
-        &json!({
-            "address": request.address, "amount": amount, "repeated": receipt.repeated,
-            "transaction": transaction, "key": key,
-        }),
-        format_args!("{verb} {amount} tokens to {}\nPayment key: {key}", request.address),
-    );
-    session.archive_payments().and(printed)
+    let outcome = send(&mut session, &payment, patience)?;
+    let told = match outcome {
+        Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
+            Err(already_paid(&naming, &receipt))
+        }
+        Ok(receipt) => Ok(print(&request, &id, &receipt, was_under_way, format)?),
+        Err(refusal) if refusal.is_refusal() => Err(refusal.into()),
+        Err(unknown) => return Err(unknown.into()),
+    };
+    if let Naming::Minted = naming {
+        wallet.release_id(&payment)?;
+    }
+    told.and_then(|()| session.archive_payments())
 }
 
-/// A repeat of `send all` means the amount that it paid the first time.
-fn whole_balance(session: &Session, id: Option<&str>) -> Result<Amount> {
-    if let Some(receipt) = id.map(|id| session.wallet.receipt(id)).transpose()?.flatten() {
-        return Ok(receipt.outputs[0].amount);
+/// With no id from the user, a repeat may also be meant as a second payment. Success would hide
+/// that none was made.
+fn already_paid(naming: &Naming, receipt: &Receipt) -> anyhow::Error {
+    let (what, remedy) = match naming {
+        Naming::Minted => {
+            ("an earlier `send` of this payment was cut short, but", "run this again")
+        }
+        _ => ("this request", "give it an --id"),
+    };
+    anyhow::anyhow!(
+        "{what} has already been paid (payment key {}). Nothing more was paid; to pay it a second \
+         time, {remedy}",
+        receipt.outputs[0].key
+    )
+}
+
+fn print(
+    request: &PaymentUri,
+    id: &str,
+    receipt: &Receipt,
+    was_under_way: bool,
+    format: Format,
+) -> Result<()> {
+    let (address, amount, key) =
+        (request.address, receipt.outputs[0].amount, receipt.outputs[0].key);
+    let verb = match (was_under_way, receipt.repeated) {
+        (true, _) => "Finished the earlier payment of",
+        (false, true) => "This id has already paid",
+        (false, false) => "Paid",
+    };
+    format.print(
+        &json!({
+            "address": address, "amount": amount, "repeated": receipt.repeated, "id": id,
+            "transaction": receipt.transaction, "key": key,
+        }),
+        format_args!("{verb} {amount} tokens to {address}\nPayment key: {key}"),
+    )
+}
+
+/// A repeat of `send all` means the amount that it stood for the first time.
+fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -> Result<Amount> {
+    session.sync(patience.for_sync()).context("no new payment was begun")?;
+    match id.map(|id| session.wallet.order(id)).transpose()? {
+        Some(OrderState::Paid(receipt)) => return Ok(receipt.outputs[0].amount),
+        Some(OrderState::UnderWay(order)) => return Ok(order.recipients[0].amount),
+        _ => {}
     }
     let spendable = session.wallet.balance().spendable;
+    if let (Amount::ZERO, Some(id)) = (spendable, id) {
+        ensure!(!is_paid(session, id, patience)?, "another copy has paid this id; see `history`");
+    }
     ensure!(spendable > Amount::ZERO, "the wallet has nothing to send");
     Ok(spendable)
 }
 
-fn send(session: &mut Session, payment: &Payment, patience: Duration) -> Result<Receipt> {
-    let (wallet, client, attempt) = (session.wallet.clone(), session.client(), payment.clone());
-    match session.block_on(async move { client.timeout(patience, wallet.send(attempt)).await })? {
-        Some(result) => Ok(result?),
-        None if payment.id.is_some() => bail!(
-            "too few nodes answered in time, so the payment may or may not go through. No money is \
-             lost. Run the same command again: its --id never pays twice"
-        ),
-        None => bail!(
-            "too few nodes answered in time, so the payment may or may not go through. No money is \
-             lost. Do not send again yet: run `sync` until it succeeds, then look in `history`"
-        ),
+fn send(
+    session: &mut Session,
+    payment: &Payment,
+    patience: &Patience,
+) -> Result<Result<Receipt, SendError>> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let attempt = client.timeout(patience.for_payment(), wallet.send(payment.clone()));
+    if let Some(outcome) = session.block_on(attempt)? {
+        return Ok(outcome);
     }
+    let id = payment.id.as_deref().expect("a command's payment has an id");
+    let why = match wallet.order(id)? {
+        OrderState::UnderWay(order) => format!(" ({})", order.waiting),
+        _ => String::new(),
+    };
+    bail!(
+        "the payment did not finish in time{why}, so it may or may not go through. No money is \
+         lost. Run the same command again: that never pays twice. Any `sync` or `send` also goes \
+         on with it, unless you `cancel` its id, {id:?}"
+    )
+}
+
+/// "No" binds every copy of the wallet.
+fn is_paid(session: &mut Session, id: &str, patience: &Patience) -> Result<bool> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let asked = client.timeout(patience.for_payment(), wallet.is_paid(id.to_owned()));
+    Ok(session.block_on(asked)?.context(
+        "too few nodes answered in time, so a payment with this id may or may not go through; run \
+         the same command again",
+    )??)
+}
+
+pub fn cancel(session: &mut Session, args: &CancelArgs, format: Format) -> Result<()> {
+    let id = &args.id;
+    ensure!(
+        !is_paid(session, id, &args.patience)?,
+        "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
+    );
+    format.print(
+        &json!({ "id": id, "cancelled": true }),
+        format_args!("The id {id:?} has not paid. No copy will pay it, unless it is sent again."),
+    )
 }
