@@ -30,16 +30,18 @@ impl DecimalMark {
     /// `text` without thousands separators and with a point, if it is a number under this mark.
     fn plain(self, text: &str) -> Option<String> {
         let (mark, separator) = self.characters();
-        // Programs write the tiniest amounts as 1.5e-05. Any other exponent may hide lost digits.
         if let Some((mantissa, exponent)) = text.split_once(['e', 'E']) {
-            let zeros = match exponent.parse::<i8>() {
-                Ok(-5) => "0000",
-                Ok(-6) => "00000",
-                _ => return None,
-            };
             let (digit, decimals) = mantissa.split_once(mark).unwrap_or((mantissa, ""));
-            let is_simple = digit.len() == 1;
-            return self.plain(&format!("0{mark}{zeros}{digit}{decimals}")).filter(|_| is_simple);
+            let exponent = isize::from(exponent.parse::<i8>().ok()?);
+            // Programs write the tiniest amounts as 5e-05. Any other must show its last base unit.
+            let may_be_rounded = exponent > -5 && decimals.len() as isize - exponent < 6;
+            if digit.len() != 1 || may_be_rounded {
+                return None;
+            }
+            let digits = "0".repeat(exponent.min(0).unsigned_abs()) + digit + decimals;
+            let (whole, decimals) = digits.split_at_checked(1 + exponent.max(0).unsigned_abs())?;
+            let is_number = digits.bytes().all(|digit| digit.is_ascii_digit());
+            return is_number.then(|| self.plain(&format!("{whole}{mark}{decimals}")))?;
         }
         let (whole, decimals) = text.split_once(mark).unwrap_or((text, ""));
         let groups: Vec<&str> =
@@ -145,6 +147,9 @@ mod tests {
             (".5", 500_000),
             ("1.5e-05", 15),
             ("2E-06", 2),
+            ("5e-05", 50),
+            ("1.234500000000000000e+03", 1_234_500_000),
+            ("2.50000E-01", 250_000),
             ("1,5", 1_500_000),
             ("1.50000000", 1_500_000),
             ("1,234.5", 1_234_500_000),
@@ -176,6 +181,8 @@ mod tests {
             "0",
             "-1",
             "1e3",
+            "1.2000E+04",
+            "1.2e-3",
             "1.23E+11",
             "1.5e-06",
             "$5",

@@ -54,6 +54,8 @@ struct Layout {
     /// Records up to and including the header.
     skipped: usize,
     header: StringRecord,
+    /// The fewest cells of any row. A spreadsheet gives all rows the same number.
+    narrowest: usize,
     address: usize,
     amount: usize,
     memo: Option<usize>,
@@ -66,13 +68,14 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
     // The CSV reader counts only line feeds, and before it has passed the one of a CR LF.
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let layout = find_header(&text)?;
+    let mut layout = find_header(&text)?;
     let mut records = records(&text, layout.delimiter);
     records.by_ref().take(layout.skipped).try_for_each(|(line, it)| ensure_title(line, &it))?;
     let records: Vec<_> =
         records.filter(|(_, record)| record.iter().any(|cell| !cell.trim().is_empty())).collect();
     ensure!(!records.is_empty(), "it has a header but no payments");
 
+    layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
     let others = other_columns(&layout, &records)?;
 
     let amounts = records.iter().map(|(_, record)| cell(record, layout.amount));
@@ -176,6 +179,7 @@ fn find_header(text: &str) -> Result<Layout> {
                 return Ok(Layout {
                     delimiter,
                     skipped,
+                    narrowest: record.len(),
                     header: record,
                     address,
                     amount,
@@ -202,6 +206,19 @@ fn read_row(
     let mut unnamed = (layout.header.len()..record.len()).chain(layout.unnamed_after_amount);
     if unnamed.any(|column| !cell(record, column).is_empty()) {
         return Err("it has more cells than the header; is a comma in the amount unquoted?".into());
+    }
+    // A typist leaves out empty cells, so the rest of `1,500` can land in a named column.
+    let (amount, next) = (cell(record, layout.amount), cell(record, layout.amount + 1));
+    if layout.delimiter == b','
+        && record.len() > layout.narrowest
+        && amount.bytes().all(|it| it.is_ascii_digit())
+        && !next.is_empty()
+        && next.bytes().all(|it| it.is_ascii_digit() || it == b'.')
+    {
+        return Err(format!(
+            "it has more cells than other rows, so the amount may be {amount} or \"{amount},{next}\"; \
+             quote it whole, or give all rows as many commas"
+        ));
     }
     // An unclosed quote swallows the rows after it, which would then go unpaid in silence.
     let swallows_rows = |cell: &str| {
@@ -274,6 +291,8 @@ mod tests {
             ("address,amount,Amount\n@,1,2", "two \"amount\" columns"),
             ("address,amount\n@,1\n\n@,1,5", "row 4: it has more cells"),
             ("address,amount,\n@,1,5", "row 2: it has more cells"),
+            ("address,amount,memo\n@,2\n@,1,500", "row 3: it has more cells than other rows"),
+            ("address,amount,memo\n@,1,5,", "row 2: it has more cells than other rows"),
             ("address;amount\n@;1.234", "row 2: the amount \"1.234\" could mean"),
             ("address,amount\n@,1\n@x,1", "row 3: the address is mistyped"),
             ("address,amount\n@,1\nTotal,1", "row 3: this is not a Thistle address"),
