@@ -9,7 +9,7 @@ use thistle_money::{OneTimeKey, TxId};
 use thistle_protocol::{Certificate, Reply, Request, SpendState};
 
 use crate::exchange::{Answer, Exchange};
-use crate::tally::{Refusals, Tally};
+use crate::tally::{Refusals, Tally, commonest};
 use crate::{Client, Error};
 
 /// The most certificates that a host goes on delivering. A further one is dropped.
@@ -18,23 +18,25 @@ const MAX_LATE_COMMITS: u32 = 256;
 const LATE_COMMIT_PATIENCE: Duration = Duration::from_secs(600);
 
 impl Client {
-    /// Whether a majority now calls the spend of `tx` saved. A valid reading shows less: it may
-    /// rest on one honest mark. The only error is [`Error::Unavailable`].
-    pub async fn is_committed(&self, key: OneTimeKey, tx: TxId) -> Result<bool, Error> {
+    /// The transaction whose spend a majority of one group now calls saved, if there is one. A valid
+    /// reading shows less: it may rest on one honest mark. The only error is [`Error::Unavailable`].
+    pub async fn committed(&self, key: OneTimeKey) -> Result<Option<TxId>, Error> {
         let request = Request::Check { address: key.address(), wait: false };
         let mut exchange = Exchange::start(self, request).await?;
-        let (quorum, mut marks, mut denials) = (self.quorum(), Tally::new(), Tally::new());
+        let (quorum, mut marks) = (self.quorum(), Tally::new());
         loop {
             if let Some(Answer { from, group, reply: Reply::State(state) }) =
                 exchange.next().await.map_err(|_| Error::Unavailable)?
             {
-                let tally = if state == SpendState::Saved(tx) { &mut marks } else { &mut denials };
-                tally.insert(from.key, group, ());
+                let mark = if let SpendState::Saved(tx) = state { Some(tx) } else { None };
+                marks.insert(from.key, group, mark);
             }
-            if marks.count(exchange.group()) >= quorum.majority() {
-                return Ok(true);
-            } else if denials.count(exchange.group()) >= quorum.witnesses() {
-                return Ok(false);
+            let (tx, count) = commonest(marks.of(exchange.group()).flatten()).unzip();
+            let count = count.unwrap_or(0);
+            if count >= quorum.majority() {
+                return Ok(tx.copied());
+            } else if marks.count(exchange.group()) - count >= quorum.witnesses() {
+                return Ok(None);
             }
         }
     }

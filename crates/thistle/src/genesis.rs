@@ -4,9 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use thistle_crypto::Hash;
 use thistle_daemon::{Founders, Founding};
-use thistle_money::{Amount, Delivery, Source, WalletKeys};
+use thistle_money::{Amount, WalletKeys};
 use thistle_overlay::{Peer, Quorum};
 use thistle_program::files::NETWORK_FILE;
 use thistle_program::output::Format;
@@ -94,8 +93,7 @@ pub fn run(args: &Args) -> Result<()> {
              Publish network.toml, founders.toml and genesis.bin from {}.\n\
              Keep the wallet {} private: it holds all {} tokens.\n\
              Write down its seed words:\n\n{words}\n\n\
-             Each founder now runs `thistle node found`, then `thistle node run`.\n\
-             Then run `sync` once in that wallet: until then the words alone do not restore it.",
+             Each founder now runs `thistle node found`, then `thistle node run`.",
             terms.ticket_price,
             args.dir.display(),
             treasury.display(),
@@ -120,9 +118,8 @@ pub fn create(
     passphrase: impl FnOnce() -> Result<Passphrase>,
 ) -> Result<(Founding, Seed)> {
     let seed = thistle_wallet_cli::new_seed();
-    let treasury = WalletKeys::from_seed(&seed.0).view().public();
-    let secret = Hash(thistle_runtime::random_seed()?);
-    let delivery = Delivery::new(&treasury, &secret, Source::Genesis, 0, terms.supply)?;
+    let keys = WalletKeys::from_seed(&seed.0);
+    let delivery = thistle_wallet::treasury_delivery(keys.view(), terms.supply)?;
     let outputs = vec![delivery.input().output()];
     let founding = Founding::new(terms.check()?, terms.ticket_price, founders, outputs)?;
     let (_, origin) = founding.tree.output(0).context("genesis has no output")?;

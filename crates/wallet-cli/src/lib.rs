@@ -60,8 +60,8 @@ enum Command {
     Address(receive::AddressArgs),
     /// Collect incoming payments, and finish interrupted ones
     Sync(patience::Patience),
-    /// Show the balance as of the last sync or payment
-    Balance,
+    /// Show the balance, and whether it is up to date
+    Balance(report::BalanceArgs),
     /// List the payments in and out
     History(report::HistoryArgs),
     /// Pay an address or a payment request
@@ -108,7 +108,9 @@ pub fn run(args: Args) -> Result<()> {
             receive::sync(&mut Session::open_in(directory?)?, &patience, format)
         }
         Command::Import(args) => receive::import(directory?, &args, format),
-        Command::Balance => report::balance(&Session::open_in(directory?)?, format),
+        Command::Balance(args) => {
+            report::balance(&mut Session::open_in(directory?)?, &args, format)
+        }
         Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
         Command::Send(args) => send::run(directory?, args, format),
         Command::Cancel(args) => send::cancel(&mut Session::open_in(directory?)?, &args, format),

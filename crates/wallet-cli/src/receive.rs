@@ -6,7 +6,7 @@ use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_money::{Amount, Note};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, PaymentUri, Recipient};
+use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport};
 
 use crate::directory::Directory;
 use crate::patience::Patience;
@@ -65,24 +65,41 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
     format.print(&json!({ "address": address, "uri": uri }), text)
 }
 
+/// Prints what it knows even if the sync fails. Counts that it could not learn are `null`.
 pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
-    let report = session.sync(patience.for_sync())?;
-    let balance = session.wallet.balance();
-    let mut text = format!("Payments received: {}\n{}", report.received, report::describe(balance));
-    if report.waiting_notes > 0 {
-        let count = report.waiting_notes;
-        text += &format!("\n{count} announced payments are not final, and may never be.");
+    let synced = session.sync(patience.for_sync());
+    let report = synced.as_ref().ok();
+    let mut balance = session.wallet.balance();
+    balance.complete &= report.is_some();
+    let mut text = report::describe(balance);
+    if let Some(SyncReport { received, waiting_notes, unknown_notes, .. }) = report {
+        text.insert_str(0, &format!("Payments received: {received}\n"));
+        if *waiting_notes > 0 {
+            text += &format!(
+                "\n{waiting_notes} announced payments have not been paid, and may never be."
+            );
+        }
+        if *unknown_notes > 0 {
+            text += &format!(
+                "\n{unknown_notes} announced payments could not be checked, and may well be paid."
+            );
+        }
     }
     let mut value = report::balance_json(balance);
     value["address"] = json!(session.wallet.address());
-    value["received"] = json!(report.received);
-    value["unfinished"] = json!(report.unfinished);
-    value["waiting_notes"] = json!(report.waiting_notes);
+    value["received"] = json!(report.map(|report| report.received));
+    value["unfinished"] = json!(report.map(|report| report.unfinished));
+    value["waiting_notes"] = json!(report.map(|report| report.waiting_notes));
+    value["unknown_notes"] = json!(report.map(|report| report.unknown_notes));
     format.print(&value, text)?;
     ensure!(
-        report.unfinished == 0 && balance.complete,
+        synced?.unfinished == 0,
         "part of the network did not answer, so some coins or payments are unfinished. \
          Nothing is lost, and the rest can be spent; run `sync` again later"
+    );
+    ensure!(
+        balance.complete,
+        "another copy of this wallet is paying faster than this one can follow; run `sync` again"
     );
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `balance` and `history`.
 
 use std::io::{self, BufWriter, Write};
+use std::time::Duration;
 
 use anyhow::Result;
 use jiff::Timestamp;
@@ -15,6 +16,15 @@ use crate::cells::{inert, plain};
 
 const ENTRIES_PER_READ: usize = 1024;
 const INCOMPLETE: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
+const NOT_UP_TO_DATE: &str =
+    "NOT UP TO DATE: these amounts may be too high or too low. Run `sync`.";
+
+#[derive(clap::Args)]
+pub struct BalanceArgs {
+    /// How long the network has to confirm that the balance is up to date
+    #[arg(long, default_value_t = 5, value_name = "SECONDS")]
+    timeout: u32,
+}
 
 #[derive(clap::Args)]
 pub struct HistoryArgs {
@@ -33,11 +43,12 @@ pub fn balance_json(balance: Balance) -> Value {
 pub fn describe(balance: Balance) -> String {
     let text =
         format!("Spendable: {} tokens\nPending: {} tokens", balance.spendable, balance.pending);
-    if balance.complete { text } else { format!("{text}\n{INCOMPLETE}") }
+    if balance.complete { text } else { format!("{text}\n{NOT_UP_TO_DATE}") }
 }
 
-pub fn balance(session: &Session, format: Format) -> Result<()> {
-    let balance = session.wallet.balance();
+pub fn balance(session: &mut Session, args: &BalanceArgs, format: Format) -> Result<()> {
+    let (wallet, patience) = (session.wallet.clone(), Duration::from_secs(args.timeout.into()));
+    let balance = session.block_on(wallet.checked_balance(patience))?;
     format.print(&balance_json(balance), describe(balance))
 }
 
@@ -160,7 +171,7 @@ fn each_row(
 }
 
 pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<()> {
-    if !session.wallet.balance().complete {
+    if session.wallet.is_restoring() {
         notice!("{INCOMPLETE}");
     }
     let mut out = BufWriter::new(io::stdout().lock());

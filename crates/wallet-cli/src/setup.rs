@@ -62,8 +62,8 @@ fn make(
 
 /// Makes a wallet in `folder` that holds the genesis coins in `notes`, without using the network.
 ///
-/// An empty `passphrase` leaves its keys unprotected. The seed
-/// alone leads to these coins only after the wallet's first sync or payment.
+/// An empty `passphrase` leaves its keys unprotected. Unless they come from
+/// [`thistle_wallet::treasury_delivery`], the seed alone leads to the coins only after a sync or payment.
 pub fn create_funded(
     folder: &Path,
     network_file: &Path,

@@ -18,12 +18,12 @@ use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
 use crate::books::{Books, CHORES, Fate, Source};
-use crate::claims::Claim;
+use crate::claim::{Claim, Collector};
 use crate::history::{Cause, Posting};
 use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::Letter;
-use crate::{Wallet, WalletError};
+use crate::{MAX_ADDRESSES, Wallet, WalletError};
 
 /// A page costs three round trips however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
@@ -43,7 +43,7 @@ pub(crate) enum Record {
         transaction: TxId,
         plan: Plan,
     },
-    /// A note to us that is in no inbox, and may yet bring money.
+    /// [`Record::Waiting`], as releases that kept no date wrote it.
     Unsettled {
         address_number: u32,
         note: Box<Note>,
@@ -56,6 +56,14 @@ pub(crate) enum Record {
     Attachment(String, Vec<u8>),
     /// Like `Settled`, for a note of version 2, whose settle follows from the paid key's tweak.
     Steered(Arrival, Hash),
+    /// A note to us that is in no inbox, and may yet bring money.
+    Waiting {
+        address_number: u32,
+        note: Box<Note>,
+        since_unix_ms: u64,
+    },
+    /// Tells two copies' pages apart, when they are otherwise the same and only one may succeed.
+    Nonce(Hash),
 }
 
 impl Record {
@@ -66,6 +74,18 @@ impl Record {
             (Some(_), NoteVersion::One) => Self::Settled(arrival),
             (Some(_), NoteVersion::Two) => Self::Steered(arrival, received.coin.tweak),
         }
+    }
+
+    /// The unpaid note that this holds, and its date, which is `undated` if it has none.
+    pub fn claim(&self, undated: u64) -> Option<(Claim, u64)> {
+        let (number, note, since) = match self {
+            Record::Unsettled { address_number, note } => (address_number, note, undated),
+            Record::Waiting { address_number, note, since_unix_ms } => {
+                (address_number, note, *since_unix_ms)
+            }
+            _ => return None,
+        };
+        Some((Claim::new(*number, Note::clone(note)), since))
     }
 }
 
@@ -227,20 +247,62 @@ impl Wallet {
     }
 
     async fn append_page(&self, records: &[Record]) -> Result<(), WalletError> {
-        loop {
-            let number = self.read(|books| Ok(books.totals.next_page))?;
-            let page =
-                self.0.keys.seal(&self.0.keys.public_owner(&Lasting::Page(number)), &records);
-            let decided = self.decide_page(number, &page).await?;
-            if decided == page {
-                let attachments = records.iter().filter(|it| matches!(it, Record::Attachment(..)));
-                attachments.cloned().try_for_each(|record| self.take_in_record(record))?;
-                return self.turn_page();
-            }
+        while !self.try_page(records).await? {}
+        Ok(())
+    }
+
+    /// Offers the records as the next page. If another copy's came first, catches up instead.
+    async fn try_page(&self, records: &[Record]) -> Result<bool, WalletError> {
+        let number = self.read(|books| Ok(books.totals.next_page))?;
+        let page = self.0.keys.seal(&self.0.keys.public_owner(&Lasting::Page(number)), &records);
+        let decided = self.decide_page(number, &page).await?;
+        if decided != page {
             self.take_in(number, &decided)?;
             self.turn_page()?;
-            self.read_pages().await?;
+            return self.read_pages().await.map(|()| false);
         }
+        self.index_page(number, records)?;
+        let attachments = records.iter().filter(|it| matches!(it, Record::Attachment(..)));
+        attachments.cloned().try_for_each(|record| self.take_in_record(record))?;
+        self.turn_page().map(|()| true)
+    }
+
+    /// Takes the next address's number. Only one copy's page can follow the last, so only one gets it.
+    pub(crate) async fn take_address_number(&self) -> Result<u32, WalletError> {
+        let _turn = self.0.archive.turn.acquire().await;
+        loop {
+            let number = self.address_numbers()?.end() + 1;
+            if number >= MAX_ADDRESSES {
+                return Err(WalletError::TooManyAddresses);
+            }
+            let nonce = Record::Nonce(Hash(self.client().random_bytes()));
+            if self.try_page(&[Record::Addresses(number), nonce]).await? {
+                return self.take_in_record(Record::Addresses(number)).map(|()| number);
+            }
+        }
+    }
+
+    fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {
+        let now_unix_ms = self.unix_ms();
+        self.write(|books| {
+            books.index_page(number, records, now_unix_ms);
+            Ok(())
+        })
+    }
+
+    /// The records of a page that has been taken in before.
+    pub(crate) async fn reread_page(&self, number: u64) -> Result<Vec<Record>, WalletError> {
+        let owner = self.0.keys.public_owner(&Lasting::Page(number));
+        match self.client().peek(owner).await? {
+            Peeked::Value { value, .. } => self.0.keys.unseal(&owner, &value),
+            _ => Err(WalletError::Unavailable),
+        }
+    }
+
+    pub(crate) async fn has_unread_pages(&self) -> Result<bool, WalletError> {
+        let number = self.read(|books| Ok(books.totals.next_page))?;
+        let owner = self.0.keys.public_owner(&Lasting::Page(number));
+        Ok(matches!(self.client().peek(owner).await?, Peeked::Value { .. }))
     }
 
     async fn decide_page(&self, number: u64, page: &[u8]) -> Result<Vec<u8>, WalletError> {
@@ -292,6 +354,7 @@ impl Wallet {
     fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
         let owner = self.0.keys.public_owner(&Lasting::Page(number));
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
+        self.index_page(number, &records)?;
         records.into_iter().try_for_each(|record| self.take_in_record(record))?;
         self.coins_changed();
         Ok(())
@@ -320,10 +383,11 @@ impl Wallet {
                 }
                 Ok(())
             }
-            Record::Unsettled { address_number, note } => self.write(|books| {
-                books.park(&Claim::in_archive(address_number, *note));
-                Ok(())
-            }),
+            Record::Unsettled { .. } | Record::Waiting { .. } => {
+                let (claim, since_unix_ms) = record.claim(self.unix_ms()).expect("it holds a note");
+                Collector(self).adopt(claim, since_unix_ms)
+            }
+            Record::Nonce(_) => Ok(()),
             Record::Unposted(_) if keys.is_watch_only() => Ok(()),
             Record::Unposted(letter) => self.write(|books| {
                 books.keep_letter(&letter);

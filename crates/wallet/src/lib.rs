@@ -11,19 +11,24 @@
 //! dispatch  puts queued payments and ready coins (pool, choose) into an intent
 //! slots     has every slot decided for that intent, while the notes are posted (outbox)
 //! transfer  signs, and writes the spends
-//! claims    at the recipient: opens the note, and tries to settle it (settling)
+//! claim     at the recipient: opens the note, and settles it
 //! archive   at both ends: records what happened, so that notes can be cleared
 //! ```
+//!
+//! `finality` says what is final, `freshness` what is up to date, and `search` gets a copy there.
 
 mod archive;
 mod attachments;
+mod balance;
 mod books;
 mod choose;
-mod claims;
+mod claim;
 mod dispatch;
 mod error;
+mod finality;
 #[cfg(test)]
 mod formats;
+mod freshness;
 mod history;
 mod intent;
 mod keyring;
@@ -35,8 +40,7 @@ mod pool;
 mod proof;
 mod pursuits;
 mod register;
-mod send;
-mod settling;
+mod search;
 mod slots;
 mod sync;
 mod tending;
@@ -45,7 +49,10 @@ mod uri;
 mod wallet;
 
 pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
+pub use balance::Balance;
+pub use claim::treasury_delivery;
 pub use error::{InvalidPayment, SendError, WalletError};
+pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use online::MAX_ADDRESSES;
@@ -55,4 +62,4 @@ pub use proof::{PaymentProof, ProofError};
 pub use register::MAX_REGISTER_PAGE_BYTES;
 pub use sync::SyncReport;
 pub use uri::{PaymentUri, UriError};
-pub use wallet::{Balance, Config, Wallet};
+pub use wallet::{Config, Wallet};

@@ -8,15 +8,18 @@ use std::time::Duration;
 use thistle_money::WalletAddress;
 use thistle_protocol::Time;
 
-use crate::archive::{Chore, Record};
 use crate::books::Totals;
-use crate::claims::Claim;
+use crate::claim::{Claim, Collector, Cue};
+use crate::search::Search;
 use crate::{Wallet, WalletError};
 
 /// The most addresses of one wallet, the main one included.
 pub const MAX_ADDRESSES: u32 = 1000;
-/// How often an idle wallet looks for what other copies have archived.
+/// How often an idle wallet looks for what other copies have done.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
+/// While looking does not help, the pause is a sixteenth of the time since it began, within these bounds.
+const MIN_LOOK_GAP: Duration = Duration::from_millis(100);
+const MAX_LOOK_GAP: Duration = Duration::from_secs(30);
 
 pub(crate) struct Online {
     /// The task that catches up now and then, while the wallet is online.
@@ -24,23 +27,19 @@ pub(crate) struct Online {
     /// One task for each address, and how many of their watches stand.
     watchers: RefCell<Vec<u64>>,
     standing: Cell<usize>,
-    /// The books come from an earlier run, and no sync has checked them.
-    is_stale: Cell<bool>,
     /// When the wallet last caught up, or was made. Going online again is no reason to do it sooner.
-    caught_up_at: Cell<Option<Time>>,
+    caught_up_at: Cell<Time>,
     /// An earlier run may have proposed a payment that the books do not have.
     pub may_have_lost_intents: Cell<bool>,
 }
 
 impl Online {
     pub fn new(totals: &Totals, now: Time) -> Self {
-        let is_stale = totals.restoring || totals.last_sequence > 0;
         Self {
             rounds: Cell::new(None),
             watchers: RefCell::default(),
             standing: Cell::new(0),
-            is_stale: Cell::new(is_stale),
-            caught_up_at: Cell::new((!is_stale).then_some(now)),
+            caught_up_at: Cell::new(now),
             may_have_lost_intents: Cell::new(totals.restoring || totals.was_online),
         }
     }
@@ -53,18 +52,9 @@ impl Wallet {
             return;
         }
         self.wake();
-        self.0.online.rounds.set(Some(self.spawn(async |wallet| {
-            loop {
-                if let Some(time) = wallet.0.online.caught_up_at.get() {
-                    wallet.client().sleep_until(time + CATCH_UP_INTERVAL).await;
-                }
-                wallet.persist(async |_| wallet.run(async |it| it.round().await).await).await?;
-                wallet.0.online.caught_up_at.set(Some(wallet.now()));
-            }
-        })));
+        self.0.online.rounds.set(Some(self.spawn(async |wallet| wallet.stay_up_to_date().await)));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();
-        self.keep_retrying();
         self.archive_soon();
     }
 
@@ -73,6 +63,7 @@ impl Wallet {
             self.flush()?;
         }
         self.watch_inboxes()?;
+        Collector(self).resume()?;
         self.tend_coins()
     }
 
@@ -103,22 +94,47 @@ impl Wallet {
         self.0.online.rounds.get().is_some()
     }
 
-    async fn round(&self) -> Result<(), WalletError> {
-        if self.0.online.is_stale.get() || self.0.keys.is_watch_only() {
-            self.sync_now().await?;
-            if !self.balance().complete {
-                return Err(WalletError::Unavailable);
+    /// Looks at the network whenever there is cause for doubt, and now and then without.
+    async fn stay_up_to_date(&self) -> Result<(), WalletError> {
+        let (online, freshness) = (&self.0.online, &self.0.freshness);
+        let is_in_doubt = || {
+            self.read(
+                |books| Ok(!freshness.knows_the_past() || !freshness.are_coins_checked(books)),
+            )
+        };
+        let mut in_doubt_since = None;
+        loop {
+            let rest = CATCH_UP_INTERVAL.saturating_sub(self.since(online.caught_up_at.get()));
+            let is_routine = self.client().timeout(rest, self.until(is_in_doubt)).await.is_none();
+            let since = *in_doubt_since.get_or_insert(self.now());
+            match self.run(async move |wallet| wallet.round(is_routine).await).await {
+                Ok(()) | Err(WalletError::Unavailable) => {}
+                Err(error) => {
+                    freshness.doubt();
+                    return Err(error);
+                }
             }
-            self.0.online.is_stale.set(false);
-        } else {
-            // A note that is cleared before the watch stands is in the archive by then.
-            let online = &self.0.online;
-            self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
-            self.catch_up().await?;
-            self.keep_posting();
-            self.check_coins(false).await?;
+            self.client().sleep((self.since(since) / 16).clamp(MIN_LOOK_GAP, MAX_LOOK_GAP)).await;
+            if !is_in_doubt()? {
+                in_doubt_since = None;
+            }
         }
-        Ok(())
+    }
+
+    async fn round(&self, is_routine: bool) -> Result<(), WalletError> {
+        let (online, search) = (&self.0.online, Search::new(self));
+        if self.0.freshness.knows_the_past() && !is_routine {
+            return search.check_coins(false).await;
+        }
+        online.caught_up_at.set(self.now());
+        if !self.0.freshness.knows_the_past() || self.is_watch_only() {
+            return search.run().await;
+        }
+        // A note that is cleared before the watch stands is in the archive by then.
+        self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
+        search.look().await.inspect_err(|_| self.0.freshness.doubt())?;
+        self.keep_posting();
+        Collector(self).wake_dormant().await
     }
 
     pub(crate) fn address_numbers(&self) -> Result<RangeInclusive<u32>, WalletError> {
@@ -144,11 +160,11 @@ impl Wallet {
         self.0.online.standing.update(|count| count + 1);
         self.0.progress.notify_all();
         loop {
-            let claim = Claim::in_inbox(number, watch.next().await);
-            let (permit, receiver) = (self.claim_permit().await, Rc::clone(&receiver));
+            let claim = Claim::new(number, watch.next().await);
+            let (permit, receiver) = (Collector(self).permit().await, Rc::clone(&receiver));
             self.spawn(async move |wallet| {
                 let _permit = permit;
-                wallet.take_note(&receiver, claim, true).await
+                Collector(&wallet).take(&receiver, claim, Cue::Watch).await
             });
         }
     }
@@ -159,25 +175,11 @@ impl Wallet {
         Ok(self.address_numbers()?.contains(&index).then(address))
     }
 
-    /// A new address, which nobody can link to the wallet's others. It is archived before it is
+    /// A new address, which no copy has given out and nobody can link to the wallet's others. It is archived before it is
     /// returned, so that a restore looks in its inbox.
     pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError> {
         self.0.keys.spending()?;
-        self.run(async |wallet| {
-            wallet.catch_up().await?;
-            let number = wallet.address_numbers()?.end() + 1;
-            if number >= MAX_ADDRESSES {
-                return Err(WalletError::TooManyAddresses);
-            }
-            wallet.write(|books| {
-                books.totals.fresh_addresses = number;
-                books.add_chore(&Chore::Archive(Record::Addresses(number)));
-                Ok(())
-            })?;
-            wallet.watch_inboxes()?;
-            wallet.do_chores().await?;
-            Ok(wallet.0.keys.view.receiver(number).address(wallet.0.keys.network))
-        })
-        .await
+        let number = self.run(async |wallet| wallet.take_address_number().await).await?;
+        Ok(self.0.keys.view.receiver(number).address(self.0.keys.network))
     }
 }

@@ -1,12 +1,14 @@
 //! What this run is doing with its unspent coins. None of it is stored, and safety rests on one rule:
 //! a ballot leaves the pool once, for one value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_client::Ballot;
 use thistle_money::{Amount, Input, OneTimeKey};
 use thistle_protocol::Time;
+
+use crate::intent::Plan;
 
 /// A coin whose group has taken this long is passed over for others.
 pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(1);
@@ -34,14 +36,18 @@ pub(crate) struct Pool {
     busy: BTreeMap<OneTimeKey, Time>,
     /// Coins in our undecided intents.
     proposed: BTreeMap<OneTimeKey, u64>,
-    /// Change of decided transactions that are not yet saved, and since when.
-    unsaved: BTreeMap<OneTimeKey, (u64, Time)>,
+    /// Change of decided transactions that are not yet saved, since when, and whether of a merge.
+    unsaved: BTreeMap<OneTimeKey, (u64, Time, bool)>,
+    /// Those of the proposed coins that are being merged. Whether that succeeds or dies, the money is ours.
+    merging: BTreeSet<OneTimeKey>,
     /// Coins that are being prepared before their settles are committed.
     early: BTreeMap<OneTimeKey, Option<Opening>>,
     /// Our undecided intents, and the change that they will bring.
     pub proposals: usize,
     pub expected_coins: usize,
     pub expected_units: u64,
+    /// The part of that which merges will bring.
+    expected_of_merges: u64,
     /// Merges that have started, and are neither decided nor stuck.
     pub merges: usize,
     /// When money last came in.
@@ -52,12 +58,30 @@ fn is_stuck(since: Time, now: Time) -> bool {
     Duration::from_micros(now.0.saturating_sub(since.0)) >= STUCK_AFTER
 }
 
+/// Whether one coin of change keeps all that the inputs hold.
+fn is_merge(inputs: &[Input], change: Amount) -> bool {
+    Amount::checked_sum(inputs.iter().map(|input| input.amount)) == Some(change)
+}
+
+fn merged_units(plan: &Plan) -> Option<u64> {
+    plan.change.first().filter(|change| is_merge(&plan.inputs, **change)).map(|change| change.0)
+}
+
 impl Pool {
     /// What is unspent but not spendable, and what will be spendable again.
     pub fn units_in_flight(&self) -> (u64, u64) {
-        let idle_change = self.unsaved.iter().filter(|(key, _)| !self.proposed.contains_key(key));
-        let change: u64 = idle_change.map(|(_, (units, _))| units).sum();
-        (change + self.proposed.values().sum::<u64>(), change + self.expected_units)
+        let is_paying =
+            |key: &OneTimeKey| self.proposed.contains_key(key) && !self.merging.contains(key);
+        let idle_change =
+            self.unsaved.iter().filter(|(key, (.., is_merged))| !is_merged && !is_paying(key));
+        let change: u64 = idle_change.map(|(_, (units, ..))| units).sum();
+        let paying: u64 = self
+            .proposed
+            .iter()
+            .filter(|(key, _)| !self.merging.contains(key))
+            .map(|(_, units)| units)
+            .sum();
+        (change + paying, change + self.expected_units - self.expected_of_merges)
     }
 
     /// The ready coins, largest first.
@@ -74,7 +98,7 @@ impl Pool {
     pub fn is_usable(&self, key: &OneTimeKey, now: Time) -> bool {
         !self.proposed.contains_key(key)
             && !self.busy.get(key).is_some_and(|since| is_stuck(*since, now))
-            && !self.unsaved.get(key).is_some_and(|(_, since)| is_stuck(*since, now))
+            && !self.unsaved.get(key).is_some_and(|(_, since, _)| is_stuck(*since, now))
     }
 
     pub fn is_saved(&self, key: &OneTimeKey) -> bool {
@@ -135,25 +159,33 @@ impl Pool {
         self.busy.remove(key);
     }
 
-    pub fn propose(&mut self, unspent: impl Iterator<Item = Input>, change: &[Amount]) {
-        self.proposed.extend(unspent.map(|input| (input.key, input.amount.0)));
+    pub fn propose(&mut self, unspent: impl Iterator<Item = Input>, plan: &Plan) {
+        let (change, merged) = (&plan.change, merged_units(plan));
+        for input in unspent {
+            self.proposed.insert(input.key, input.amount.0);
+            self.merging.extend(merged.map(|_| input.key));
+        }
+        self.expected_of_merges += merged.unwrap_or(0);
         self.proposals += 1;
         self.expected_coins += change.len();
         self.expected_units += change.iter().map(|amount| amount.0).sum::<u64>();
     }
 
     /// Undoes [`Pool::propose`], once the intent is decided or dead.
-    pub fn conclude(&mut self, inputs: &[Input], change: &[Amount]) {
-        for input in inputs {
+    pub fn conclude(&mut self, plan: &Plan) {
+        let change = &plan.change;
+        for input in &plan.inputs {
             self.proposed.remove(&input.key);
+            self.merging.remove(&input.key);
         }
+        self.expected_of_merges -= merged_units(plan).unwrap_or(0);
         self.proposals -= 1;
         self.expected_coins -= change.len();
         self.expected_units -= change.iter().map(|amount| amount.0).sum::<u64>();
     }
 
-    pub fn add_unsaved(&mut self, input: &Input, now: Time) {
-        self.unsaved.insert(input.key, (input.amount.0, now));
+    pub fn add_unsaved(&mut self, change: &Input, inputs: &[Input], now: Time) {
+        self.unsaved.insert(change.key, (change.amount.0, now, is_merge(inputs, change.amount)));
     }
 
     pub fn mark_saved(&mut self, key: &OneTimeKey) {

@@ -10,6 +10,7 @@ use thistle_money::{
     Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, Source, WalletAddress,
 };
 
+use crate::finality::{Finality, finality};
 use crate::history::{Cause, Direction};
 use crate::{Wallet, WalletError};
 
@@ -45,9 +46,12 @@ pub enum ProofError {
     Unpaid,
     /// The payer destroyed the payment in time.
     #[error(
-        "the payer burnt the payment before it was settled; the recipient does not have the money"
+        "the payer burnt the payment before it was final; the recipient does not have the money"
     )]
     Burnt,
+    /// The recipient's own key is burnt, so its marks no longer count.
+    #[error("the payment was saved, but the recipient then burnt it by signing with its key twice")]
+    Forfeited,
     /// Too few nodes answered.
     #[error("too few nodes answered, so the proof is neither good nor bad; try again")]
     Unavailable,
@@ -96,6 +100,11 @@ impl PaymentProof {
     /// recipient has yet to settle, and the payer could still destroy it.
     pub async fn check(&self, client: &Client) -> Result<bool, ProofError> {
         let (_, assembled) = self.find(client).await?;
+        match finality(client, self.output.key).await {
+            Finality::Final(_) => return Ok(true),
+            Finality::Unknown => return Err(ProofError::Unavailable),
+            Finality::NotYet => {}
+        }
         let inputs = &assembled.transaction().inputs;
         let parents = try_join_all(inputs.iter().map(|input| read(client, input.key))).await?;
         let network = client.network().id();
@@ -103,11 +112,13 @@ impl PaymentProof {
         if !parents.iter().all(|(spend, _)| signed(spend) == Some(assembled.id())) {
             return Err(ProofError::Unpaid);
         }
-        let is_burnt = parents.iter().any(|(_, is_burnt)| *is_burnt);
-        match read(client, self.output.key).await?.0 {
-            Some(_) => Ok(true),
-            None if is_burnt => Err(ProofError::Burnt),
-            None => Ok(false),
+        if read(client, self.output.key).await?.1 {
+            return Err(ProofError::Forfeited);
+        }
+        if parents.iter().any(|(_, is_burnt)| *is_burnt) {
+            Err(ProofError::Burnt)
+        } else {
+            Ok(false)
         }
     }
 

@@ -71,7 +71,7 @@ impl Wallet {
         for input in &intent.plan.inputs {
             unspent.extend(self.read(|books| books.unspent(&input.key))?.map(|coin| coin.input));
         }
-        self.0.pool.borrow_mut().propose(unspent.into_iter(), &intent.plan.change);
+        self.0.pool.borrow_mut().propose(unspent.into_iter(), &intent.plan);
         Ok(())
     }
 
@@ -110,7 +110,7 @@ impl Wallet {
                 }
             }
         };
-        self.0.pool.borrow_mut().conclude(&plan.inputs, &plan.change);
+        self.0.pool.borrow_mut().conclude(plan);
         self.write(|books| {
             books.store.delete(PROPOSED, &plan.entropy.0);
             Ok(())
@@ -197,7 +197,7 @@ impl Wallet {
         self.0.transfers.unfinished.borrow_mut().insert(built.id(), Notify::new());
         for coin in &built.change {
             if self.read(|books| books.unspent(&coin.input.key))?.is_some() {
-                self.0.pool.borrow_mut().add_unsaved(&coin.input, self.now());
+                self.0.pool.borrow_mut().add_unsaved(&coin.input, built.inputs(), self.now());
             }
         }
         let posting = posting.unwrap_or_else(|| self.posting(&built));
@@ -316,12 +316,12 @@ impl Wallet {
         self.write(|books| {
             books.bind_coin(&key)?;
             if !is_known {
-                books.doubt(&key);
+                books.doubt(&key)?;
             }
             Ok(())
         })?;
         if !is_known {
-            self.0.sends.doubt_balance();
+            self.0.freshness.doubt();
         }
         self.0.pool.borrow_mut().forget(&key);
         self.coins_changed();

@@ -8,20 +8,20 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Task};
-use thistle_money::{Amount, Input, ViewKeys, WalletAddress, WalletKeys};
+use thistle_money::{Input, ViewKeys, WalletAddress, WalletKeys};
 use thistle_protocol::Time;
 use thistle_store::{MemoryStore, Store, StoreError};
 
 use crate::archive::Archive;
 use crate::books::{Books, End};
-use crate::claims::Claims;
+use crate::claim::Claims;
 use crate::dispatch::Queue;
+use crate::freshness::Freshness;
 use crate::keyring::Keyring;
 use crate::online::Online;
 use crate::order::Orders;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
-use crate::send::Sends;
 use crate::transfer::Transfers;
 use crate::{Entry, Seed, WalletError};
 
@@ -31,23 +31,12 @@ const FLUSH_GAP: Duration = Duration::from_millis(10);
 /// How a wallet is opened.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
-    /// The wall clock now. It dates the history, and nothing depends on it.
+    /// The wall clock now. It dates the history and unpaid notes. No money depends on it.
     pub unix_ms_at_open: u64,
     /// A payment that the balance cannot cover waits for money, where it would be refused.
     pub wait_for_funds: bool,
     /// If the store is new, the seed is not: the balance is incomplete until a sync has finished.
     pub restoring: bool,
-}
-
-/// What a wallet has. Incoming money that its payer could still destroy is never spendable.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Balance {
-    /// Final money that no payment is using.
-    pub spendable: Amount,
-    /// Change on its way back. In a watch-only wallet, also payments that have yet to be settled.
-    pub pending: Amount,
-    /// False while a restore has not found everything.
-    pub complete: bool,
 }
 
 /// A handle on an open wallet. Clones share it.
@@ -62,16 +51,16 @@ pub(crate) struct Shared {
     pub pool: RefCell<Pool>,
     pub orders: Orders,
     pub queue: RefCell<Queue>,
-    pub sends: Sends,
     pub transfers: Transfers,
     pub claims: Claims,
+    pub freshness: Freshness,
     pub archive: Archive,
     pub outbox: Outbox,
     pub online: Online,
     /// Notified when background work ends, or the wallet stops.
     pub progress: Notify,
     client: RefCell<Client>,
-    books: RefCell<Books>,
+    pub books: RefCell<Books>,
     opened_at: Time,
     observer: RefCell<Option<Observer>>,
     tasks: RefCell<BTreeMap<u64, Task<()>>>,
@@ -120,9 +109,9 @@ impl Wallet {
             pool: RefCell::default(),
             orders: Orders::default(),
             queue: RefCell::default(),
-            sends: Sends::default(),
             transfers: Transfers::default(),
             claims: Claims::new(),
+            freshness: Freshness::new(&books),
             archive: Archive::new(),
             outbox: Outbox::new(),
             online: Online::new(&books.totals, client.now()),
@@ -174,15 +163,9 @@ impl Wallet {
         &self.0.keys.view
     }
 
-    /// The balance, as far as this copy knows.
-    pub fn balance(&self) -> Balance {
-        let totals = &self.0.books.borrow().totals;
-        let (unavailable, returning) = self.0.pool.borrow().units_in_flight();
-        Balance {
-            spendable: Amount(totals.unspent_units.saturating_sub(unavailable)),
-            pending: Amount(returning.saturating_add(totals.unsettled_units)),
-            complete: !totals.restoring,
-        }
+    /// Whether the wallet lacks the key that spends.
+    pub fn is_watch_only(&self) -> bool {
+        self.0.keys.is_watch_only()
     }
 
     /// Every unspent coin, largest first. Unlike all else here, it takes time for each coin.

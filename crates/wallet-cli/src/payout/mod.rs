@@ -205,7 +205,7 @@ impl<'a> Run<'a> {
     fn learn_past(&mut self) -> Result<Past> {
         self.session.sync(self.args.patience.for_sync())?;
         ensure!(
-            self.session.wallet.balance().complete,
+            !self.session.wallet.is_restoring(),
             "this wallet has not found all its past payments yet; run `sync` until it has"
         );
         self.ask(async |wallet| wallet.read_register().await)?;

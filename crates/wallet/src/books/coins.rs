@@ -76,7 +76,7 @@ impl Books {
             self.store.save(end.table(), &end.key(input), &(input.amount.0, input.key));
         }
         if unchecked {
-            self.doubt(&input.key);
+            self.doubt(&input.key)?;
         }
         // A copy that is behind may count a coin beside the change that it became.
         self.totals.unspent_units = self.totals.unspent_units.wrapping_add(input.amount.0);
@@ -88,15 +88,30 @@ impl Books {
         Ok(self.store.get(UNCHECKED, &key.0.0)?.is_some())
     }
 
-    pub fn doubt(&mut self, key: &OneTimeKey) {
-        self.store.save(UNCHECKED, &key.0.0, key);
+    pub fn doubt(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+        if !self.is_doubted(key)? {
+            self.store.save(UNCHECKED, &key.0.0, key);
+            self.doubted_coins += 1;
+        }
+        Ok(())
+    }
+
+    pub fn trust(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+        if self.doubted_coins > 0 && self.is_doubted(key)? {
+            self.store.delete(UNCHECKED, &key.0.0);
+            self.doubted_coins -= 1;
+        }
+        Ok(())
     }
 
     /// Takes a coin out of the balance, and keeps what is needed to sign for it.
     pub fn bind_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
-        self.store.delete(UNCHECKED, &key.0.0);
+        self.trust(key)?;
         let coin = match self.state(key)? {
-            None => None,
+            None => {
+                self.strays += 1;
+                None
+            }
             Some(State::Unspent(coin)) => {
                 for end in [End::Smallest, End::Largest] {
                     self.store.delete(end.table(), &end.key(&coin.input));

@@ -58,6 +58,10 @@ const ORDERS: Table = Table(15);
 const REFUSED: Table = Table(16);
 /// Order digest to the id minted for it, while its caller does not know the outcome.
 const MINTED: Table = Table(17);
+/// Note id to when it was first found unpaid, and the state of the waking of dormant notes.
+pub(crate) const PARKED_SINCE: Table = Table(20);
+/// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.
+pub(crate) const WAITING_PAGES: Table = Table(21);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -78,7 +82,8 @@ pub(crate) struct Totals {
 
     /// Addresses given out, beside the main one.
     pub fresh_addresses: u32,
-    pub parked_cursor: Vec<u8>,
+    /// Unused, and kept for the encoding.
+    parked_cursor: Vec<u8>,
     pub outbox_cursor: Vec<u8>,
     pub restoring: bool,
     /// An online wallet proposes before it has synced the disk, so a crash may lose an intent.
@@ -91,6 +96,12 @@ pub(crate) struct Books {
     saved_totals: Totals,
     /// Postings that the observer has not seen.
     pub unreported: Vec<(u64, Posting)>,
+    /// The store was empty when this run began.
+    pub is_new: bool,
+    /// How many rows [`UNCHECKED`] has.
+    pub doubted_coins: u64,
+    /// How often this run has learnt of a coin's spend before it knew the coin.
+    pub strays: u64,
 }
 
 impl Books {
@@ -100,7 +111,8 @@ impl Books {
         restoring: bool,
     ) -> Result<Books, WalletError> {
         let Hash(owner) = hash("thistle/wallet-store", &(keys.network, keys.view.public()));
-        let totals = match store.load::<u32>(HEAD, b"format")? {
+        let format = store.load::<u32>(HEAD, b"format")?;
+        let totals = match format {
             None => {
                 let totals = Totals { owner, restoring, ..Totals::default() };
                 store.save(HEAD, b"format", &FORMAT);
@@ -114,7 +126,17 @@ impl Books {
         if totals.owner != owner {
             return Err(WalletError::WrongStore);
         }
-        Ok(Books { store, saved_totals: totals.clone(), totals, unreported: Vec::new() })
+        let mut books = Books {
+            store,
+            saved_totals: totals.clone(),
+            totals,
+            unreported: Vec::new(),
+            is_new: format.is_none(),
+            doubted_coins: 0,
+            strays: 0,
+        };
+        books.doubted_coins = books.count(UNCHECKED, u64::MAX)?;
+        Ok(books)
     }
 
     pub fn sync(&mut self) -> Result<(), StoreError> {

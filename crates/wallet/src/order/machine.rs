@@ -210,7 +210,7 @@ impl Machine {
             }
             // Its intent was decided, so the id is used.
             Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
-            Err(Refusal::Insufficient { .. }) if !wallet.0.sends.knows_balance.get() => {
+            Err(Refusal::Insufficient { .. }) if !wallet.0.freshness.has_searched() => {
                 self.handle.waiting.set(Waiting::Funds);
                 wallet.learn_balance().await?;
                 Stage::Opening

@@ -1,0 +1,124 @@
+//! One attempt to make a note's payment final, and what it shows.
+
+use futures_util::future::join_all;
+use thistle_client::{Error, Reading};
+use thistle_money::{NoteError, Received, Settle};
+
+use super::Cue;
+use super::state::{Claim, Finding};
+use crate::finality::{Finality, finality, make_final};
+use crate::{Wallet, WalletError};
+
+struct Attempt<'a> {
+    wallet: &'a Wallet,
+    received: &'a Received,
+    settle: Settle,
+}
+
+/// Credits the payment if it is final or can be made so.
+pub(super) async fn attempt(
+    wallet: &Wallet,
+    claim: &Claim,
+    opened: &Result<Received, NoteError>,
+    cue: Cue,
+) -> Result<Finding, WalletError> {
+    let keys = &wallet.0.keys;
+    let received = match opened {
+        Ok(received) => received,
+        Err(NoteError::Version) => return Ok(Finding::Unreadable),
+        Err(_) => return Ok(Finding::Dead),
+    };
+    let paid = &received.coin;
+    if wallet.read(|books| books.is_credited(&paid.input.key))? {
+        return Ok(Finding::Credited);
+    }
+    let Ok(settle) = keys.view.settle(keys.network, paid, received.version) else {
+        return Ok(Finding::Dead);
+    };
+    let attempt = Attempt { wallet, received, settle };
+    // Most notes are honest, so the first attempt writes at once.
+    let (finding, is_new) = if received.parents.is_none() {
+        (Finding::Credited, false)
+    } else if claim.answers == 0 && !keys.is_watch_only() {
+        let is_new = cue == Cue::Watch;
+        wallet.prepare_early(&attempt.settle.coin);
+        (attempt.write(is_new).await?, is_new)
+    } else {
+        (attempt.investigate().await?, false)
+    };
+    let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
+    if finding == Finding::Credited {
+        // A write succeeds just as well if another copy made it long ago, and has spent the coin.
+        let unchecked = !is_new || !wallet.0.freshness.knows_the_past();
+        let unix_ms = wallet.unix_ms();
+        wallet.write(|books| books.credit(received, coin, unix_ms, unchecked))?;
+        wallet.offer_early(coin)?;
+        wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
+        wallet.coins_changed();
+    } else {
+        wallet.0.pool.borrow_mut().take_early(&coin.input.key);
+    }
+    Ok(finding)
+}
+
+impl Attempt<'_> {
+    async fn write(&self, payer_may_be_writing: bool) -> Result<Finding, WalletError> {
+        let spend =
+            self.wallet.0.keys.spending()?.sign(&self.settle.assembled, &self.received.coin);
+        let Ok(spend) = spend else { return Ok(Finding::Dead) };
+        Ok(match make_final(&self.wallet.client(), &spend, payer_may_be_writing).await {
+            Ok(()) => Finding::Credited,
+            Err(Error::Burnt(_)) => Finding::Dead,
+            Err(Error::Refused(_)) => Finding::Unpaid,
+            Err(_) => Finding::Unknown,
+        })
+    }
+
+    /// Reads before it writes, so a note that leads nowhere costs one read.
+    async fn investigate(&self) -> Result<Finding, WalletError> {
+        let (client, keys) = (self.wallet.client(), &self.wallet.0.keys);
+        let (transaction, parents) =
+            self.received.parents.as_ref().expect("genesis needs no settle");
+        let mut readings = match client.read(parents[0]).await {
+            Ok(Reading::Absent) => return Ok(Finding::Unpaid),
+            Err(_) => return Ok(Finding::Unknown),
+            lead => vec![lead],
+        };
+        readings.extend(join_all(parents[1..].iter().map(|key| client.read(*key))).await);
+        let pays = |reading: &Result<Reading, Error>| match reading {
+            Ok(Reading::Valid(spend)) => Some(spend.signed(keys.network).tx == *transaction),
+            Ok(Reading::Burnt { .. }) => Some(false),
+            _ => None,
+        };
+        let is_paid = readings.iter().all(|reading| pays(reading) == Some(true));
+        let renegade = readings.iter().position(|reading| pays(reading) == Some(false));
+        if is_paid && !keys.is_watch_only() {
+            let finding = self.write(false).await?;
+            return Ok(if finding == Finding::Unpaid { Finding::Begun } else { finding });
+        }
+        if !is_paid && renegade.is_none() {
+            return Ok(match (readings.iter().all(Result::is_ok), pays(&readings[0])) {
+                (false, _) => Finding::Unknown,
+                (true, Some(_)) => Finding::Begun,
+                (true, None) => Finding::Unpaid,
+            });
+        }
+        // A burn does not undo a settle that was final before it.
+        let paid = &self.received.coin.input;
+        let finding = match (finality(&client, paid.key).await, renegade) {
+            (Finality::Final(id), _) if id == self.settle.assembled.id() => Finding::Credited,
+            (Finality::Final(_), _) => Finding::Dead,
+            (Finality::Unknown, _) => return Ok(Finding::Unknown),
+            (Finality::NotYet, None) => Finding::Begun,
+            // No member can ever have passed a parent that a majority marks for something else.
+            (Finality::NotYet, Some(position)) => {
+                match finality(&client, parents[position]).await {
+                    Finality::Final(other) if other != *transaction => Finding::Dead,
+                    _ => Finding::Burnt,
+                }
+            }
+        };
+        self.wallet.write(|books| books.set_unsettled(paid, finding == Finding::Begun))?;
+        Ok(finding)
+    }
+}

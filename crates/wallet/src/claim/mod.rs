@@ -1,0 +1,282 @@
+//! Receiving: from a note to a final payment.
+//!
+//! `state` says where a claim goes, `attempt` asks the network, and `ledger` keeps the books. This
+//! module says when: each claim has one attempt at a time, and junk waits in a queue of its own.
+
+mod attempt;
+mod handover;
+mod ledger;
+mod state;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::{join, try_join_all};
+use thistle_client::sync::{Notify, Permit, Semaphore};
+use thistle_crypto::Hash;
+use thistle_money::{Note, NoteError, Received, Receiver};
+use thistle_protocol::Time;
+
+pub use handover::treasury_delivery;
+pub(crate) use state::Claim;
+use state::Finding;
+
+use crate::{Wallet, WalletError};
+
+/// Attempts at once on notes that may well be paid: several seconds of the busiest shop's payments.
+const MAX_ATTEMPTS: usize = 4096;
+/// And on notes that were not payable when last tried, which may be junk.
+const MAX_RETRIES: usize = 256;
+/// An online wallet tries a claim again after a sixteenth of its age, within these bounds.
+const MIN_RETRY_GAP: Duration = Duration::from_millis(100);
+const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
+/// The least pause while nodes say that they are busy.
+const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
+/// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
+const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
+
+type Filter = Box<dyn Fn(&str) -> bool>;
+
+/// Why a claim is tried now.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cue {
+    /// A watch has just brought its note, and the payer may still be writing.
+    Watch,
+    /// A sync found its note in an inbox.
+    Listing,
+    /// It is parked.
+    Turn,
+}
+
+/// What this run is doing about its claims.
+pub(crate) struct Claims {
+    attempts: Semaphore,
+    retries: Semaphore,
+    /// Claims that some task is working on, and who waits for each.
+    active: RefCell<BTreeMap<Hash, Notify>>,
+    /// Parked claims that may be final for all we know, and since when.
+    unanswered: RefCell<BTreeMap<Hash, Time>>,
+    /// The task that will give a parked claim its next turn.
+    alarms: RefCell<BTreeMap<Hash, u64>>,
+    filter: RefCell<Option<Filter>>,
+    held: RefCell<Vec<Claim>>,
+}
+
+impl Claims {
+    pub fn new() -> Self {
+        Self {
+            attempts: Semaphore::new(MAX_ATTEMPTS),
+            retries: Semaphore::new(MAX_RETRIES),
+            active: RefCell::default(),
+            unanswered: RefCell::default(),
+            alarms: RefCell::default(),
+            filter: RefCell::default(),
+            held: RefCell::default(),
+        }
+    }
+
+    pub fn unanswered(&self) -> Vec<Hash> {
+        self.unanswered.borrow().keys().copied().collect()
+    }
+
+    pub fn are_all_answered(&self) -> bool {
+        self.unanswered.borrow().is_empty()
+    }
+}
+
+/// Works on a wallet's claims.
+#[derive(Clone, Copy)]
+pub(crate) struct Collector<'a>(pub &'a Wallet);
+
+impl Collector<'_> {
+    fn claims(&self) -> &Claims {
+        &self.0.0.claims
+    }
+
+    /// Waits for room to take one more note.
+    pub async fn permit(self) -> Permit {
+        self.claims().attempts.acquire().await
+    }
+
+    /// Gives a note from an inbox one attempt. The caller holds a permit.
+    pub async fn take(
+        self,
+        receiver: &Receiver,
+        claim: Claim,
+        cue: Cue,
+    ) -> Result<(), WalletError> {
+        self.step(claim.note.id(), Some((receiver, claim)), cue).await
+    }
+
+    /// Gives each of these parked claims one attempt.
+    pub async fn retry(self, ids: Vec<Hash>) -> Result<(), WalletError> {
+        let retry = |id| {
+            self.0.run(async move |wallet| {
+                let _permit = Collector(&wallet).queue_of(&id).acquire().await;
+                Collector(&wallet).step(id, None, Cue::Turn).await
+            })
+        };
+        try_join_all(ids.into_iter().map(retry)).await.map(drop)
+    }
+
+    /// Whether a sync would do anything about this note.
+    pub fn is_news(self, receiver: &Receiver, note: &Note) -> Result<bool, WalletError> {
+        let Ok(received) = receiver.open(note, self.0.client().network().genesis()) else {
+            return Ok(false);
+        };
+        self.0.read(|books| {
+            Ok(books.parked(&note.id())?.is_none()
+                && !books.is_credited(&received.coin.input.key)?)
+        })
+    }
+
+    /// Takes in a note that the archive has.
+    pub fn adopt(self, claim: Claim, since_unix_ms: u64) -> Result<(), WalletError> {
+        let id = claim.note.id();
+        if self.0.write(|books| books.park_archived(claim, since_unix_ms))? {
+            self.claims().unanswered.borrow_mut().insert(id, self.0.now());
+            self.set_alarm(id, Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    /// Parks the dormant notes whose turn it is, and forgets pages whose notes have all been paid.
+    pub async fn wake_dormant(self) -> Result<(), WalletError> {
+        let wallet = self.0;
+        let now_unix_ms = wallet.unix_ms();
+        let wake = async |number| {
+            let mut is_needed = false;
+            // A page that is out of reach has another turn.
+            let Ok(records) = wallet.reread_page(number).await else { return Ok(()) };
+            for (claim, since_unix_ms) in records.iter().filter_map(|record| record.claim(0)) {
+                let paid = self.open(&claim, None).map(|received| received.coin.input.key);
+                if !wallet.read(|books| paid.map_or(Ok(false), |key| books.is_credited(&key)))? {
+                    is_needed = true;
+                    self.adopt(claim, since_unix_ms)?;
+                }
+            }
+            wallet.write(|books| {
+                if !is_needed {
+                    books.unindex_page(number);
+                }
+                Ok(())
+            })
+        };
+        let pages = wallet.write(|books| books.pages_to_wake(now_unix_ms))?;
+        try_join_all(pages.into_iter().map(wake)).await.map(drop)
+    }
+
+    /// How many parked notes were answered, and may yet be paid.
+    pub fn count_waiting(self) -> Result<u64, WalletError> {
+        let unanswered = self.claims().unanswered.borrow();
+        self.0.read(|books| {
+            let mut count = 0;
+            for id in books.parked_ids()?.iter().filter(|id| !unanswered.contains_key(id)) {
+                count += u64::from(books.parked(id)?.is_some_and(|claim| !claim.is_burnt));
+            }
+            Ok(count)
+        })
+    }
+
+    /// Sees that every parked claim will have a turn, in a wallet that has just gone online.
+    pub fn resume(self) -> Result<(), WalletError> {
+        for id in self.0.read(|books| books.parked_ids())? {
+            if !self.claims().alarms.borrow().contains_key(&id) {
+                self.set_alarm(id, Duration::ZERO);
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_of(&self, id: &Hash) -> &Semaphore {
+        let claims = self.claims();
+        if claims.unanswered.borrow().contains_key(id) { &claims.attempts } else { &claims.retries }
+    }
+
+    fn open(self, claim: &Claim, receiver: Option<&Receiver>) -> Result<Received, NoteError> {
+        let genesis = *self.0.client().network().genesis();
+        match receiver {
+            Some(receiver) => receiver.open(&claim.note, &genesis),
+            None => self.0.0.keys.view.receiver(claim.address_number).open(&claim.note, &genesis),
+        }
+    }
+
+    /// The only way in which a claim moves. `listed` is its note, if an inbox has just shown it.
+    async fn step(
+        self,
+        id: Hash,
+        listed: Option<(&Receiver, Claim)>,
+        cue: Cue,
+    ) -> Result<(), WalletError> {
+        let active = &self.claims().active;
+        // An attempt that began before the caller did may be out of date, so it is no substitute.
+        while let Some(ended) = { active.borrow().get(&id).map(Notify::notified) } {
+            ended.await;
+        }
+        active.borrow_mut().insert(id, Notify::new());
+        let result = self.step_alone(id, listed, cue).await;
+        active.borrow_mut().remove(&id).inspect(Notify::notify_all);
+        self.0.0.progress.notify_all();
+        result
+    }
+
+    async fn step_alone(
+        self,
+        id: Hash,
+        listed: Option<(&Receiver, Claim)>,
+        cue: Cue,
+    ) -> Result<(), WalletError> {
+        let (wallet, claims) = (self.0, self.claims());
+        let (receiver, listed) = listed.unzip();
+        let Some(claim) = wallet.read(|books| books.parked(&id))?.or(listed) else { return Ok(()) };
+        let opened = self.open(&claim, receiver);
+        if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
+            && holds(&received.memo)
+        {
+            claims.held.borrow_mut().push(claim);
+            return Ok(());
+        }
+        let finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
+        let now_unix_ms = wallet.unix_ms();
+        let age =
+            wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
+        let silent_since = claims.unanswered.borrow_mut().remove(&id).unwrap_or(wallet.now());
+        match (finding, age) {
+            (_, None) => {
+                claims.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| wallet.abort(it))
+            }
+            (Finding::Unknown, _) => {
+                claims.unanswered.borrow_mut().insert(id, silent_since);
+                self.set_alarm(id, (wallet.since(silent_since) / 16).min(MAX_UNANSWERED_GAP));
+            }
+            (Finding::Unreadable, _) => self.set_alarm(id, MAX_RETRY_GAP),
+            (_, Some(age)) => self.set_alarm(id, age / 16),
+        }
+        if wallet.is_online() {
+            wallet.archive_soon();
+        }
+        Ok(())
+    }
+
+    /// Gives a parked claim its next turn after `gap`, if the wallet is online.
+    fn set_alarm(self, id: Hash, gap: Duration) {
+        if !self.0.is_online() {
+            return;
+        }
+        let least = if self.0.client().is_network_busy() { BUSY_RETRY_GAP } else { MIN_RETRY_GAP };
+        let alarm = self.0.spawn(async move |wallet| {
+            let (collector, client) = (Collector(&wallet), wallet.client());
+            client.sleep(gap.clamp(least, MAX_RETRY_GAP)).await;
+            let _permit = collector.queue_of(&id).acquire().await;
+            collector.claims().alarms.borrow_mut().remove(&id);
+            if !wallet.is_online() {
+                return Ok(());
+            }
+            // Holding the permit this long bounds the rate, however near the nodes are.
+            join(collector.step(id, None, Cue::Turn), client.sleep(MIN_RETRY_GAP)).await.0
+        });
+        let earlier = self.claims().alarms.borrow_mut().insert(id, alarm);
+        earlier.into_iter().for_each(|task| self.0.abort(task));
+    }
+}

@@ -1,0 +1,104 @@
+//! A claim's states and the moves between them. Nothing here uses the network or the store.
+//!
+//! ```text
+//! a note ──► worthless, or credited before ─────────────────────────────► gone
+//!    │
+//!    ▼            no answer: nothing changes, and the wallet is not up to date
+//! in its inbox ───────────────────────────────────────────────┐
+//!    │ not payable after 32 answers or an hour;               │ final ───► credited
+//!    ▼ at once if burnt or unreadable                         ├─ dead ───► gone
+//! in the archive ─────────────────────────────────────────────┘
+//!    │ not payable after 30 days       ▲ its page has its turn
+//!    ▼                                 │
+//! dormant: only the archive has it ────┘
+//! ```
+//!
+//! Anyone can post a note that will never be paid, and it looks just like one from a payer who has
+//! crashed. So only proof ends a claim. Time makes it cheaper, and a wrong clock only delays it.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_money::Note;
+
+/// A note that stays in its inbox raises the toll for honest payers.
+const ANSWERS_IN_INBOX: u32 = 32;
+const TIME_IN_INBOX: Duration = Duration::from_secs(3600);
+/// Until then every sync looks at the note.
+pub(crate) const TIME_AWAKE: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// A note, and our efforts on it. The store holds this encoding.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Claim {
+    pub address_number: u32,
+    pub note: Box<Note>,
+    /// Attempts that the network answered.
+    pub answers: u32,
+    /// The archive has the note, or soon will.
+    pub archived: bool,
+    /// The last answer was that a parent is burnt.
+    pub is_burnt: bool,
+}
+
+/// What one attempt showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Finding {
+    /// The payment is final, and in the books.
+    Credited,
+    /// The note is rubbish, or its payment can never be final.
+    Dead,
+    /// Some group did not answer.
+    Unknown,
+    /// The payer's spends are not saved.
+    Unpaid,
+    /// The payer's first spend is saved. The rest are not, or the wallet with the seed has to settle.
+    Begun,
+    /// A parent has signed something else, and the settle is not final. It still may become so: one
+    /// honest mark, which no reading need show, and `f` liars can spread it to the others.
+    Burnt,
+    /// A later release may find money in it.
+    Unreadable,
+}
+
+/// Where a claim goes after an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Next {
+    /// Its note is cleared, and it is never looked at again.
+    End,
+    /// It stays where it is, and is tried again.
+    Wait,
+    /// Its note moves from the inbox to the archive, and it is tried again.
+    Archive,
+    /// It leaves the store.
+    Sleep,
+}
+
+impl Claim {
+    pub fn new(address_number: u32, note: Note) -> Self {
+        Self { address_number, note: Box::new(note), answers: 0, archived: false, is_burnt: false }
+    }
+
+    /// Takes in a finding, made `age` after the first answer.
+    pub fn advance(&mut self, finding: Finding, age: Duration) -> Next {
+        let is_worth_waiting_for = match finding {
+            Finding::Credited | Finding::Dead => return Next::End,
+            Finding::Unknown => return Next::Wait,
+            Finding::Unpaid | Finding::Begun => true,
+            Finding::Burnt | Finding::Unreadable => false,
+        };
+        self.answers = self.answers.saturating_add(1);
+        self.is_burnt = finding == Finding::Burnt;
+        if self.archived {
+            // Junk that has begun costs its maker a real coin, and honest money is one step away.
+            return if age >= TIME_AWAKE && finding != Finding::Begun {
+                Next::Sleep
+            } else {
+                Next::Wait
+            };
+        }
+        if is_worth_waiting_for && self.answers < ANSWERS_IN_INBOX && age < TIME_IN_INBOX {
+            return Next::Wait;
+        }
+        Next::Archive
+    }
+}
