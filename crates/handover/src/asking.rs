@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Position, Prefix, Roster, Seat, Stage, View};
+use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
@@ -107,12 +107,34 @@ impl Asking {
         self.rounds.values().map(Round::due).min()
     }
 
-    /// Since when `zone` has been waiting, and who has been asked in its round and not reported.
-    pub fn progress(&self, zone: Prefix) -> Option<(Time, Vec<Peer>)> {
-        let round = self.rounds.get(&zone)?;
-        let unheard =
-            round.asked.iter().filter(|(position, _)| !round.hearings.contains_key(position));
+    /// Since when the zone of `patch` has been waiting, and who has been asked in its round and has
+    /// not reported, or has with another disk than an owed view names.
+    pub fn progress(&self, patch: &Patch) -> Option<(Time, Vec<Peer>)> {
+        let round = self.rounds.get(&patch.zone)?;
+        let is_unheard = |position: Position| {
+            round.hearings.get(&position).is_none_or(|hearing| {
+                let mut stages = round.owed_in(patch).map(|view| view.stage(position));
+                stages.any(|stage| stage.is_live() && stage < hearing.since)
+            })
+        };
+        let unheard = round.asked.iter().filter(|(position, _)| is_unheard(**position));
         Some((round.started, unheard.map(|(_, peer)| *peer).collect()))
+    }
+
+    /// Whether `seat` is a member in `patch`, or was in a view that someone is known to owe there.
+    pub fn names(&self, quorum: Quorum, patch: &Patch, seat: Position) -> bool {
+        let owed = self.rounds.get(&patch.zone).into_iter().flat_map(|round| round.owed_in(patch));
+        let mut views: Vec<&Arc<View>> = vec![&patch.duty.view];
+        for view in owed.filter(|view| view.stage(seat).is_live()) {
+            if !views.contains(&view) {
+                views.push(view);
+            }
+        }
+        views.into_iter().any(|view| {
+            let part = patch.cell.intersection(view.scope().cell());
+            let groups = part.map(|part| view.cells(quorum, part)).unwrap_or_default();
+            groups.iter().any(|(_, members)| members.contains(&seat))
+        })
     }
 
     pub fn differs(&self, from: Peer, id: u64, scope: Prefix, actions: &mut VecDeque<Action>) {
@@ -206,6 +228,7 @@ impl Asking {
                 .iter()
                 .filter(|(other, _)| other.cell().intersection(zone.cell()).is_some());
             let may_wait = context.roster.live().len() > LARGE_FLEET
+                && me.since.is_some()
                 && patches.iter().all(Patch::is_bystander);
             let round = self.rounds.entry(zone).or_insert_with(|| Round {
                 id: self.rng.random(),
@@ -258,6 +281,13 @@ fn debts_in(report: &Report, views: &[Arc<View>]) -> Option<Vec<Debt>> {
 impl Round {
     fn due(&self) -> Time {
         if self.has_news { self.retry_at.min(self.rests_until) } else { self.retry_at }
+    }
+
+    /// The views that this node or a reporter owes somewhere in `patch`, with repeats.
+    fn owed_in<'a>(&'a self, patch: &'a Patch) -> impl Iterator<Item = &'a Arc<View>> {
+        let debts = self.hearings.values().flat_map(|hearing| &hearing.debts);
+        let debts = debts.filter(|debt| debt.cell.intersection(patch.cell).is_some());
+        patch.duty.owed.iter().chain(debts.flat_map(|debt| &debt.owed))
     }
 
     fn intern(&mut self, view: View) -> Arc<View> {

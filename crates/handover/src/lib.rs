@@ -32,7 +32,7 @@ use crate::answering::Answering;
 use crate::asking::Asking;
 use crate::farewell::Farewells;
 pub use crate::status::{CellState, CellStatus};
-use crate::territory::{Territory, may_be_asked};
+use crate::territory::{Patch, Territory, may_be_asked};
 
 const TABLE: Table = Table(16);
 const TERRITORY_KEY: &[u8] = b"territory";
@@ -271,6 +271,19 @@ impl Handover {
         cell.without(based.map(|patch| patch.cell)).is_empty()
     }
 
+    /// Whether a cell may be waiting for the disk that this seat had before. A new incarnation
+    /// would end that disk's life, and with it the cell's chance to seal.
+    pub fn is_old_disk_wanted(&self) -> bool {
+        self.territory.patches().iter().any(|patch| self.wants_old_disk(patch))
+    }
+
+    /// A release shows that a majority has sealed in the present view without that disk.
+    fn wants_old_disk(&self, patch: &Patch) -> bool {
+        self.me.since.is_none()
+            && !patch.duty.is_released
+            && self.asking.names(self.quorum, patch, self.me.position)
+    }
+
     /// The cells whose records this node need not keep.
     pub fn released_cells(&self) -> impl Iterator<Item = Cell> {
         let released = self.territory.patches().iter().filter(|patch| patch.duty.is_released);
@@ -307,9 +320,15 @@ impl Handover {
         roster.get(key).is_some_and(|seat| self.farewells.has_kept(seat))
     }
 
-    /// The cells in which this node is a member, or still has records to hand over.
+    /// The cells in which this node is a member, still has records to hand over, or is missed.
     pub fn status(&self, now: Time) -> Vec<CellStatus> {
-        status::of(now, self.quorum, &self.territory, &self.asking)
+        let status = |patch: &Patch| {
+            let is_named = patch.group.members().iter().any(|it| it.position == self.me.position);
+            let is_missed = self.wants_old_disk(patch) || is_named && !patch.is_member;
+            let is_listed = patch.is_member || patch.duty.is_custodian || is_missed;
+            is_listed.then(|| status::of(now, self.quorum, patch, &self.asking, is_missed))
+        };
+        self.territory.patches().iter().filter_map(status).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use thistle_overlay::{Peer, Quorum};
 use thistle_protocol::Time;
 
 use crate::asking::Asking;
-use crate::territory::{Patch, Territory};
+use crate::territory::Patch;
 
 /// A healthy hearing takes a few round trips. One that takes this long lacks members.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
@@ -39,39 +39,36 @@ pub struct CellStatus {
     pub waiting_ms: u64,
     /// Its group.
     pub members: Vec<Peer>,
-    /// The members, of its group or of a view that is owed in its zone, that do not answer.
+    /// The members, of its group or of a view that is owed in its zone, that do not answer,
+    /// or not with the disk that they had.
     pub unheard: Vec<Peer>,
 }
 
+/// `is_missed` says that the seat belongs in the cell, and that this disk cannot stand for it yet.
 pub(crate) fn of(
     now: Time,
-
     quorum: Quorum,
-    territory: &Territory,
+    patch: &Patch,
     asking: &Asking,
-) -> Vec<CellStatus> {
-    let status = |patch: &Patch| {
-        let round = asking.progress(patch.zone).filter(|_| patch.needs_hearing());
-        let (waited, unheard) =
-            round.map_or_else(Default::default, |(started, unheard)| (now - started, unheard));
-        let is_short = patch.group.members().len() < quorum.size();
-        let state = match (patch.is_member, patch.is_sealed()) {
-            (false, _) => CellState::Releasing,
-            (true, true) => CellState::Sealed,
-            (true, false) if waited >= STALLED_AFTER && (is_short || !unheard.is_empty()) => {
-                CellState::Stalled
-            }
-            (true, false) => CellState::Sealing,
-        };
-        CellStatus {
-            name: patch.cell.to_string(),
-            state,
-            owed_views: patch.duty.owed.len(),
-            waiting_ms: waited.as_millis().try_into().unwrap_or(u64::MAX),
-            members: patch.group.members().iter().map(|seat| seat.peer()).collect(),
-            unheard,
-        }
+    is_missed: bool,
+) -> CellStatus {
+    let round = patch.needs_hearing().then(|| asking.progress(patch)).flatten();
+    let (waited, unheard) =
+        round.map_or_else(Default::default, |(started, unheard)| (now - started, unheard));
+    let lacks_members =
+        is_missed || patch.group.members().len() < quorum.size() || !unheard.is_empty();
+    let state = match (patch.is_member || is_missed, patch.is_sealed()) {
+        (false, _) => CellState::Releasing,
+        (true, true) => CellState::Sealed,
+        (true, false) if waited >= STALLED_AFTER && lacks_members => CellState::Stalled,
+        (true, false) => CellState::Sealing,
     };
-    let patches = territory.patches().iter();
-    patches.filter(|patch| patch.is_member || patch.duty.is_custodian).map(status).collect()
+    CellStatus {
+        name: patch.cell.to_string(),
+        state,
+        owed_views: patch.duty.owed.len(),
+        waiting_ms: waited.as_millis().try_into().unwrap_or(u64::MAX),
+        members: patch.group.members().iter().map(|seat| seat.peer()).collect(),
+        unheard,
+    }
 }

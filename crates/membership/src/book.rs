@@ -171,8 +171,13 @@ impl Book {
 
     /// About how many facts there are.
     pub fn count(&self) -> usize {
+        self.roster.live().len() + self.roster.idle_count() + self.shelved_count()
+    }
+
+    /// How many seats lie only on the disk.
+    pub fn shelved_count(&self) -> usize {
         let shelved = self.departed.as_ref().map_or(0, |departed| departed.tally().seats);
-        self.roster.live().len() + self.roster.idle_count() + shelved as usize
+        (shelved as usize).saturating_sub(self.shadowed.len())
     }
 
     pub fn chronicle(&self) -> &Chronicle {

@@ -5,12 +5,16 @@ use thistle_crypto::{Hash, Signature, hash};
 use thistle_money::NetworkId;
 use thistle_overlay::{Position, Seat, Stage};
 
+/// The top bit of [`Fact::moves`]. No count reaches it, so a fact without it reads as it always has.
+const RETIRED: u32 = 1 << 31;
+
 /// What is known of one seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Fact {
     /// Its position, key, stage and address.
     pub seat: Seat,
-    /// Orders the addresses that the seat has had within one stage.
+    /// Orders the addresses that the seat has had within one stage. The top bit is
+    /// [`Self::is_retired`], so a retirement supersedes an eviction and changes no view.
     pub moves: u32,
 }
 
@@ -39,6 +43,21 @@ impl Fact {
     /// The fact that this incarnation left.
     pub fn left(self) -> Self {
         Self { seat: Seat { stage: self.seat.stage.left(), ..self.seat }, ..self }
+    }
+
+    /// Whether the seat was given up for good. Every later fact about it says so too.
+    pub fn is_retired(&self) -> bool {
+        self.moves & RETIRED != 0
+    }
+
+    /// The fact that this incarnation left, and that the seat is given up.
+    pub fn retired(self) -> Self {
+        Self { moves: self.moves | RETIRED, ..self.left() }
+    }
+
+    /// How often its address has changed.
+    pub fn move_count(&self) -> u32 {
+        self.moves & !RETIRED
     }
 
     /// What a juror signs.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, TxId};
-use thistle_overlay::{Peer, Position, Stage};
+use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
 
@@ -71,6 +71,17 @@ pub enum Action {
     },
 }
 
+/// Who has a seat, by one node's roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// The members.
+    pub live: Vec<Seat>,
+    /// The seats that are not live and were not retired, so that they may be at any moment.
+    pub away: Vec<Seat>,
+    /// How many more left long ago, retired or not, and lie only on the disk.
+    pub long_gone: usize,
+}
+
 /// What the node may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -103,6 +114,8 @@ pub enum Wait {
     Seat,
     /// Too few neighbours have said how far its disk had come.
     Neighbours,
+    /// Its seat was given up, and this is a backup. It waits in vain.
+    Retired,
 }
 
 impl fmt::Display for Wait {
@@ -118,6 +131,10 @@ impl fmt::Display for Wait {
             Self::Neighbours => {
                 "waiting for neighbours to confirm that the disk is not an old copy; if this \
                  lasts, check the network"
+            }
+            Self::Retired => {
+                "this node's seat was retired for good, and a backup cannot bring it back; to join \
+                 again, buy a ticket in a new directory"
             }
         })
     }

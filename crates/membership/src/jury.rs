@@ -25,7 +25,7 @@ impl Book {
     }
 
     /// Whether there are too few members for a group. Departures that race can bring that about.
-    fn is_short(&self) -> bool {
+    pub fn is_short(&self) -> bool {
         self.roster().live().len() < self.quorum().size()
     }
 

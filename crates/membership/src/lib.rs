@@ -7,6 +7,7 @@
 //! There is no I/O here. Time, messages and a store come in, and [`Action`]s come out. The host
 //! must make the store durable before it carries out a [`Action::Send`].
 
+mod absences;
 mod book;
 mod bootstrap;
 mod budget;
@@ -41,7 +42,7 @@ mod watch;
 
 pub use commons::Commons;
 pub use departed::Departed;
-pub use interface::{Action, Config, Setup, Standing, Wait};
+pub use interface::{Action, Config, Listing, Setup, Standing, Wait};
 pub use membership::{Membership, found};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.

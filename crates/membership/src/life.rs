@@ -61,6 +61,8 @@ pub struct Life {
     /// A valid ticket, and the position that it drew.
     ticket: Option<(Position, Admission)>,
     wants_incarnation: bool,
+    /// The incarnation that is to end without giving up the seat.
+    steps_out_of: Option<Stage>,
     /// It came back to fill a group, and waits a random time before it tries to leave again.
     is_filling_in: bool,
     petition: Option<Petition>,
@@ -79,6 +81,7 @@ impl Life {
             saved,
             ticket,
             wants_incarnation: record.claim.is_some(),
+            steps_out_of: None,
             is_filling_in: false,
             petition: None,
         }
@@ -105,6 +108,17 @@ impl Life {
         let is_news = !is_member && !self.record.retiring && !self.wants_incarnation;
         self.wants_incarnation |= is_news;
         is_news
+    }
+
+    /// Asks that the seat's live incarnation end, whichever disk had it. Returns whether that is news.
+    pub fn step_out(&mut self, context: &Context) -> bool {
+        let stage = context.seat().map(|seat| seat.stage).filter(|stage| stage.is_live());
+        std::mem::replace(&mut self.steps_out_of, stage) != stage
+    }
+
+    /// Whether the seat was given up by another disk than this one.
+    pub fn is_revoked(&self, context: &Context) -> bool {
+        !self.record.retiring && context.book.get(&context.key).is_some_and(|it| it.is_retired())
     }
 
     /// Gives up every incarnation so far, because the disk does not hold all that they did.
@@ -141,6 +155,9 @@ impl Life {
                 moves: 0,
             });
         };
+        if self.is_revoked(context) {
+            return held.seat.stage.is_live().then(|| held.left());
+        }
         let mut fact = held;
         if context.has_moved(&held.seat) {
             (fact.seat.address, fact.moves) = (context.address, held.moves.checked_add(1)?);
@@ -154,7 +171,7 @@ impl Life {
             // A move must not wait behind a departure that the jury will refuse.
             let has_no_spare = context.book.roster().live().len() <= context.quorum().size();
             if !(self.is_filling_in || has_no_spare && fact != held) {
-                fact = fact.left();
+                fact = fact.retired();
             }
         } else if may_change_stage && (self.wants_incarnation || self.record.retiring) {
             if self.record.claim.is_none() {
@@ -162,6 +179,12 @@ impl Life {
             }
             fact.seat.stage = self.record.claim?;
             self.is_filling_in = self.record.retiring && is_needed || self.is_filling_in;
+            if held.is_retired() && !is_needed {
+                // No jury lets it in now. Its left fact keeps it from coming through later.
+                fact = fact.left();
+            }
+        } else if may_change_stage && self.steps_out_of == Some(held.seat.stage) && fact == held {
+            fact = fact.left();
         }
         (fact != held).then_some(fact)
     }

@@ -108,6 +108,9 @@ pub enum Message {
 
     /// I hold these, and relay them for all who share `depth` bits of my position.
     Bulletin { depth: u8, facts: Vec<Fact> },
+
+    /// I run, but not as the incarnation in the roster, so I vote nowhere.
+    Absent,
 }
 
 impl Message {

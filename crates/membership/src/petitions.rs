@@ -105,14 +105,20 @@ impl Petitions {
     /// Whether a seat may go from `held` to `fact` now.
     fn may_follow(&self, context: &Context, votes: &mut Votes, held: &Fact, fact: &Fact) -> bool {
         let (before, after) = (held.seat.stage, fact.seat.stage);
-        if fact.moves > held.moves.saturating_add(1) {
+        if fact.move_count() > held.move_count() + 1 || held.is_retired() && !fact.is_retired() {
             return false;
         }
         if before.is_live() && after == before.left() {
             return votes.can_spare(context, fact.position());
         }
-        let is_return =
-            after.is_live() && after.incarnations() <= before.incarnations().saturating_add(1);
+        let is_next = after.incarnations() <= before.incarnations().saturating_add(1);
+        if fact.is_retired() && !held.is_retired() {
+            return !before.is_live() && after == before;
+        }
+        // A retired seat comes back only to fill a group. If it is not needed after all, it ends
+        // the incarnation that it asked for.
+        let is_wanted = after.is_live() == context.book.is_short();
+        let is_return = is_next && if fact.is_retired() { is_wanted } else { after.is_live() };
         let strikes = self.strikes.get(&fact.seat.key);
         (is_return || after == before) && strikes.is_none_or(|it| context.now >= it.free_at())
     }
@@ -165,7 +171,7 @@ impl Petitions {
     pub fn adopted(&mut self, context: &Context, fact: &Fact) {
         self.cases.retain(|case| context.book.lacks(&case.fact));
         let is_jurys = |seat: &thistle_overlay::Seat| seat.key == context.key;
-        if (fact.seat.stage.is_live() || fact.moves > 0)
+        if (fact.seat.stage.is_live() || fact.move_count() > 0)
             && context.book.neighbours(fact.position()).iter().any(is_jurys)
         {
             let fresh = Strikes { count: 0, latest: context.now };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
-use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Seat, cells};
+use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Seat, Stage, cells};
 use thistle_protocol::{Message, Notice, Time, handover, replication};
 
 use crate::Result;
@@ -251,6 +251,12 @@ impl Duties {
             if self.has_resigned {
                 self.courtesy.cancel();
             }
+        } else if !is_live && self.awaits_old_disk(shared) {
+            self.courtesy.cancel();
+            // The seat's other cells get a working member in its place.
+            if self.is_stuck(shared) && is_spare(shared) {
+                shared.membership.step_out(shared.now);
+            }
         } else if is_live || !self.is_ready(shared) {
             self.courtesy.cancel();
         } else {
@@ -295,15 +301,42 @@ impl Duties {
         if shared.handover.is_none() {
             return false;
         }
-        let since = *self.outside_since.get_or_insert(shared.now);
-        let is_stuck = shared.now - since.max(self.replicator.last_copied()) >= ANNOUNCE_PATIENCE;
         // Nothing seals in a fleet that is short of a group, so there is no base to wait for.
         let is_needed = shared.roster().live().len() < shared.network.quorum().size();
-        is_needed || is_stuck || self.has_copies(shared)
+        self.is_stuck(shared) || is_needed || self.has_copies(shared)
+    }
+
+    fn is_stuck(&mut self, shared: &Shared) -> bool {
+        let since = *self.outside_since.get_or_insert(shared.now);
+        shared.now - since.max(self.replicator.last_copied()) >= ANNOUNCE_PATIENCE
+    }
+
+    /// Whether this disk has taken the place of another, and some group does not work without that
+    /// one. It then takes no incarnation, however long it waits, so that the other can come back.
+    pub fn awaits_old_disk(&self, shared: &Shared) -> bool {
+        let (Some(handover), Some(me)) = (&shared.handover, self.me) else { return false };
+        let (roster, quorum) = (shared.roster(), shared.network.quorum());
+        let stage = roster.get(&shared.key).map_or(Stage::SEATED, |seat| seat.stage);
+        let is_needed = !stage.is_live() && roster.live().len() < quorum.size();
+        if me.since.is_some() || stage == Stage::SEATED || is_needed {
+            return false;
+        }
+        // A release shows that a group has worked. More disks may have gone since.
+        let is_short = |(_, group): (Cell, Group)| {
+            group.count(|key| shared.membership.is_missing(shared.now, key)) > quorum.faults()
+        };
+        let is_shut = |cell: &Cell| {
+            !cell.without(handover.released_cells()).is_empty()
+                || present_groups(shared, *cell).into_iter().any(is_short)
+        };
+        handover.is_old_disk_wanted() || self.replicator.held().iter().any(is_shut)
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
         if shared.handover.is_none() {
+            if shared.records.is_retiring() && shared.membership.is_retired() {
+                shared.membership.retire(shared.now);
+            }
             return Ok(());
         }
         self.choose_cells(shared);
@@ -334,6 +367,15 @@ pub(crate) fn save_handover(shared: &mut Shared) {
     {
         shared.records.note_progress();
     }
+}
+
+/// Whether a whole group remains if this node leaves with all that are missing and lie before it.
+/// Departures that raced below a group would call the empty disks in to fill it.
+fn is_spare(shared: &Shared) -> bool {
+    let live = shared.roster().live();
+    let before = live.iter().take_while(|seat| seat.key != shared.key);
+    let leaving = before.filter(|seat| shared.membership.is_missing(shared.now, &seat.key));
+    live.len() > shared.network.quorum().size() + leaving.count()
 }
 
 /// The groups that share `cell` now. A cell that is copied ahead can have several.

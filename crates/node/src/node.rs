@@ -138,6 +138,11 @@ impl Node {
         self.shared.roster()
     }
 
+    /// The members, and the seats that may become members without a ticket.
+    pub fn listing(&self) -> thistle_membership::Listing {
+        self.shared.membership.listing()
+    }
+
     /// One group of nodes, to keep outside the store for the day that it is lost.
     pub fn neighbours(&self) -> Vec<Peer> {
         self.shared.membership.neighbours()
@@ -242,7 +247,8 @@ impl Node {
             }
         }
         self.carry_out_membership();
-        let is_released = self.shared.handover.as_ref().is_some_and(Handover::has_retired);
+        let is_released = self.shared.handover.as_ref().is_some_and(Handover::has_retired)
+            && self.shared.membership.is_retired();
         self.released_at = self.released_at.or(Some(self.shared.now)).filter(|_| is_released);
         Ok(())
     }

@@ -28,7 +28,7 @@ pub enum Phase {
 pub struct Stall {
     /// Its name.
     pub cell: String,
-    /// The members that do not answer.
+    /// The members that do not answer, or not with the disk that they had.
     pub silent: Vec<Peer>,
 }
 
@@ -66,6 +66,9 @@ pub struct Status {
     pub unsealed: usize,
     /// Its cells that lack members.
     pub stalled: Vec<Stall>,
+    /// Its store is empty or old, and a stalled cell needs the one that it had before.
+    #[serde(default)]
+    pub awaits_old_disk: bool,
     /// Its former cells that it has yet to hand over.
     pub unreleased: usize,
     /// All of those cells.
@@ -87,15 +90,18 @@ impl Status {
     ) -> Self {
         let handover = shared.handover.as_ref();
         let mut cells = handover.map(|handover| handover.status(shared.now)).unwrap_or_default();
-        // A sealed cell with too few members up answers nobody either.
-        for cell in cells.iter_mut().filter(|cell| cell.state == CellState::Sealed) {
-            let is_silent = |peer: &&Peer| shared.membership.is_silent(shared.now, &peer.key);
-            cell.unheard = cell.members.iter().filter(is_silent).copied().collect();
+        let is_missing = |peer: &&Peer| shared.membership.is_missing(shared.now, &peer.key);
+        for CellStatus { members, unheard, .. } in &mut cells {
+            unheard.retain(|peer| !is_missing(&peer) || !members.contains(peer));
+            unheard.extend(members.iter().filter(is_missing));
         }
+        // Whatever this node's own state, a group with too few members at work answers nobody.
         let is_stalled = |cell: &&CellStatus| {
-            let is_short = cell.unheard.len() > shared.network.quorum().faults();
-            cell.state == CellState::Stalled || (cell.state == CellState::Sealed && is_short)
+            cell.state == CellState::Stalled
+                || cell.members.iter().filter(is_missing).count() > shared.network.quorum().faults()
         };
+        let stalled: Vec<_> = cells.iter().filter(is_stalled).collect();
+        let awaits_old_disk = !stalled.is_empty() && duties.awaits_old_disk(shared);
         let stall =
             |cell: &CellStatus| Stall { cell: cell.name.clone(), silent: cell.unheard.clone() };
         let count = |state| cells.iter().filter(|cell| cell.state == state).count();
@@ -112,7 +118,8 @@ impl Status {
             members: shared.roster().live().len(),
             sealed: count(CellState::Sealed),
             unsealed: count(CellState::Sealing) + count(CellState::Stalled),
-            stalled: cells.iter().filter(is_stalled).map(stall).collect(),
+            stalled: stalled.into_iter().map(stall).collect(),
+            awaits_old_disk,
             unreleased: count(CellState::Releasing),
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,

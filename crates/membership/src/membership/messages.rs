@@ -31,6 +31,7 @@ impl Membership {
             return Ok(());
         }
         self.watch.heard_from(&from.key);
+        self.trade_absences(from, &message);
         let context = &mut self.context;
         // It may have moved while this node was away. Asking must not lead to more asking.
         if seat.is_some_and(|seat| seat.address != from.address)
@@ -60,6 +61,22 @@ impl Membership {
         }
         self.settle(store);
         self.check()
+    }
+
+    /// Notes whether the sender is at work, and tells one that may not know that this node is not.
+    fn trade_absences(&mut self, from: Peer, message: &Message) {
+        let may_not_know = match message {
+            Message::Ping { .. } => true,
+            Message::Absent => self.absences.hear(&self.context, from.key),
+            Message::Pong { .. } | Message::Stamp(_) => {
+                self.absences.forget(self.context.now, &from.key);
+                false
+            }
+            _ => false,
+        };
+        if may_not_know && self.is_absent() {
+            self.context.send(from, &Message::Absent);
+        }
     }
 
     fn take_first_roster(
@@ -152,6 +169,7 @@ impl Membership {
             Message::Ping { .. }
             | Message::Locate { .. }
             | Message::Recall { .. }
+            | Message::Absent
             | Message::Page { .. }
             | Message::Compare { .. }
             | Message::Facts(_) => {}

@@ -15,6 +15,7 @@ use thistle_overlay::{Peer, Position, Prefix, Roster, Seat};
 use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
+use crate::absences::{self, Absences};
 use crate::book::save_fact;
 use crate::bootstrap::Bootstrap;
 use crate::budget::Budget;
@@ -33,7 +34,7 @@ use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
-use crate::{Action, Departed, Setup, Standing, Wait, sightings};
+use crate::{Action, Departed, Listing, Setup, Standing, Wait, sightings};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -73,6 +74,7 @@ pub struct Membership {
     inquiries: Inquiries,
     references: References,
     watch: Watch,
+    absences: Absences,
     budget: Budget,
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
@@ -139,6 +141,7 @@ impl Membership {
             inquiries: Inquiries::default(),
             references: References::default(),
             watch: Watch::default(),
+            absences: Absences::default(),
             budget: Budget::default(),
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
@@ -177,6 +180,7 @@ impl Membership {
     pub fn waiting_for(&self) -> Option<Wait> {
         match self.context.seat() {
             _ if self.bootstrap.is_some() => Some(Wait::Roster),
+            Some(_) if self.life.is_revoked(&self.context) => Some(Wait::Retired),
             Some(_) => (!self.stamper.is_confirmed()).then_some(Wait::Neighbours),
             None if self.life.has_ticket() => Some(Wait::Seat),
             None => Some(if self.has_admission { Wait::ValidTicket } else { Wait::Ticket }),
@@ -193,6 +197,41 @@ impl Membership {
     /// Whether a neighbour has stopped answering. This is known well before it is evicted.
     pub fn is_silent(&self, now: Time, key: &PublicKey) -> bool {
         self.watch.is_silent(now, key)
+    }
+
+    /// Whether a member is silent, or has said that it does no work. It may be this node.
+    pub fn is_missing(&self, now: Time, key: &PublicKey) -> bool {
+        match *key == self.context.key {
+            true => self.is_absent(),
+            false => self.is_silent(now, key) || self.absences.contains(&self.context, now, key),
+        }
+    }
+
+    /// Whether others may take this node for a member, although it cannot act as one.
+    fn is_absent(&self) -> bool {
+        let is_foreign = |seat: Seat| {
+            let is_held = self.life.record.held == Some(seat.stage);
+            seat.stage.is_live() && !(is_held && self.stamper.is_confirmed())
+        };
+        self.bootstrap.is_some() || self.context.seat().is_some_and(is_foreign)
+    }
+
+    /// Whether the roster says that this node's seat was given up.
+    pub fn is_retired(&self) -> bool {
+        self.context.book.get(&self.context.key).is_some_and(|fact| fact.is_retired())
+    }
+
+    /// The members, and the seats that may become members without a ticket.
+    pub fn listing(&self) -> Listing {
+        let (book, roster) = (&self.context.book, self.roster());
+        let may_return = |seat: &&Seat| {
+            !seat.stage.is_live() && book.at(seat.position).is_some_and(|it| !it.is_retired())
+        };
+        Listing {
+            live: roster.live().to_vec(),
+            away: roster.resident_under(Prefix::ROOT).filter(may_return).copied().collect(),
+            long_gone: book.shelved_count(),
+        }
     }
 
     /// Pings a member, so that [`Self::is_silent`] is up to date once [`Self::is_probing`] ends.
@@ -245,6 +284,12 @@ impl Membership {
         if !self.stagger.holds_back(&mut self.context) {
             self.is_unsettled |= self.life.announce(&self.context);
         }
+    }
+
+    /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it.
+    pub fn step_out(&mut self, now: Time) {
+        self.context.now = now;
+        self.is_unsettled |= self.life.step_out(&self.context);
     }
 
     /// Leaves the roster for good. The jury waits if fewer than a group would remain.
@@ -357,6 +402,10 @@ impl Membership {
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
+        self.absences.tick(&self.context);
+        if self.is_absent() {
+            absences::tell(&mut self.context);
+        }
         self.keeper.save(store);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);

@@ -3,7 +3,7 @@
 use thistle_store::Store;
 
 use super::{CATCH_UP_AFTER, Membership};
-use crate::Standing;
+use crate::{Standing, absences};
 
 impl Membership {
     /// Draws the consequences of whatever was adopted, and writes it all to `store`.
@@ -59,9 +59,14 @@ impl Membership {
         }
         self.stamper.follow_jury(context);
         self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
-        self.standing = match context.seat() {
-            Some(seat) if self.stamper.is_confirmed() => self.life.standing(seat.position),
+        let is_placed = self.stamper.is_confirmed() && !self.life.is_revoked(context);
+        let standing = match context.seat() {
+            Some(seat) if is_placed => self.life.standing(seat.position),
             _ => Standing::Starting,
         };
+        let has_changed = std::mem::replace(&mut self.standing, standing) != standing;
+        if has_changed && self.is_absent() {
+            absences::tell(&mut self.context);
+        }
     }
 }

@@ -81,5 +81,8 @@ fn a_node_that_missed_a_burst_is_sent_only_the_facts_that_it_lacks() {
     }));
     fleet.start(absent);
     fleet.run_until(seconds(10), Fleet::agrees);
-    assert_eq!(*sent.borrow(), leavers.iter().map(|leaver| fleet.fact(*leaver)).collect());
+    assert_eq!(
+        *sent.borrow(),
+        leavers.iter().map(|leaver| fleet.fact(*leaver).retired()).collect()
+    );
 }

@@ -177,6 +177,12 @@ fn a_full_disk_loses_no_fact() {
 
 /// A fleet with shelves in which node 12 has joined and left, and its certificate as a member.
 fn with_a_leaver() -> (Fleet, usize, Message) {
+    with_one_that(crate::Membership::retire)
+}
+
+fn with_one_that(
+    leaves: fn(&mut crate::Membership, thistle_protocol::Time),
+) -> (Fleet, usize, Message) {
     let mut fleet = Fleet::found(12, 1);
     fleet.give_shelves();
     let leaver = fleet.join();
@@ -185,9 +191,11 @@ fn with_a_leaver() -> (Fleet, usize, Message) {
     let jury: Vec<_> = fleet.jury(leaver).into_iter().map(|juror| fleet.seat(juror)).collect();
     let news =
         Message::News { fact, certificate: fleet.certificate(&jury[..5], &fact), relay: None };
-    fleet.act(leaver, |node, now| node.retire(now));
+    fleet.nodes[leaver].is_eager = false;
+    fleet.act(leaver, leaves);
     fleet.run_until(seconds(10), |fleet| fleet.all_see(leaver, |stage| !stage.is_live()));
     fleet.kill(leaver);
+    fleet.nodes[leaver].is_eager = true;
     fleet.run_for(seconds(10));
     (fleet, leaver, news)
 }
@@ -220,12 +228,28 @@ fn a_node_that_cannot_read_its_shelf_stops_instead_of_taking_an_old_certificate(
 
 #[test]
 fn a_shelved_node_finds_its_seat_and_returns_with_an_empty_disk_at_a_new_address() {
-    let (mut fleet, leaver, _) = with_a_leaver();
+    let (mut fleet, leaver, _) = with_one_that(crate::Membership::step_out);
     let position = fleet.seat(leaver).position;
     (fleet.nodes[leaver].admission, fleet.nodes[leaver].peer.address) = (None, address(1000));
     fleet.wipe(leaver);
     fleet.run_until(seconds(20), Fleet::is_settled);
     assert_eq!(fleet.seat(leaver).position, position);
+}
+
+#[test]
+fn a_retired_seat_is_refused_from_the_shelf_whatever_its_key_asks_for() {
+    let (mut fleet, leaver, _) = with_a_leaver();
+    let left = fleet.fact(leaver);
+    fleet.wipe(leaver);
+    fleet.run_for(seconds(20));
+    assert_eq!(fleet.node(leaver).waiting_for(), Some(crate::Wait::Retired));
+    let seat = Seat { stage: left.seat.stage.next(0).unwrap(), ..left.seat };
+    for moves in [0, 1, left.retired().moves, left.retired().moves + 1] {
+        let petition = Message::Petition { fact: Fact { seat, moves }, admission: None };
+        fleet.jury(leaver).into_iter().for_each(|juror| fleet.forge(leaver, juror, &petition));
+        fleet.run_for(seconds(20));
+        assert!(fleet.all_see(leaver, |stage| stage == left.seat.stage));
+    }
 }
 
 #[test]

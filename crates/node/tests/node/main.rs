@@ -3,6 +3,7 @@
 mod accusing;
 mod congestion;
 mod copying;
+mod disks;
 mod inboxes;
 mod kept;
 mod leaving;
