@@ -198,7 +198,7 @@ impl Client {
         generation: u32,
         mut round: u32,
     ) -> Result<Prepared, Error> {
-        let (mut backoff, mut was_outbid) = (self.backoff(), false);
+        let (mut backoff, mut is_round_fresh) = (self.backoff(), false);
         loop {
             let ballot =
                 Ballot { generation, round: round.saturating_add(1), nonce: self.random_u64() };
@@ -206,10 +206,12 @@ impl Client {
                 Ok(prepared) => return Ok(prepared),
                 Err(rival) => round = rival.round,
             }
-            // The first rival is most often this wallet's own last run, which will not answer back.
-            if std::mem::replace(&mut was_outbid, true) {
+            // Only a round that we had just heard shows a rival at work. One from before a pause may
+            // have been passed long ago, and pausing on it again could lose every time.
+            if is_round_fresh {
                 backoff.wait().await;
             }
+            is_round_fresh = !is_round_fresh;
         }
     }
 

@@ -92,6 +92,10 @@ impl Wallet {
         outcome.await.unwrap_or(Ok(None))
     }
 
+    pub(crate) fn queued_ids(&self) -> Vec<String> {
+        self.0.queue.borrow().requests.iter().filter_map(|it| it.order.id.clone()).collect()
+    }
+
     /// Sends queued orders back to look at their ids.
     pub(crate) fn unqueue(&self, is_meant: impl Fn(&Order) -> bool) {
         self.0.queue.borrow_mut().requests.retain(|request| !is_meant(&request.order));

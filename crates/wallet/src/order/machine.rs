@@ -26,7 +26,7 @@ use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
 
 use super::fate::{Generation, IdSlot, Standing};
-use super::{Refusal, Waiting};
+use super::{Refusal, Waiting, rivals};
 use crate::books::{Fate, Placed};
 use crate::intent::Pointer;
 use crate::payment::Order;
@@ -109,6 +109,7 @@ pub(super) struct Machine {
     placed: Placed,
     handle: Rc<Handle>,
     backoff: Backoff,
+    has_looked: bool,
 }
 
 impl Machine {
@@ -127,7 +128,13 @@ impl Machine {
             assert!(rival.is_none(), "an id has one order under way");
         }
         let backoff = wallet.client().backoff();
-        let mut machine = Self { wallet: wallet.clone(), placed, handle: handle.clone(), backoff };
+        let mut machine = Self {
+            wallet: wallet.clone(),
+            placed,
+            handle: handle.clone(),
+            backoff,
+            has_looked: false,
+        };
         wallet.spawn(async move |_| {
             let answer = machine.run().await;
             machine.answer(&answer);
@@ -177,7 +184,10 @@ impl Machine {
         let slot = IdSlot::new(wallet, id)?;
         let opening = match try_join(slot.open(self.placed.generation), wallet.durable()).await?.0 {
             Standing::Open(opening) => opening,
-            Standing::Used(pointer) => return Ok(Stage::Recalling(pointer)),
+            Standing::Used(pointer) => {
+                rivals::found(wallet);
+                return Ok(Stage::Recalling(pointer));
+            }
         };
         let (found, known) = (Generation(opening.generation), self.placed.generation);
         assert!(found >= known, "a slot never goes back");
@@ -208,16 +218,25 @@ impl Machine {
                 self.backoff.wait().await;
                 Stage::Opening
             }
+            // With no watch on its inboxes, the wallet may have been paid since its last sync.
+            Err(Refusal::Insufficient { .. }) if !wallet.is_online() && !self.has_looked => {
+                self.has_looked = true;
+                self.look_for_funds().await?
+            }
             // Its intent was decided, so the id is used.
             Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
             Err(Refusal::Insufficient { .. }) if !wallet.0.freshness.has_searched() => {
-                self.handle.waiting.set(Waiting::Funds);
-                wallet.learn_balance().await?;
-                Stage::Opening
+                self.look_for_funds().await?
             }
             // It never left the queue, so the ballot is unused.
             Err(refusal) => Stage::Refusing(opening, self.handle.doom(refusal)),
         })
+    }
+
+    async fn look_for_funds(&self) -> Result<Stage, WalletError> {
+        self.handle.waiting.set(Waiting::Funds);
+        self.wallet.learn_balance().await?;
+        Ok(Stage::Opening)
     }
 
     async fn refuse(

@@ -4,11 +4,13 @@
 //! mod      what callers can ask, and how a repeat joins the order that is under way
 //! machine  the stages of one order
 //! fate     the id's slot, in which it is paid or refused for all copies
+//! rivals   what the queue does when another copy pays the same ids
 //! state    what callers are told about an order
 //! ```
 
 mod fate;
 mod machine;
+mod rivals;
 mod state;
 
 use std::cell::{Cell, RefCell};
@@ -34,6 +36,7 @@ const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 #[derive(Default)]
 pub(crate) struct Orders {
     recipients: Cell<usize>,
+    rivals: rivals::Rivals,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
 }
 

@@ -1,6 +1,8 @@
 //! Everything at once, under load: copies that race, die and come back from any past, among nodes
 //! that crash or lie. `WALLET_SEEDS=0..5000` searches further.
 
+mod refusals;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use thistle_store::MemoryStore;
 use thistle_wallet::{Kind, Payment, Receipt, SendError};
 use thistle_world::Links;
 
-use crate::town::{Holder, Town, named, settled};
+use crate::town::{Holder, Town, named, seeds, settled};
 
 const START_UNITS: u64 = 100_000;
 const STEPS: u32 = 120;
@@ -81,13 +83,21 @@ impl Storm {
                 self.pay(copy, payment);
             }
             12 | 13 => self.replace(copy),
-            14 => {
+            fault => self.disturb(copy, fault - 14),
+        }
+        let pause = Duration::from_millis([0, 5, 30, 120][self.below(4)]);
+        self.town.world.run_for(pause);
+    }
+
+    fn disturb(&mut self, copy: usize, how: usize) {
+        match how {
+            0 => {
                 let Copy { holder, backups, .. } = &mut self.copies[copy];
                 backups.push(holder.disk.snapshot());
             }
-            15 => self.copies[copy].holder.wallet.go_online(),
-            16 => self.copies[copy].holder.wallet.go_offline(),
-            17 => {
+            1 => self.copies[copy].holder.wallet.go_online(),
+            2 => self.copies[copy].holder.wallet.go_offline(),
+            3 => {
                 let Holder { id, wallet, .. } = &self.copies[copy].holder;
                 let wallet = wallet.clone();
                 self.town.world.spawn(*id, async move { wallet.sync().await });
@@ -98,14 +108,12 @@ impl Storm {
                 self.town.world.restart(node);
             }
         }
-        let pause = Duration::from_millis([0, 5, 30, 120][self.below(4)]);
-        self.town.world.run_for(pause);
     }
 
-    /// Kills a copy, and has its successor repeat what it was paying.
-    fn replace(&mut self, copy: usize) {
+    /// Kills a copy, and starts a successor from its disk, a backup or the seed.
+    fn restart(&mut self, copy: usize) {
         let (how, backup) = (self.below(3), self.below(self.copies[copy].backups.len()));
-        let Copy { holder, backups, sending } = &mut self.copies[copy];
+        let Copy { holder, backups, .. } = &mut self.copies[copy];
         self.town.crash(holder);
         *holder = match how {
             0 => self.town.open(holder.name, holder.disk.clone()),
@@ -113,7 +121,12 @@ impl Storm {
             _ => self.town.seed_only(holder.name),
         };
         holder.wallet.go_online();
-        for (payment, mut task) in std::mem::take(sending) {
+    }
+
+    /// Kills a copy, and has its successor repeat what it was paying.
+    fn replace(&mut self, copy: usize) {
+        self.restart(copy);
+        for (payment, mut task) in std::mem::take(&mut self.copies[copy].sending) {
             match task.try_take() {
                 Some(Ok(receipt)) => self.note(&payment, receipt),
                 _ => self.pay(copy, payment),
@@ -165,21 +178,20 @@ impl Storm {
     }
 }
 
-#[test]
-fn every_id_pays_once_and_every_copy_ends_with_the_right_money() {
-    let seeds = std::env::var("WALLET_SEEDS").unwrap_or("0..16".into());
-    let (start, end) = seeds.split_once("..").unwrap();
-    let (start, end): (u64, u64) = (start.parse().unwrap(), end.parse().unwrap());
-    let threads = 4;
+fn for_each_seed(run: fn(Storm)) {
+    let (seeds, threads) = (seeds("WALLET_SEEDS", 0..16), 4);
     std::thread::scope(|scope| {
         for first in 0..threads {
-            scope.spawn(move || {
-                for seed in (start + first..end).step_by(threads as usize) {
-                    let mut storm = Storm::new(seed);
-                    (0..STEPS).for_each(|step| storm.step(step));
-                    storm.finish();
-                }
-            });
+            let share = seeds.clone().skip(first).step_by(threads);
+            scope.spawn(move || share.map(Storm::new).for_each(run));
         }
+    });
+}
+
+#[test]
+fn every_id_pays_once_and_every_copy_ends_with_the_right_money() {
+    for_each_seed(|mut storm| {
+        (0..STEPS).for_each(|step| storm.step(step));
+        storm.finish();
     });
 }

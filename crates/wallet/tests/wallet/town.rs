@@ -193,3 +193,11 @@ impl Holder {
         memos
     }
 }
+
+/// The seeds that the environment variable `name` gives as `START..END`, or else `usual`.
+pub fn seeds(name: &str, usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
+    std::env::var(name).map_or(usual, |text| {
+        let (start, end) = text.split_once("..").unwrap();
+        start.parse().unwrap()..end.parse().unwrap()
+    })
+}

@@ -1,0 +1,229 @@
+//! An order has one fate: it outlives its process, and once refused it is paid by no copy.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_protocol::Request;
+use thistle_wallet::{Kind, OrderState, Payment, SendError, Waiting};
+use thistle_world::Verdict;
+
+use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, settled};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Two copies of a wallet that has 100 units, a shop, and a bank that can pay the wallet more.
+fn scene() -> (Town, [Holder; 4]) {
+    let mut town = Town::new(1, 7, &[(1, 100), (3, 1000)]);
+    let holders = [town.create(1), town.restore(1), town.create(2), town.create(3)];
+    (town, holders)
+}
+
+/// As a server that answers 504 does.
+fn ask_and_give_up(town: &mut Town, holder: &Holder, payment: Payment) {
+    let (wallet, client) = (holder.wallet.clone(), town.world.client(holder.id));
+    let asked = async move { client.timeout(SECOND, wallet.send(payment)).await };
+    assert_eq!(town.world.block_on(holder.id, asked), None);
+}
+
+fn is_paid(town: &mut Town, holder: &Holder, id: &str) -> bool {
+    let (wallet, id) = (holder.wallet.clone(), id.to_owned());
+    town.world.block_on(holder.id, async move { wallet.is_paid(id).await }).unwrap()
+}
+
+fn assert_shop_has(town: &mut Town, copies: &[&Holder], shop: &Holder, units: u64) {
+    town.world.run_for(30 * SECOND);
+    for copy in copies {
+        town.sync(copy);
+        assert_eq!(copy.wallet.orders(), Ok(vec![]));
+    }
+    town.sync(shop);
+    assert_eq!(shop.wallet.balance(), settled(units));
+}
+
+#[test]
+fn an_order_under_way_is_listed_and_is_paid_once_after_a_crash_and_from_a_backup() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    let payment = named("rent", &shop, 30);
+    assert_eq!(payer.wallet.order("rent"), Ok(OrderState::Unknown));
+    town.world.isolate(payer.id);
+    ask_and_give_up(&mut town, &payer, payment.clone());
+    town.crash(&payer);
+    let backup = payer.disk.snapshot();
+    let payer = town.open(1, payer.disk);
+    let [order] = &payer.wallet.orders().unwrap()[..] else { panic!("one order is under way") };
+    assert_eq!((&*order.id, order.waiting), ("rent", Waiting::Network));
+    assert_eq!(order.recipients, payment.recipients);
+    town.sync(&payer);
+    assert!(matches!(payer.wallet.order("rent"), Ok(OrderState::Paid(_))));
+    let old = town.open(1, backup);
+    assert_shop_has(&mut town, &[&old, &payer], &shop, 30);
+    assert_eq!(old.wallet.order("rent"), payer.wallet.order("rent"));
+}
+
+#[test]
+fn an_order_is_on_disk_before_it_is_proposed() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.go_online(&payer);
+    // So quick that a Prepare is answered before the next fsync is due.
+    let delay = Duration::from_micros(100);
+    town.world.set_links(thistle_world::Links { delay, jitter: delay, ..Default::default() });
+    payer.wallet.flush().unwrap();
+    let is_proposed = Rc::new(RefCell::new(false));
+    let seen = Rc::clone(&is_proposed);
+    town.world.filter(move |envelope| {
+        *seen.borrow_mut() |= matches!(request(envelope), Some(Request::Accept { .. }));
+        Verdict::Pass
+    });
+    town.start(&payer, named("rent", &shop, 30));
+    assert!(town.world.run_until(SECOND, |_| *is_proposed.borrow()));
+    town.crash(&payer);
+    assert_eq!(town.open(1, payer.disk).wallet.orders().unwrap().len(), 1);
+}
+
+#[test]
+fn an_order_that_never_reached_the_network_is_not_paid_after_another_copy_refused_it() {
+    for comeback in ["reconnects", "restarts", "is restored from a backup"] {
+        let (mut town, [first, second, shop, bank]) = scene();
+        let payment = named("rent", &shop, 500);
+        town.world.isolate(first.id);
+        ask_and_give_up(&mut town, &first, payment.clone());
+        let backup = first.disk.snapshot();
+        let refusal = town.send(&second, payment.clone()).unwrap_err();
+        assert!(matches!(refusal, SendError::Insufficient { .. }) && refusal.is_refusal());
+        assert_eq!(second.wallet.order("rent"), Ok(OrderState::Refused(refusal)));
+        town.send(&bank, plain(&first, 1000)).unwrap();
+        town.world.reconnect(first.id);
+        let first = match comeback {
+            "reconnects" => first,
+            _ => {
+                town.crash(&first);
+                town.open(1, if comeback == "restarts" { first.disk } else { backup })
+            }
+        };
+        assert_shop_has(&mut town, &[&first, &second], &shop, 0);
+        assert_eq!(first.wallet.order("rent"), Ok(OrderState::Refused(SendError::Withdrawn)));
+
+        assert!(!town.send(&second, payment).unwrap().repeated, "the first copy {comeback}");
+        assert_shop_has(&mut town, &[&first, &second], &shop, 500);
+    }
+}
+
+#[test]
+fn a_refused_id_is_paid_when_it_is_asked_for_again_at_a_copy_that_knows_nothing_of_it() {
+    let (mut town, [first, second, shop, bank]) = scene();
+    for _ in 0..3 {
+        assert!(town.send(&first, named("rent", &shop, 500)).unwrap_err().is_refusal());
+    }
+    town.send(&bank, plain(&first, 1000)).unwrap();
+    town.send(&second, named("rent", &shop, 500)).unwrap();
+    assert!(town.send(&first, named("rent", &shop, 500)).unwrap().repeated);
+    assert_shop_has(&mut town, &[&first, &second], &shop, 500);
+}
+
+#[test]
+fn a_caller_that_left_unnoticed_does_not_count_as_asking_again() {
+    let (mut town, [first, second, shop, _]) = scene();
+    town.world.isolate(first.id);
+    let unheard = town.start(&first, named("rent", &shop, 30));
+    town.world.run_for(5 * SECOND);
+    assert!(!is_paid(&mut town, &second, "rent"));
+    town.world.reconnect(first.id);
+    assert_eq!(town.world.finish(unheard), Err(SendError::Withdrawn));
+    assert_shop_has(&mut town, &[&first, &second], &shop, 0);
+}
+
+#[test]
+fn an_id_that_is_said_to_be_unpaid_stays_so_however_many_members_accepted_its_intent() {
+    for (coin_members, id_members) in [(7, 0), (7, 2), (2, 2), (0, 2), (2, 7), (7, 7)] {
+        let (mut town, [payer, other, shop, _]) = scene();
+        let (id, nodes) = (payer.id, town.world.nodes());
+        let coin = town.world.genesis().output(0).unwrap().0.key;
+        let members = nodes.clone();
+        let filter = town.world.filter(move |envelope| match request(envelope) {
+            Some(Request::Accept { owner, .. }) if envelope.from == id => {
+                let reached = if *owner == coin.0 { coin_members } else { id_members };
+                if members[..reached].contains(&envelope.to) {
+                    Verdict::Pass
+                } else {
+                    Verdict::Drop
+                }
+            }
+            Some(Request::Write { .. }) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        ask_and_give_up(&mut town, &payer, named("rent", &shop, 70));
+        town.crash(&payer);
+        town.world.lift(filter);
+        // The question misses the members that hold a minority's proposal.
+        town.world.partition(&[other.id], &nodes[..2]);
+        let said = is_paid(&mut town, &other, "rent");
+        assert_eq!(said, (coin_members, id_members) == (7, 7), "{coin_members}, {id_members}");
+        town.world.heal();
+        let payer = town.open(1, payer.disk);
+        let paid = if said { 70 } else { 0 };
+        assert_shop_has(&mut town, &[&other, &payer], &shop, paid);
+        town.drain(&payer, 100 - paid);
+    }
+}
+
+#[test]
+fn a_refusal_that_the_network_has_not_recorded_is_not_given() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    let filter = town.world.filter(|envelope| match request(envelope) {
+        Some(Request::Accept { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let asked = town.start(&payer, named("rent", &shop, 500));
+    town.world.run_for(60 * SECOND);
+    assert!(!asked.is_finished());
+    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Refusal);
+    town.world.lift(filter);
+    assert!(matches!(town.world.finish(asked), Err(SendError::Insufficient { .. })));
+}
+
+#[test]
+fn an_order_that_waits_for_money_can_be_cancelled() {
+    let (mut town, [_, _, shop, bank]) = scene();
+    let config = thistle_wallet::Config { wait_for_funds: true, ..Default::default() };
+    let payer = town.open_with(4, Default::default(), config);
+    let asked = town.start(&payer, named("rent", &shop, 500));
+    town.world.run_for(SECOND);
+    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Funds);
+    assert!(!is_paid(&mut town, &payer, "rent"));
+    assert_eq!(town.world.finish(asked), Err(SendError::Withdrawn));
+    town.send(&bank, plain(&payer, 1000)).unwrap();
+    assert_shop_has(&mut town, &[&payer], &shop, 0);
+}
+
+#[test]
+fn a_repeat_after_a_lost_disk_brings_back_whom_it_paid_and_the_proof() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    let key = town.send(&payer, named("rent", &shop, 30)).unwrap().outputs[0].key;
+    let proof = payer.wallet.prove(&key).unwrap();
+    assert!(proof.is_some());
+    town.crash(&payer);
+    let restored = town.restore(1);
+    assert!(town.send(&restored, named("rent", &shop, 30)).unwrap().repeated);
+    town.sync(&restored);
+    assert_eq!(restored.wallet.prove(&key).unwrap(), proof);
+    let entry = restored.history().pop().unwrap();
+    let Kind::Sent { to, id, .. } = entry.kind else { panic!("{entry:?}") };
+    assert_eq!((to, id.as_deref()), (Some(shop.wallet.address()), Some("rent")));
+    assert_eq!(entry.memo, "rent");
+}
+
+#[test]
+fn an_id_costs_a_payment_one_round_trip() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.go_online(&payer);
+    // A genesis coin has no parents to check, so it is quicker than any other.
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let [without, with] = [plain(&shop, 1), named("rent", &shop, 1)].map(|payment| {
+        town.world.run_for(SECOND);
+        let start = town.world.now();
+        town.send(&payer, payment).unwrap();
+        town.world.now() - start
+    });
+    assert!(with <= without + ROUND_TRIP + ROUND_TRIP / 16, "{with:?} against {without:?}");
+}

@@ -1,0 +1,195 @@
+//! The same storm with partitions, callers that give up, and orders that the money does not cover.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_wallet::Payment;
+
+use super::{START_UNITS, STEPS, Storm, for_each_seed};
+use crate::town::{named, plain, settled};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Told {
+    Paid,
+    Refused,
+    Nothing,
+}
+
+/// One call of `send` or `is_paid`. Times count the starts and ends of all calls.
+#[derive(Debug)]
+struct Call {
+    id: String,
+    copy: usize,
+    is_request: bool,
+    start: usize,
+    end: Option<usize>,
+    told: Told,
+}
+
+#[derive(Default)]
+struct Record {
+    calls: Vec<Call>,
+    clock: usize,
+}
+
+impl Record {
+    fn begin(&mut self, id: &str, copy: usize, is_request: bool) -> usize {
+        self.clock += 1;
+        let (id, start) = (id.to_owned(), self.clock);
+        self.calls.push(Call { id, copy, is_request, start, end: None, told: Told::Nothing });
+        self.calls.len() - 1
+    }
+
+    fn end(&mut self, call: usize, told: Told) {
+        self.clock += 1;
+        (self.calls[call].end, self.calls[call].told) = (Some(self.clock), told);
+    }
+
+    fn hang_up(&mut self, copy: usize) {
+        for call in 0..self.calls.len() {
+            if self.calls[call].copy == copy && self.calls[call].end.is_none() {
+                self.end(call, Told::Nothing);
+            }
+        }
+    }
+
+    /// Whether all that callers were told about `id` agrees with whether it paid.
+    fn is_truthful(&self, id: &str, has_paid: bool) -> bool {
+        let calls = || self.calls.iter().filter(|call| call.id == id);
+        let mut receipts = calls().filter(|call| call.told == Told::Paid);
+        let Some(refusal) = calls().rfind(|call| call.told == Told::Refused) else {
+            return has_paid || receipts.next().is_none();
+        };
+        let outlasts_refusal = |call: &Call| call.end.is_none_or(|end| end > refusal.start);
+        let is_asked_again =
+            calls().any(|it| it.is_request && it.told != Told::Refused && outlasts_refusal(it));
+        receipts.all(|it| has_paid && outlasts_refusal(it)) && (is_asked_again || !has_paid)
+    }
+}
+
+/// Copies 0 and 2 pay. Copy 1 is paid, and now and then sends the money back.
+struct Refusals {
+    storm: Storm,
+    orders: BTreeMap<String, Payment>,
+    record: Rc<RefCell<Record>>,
+}
+
+impl Refusals {
+    fn call(&mut self, copy: usize, id: &str, is_request: bool) {
+        let patience = Duration::from_millis([20, 150, 1000, 20_000][self.storm.below(4)]);
+        let (holder, world) = (&self.storm.copies[copy].holder, &self.storm.town.world);
+        let (wallet, client) = (holder.wallet.clone(), world.client(holder.id));
+        let (record, payment, id) = (self.record.clone(), self.orders[id].clone(), id.to_owned());
+        world.spawn(holder.id, async move {
+            let call = record.borrow_mut().begin(&id, copy, is_request);
+            let is_paid = client.timeout(patience, async {
+                if !is_request {
+                    return wallet.is_paid(id).await.ok();
+                }
+                let sent = wallet.send(payment).await;
+                sent.map_or_else(|error| error.is_refusal().then_some(false), |_| Some(true))
+            });
+            let told = match is_paid.await.flatten() {
+                Some(true) => Told::Paid,
+                Some(false) => Told::Refused,
+                None => Told::Nothing,
+            };
+            record.borrow_mut().end(call, told);
+        });
+    }
+
+    fn step(&mut self, step: u32) {
+        let copy = 2 * self.storm.below(2);
+        let recent = self.orders.keys().rev().take(3).cycle().nth(self.storm.below(3)).cloned();
+        let (machine, nodes) = (self.storm.copies[copy].holder.id, self.storm.town.world.nodes());
+        match (self.storm.below(24), recent) {
+            (0..6, _) | (_, None) => {
+                let units = [700, 9_000, 45_000, 95_000][self.storm.below(4)];
+                let id = format!("{step:03}");
+                self.orders.insert(id.clone(), named(&id, &self.storm.copies[1].holder, units));
+                self.call(copy, &id, true);
+            }
+            (6..10, Some(id)) => self.call(copy, &id, true),
+            (10..13, Some(id)) => self.call(copy, &id, false),
+            (13 | 14, _) => {
+                let [payer, shop] = [0, 1].map(|copy| &self.storm.copies[copy].holder);
+                let units = shop.wallet.balance().spendable.0.saturating_sub(START_UNITS / 2);
+                self.storm.town.start(shop, plain(payer, units));
+            }
+            (15, _) => self.storm.town.world.partition(&[machine], &nodes),
+            (16, _) => {
+                // Its proposals reach only a minority.
+                self.storm.town.world.cut(&[machine], &nodes[4..]);
+            }
+            (17 | 18, _) => self.storm.town.world.heal(),
+            (19, _) => {
+                self.storm.restart(copy);
+                self.record.borrow_mut().hang_up(copy);
+            }
+            _ => {
+                let how = self.storm.below(5);
+                self.storm.disturb(copy, how);
+            }
+        }
+        let pause = Duration::from_millis([0, 30, 200, 800][self.storm.below(4)]);
+        self.storm.town.world.run_for(pause);
+    }
+
+    fn finish(self) {
+        let Storm { mut town, seed, copies, .. } = self.storm;
+        town.world.heal();
+        town.world.run_for(Duration::from_secs(60));
+        let shop = &copies[1].holder;
+        // With this, every order that can still be paid is affordable. Each backup gets its chance.
+        town.sync(shop);
+        town.send(shop, plain(&copies[0].holder, shop.wallet.balance().spendable.0)).unwrap();
+        let backups = [0, 2].into_iter().flat_map(|copy| &copies[copy].backups);
+        let revived: Vec<_> = backups.map(|backup| town.open(1, backup.snapshot())).collect();
+        for holder in revived.iter().chain([&copies[0].holder, &copies[2].holder]) {
+            town.sync(holder);
+            assert_eq!(holder.wallet.orders(), Ok(vec![]), "seed {seed}");
+        }
+        town.sync(shop);
+        let (received, record) = (shop.received(), self.record.borrow());
+        for id in self.orders.keys() {
+            let times = received.iter().filter(|memo| *memo == id).count();
+            let calls: Vec<_> = record.calls.iter().filter(|call| call.id == *id).collect();
+            assert!(
+                times <= 1 && record.is_truthful(id, times == 1),
+                "seed {seed}: {id} paid {times} times, after {calls:#?}"
+            );
+        }
+        assert!(record.calls.iter().any(|call| call.told == Told::Refused), "seed {seed}");
+        let payer = town.restore(1);
+        let left = 2 * START_UNITS - shop.wallet.balance().spendable.0;
+        assert_eq!(payer.wallet.balance(), settled(left), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_refused_id_is_paid_by_no_copy_unless_it_is_asked_for_again() {
+    for_each_seed(|mut storm| {
+        storm.town.go_online(&storm.copies[1].holder);
+        let mut refusals = Refusals { storm, orders: BTreeMap::new(), record: Rc::default() };
+        (0..STEPS).for_each(|step| refusals.step(step));
+        refusals.finish();
+    });
+}
+
+#[test]
+fn the_rule_catches_a_payment_after_a_refusal_and_a_refusal_after_a_payment() {
+    let verdicts = |answers: &[Told]| {
+        let mut record = Record::default();
+        for told in answers {
+            let call = record.begin("id", 0, true);
+            record.end(call, *told);
+        }
+        [false, true].map(|has_paid| record.is_truthful("id", has_paid))
+    };
+    assert_eq!(verdicts(&[Told::Nothing, Told::Refused]), [true, false]);
+    assert_eq!(verdicts(&[Told::Refused, Told::Nothing]), [true, true]);
+    assert_eq!(verdicts(&[Told::Refused, Told::Paid]), [false, true]);
+    assert_eq!(verdicts(&[Told::Paid, Told::Refused, Told::Nothing]), [false, false]);
+}
