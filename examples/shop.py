@@ -32,8 +32,13 @@ def main(url: str, order: str, units: str, refund_to: str | None = None) -> None
     """Runs one order from its invoice to its refund."""
     # The cursor is taken first, so that no payment can fall between the invoice and the events.
     cursor = call(f"{url}/v1/status")["last_event"]
-    invoice = call(f"{url}/v1/invoices", {"reference": order, "amount": int(units)})
-    print(f"Please pay {invoice['uri']}", flush=True)
+    terms = {"reference": order, "amount": int(units)}
+    invoice = call(f"{url}/v1/invoices", terms)
+    while invoice["status"] == "unknown" and not invoice["uri"]:
+        time.sleep(1)
+        invoice = call(f"{url}/v1/invoices", terms)
+    if invoice["uri"]:
+        print(f"Please pay {invoice['uri']}", flush=True)
 
     while invoice["status"] != "paid":
         page = call(f"{url}/v1/events?after={cursor}&wait=30")

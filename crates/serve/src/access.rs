@@ -10,8 +10,8 @@ use axum::http::request::Parts;
 use subtle::ConstantTimeEq;
 use thistle_program::files::{Readers, replace};
 
-use crate::api::Shop;
 use crate::failure::{Code, Failure};
+use crate::shop::Shop;
 
 /// An operator may replace a secret with one of their own, but not with one that can be guessed.
 const LEAST_SECRET_CHARACTERS: usize = 32;

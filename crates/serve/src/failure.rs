@@ -5,6 +5,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use thistle_wallet::WalletError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -16,7 +17,11 @@ pub(crate) enum Code {
     Conflict,
     InsufficientFunds,
     Burnt,
+    Expired,
+    Cancelled,
     Busy,
+    /// The answer depends on the network, which did not give it in time.
+    Unavailable,
     /// The only code after which money may have moved.
     OutcomeUnknown,
 }
@@ -39,8 +44,10 @@ impl Code {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict => StatusCode::CONFLICT,
-            Self::InsufficientFunds | Self::Burnt => StatusCode::UNPROCESSABLE_ENTITY,
-            Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
+            Self::InsufficientFunds | Self::Burnt | Self::Expired | Self::Cancelled => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            Self::Busy | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         }
     }
@@ -57,6 +64,12 @@ impl IntoResponse for Failure {
         let challenge =
             (self.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (self.code.status(), challenge, Json(self)).into_response()
+    }
+}
+
+impl From<WalletError> for Failure {
+    fn from(error: WalletError) -> Self {
+        Code::Unavailable.because(error)
     }
 }
 

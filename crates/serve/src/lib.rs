@@ -8,12 +8,19 @@ mod access;
 mod api;
 mod books;
 mod clerk;
+mod copying;
 mod desk;
+mod events;
 mod failure;
+mod invoice;
+mod invoices;
 mod listener;
 mod page;
 mod payments;
+mod proofs;
+mod requests;
 mod server;
+mod shop;
 mod webhook;
 
 use std::net::SocketAddr;
@@ -29,4 +36,10 @@ pub struct Args {
     /// Post every event here, signed, and retry until the answer is 2xx
     #[arg(long, value_name = "URL")]
     pub webhook: Option<String>,
+    /// Post this many events at once. With more than 1 they can arrive out of order
+    // It multiplies the rate at which a distant receiver gets events. It is 1 because receivers may rely on
+    // the order; raise it when `/v1/status` shows the webhook falling behind. See journal/shop-api.md.
+    #[arg(long, default_value_t = 1, value_name = "N", requires = "webhook",
+          value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub webhook_posts: u8,
 }

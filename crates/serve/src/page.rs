@@ -5,12 +5,19 @@ use axum::http::{HeaderValue, header};
 use axum::response::Response;
 use axum::routing::get;
 
-use crate::api::Shop;
+use crate::shop::Shop;
 
-const FILES: [(&str, &str, &str); 4] = [
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
-    ("/page.js", "text/javascript; charset=utf-8", include_str!("../page/page.js")),
+    ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
+    ("/api.js", SCRIPT, include_str!("../page/api.js")),
+    ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
+    ("/history.js", SCRIPT, include_str!("../page/history.js")),
+    ("/page.js", SCRIPT, include_str!("../page/page.js")),
+    ("/receive.js", SCRIPT, include_str!("../page/receive.js")),
+    ("/send.js", SCRIPT, include_str!("../page/send.js")),
     ("/openapi.json", "application/json", include_str!("../openapi.json")),
 ];
 

@@ -3,21 +3,23 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{Path, State};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_money::{Amount, NetworkId};
+use thistle_client::Client;
+use thistle_money::Amount;
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, Payee, Payment, PaymentUri, Receipt, Recipient, SendError,
+    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt,
+    Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::access::Owner;
-use crate::api::Shop;
 use crate::failure::{Code, Failure};
+use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
 /// How long a request waits for its payment: less than most HTTP clients and proxies wait.
-const PATIENCE: Duration = Duration::from_secs(25);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(25);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,9 +32,7 @@ pub(crate) struct NewPayment {
 }
 
 impl NewPayment {
-    fn into_payment(self, network: NetworkId) -> Result<Payment, Failure> {
-        let request = PaymentUri::parse(&self.to, network)
-            .map_err(|error| nothing_paid(&error.to_string()))?;
+    fn into_payment(self, request: PaymentUri) -> Result<Payment, Failure> {
         if let Some(asked) = request.amount.filter(|asked| *asked != self.amount) {
             return Err(nothing_paid(&format!(
                 "the request in `to` asks for {asked} tokens, not {}",
@@ -66,28 +66,104 @@ fn describe(id: &str, receipt: &Receipt) -> Json<Value> {
     )
 }
 
+fn check_id(id: &str) -> Result<(), Failure> {
+    let is_valid = (1..=MAX_ID_BYTES).contains(&id.len());
+    is_valid.then_some(()).ok_or_else(|| Code::Invalid.because(InvalidPayment::Id))
+}
+
+impl From<SendError> for Failure {
+    fn from(error: SendError) -> Self {
+        let code = match error {
+            SendError::Invalid(_) => Code::Invalid,
+            SendError::Insufficient { .. } => Code::InsufficientFunds,
+            SendError::IdReused => Code::Conflict,
+            SendError::Withdrawn => Code::Cancelled,
+            SendError::Burnt => Code::Burnt,
+            SendError::WatchOnly => Code::Forbidden,
+            SendError::Busy => Code::Busy,
+            SendError::Wallet(_) => Code::OutcomeUnknown,
+        };
+        code.because(error)
+    }
+}
+
+/// Waits for `job` as long as a request may. What it has begun in the wallet goes on regardless.
+async fn await_outcome<T: Send + 'static>(
+    shop: &Shop,
+    job: impl AsyncFnOnce(Wallet) -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    let ended =
+        shop.desk.start(async |wallet, client| client.timeout(PATIENCE, job(wallet)).await)?;
+    ended.await.ok().flatten().unwrap_or_else(|| {
+        Err(Code::OutcomeUnknown.because(
+            "the payment is not finished, and may still complete; repeat this request, with the same id",
+        ))
+    })
+}
+
+/// Whether the id has paid. If not, no copy of the wallet will pay it until it is asked for again.
+async fn pay_or_refuse(wallet: &Wallet, id: &str) -> Result<bool, SendError> {
+    if wallet.is_watch_only() {
+        return Err(SendError::WatchOnly);
+    }
+    Ok(wallet.is_paid(id.to_owned()).await?)
+}
+
 pub(crate) async fn send(
     _: Owner,
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
     let Json(new) = body?;
-    let (id, payment) = (new.id.clone(), new.into_payment(shop.network)?);
-    let sent = shop.desk.start(|wallet| async move { wallet.send(payment).await })?;
-    let Ok(Ok(result)) = tokio::time::timeout(PATIENCE, sent).await else {
-        return Err(Code::OutcomeUnknown
-            .because("the payment is not finished, and may still complete; repeat this request, with the same id"));
+    check_id(&new.id)?;
+    let request = PaymentUri::parse(&new.to, shop.network)
+        .map_err(|error| nothing_paid(&error.to_string()))?;
+    let has_expired = request.has_expired(unix_ms());
+    let (id, payment) = (new.id.clone(), new.into_payment(request)?);
+    let sent = await_outcome(&shop, async move |wallet| {
+        // An order that was placed in time stands, and a repeat of it must learn its outcome.
+        if has_expired
+            && !matches!(wallet.order(&id)?, OrderState::UnderWay(_))
+            && !pay_or_refuse(&wallet, &id).await?
+        {
+            let refusal = "the request has expired. Nothing was paid; ask for a new one";
+            return Err(Code::Expired.because(refusal));
+        }
+        Ok(describe(&id, &wallet.send(payment).await?))
+    });
+    sent.await
+}
+
+/// This copy's word on an id is certain only if it is paid or under way here. The rest is for its slot.
+async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Value>, Failure> {
+    let ask_network = async {
+        let may_be_paid = wallet.may_be_paid(id).await?;
+        if may_be_paid {
+            wallet.read_archive().await?;
+        }
+        Ok::<_, WalletError>(may_be_paid)
     };
-    result.map(|receipt| describe(&id, &receipt)).map_err(|error| match error {
-        SendError::Invalid(_) => Code::Invalid.because(error),
-        SendError::Insufficient { .. } => Code::InsufficientFunds.because(error),
-        SendError::IdReused | SendError::Withdrawn => Code::Conflict.because(error),
-        SendError::WatchOnly => Code::Forbidden.because(error),
-        SendError::Burnt => Code::Burnt.because(error),
-        // An earlier request with this id may be among those that fill the queue.
-        SendError::Busy => Failure::busy(),
-        _ => Code::OutcomeUnknown.because(error),
-    })
+    let may_be_paid = match wallet.order(id)? {
+        OrderState::Paid(_) | OrderState::UnderWay(_) => None,
+        _ => client.timeout(NETWORK_PATIENCE, ask_network).await.and_then(Result::ok),
+    };
+    let unknown = |why: &str| {
+        Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
+    };
+    match (wallet.order(id)?, may_be_paid) {
+        (OrderState::Paid(receipt), _) => Ok(describe(id, &receipt)),
+        (OrderState::UnderWay(order), _) => {
+            Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
+        }
+        (OrderState::Refused(error @ SendError::Burnt), Some(_))
+        | (OrderState::Refused(error), Some(false)) => Err(error.into()),
+        (OrderState::Unknown, Some(false)) => Err(Code::NotFound.because(
+            "there is no finished payment with this id, and this server has none under way. \
+             Another copy of the wallet may have: cancel the id to be sure",
+        )),
+        (_, Some(true)) => Err(unknown("another copy of the wallet has paid this id, or begun to")),
+        (_, None) => Err(unknown("the network did not say whether this id has paid")),
+    }
 }
 
 pub(crate) async fn find(
@@ -96,15 +172,56 @@ pub(crate) async fn find(
     id: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>, Failure> {
     let id = id?.0;
-    if id.len() > MAX_ID_BYTES {
-        return Err(Code::Invalid.because(InvalidPayment::Id));
-    }
-    let asked = id.clone();
-    let receipt = shop
-        .desk
-        .ask(move |wallet| wallet.receipt(&asked))
-        .await?
-        .map_err(|error| Code::Busy.because(error))?;
-    let unknown = "this wallet knows of no finished payment with this id. One may be under way: repeat its request to be sure";
-    Ok(describe(&id, &receipt.ok_or_else(|| Code::NotFound.because(unknown))?))
+    check_id(&id)?;
+    shop.desk.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
+}
+
+pub(crate) async fn cancel(
+    _: Owner,
+    State(shop): State<Shop>,
+    id: Result<Path<String>, PathRejection>,
+) -> Result<Json<Value>, Failure> {
+    let id = id?.0;
+    check_id(&id)?;
+    let ended = await_outcome(&shop, async move |wallet| {
+        let is_paid = pay_or_refuse(&wallet, &id).await?;
+        Ok(Json(json!({ "id": id, "paid": is_paid })))
+    });
+    ended.await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ListQuery {
+    limit: Option<usize>,
+}
+
+fn describe_order(order: &OpenOrder) -> Value {
+    // Only an order that the command line left behind has more than one recipient.
+    let only = order.recipients.first().filter(|_| order.recipients.len() == 1);
+    let to = only.and_then(|recipient| match recipient.payee {
+        Payee::Address(address) => Some(address),
+        _ => None,
+    });
+    json!({
+        "id": order.id,
+        "unix_ms": order.unix_ms,
+        "amount": Amount::checked_sum(order.recipients.iter().map(|recipient| recipient.amount)),
+        "recipients": order.recipients.len(),
+        "to": to,
+        "memo": only.map_or("", |recipient| &recipient.memo),
+        "waiting": order.waiting.name(),
+        "reason": order.waiting.to_string(),
+    })
+}
+
+pub(crate) async fn under_way(
+    _: Owner,
+    State(shop): State<Shop>,
+    query: Result<Query<ListQuery>, QueryRejection>,
+) -> Result<Json<Value>, Failure> {
+    let limit = page_limit(query?.limit)?;
+    let orders = shop.desk.ask(Wallet::orders).await??;
+    let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
+    Ok(Json(json!({ "orders": shown, "count": orders.len() })))
 }

@@ -1,6 +1,8 @@
 //! Starting the parts, and stopping them all when one ends.
 
+use std::fs::{self, DirBuilder, Permissions};
 use std::net::SocketAddr;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -17,14 +19,16 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::access::{Tokens, secret};
-use crate::api::{self, Shop};
 use crate::books::Books;
 use crate::clerk::Clerk;
-use crate::desk::{Desk, Queue, copy_history};
+use crate::copying::{Copied, Copier};
+use crate::desk::{Desk, Queue};
+use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
-use crate::{Args, listener};
+use crate::{Args, api, listener};
 
 const HTTP_THREADS: usize = 2;
+const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
@@ -37,6 +41,7 @@ pub struct Server {
     client: Client,
     queue: Queue,
     clerk: Clerk,
+    copied: watch::Sender<Copied>,
     clerk_thread: JoinHandle<Result<(), StoreError>>,
     runtime: Runtime,
 }
@@ -52,8 +57,10 @@ impl Server {
         client: Client,
     ) -> Result<Self> {
         let folder = wallet_folder.join("shop");
-        std::fs::create_dir_all(&folder)
-            .with_context(|| format!("cannot make {}", folder.display()))?;
+        // Whatever the modes of the files within, also in a folder of an earlier release or from a backup.
+        (DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(&folder))
+            .and_then(|()| fs::set_permissions(&folder, Permissions::from_mode(OWNER_ONLY)))
+            .with_context(|| format!("cannot make {} a private folder", folder.display()))?;
         let token = |name| secret(&folder, name, &hex::encode(client.random_bytes::<32>()));
         let tokens =
             Arc::new(Tokens { full: token("full.token")?, receive: token("receive.token")? });
@@ -65,7 +72,7 @@ impl Server {
         let open = || Books::open(Box::new(DiskStore::open(&books)?), wallet.address());
         let (clerk, clerk_thread) = Clerk::start(
             open()
-                .with_context(|| format!("cannot open the shop's books in {}", books.display()))?,
+                .with_context(|| format!("cannot open the shop's books in {}. Without that folder they are rebuilt from the wallet", books.display()))?,
         );
 
         let runtime = runtime::Builder::new_multi_thread()
@@ -78,21 +85,25 @@ impl Server {
         })?;
         let webhook_error = webhook.map(|webhook| {
             let (sender, error) = watch::channel(None);
-            runtime.spawn(webhook.run(clerk.clone(), sender));
+            runtime.spawn(webhook.run(clerk.clone(), args.webhook_posts.into(), sender));
             error
         });
         let ((desk, queue), address) = (Desk::new(), socket.local_addr()?);
         let network = client.network().id();
+        let copied = watch::Sender::default();
         let shop = Shop {
             network,
             address: wallet.address(),
+            is_watch_only: wallet.is_watch_only(),
             tokens,
             desk,
             clerk: clerk.clone(),
+            copied: copied.subscribe(),
+            terms_copied: Arc::default(),
             webhook_error,
         };
         runtime.spawn(listener::serve(socket, api::router(shop)));
-        Ok(Self { address, folder, wallet, client, queue, clerk, clerk_thread, runtime })
+        Ok(Self { address, folder, wallet, client, queue, clerk, copied, clerk_thread, runtime })
     }
 
     /// Where the page is. The API is under it.
@@ -128,13 +139,14 @@ impl Server {
 
     /// As [`Self::run`], until `stop` ends. Payments under way are finished at the next start.
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
-        let Self { wallet, client, queue, clerk, clerk_thread, runtime, .. } = self;
+        let Self { wallet, client, queue, clerk, copied, clerk_thread, runtime, .. } = self;
+        let copier = Copier { wallet: &wallet, client: &client, clerk: &clerk, copied: &copied };
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),
             () = queue.serve(&wallet, &client) => Err(anyhow!("the HTTP server has stopped")),
-            Err(error) = copy_history(&wallet, &clerk) => Err(error),
+            Err(error) = copier.run() => Err(error),
         };
         runtime.shutdown_timeout(STOP_PATIENCE);
         drop(clerk);

@@ -1,26 +1,71 @@
-//! Posts the event list to the shop, in order and at least once, signed as Standard Webhooks are.
+//! Posts each event to the shop, at least once, as Standard Webhooks has it.
+//!
+//! A post holds one event, and its `webhook-id` is that event's id. No retry, restart or restore can
+//! therefore bring an event under a second id, as it could if a post held whichever were waiting.
 
 use std::convert::Infallible;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use futures_util::{StreamExt, stream};
 use hmac::{Hmac, KeyInit, Mac};
-use sha2::{Digest, Sha256};
+use sha2::Sha256;
 use thistle_program::output::notice;
+use thistle_store::StoreError;
 use tokio::sync::watch;
 use ureq::Agent;
-use ureq::http::Uri;
+use ureq::http::header::RETRY_AFTER;
+use ureq::http::{StatusCode, Uri};
+use ureq::tls::{RootCerts, TlsConfig};
 
+use crate::books::{Page, Stored};
 use crate::clerk::Clerk;
 use crate::failure::Failure;
+use crate::shop::unix_ms;
 
 const SECRET_PREFIX: &str = "whsec_";
-const EVENTS_PER_POST: usize = 100;
-const TIMEOUT: Duration = Duration::from_secs(10);
+const EVENTS_PER_READ: usize = 1024;
+/// The longest that Standard Webhooks recommends.
+const TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// A receiver's mistake must not hold up the events for days.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// An answer is read to its end only so that its connection can serve the next post.
+const MOST_ANSWER_BYTES: u64 = 64 * 1024;
+
+#[derive(Clone)]
+struct Post {
+    sequence: u64,
+    id: String,
+    body: String,
+}
+
+impl Post {
+    fn of(event: Stored) -> Result<Self, StoreError> {
+        let (sequence, id) = (event.sequence, event.facts()?.id);
+        let page = Page { events: vec![event.into_json()?], next: sequence };
+        let body = serde_json::to_string(&page).expect("a page has only string keys");
+        Ok(Self { sequence, id, body })
+    }
+}
+
+enum Rejection {
+    /// The receiver wants no more posts.
+    Gone,
+    Retry {
+        cause: String,
+        not_before: Duration,
+    },
+}
+
+/// The wait that a `Retry-After` header asks for, in seconds or as a date.
+fn retry_after(text: &str, now: SystemTime) -> Option<Duration> {
+    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(now).ok();
+    Some(text.parse().ok().map(Duration::from_secs).or_else(until_date)?.min(LONGEST_RETRY_AFTER))
+}
 
 pub(crate) fn new_secret(random: [u8; 32]) -> String {
     format!("{SECRET_PREFIX}{}", STANDARD.encode(random))
@@ -44,8 +89,13 @@ impl Webhook {
             "webhook.secret is not `whsec_` and then base64; delete it to get a new one",
         )?;
         // Events go to the address that the operator gave, and nowhere else.
-        let config =
-            Agent::config_builder().timeout_global(Some(TIMEOUT)).max_redirects(0).proxy(None);
+        let config = Agent::config_builder().max_redirects(0).proxy(None);
+        let config = config
+            .timeout_global(Some(TIMEOUT))
+            .http_status_as_error(false)
+            .max_idle_connections(u8::MAX.into())
+            .max_idle_connections_per_host(u8::MAX.into())
+            .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
         Ok(Self {
             url: url.context("--webhook must be an http:// or https:// URL")?,
             key: Hmac::new_from_slice(&key)?,
@@ -57,51 +107,98 @@ impl Webhook {
     pub async fn run(
         self,
         clerk: Clerk,
+        at_once: usize,
         error: watch::Sender<Option<String>>,
     ) -> Result<Infallible, Failure> {
-        loop {
-            let delivered = clerk.cursors.borrow().delivered;
-            clerk.await_event(delivered).await?;
-            let page =
-                clerk.ask(move |books| books.page(delivered, EVENTS_PER_POST, false)).await?;
-            let body = serde_json::to_string(&page).expect("a page has only string keys");
-            let mut pause = FIRST_PAUSE;
+        let (accepted, mut unsaved) = watch::channel(clerk.cursors.borrow().delivered);
+        let post_all = async {
             loop {
-                let (webhook, body) = (self.clone(), body.clone());
-                let posted = tokio::task::spawn_blocking(move || webhook.post(&body))
-                    .await
-                    .map_err(|_| Failure::busy())?;
-                let Err(cause) = posted else { break };
-                notice!("The webhook failed: {cause}. It is tried again in {pause:?}.");
-                error.send_replace(Some(cause.to_string()));
-                tokio::time::sleep(pause).await;
-                pause = (pause * 2).min(LONGEST_PAUSE);
+                let after = *accepted.borrow();
+                clerk.await_event(after).await?;
+                let posts = clerk.ask(move |books| {
+                    let events = books.events(after, EVENTS_PER_READ)?;
+                    events.into_iter().map(Post::of).collect::<Result<Vec<_>, _>>()
+                });
+                let posts = stream::iter(posts.await?);
+                let mut delivered = posts.map(|post| self.deliver(post, &error)).buffered(at_once);
+                while let Some(sequence) = delivered.next().await {
+                    accepted.send_replace(sequence?);
+                    error.send_replace(None);
+                }
             }
-            error.send_replace(None);
-            let advance = clerk.ask(move |books| {
-                books.move_cursors(|cursors| cursors.delivered = page.next);
-                Ok(())
-            });
-            advance.await?;
+        };
+        // No post waits for this fsync. A crash before it only repeats some.
+        let save_place = async {
+            loop {
+                unsaved.changed().await.map_err(|_| Failure::busy())?;
+                let delivered = *unsaved.borrow_and_update();
+                let saved = clerk.ask(move |books| {
+                    books.move_cursors(|cursors| cursors.delivered = delivered);
+                    Ok(())
+                });
+                saved.await?;
+            }
+        };
+        tokio::select! {
+            stopped = post_all => stopped,
+            stopped = save_place => stopped,
         }
     }
 
-    fn post(&self, body: &str) -> Result<()> {
-        // A receiver may skip an id that it has seen, so one id must never name two bodies.
-        let id = format!("msg_{}", hex::encode(&Sha256::digest(body)[..16]));
-        let timestamp = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
+    /// Repeats the post until it is accepted, and returns its event's number.
+    async fn deliver(
+        &self,
+        post: Post,
+        error: &watch::Sender<Option<String>>,
+    ) -> Result<u64, Failure> {
+        let mut longest = FIRST_PAUSE;
+        loop {
+            let (webhook, attempt) = (self.clone(), post.clone());
+            let posted = tokio::task::spawn_blocking(move || webhook.post(&attempt));
+            match posted.await.map_err(|_| Failure::busy())? {
+                Ok(()) => return Ok(post.sequence),
+                Err(Rejection::Gone) => {
+                    let cause = "it answered 410 Gone, so nothing is posted until a restart";
+                    notice!("The webhook has stopped: {cause}.");
+                    error.send_replace(Some(cause.into()));
+                    return std::future::pending().await;
+                }
+                Err(Rejection::Retry { cause, not_before }) => {
+                    let pause = longest.mul_f64(0.5 + fastrand::f64() / 2.0).max(not_before);
+                    notice!("The webhook failed: {cause}. It is tried again in {pause:.1?}.");
+                    error.send_replace(Some(cause));
+                    tokio::time::sleep(pause).await;
+                    longest = (longest * 2).min(LONGEST_PAUSE);
+                }
+            }
+        }
+    }
+
+    fn post(&self, Post { id, body, .. }: &Post) -> Result<(), Rejection> {
+        let timestamp = unix_ms() / 1000;
         let request = self.agent.post(&self.url).content_type("application/json");
         let response = request
-            .header("webhook-signature", self.signature(&id, timestamp, body))
+            .header("webhook-signature", self.signature(id, timestamp, body))
             .header("webhook-id", id)
             .header("webhook-timestamp", timestamp)
-            .send(body)?;
-        ensure!(
-            response.status().is_success(),
-            "it answered {}, and redirects are not followed",
-            response.status()
-        );
-        Ok(())
+            .send(body);
+        let mut response = response.map_err(|error| Rejection::Retry {
+            cause: error.to_string(),
+            not_before: Duration::ZERO,
+        })?;
+        let _ = response.body_mut().with_config().limit(MOST_ANSWER_BYTES).read_to_vec();
+        match response.status() {
+            status if status.is_success() => Ok(()),
+            StatusCode::GONE => Err(Rejection::Gone),
+            status => {
+                let asked = response.headers().get(RETRY_AFTER).and_then(|it| it.to_str().ok());
+                let not_before = asked.and_then(|text| retry_after(text, SystemTime::now()));
+                let note =
+                    if status.is_redirection() { ", and redirects are not followed" } else { "" };
+                let cause = format!("it answered {status}{note}");
+                Err(Rejection::Retry { cause, not_before: not_before.unwrap_or_default() })
+            }
+        }
     }
 
     fn signature(&self, id: &str, timestamp: u64, body: &str) -> String {
@@ -121,6 +218,20 @@ mod tests {
             webhook.signature("msg_1", 1_700_000_000, "{}"),
             "v1,nuLLyheCKcS2N8JNOFt5stk98R+umYWr26/ZTfdtGM8="
         );
+    }
+
+    #[test]
+    fn retry_after_is_read_in_both_forms_and_has_a_limit() {
+        let now = httpdate::parse_http_date("Wed, 06 Jan 2027 07:00:00 GMT").unwrap();
+        for (text, seconds) in [
+            ("120", Some(120)),
+            ("Wed, 06 Jan 2027 07:00:30 GMT", Some(30)),
+            ("Wed, 06 Jan 2027 06:00:00 GMT", None),
+            ("18446744073709551615", Some(3600)),
+            ("-1", None),
+        ] {
+            assert_eq!(retry_after(text, now), seconds.map(Duration::from_secs), "{text}");
+        }
     }
 
     #[test]

@@ -18,9 +18,10 @@ use zeroize::Zeroizing;
 use crate::secret::Secret;
 use crate::vault;
 
-/// How long a command waits for another. Only a server holds a wallet for longer.
+/// How long a command waits for another.
 const LOCK_PATIENCE: Duration = Duration::from_secs(120);
 const LOCK_NOTICE_AFTER: Duration = Duration::from_secs(1);
+const SERVER_NOTICE_AFTER: Duration = Duration::from_millis(250);
 const LOCK_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
@@ -122,19 +123,39 @@ impl Directory {
         Ok(lock)
     }
 
+    /// It holds the URL of the server that has locked it, and is otherwise empty.
+    fn lock_file(&self) -> PathBuf {
+        self.0.join("lock")
+    }
+
+    /// Tells other commands that waiting for the lock, which the caller holds, is of no use.
+    pub fn announce_server(&self, url: &str) -> Result<()> {
+        fs::write(self.lock_file(), url).context("cannot write the wallet's lock file")
+    }
+
     /// Waits until no other command is using the wallet. The lock ends with the file, or the process.
     pub fn lock(&self) -> Result<File> {
-        let path = self.0.join("lock");
+        let path = self.lock_file();
         let file = File::options().append(true).create(true).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let (start, mut has_told) = (Instant::now(), false);
         loop {
             match file.try_lock() {
-                Ok(()) => return Ok(file),
+                Ok(()) => return file.set_len(0).map(|()| file).context("cannot lock the wallet"),
                 Err(TryLockError::WouldBlock) => {}
                 Err(TryLockError::Error(error)) => {
                     return Err(error).context("cannot lock the wallet");
                 }
+            }
+            // By now a new holder has wiped what a dead server left.
+            if start.elapsed() > SERVER_NOTICE_AFTER {
+                let url =
+                    fs::read_to_string(&path).context("cannot read the wallet's lock file")?;
+                ensure!(
+                    url.is_empty(),
+                    "a server holds this wallet, so nothing was done. Use its page or its API at \
+                     {url}, or stop it first"
+                );
             }
             if start.elapsed() > LOCK_PATIENCE {
                 bail!(

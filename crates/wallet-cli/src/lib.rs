@@ -126,6 +126,7 @@ pub fn run(args: Args) -> Result<()> {
 fn serve(mut session: Session, args: &thistle_serve::Args, format: Format) -> Result<()> {
     let (folder, wallet) = (session.directory.path(), session.wallet.clone());
     let server = thistle_serve::Server::start(args, folder, wallet, session.client())?;
+    session.directory.announce_server(&server.url())?;
     format.print(&json!({ "url": server.url(), "secrets": server.folder() }), server.greeting())?;
     session.block_on(server.run())?
 }

@@ -265,7 +265,7 @@ impl Wallet {
     }
 
     /// Waits until the changes so far are on disk.
-    pub(crate) async fn durable(&self) -> Result<(), WalletError> {
+    pub async fn durable(&self) -> Result<(), WalletError> {
         if self.0.flush_is_due.get() {
             self.0.flushed.notified().await;
         }

@@ -32,6 +32,10 @@ fn seed(wallet: u8) -> Seed {
     Seed([wallet; 32])
 }
 
+fn on_loopback() -> Args {
+    Args { listen: ([127, 0, 0, 1], 0).into(), webhook: None, webhook_posts: 1 }
+}
+
 impl Served {
     /// A genesis that gives wallet `n` the `n`th of `balances`.
     pub fn genesis_outputs(balances: &[Amount]) -> Vec<Output> {
@@ -52,12 +56,37 @@ impl Served {
         folder: &Path,
         webhook: Option<String>,
     ) -> Result<Self> {
+        let args = Args { webhook, ..on_loopback() };
+        Self::serve(fleet, folder, args, move |fleet, client, folder| {
+            open(fleet, client, wallet, folder)
+        })
+    }
+
+    /// Serves a watch-only copy of one.
+    pub fn watch(fleet: &Fleet, wallet: u8, folder: &Path) -> Result<Self> {
+        Self::serve(fleet, folder, on_loopback(), move |_, client, folder| {
+            let view = WalletKeys::from_seed(&seed(wallet).0).view().clone();
+            let store = Box::new(DiskStore::open(folder.join("store"))?);
+            Ok(Wallet::open_watch_only(
+                client,
+                store,
+                view,
+                Config { restoring: true, ..Config::default() },
+            )?)
+        })
+    }
+
+    fn serve(
+        fleet: &Fleet,
+        folder: &Path,
+        args: Args,
+        open: impl FnOnce(&Fleet, thistle_client::Client, &Path) -> Result<Wallet> + Send + 'static,
+    ) -> Result<Self> {
         let ((stop, stopped), (started, url)) = (oneshot::channel(), mpsc::channel());
         let (fleet, own_folder) = (fleet.clone(), folder.to_owned());
         let thread = thread::spawn(move || {
             let (mut driver, mut host) = fleet.connect(Side::Main)?;
-            let wallet = open(&fleet, host.client(), wallet, &own_folder)?;
-            let args = Args { listen: ([127, 0, 0, 1], 0).into(), webhook };
+            let wallet = open(&fleet, host.client(), &own_folder)?;
             let server = Server::start(&args, &own_folder, wallet.clone(), host.client())?;
             started.send(server.url())?;
             driver.block_on(&mut host, server.run_until(async { _ = stopped.await }))??;

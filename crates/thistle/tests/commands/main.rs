@@ -11,6 +11,7 @@ mod joining;
 mod old_files;
 mod operator;
 mod refusals;
+mod served;
 mod support;
 mod treasurer;
 mod upgrade;

@@ -3,20 +3,11 @@
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use thistle_bench::Api;
 use thistle_history::FaultKind;
 
-use crate::market::{FORTUNE, Market, address};
-
-#[track_caller]
-fn assert_fails(api: &Api, path: &str, body: Option<Value>, status: u16, cause: &str) {
-    let answer = api.call(path, body.as_ref()).unwrap();
-    assert!(
-        answer.0 == status && answer.1["message"].as_str().unwrap().contains(cause),
-        "{path}: {answer:?}"
-    );
-}
+use crate::market::{FORTUNE, Market, address, assert_fails};
 
 #[test]
 fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists() {
@@ -25,7 +16,7 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
     let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
     let description = stranger("").get("/openapi.json").unwrap();
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 8);
+    assert_eq!(paths.len(), 13);
     for (path, methods) in paths {
         let path = &path.replace(['{', '}'], "");
         for (method, operation) in methods.as_object().unwrap() {
@@ -48,6 +39,18 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
             market.shop_folder().join("shop").join(name).metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }
+}
+
+#[test]
+fn the_shops_folder_is_made_private_at_every_start() {
+    let mut market = Market::open(None);
+    let folder = market.shop_folder().join("shop");
+    let mode = || folder.metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode(), 0o700);
+    market.reopen_shop(None, |_| {
+        std::fs::set_permissions(&folder, PermissionsExt::from_mode(0o755)).unwrap();
+    });
+    assert_eq!(mode(), 0o700);
 }
 
 #[test]
@@ -211,7 +214,8 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
         ("/v1/events?after=18446744073709551615", 409, "from other books"),
         ("/v1/address?amount=0", 400, "more than zero"),
         ("/v1/invoices/%FF", 400, "UTF-8"),
-        ("/v1/payments/a", 404, "no finished payment"),
+        ("/v1/payments/a", 422, "Nothing was paid"),
+        ("/v1/payments/b", 404, "no finished payment"),
         ("/shop/full.token", 404, "no such path"),
     ] {
         assert_fails(api, path, None, status, cause);

@@ -1,4 +1,4 @@
-//! The page, in headless Chromium, driven through WebDriver.
+//! Headless Chromium, driven through WebDriver.
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::MetadataExt;
@@ -8,8 +8,9 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
 use thistle_bench::Api;
+use thistle_fleet::Fleet;
 
-use crate::market::{FORTUNE, Guard, Market, address};
+use crate::market::{Guard, LIMIT, Market};
 
 const FLAGS: [&str; 8] = [
     "--headless",
@@ -22,14 +23,14 @@ const FLAGS: [&str; 8] = [
     "--window-size=1000,1100",
 ];
 
-struct Browser<'a> {
-    market: &'a Market,
+pub struct Browser {
+    fleet: Fleet,
     session: Api,
     _driver: Guard,
 }
 
-impl<'a> Browser<'a> {
-    fn open(market: &'a Market) -> Self {
+impl Browser {
+    pub fn open(market: &Market) -> Self {
         let child = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
         let mut driver = Guard(child.expect("this test needs chromium and chromedriver"));
         let port = |line: String| {
@@ -48,14 +49,14 @@ impl<'a> Browser<'a> {
         let started = session.post("", &wanted).unwrap();
         session.url =
             format!("{}/{}", session.url, started["value"]["sessionId"].as_str().unwrap());
-        Self { market, session, _driver: driver }
+        Self { fleet: market.fleet.clone(), session, _driver: driver }
     }
 
-    fn order(&self, path: &str, body: &Value) -> Value {
+    pub fn order(&self, path: &str, body: &Value) -> Value {
         self.session.post(path, body).unwrap()["value"].take()
     }
 
-    fn evaluate(&self, expression: &str) -> Value {
+    pub fn evaluate(&self, expression: &str) -> Value {
         self.order(
             "/execute/sync",
             &json!({ "script": format!("return {expression}"), "args": [] }),
@@ -70,32 +71,80 @@ impl<'a> Browser<'a> {
         )
     }
 
-    fn fill(&self, selector: &str, text: &str) {
+    pub fn fill(&self, selector: &str, text: &str) {
         let element = self.element(selector);
         self.order(&format!("{element}/clear"), &json!({}));
         self.order(&format!("{element}/value"), &json!({ "text": text }));
     }
 
-    fn click(&self, selector: &str) {
+    pub fn click(&self, selector: &str) {
         self.order(&format!("{}/click", self.element(selector)), &json!({}));
     }
 
     /// What a person can see of an element.
-    fn text(&self, selector: &str) -> String {
-        self.session.get(&format!("{}/text", self.element(selector))).unwrap()["value"]
-            .as_str()
-            .unwrap()
-            .to_owned()
+    pub fn text(&self, selector: &str) -> String {
+        // In one step, since the page may replace the element at any time.
+        let script = "const it = document.querySelector(arguments[0]); return it?.checkVisibility() ? it.innerText : ''";
+        let text = self.order("/execute/sync", &json!({ "script": script, "args": [selector] }));
+        Vec::from_iter(text.as_str().unwrap().split_whitespace()).join(" ")
     }
 
-    fn await_text(&self, selector: &str, wanted: &str) {
-        self.market.wait_until(&format!("{selector} shows {wanted}"), || {
-            self.text(selector).contains(wanted)
-        });
+    pub fn value(&self, id: &str) -> Value {
+        self.evaluate(&format!("document.getElementById('{id}').value"))
     }
 
-    fn unlock(&self, api: &Api) {
+    pub fn await_value(&self, id: &str, wanted: &str) {
+        self.fleet
+            .wait_until(LIMIT, &format!("{id} holds {wanted}"), |_| self.value(id) == wanted)
+            .unwrap();
+    }
+
+    pub fn count(&self, selector: &str) -> Value {
+        self.evaluate(&format!("document.querySelectorAll('{selector}').length"))
+    }
+
+    pub fn devtools(&self, command: &str, parameters: &Value) {
+        self.order("/goog/cdp/execute", &json!({ "cmd": command, "params": parameters }));
+    }
+
+    /// Closes the tab, with all that it has stored, and opens an empty one.
+    pub fn replace_tab(&self) {
+        let fresh = self.order("/window/new", &json!({ "type": "tab" }))["handle"].take();
+        self.delete("/window").unwrap();
+        self.order("/window", &json!({ "handle": fresh }));
+    }
+
+    fn delete(&self, path: &str) -> Result<(), ureq::Error> {
+        let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        agent.delete(format!("{}{path}", self.session.url)).call().map(drop)
+    }
+
+    /// Saves a picture of the page at a desk's width and at a phone's, at which all of it must fit.
+    pub fn look(&self, name: &str) {
+        for width in [375, 1000] {
+            let screen =
+                json!({ "width": width, "height": 1700, "deviceScaleFactor": 1, "mobile": false });
+            self.devtools("Emulation.setDeviceMetricsOverride", &screen);
+            let path = format!("{}/{name}-{width}.png", env!("CARGO_TARGET_TMPDIR"));
+            std::fs::write(path, self.picture("")).unwrap();
+            let overflowing = "[...document.querySelectorAll('.card *')].filter((it) => it.checkVisibility() && \
+                it.getBoundingClientRect().right > it.closest('.card').getBoundingClientRect().right).length";
+            assert_eq!(self.evaluate(overflowing), 0, "{name} at {width} px");
+            assert!(self.evaluate("document.documentElement.scrollWidth").as_u64() <= Some(width));
+        }
+    }
+
+    pub fn await_text(&self, selector: &str, wanted: &str) {
+        let shown = self.fleet.wait_until(LIMIT, wanted, |_| self.text(selector).contains(wanted));
+        assert!(shown.is_ok(), "{selector} lacks {wanted:?} in: {}", self.text("body"));
+    }
+
+    pub fn unlock(&self, api: &Api) {
         self.order("/url", &json!({ "url": api.url }));
+        self.enter_token(api);
+    }
+
+    pub fn enter_token(&self, api: &Api) {
         self.fill("#token", &api.token);
         self.click("#unlock button");
     }
@@ -109,7 +158,7 @@ impl<'a> Browser<'a> {
     }
 
     /// What a camera would read from the QR code, as it is drawn.
-    fn scan(&self) -> Option<String> {
+    pub fn scan(&self) -> Option<String> {
         let picture =
             image::load_from_memory(&self.picture(&self.element("#qr"))).unwrap().to_luma8();
         let (width, height) = (picture.width() as usize, picture.height() as usize);
@@ -120,74 +169,8 @@ impl<'a> Browser<'a> {
     }
 }
 
-impl Drop for Browser<'_> {
+impl Drop for Browser {
     fn drop(&mut self) {
-        _ = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build())
-            .delete(&self.session.url)
-            .call();
+        _ = self.delete("");
     }
-}
-
-#[test]
-#[ignore = "needs chromium and chromedriver"]
-fn a_person_asks_for_money_pays_and_watches_it_arrive() {
-    let market = Market::open(None);
-    let browser = Browser::open(&market);
-    let memo = "<img src=x onerror=alert(1)> & é";
-
-    // At the till, with the token that can only receive.
-    browser.unlock(&Api::new(market.shop.full.url.clone(), "wrong".into()));
-    browser.await_text("#unlock-result", "not one of this wallet's tokens");
-    browser.unlock(&market.shop.receive);
-    browser.await_text("main", "No payments yet");
-    assert!(!browser.text("main").contains("Send") && !browser.text("main").contains("Spendable"));
-    browser.fill("#ask-memo", memo);
-    browser.fill("#ask-amount", "12.5");
-    let mut request = String::new();
-    market.wait_until("the QR code asks for the amount", || {
-        request = browser.scan().unwrap_or_default();
-        request.contains("amount=12.5&")
-    });
-    assert_eq!(browser.evaluate("document.getElementById('request').value"), request);
-    market.pay("at the till", &json!(request), 12_500_000, "");
-    browser.await_text("#history", &format!("Received {memo} +12.5"));
-    assert_eq!(browser.evaluate("document.querySelectorAll('#history img').length"), 0);
-
-    // At the customer's, with the full token.
-    browser.unlock(&market.customer.full);
-    browser.await_text("#spendable", "9007199242.240993");
-    browser.fill("#to", &request);
-    assert_eq!(browser.evaluate("document.getElementById('amount').value"), "12.5");
-    browser.fill("#amount", "12,5");
-    browser.click("#pay");
-    browser.await_text("#send-result", "Write an amount like 12.5");
-    browser.fill("#amount", "13");
-    browser.click("#pay");
-    browser.await_text("#send-result", "asks for 12.5 tokens, not 13. Nothing was paid.");
-
-    // The payment goes through but its answer is lost, and the person reloads.
-    browser.fill("#to", address(&market.shop).as_str().unwrap());
-    browser.fill("#memo", "Coffee beans");
-    browser.evaluate(
-        "void (window.fetch = ((real) => async (url, options) => {
-            const response = await real(url, options);
-            if (options.method === 'POST') throw new TypeError('lost');
-            return response;
-        })(window.fetch.bind(window)))",
-    );
-    browser.click("#pay");
-    browser.await_text("#send-result", "may or may not have gone through");
-    browser.order("/refresh", &json!({}));
-    browser.await_text("#send-result", "Sent 13 tokens.");
-    browser.await_text("#history", "Sent Coffee beans −13");
-    browser.await_text("#spendable", "9007199229.240993");
-    market.await_balance(&market.customer, FORTUNE - 25_500_000);
-    market.await_balance(&market.shop, 25_500_000);
-    std::fs::write(concat!(env!("CARGO_TARGET_TMPDIR"), "/page.png"), browser.picture("")).unwrap();
-
-    browser.click("#lock");
-    market.wait_until("the page is locked", || {
-        browser.evaluate("document.querySelector('main')?.hidden") == true
-    });
-    assert_eq!(browser.evaluate("sessionStorage.length"), 0);
 }

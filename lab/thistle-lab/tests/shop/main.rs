@@ -3,5 +3,9 @@
 mod api;
 mod browser;
 mod example;
+mod invoices;
 mod market;
+mod orders;
+mod page;
+mod proxy;
 mod webhooks;

@@ -1,13 +1,14 @@
 //! A fleet, a customer with money, and a shop with none.
 
-use std::path::PathBuf;
-use std::process::Child;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use thistle_bench::{Api, Served};
 use thistle_fleet::{Fleet, Plan};
+use thistle_history::FaultKind;
 use thistle_money::Amount;
 
 pub const LIMIT: Duration = Duration::from_secs(120);
@@ -47,6 +48,19 @@ impl Market {
         self.shop = Served::start(&self.fleet, 1, &self.shop_folder(), webhook).unwrap();
     }
 
+    /// Serves the shop's seed words from an empty folder.
+    pub fn restore_shop(&self, name: &str) -> Served {
+        let folder = self.folder.path().join(name);
+        std::fs::create_dir_all(folder.join("shop")).unwrap();
+        Served::start(&self.fleet, 1, &folder, None).unwrap()
+    }
+
+    /// Does something to three of the seven nodes, which is one too many for a quorum.
+    pub fn strike_three(&self, fault: FaultKind) {
+        let three = Vec::from_iter(self.fleet.roster().live()[..3].iter().map(|seat| seat.key));
+        self.fleet.strike(fault, &three).unwrap();
+    }
+
     /// The customer pays.
     pub fn pay(&self, id: &str, to: &Value, amount: u64, memo: &str) -> Value {
         self.customer
@@ -75,8 +89,21 @@ impl Market {
     }
 }
 
+#[track_caller]
+pub fn assert_fails(api: &Api, path: &str, body: Option<Value>, status: u16, cause: &str) {
+    let answer = api.call(path, body.as_ref()).unwrap();
+    assert!(
+        answer.0 == status && answer.1["message"].as_str().unwrap().contains(cause),
+        "{path}: {answer:?}"
+    );
+}
+
 pub fn address(served: &Served) -> Value {
     served.receive.get("/v1/address").unwrap()["address"].take()
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 /// A child process that ends with its test, even if that fails.

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
 
-use crate::market::{LIMIT, Market, address};
+use crate::market::{LIMIT, Market, address, copy_folder};
 
 struct Post {
     stream: TcpStream,
@@ -61,11 +62,16 @@ impl Post {
     }
 }
 
-#[test]
-fn a_post_is_signed_and_repeated_until_accepted_even_across_a_restart() {
+fn receiver() -> (TcpListener, Option<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let url = Some(format!("http://{}/hook", listener.local_addr().unwrap()));
+    (listener, url)
+}
+
+#[test]
+fn a_post_is_signed_and_repeated_until_accepted_even_across_a_restart() {
+    let (listener, url) = receiver();
     let mut market = Market::open(url.clone());
     let to = address(&market.shop);
     let webhook = |market: &Market| market.shop.full.get("/v1/status").unwrap()["webhook"].take();
@@ -93,5 +99,69 @@ fn a_post_is_signed_and_repeated_until_accepted_even_across_a_restart() {
     resumed.answer("200 OK");
     market.wait_until("all is delivered", || {
         webhook(&market) == json!({ "delivered": 2, "error": null })
+    });
+}
+
+#[test]
+fn an_event_keeps_its_one_id_through_a_restart_old_books_and_the_loss_of_everything() {
+    let (listener, url) = receiver();
+    let mut market = Market::open(None);
+    let (to, books) = (address(&market.shop), market.shop_folder().join("shop/books"));
+    let backup = market.shop_folder().join("backup");
+    market.pay("1", &to, 1, "");
+    market.events(&market.shop.full, 1);
+    market.reopen_shop(url.clone(), |_| copy_folder(&books, &backup));
+    let unanswered = Post::take(&market, &listener);
+    for amount in [2, 3] {
+        market.pay(&amount.to_string(), &to, amount, "");
+        market.events(&market.shop.full, amount);
+    }
+    let events = market.events(&market.shop.full, 3);
+    let ids = Vec::from_iter(events.iter().map(|event| event["id"].as_str().unwrap().to_owned()));
+    assert_eq!(unanswered.id, ids[0]);
+
+    let root = market.shop_folder();
+    let lose = |name: &str| std::fs::remove_dir_all(root.join(name)).unwrap();
+    let losses: [&dyn Fn(); 3] = [
+        &|| {},
+        &|| {
+            lose("shop/books");
+            copy_folder(&backup, &books);
+        },
+        &|| ["store", "shop/books"].into_iter().for_each(lose),
+    ];
+    for loss in losses {
+        market.reopen_shop(url.clone(), |_| loss());
+        let mut seen = [(); 3].map(|()| {
+            let mut post = Post::take(&market, &listener);
+            post.answer("200 OK");
+            let [event] = &post.page["events"].as_array().unwrap()[..] else {
+                panic!("not one event")
+            };
+            assert_eq!(event["id"], post.id);
+            (event["amount"].as_u64(), post.id)
+        });
+        seen.sort();
+        assert_eq!(seen.map(|(_, id)| id)[..], ids);
+        market.wait_until("all is delivered", || {
+            market.shop.full.get("/v1/status").unwrap()["webhook"]["delivered"] == 3
+        });
+    }
+}
+
+#[test]
+fn a_receiver_can_ask_for_a_pause_or_for_no_more_posts() {
+    let (listener, url) = receiver();
+    let market = Market::open(url);
+    market.pay("first", &address(&market.shop), 1, "");
+    let mut first = Post::take(&market, &listener);
+    let asked_at = Instant::now();
+    first.answer("429 Slow Down\r\nretry-after: 3");
+    Post::take(&market, &listener).answer("410 Gone");
+    assert!(asked_at.elapsed() >= Duration::from_secs(3));
+    market.wait_until("the status says that posts have stopped", || {
+        market.shop.full.get("/v1/status").unwrap()["webhook"]
+            .to_string()
+            .contains("until a restart")
     });
 }

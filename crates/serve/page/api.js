@@ -1,0 +1,85 @@
+// The public API, which is all that the page uses.
+
+/**
+ * What the page reads of the API's answers, by path.
+ * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, last_event: number, complete: boolean }} Status
+ * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean }} Balance
+ * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
+ * @typedef {Transfer & { type: "received" | "matched" | "sent" | "lost", key: string, payment_id?: string | null }} WalletEvent
+ * @typedef {Transfer & { id: string, recipients: number, reason: string }} Order
+ * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
+ * @typedef {{ amount: bigint, repeated: boolean }} Receipt
+ * @typedef {{
+ *   status: Status,
+ *   balance: Balance,
+ *   address: { address: string, uri: string, qr_svg: string },
+ *   request: PaymentRequest,
+ *   payments: { orders: Order[], count: number },
+ *   events: unknown,
+ *   history: { events: WalletEvent[], next: number | null },
+ * }} Answers
+ */
+
+/** @typedef {Error & { code?: string }} Failure It has a code only if the wallet itself answered. */
+
+const AMOUNT_FIELDS = new Set(["amount", "spendable", "pending", "frozen"]);
+// A server that is frozen, or a path that drops packets, never closes the connection.
+const QUESTION_MS = 10_000;
+const ORDER_MS = 35_000;
+
+/** @type {(key: string, value: number | null, context?: { source?: string }) => bigint | number | null} */
+const exact = (key, value, context) => (AMOUNT_FIELDS.has(key) && value !== null ? BigInt(context?.source ?? value) : value);
+
+/**
+ * Forgets the token and everything on the screen.
+ * @param {string} reason What the unlock form then says.
+ */
+export function lock(reason = "") {
+  delete sessionStorage.token;
+  if (reason) sessionStorage.lockReason = reason;
+  location.reload();
+}
+
+/**
+ * @param {string} path
+ * @param {string} [body] Makes it a POST.
+ */
+async function call(path, body) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token}`, "Content-Type": "application/json" };
+  const signal = AbortSignal.timeout(body ? ORDER_MS : QUESTION_MS);
+  let response, result;
+  try {
+    response = await fetch(`v1/${path}`, { method: body ? "POST" : "GET", headers, body, signal });
+    result = JSON.parse(await response.text(), exact);
+  } catch {
+    // A proxy's own error page ends up here too.
+  }
+  if (response?.ok && result) return result;
+  if (typeof result?.code !== "string" || !result.message) throw new Error("The wallet cannot be reached.");
+  const message = `${result.message[0].toUpperCase()}${result.message.slice(1)}.`;
+  throw Object.assign(new Error(message), { code: result.code });
+}
+
+/**
+ * @template {keyof Answers} Path
+ * @param {Path} path
+ * @param {Record<string, string | number | bigint>} query
+ * @returns {Promise<Answers[Path]>}
+ */
+export function get(path, query = {}) {
+  return call(`${path}?${new URLSearchParams(Object.entries(query).map(([name, value]) => [name, String(value)]))}`);
+}
+
+/**
+ * @param {{ id: string, to: string, memo: string }} fields
+ * @param {bigint} units
+ * @returns {Promise<Receipt>}
+ */
+export const pay = ({ id, to, memo }, units) =>
+  call("payments", `{"amount":${units},${JSON.stringify({ id, to, memo }).slice(1)}`);
+
+/** @type {(id: string) => Promise<Receipt>} */
+export const findPayment = (id) => call(`payments/${encodeURIComponent(id)}`);
+
+/** @type {(id: string) => Promise<{ paid: boolean }>} */
+export const cancelPayment = (id) => call(`payments/${encodeURIComponent(id)}/cancel`, "{}");

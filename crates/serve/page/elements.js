@@ -1,0 +1,51 @@
+// The elements of index.html. Text from the network goes in through textContent alone.
+
+/**
+ * @typedef {"connection" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note"} MessageId
+ * @typedef {"unlock" | "receive" | "send" | "find"} FormId
+ * @typedef {Record<MessageId | "wallet" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "history", HTMLElement>
+ *   & Record<FormId, HTMLFormElement>
+ *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search", HTMLInputElement>
+ *   & Record<"request" | "to", HTMLTextAreaElement>
+ *   & Record<"lock" | "pay" | "give-up" | "copy" | "older", HTMLButtonElement>
+ *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }} Elements
+ */
+
+/**
+ * @template {keyof Elements} Id
+ * @param {Id} id
+ */
+export const element = (id) => /** @type {Elements[Id]} */ (document.getElementById(id));
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ */
+export const make = (tag, className, textContent = "") =>
+  Object.assign(document.createElement(tag), { className, textContent });
+
+/**
+ * @param {MessageId} id
+ * @param {string} text
+ * @param {"error" | "hint" | "done"} style
+ */
+export function say(id, text, style = "error") {
+  // A screen reader speaks each change.
+  if (element(id).textContent !== text) element(id).textContent = text;
+  element(id).className = style;
+}
+
+/**
+ * @param {FormId} id
+ * @param {() => unknown} action
+ */
+export function onSubmit(id, action) {
+  element(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action();
+  });
+}
+
+/** @param {unknown} error */
+export const failure = (error) => /** @type {import("./api.js").Failure} */ (error);

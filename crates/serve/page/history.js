@@ -1,0 +1,154 @@
+// The orders under way, and the payments: newest first, a page at a time, with a search.
+
+import { toTokens } from "./amounts.js";
+import { cancelPayment, get } from "./api.js";
+import { element, failure, make, onSubmit, say } from "./elements.js";
+
+const PAGE_ROWS = 100;
+const NAMES = { received: "Received", matched: "Invoice made", sent: "Sent", lost: "Lost" };
+const SIGNS = { received: "+", matched: "", sent: "−", lost: "−" };
+
+/**
+ * What is listed: the events that match `search`, up to `newest` and back to `next`.
+ * @typedef {{ search: string, newest: number, next: number | null, rows: number, isLoaded: boolean }} View
+ * @type {(search: string) => View}
+ */
+const newView = (search) => ({ search, newest: 0, next: null, rows: PAGE_ROWS, isLoaded: false });
+
+let view = newView("");
+let lastEvent = 0;
+let isComplete = false;
+let shownOrders = "";
+/** Changes of the list run one after another. */
+let changes = Promise.resolve();
+
+/**
+ * @param {string} style
+ * @param {string} name
+ * @param {string} amount
+ * @param {import("./api.js").Transfer} transfer
+ * @param {Record<string, string | null | undefined>} facts Shown when the row is opened.
+ */
+function row(style, name, amount, { unix_ms, memo, to }, facts) {
+  const summary = make("summary", "");
+  summary.append(make("span", "type", name), make("bdi", "memo", memo), make("span", "amount", amount));
+  summary.append(make("span", "time", new Date(unix_ms).toLocaleString()));
+  if (to) summary.append(make("span", "to", `to ${to.slice(0, 16)}…${to.slice(-8)}`));
+  const list = make("dl", "");
+  for (const [label, text] of Object.entries({ To: to, ...facts })) {
+    if (text) list.append(make("dt", "", label), make("dd", "", text));
+  }
+  const details = make("details", style);
+  details.append(summary, list);
+  return details;
+}
+
+/** @param {import("./api.js").WalletEvent} event */
+function eventRow(event) {
+  const { type, amount, key, payment_id, to } = event;
+  const facts = { ...(type === "sent" && !to && { To: "Not known to this copy of the wallet" }), Id: payment_id, Key: key };
+  return row(type, NAMES[type], amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
+}
+
+/** @param {import("./api.js").Order} order */
+function orderRow(order) {
+  const facts = { Recipients: order.recipients > 1 ? String(order.recipients) : "", Id: order.id };
+  const cancel = make("button", "quiet", "Cancel");
+  cancel.addEventListener("click", async () => {
+    say("order-result", "Cancelling…", "hint");
+    const outcome = await cancelPayment(order.id).catch(() => null);
+    if (!outcome) say("order-result", "The cancellation is not confirmed, so the payment may still be sent.");
+    else say("order-result", outcome.paid ? "Too late to cancel: it was sent." : "Cancelled. Nothing was paid.", "hint");
+  });
+  const [item, footer] = [make("div", "order"), make("p", "hint", `It is ${order.reason}.`)];
+  footer.append(cancel);
+  item.append(row("waiting", "Waiting", `−${toTokens(order.amount)}`, order, facts), footer);
+  return item;
+}
+
+/** @param {import("./api.js").Answers["payments"]} underWay */
+export function showOrders({ orders, count }) {
+  const summary = JSON.stringify([count, orders.map(({ id, reason }) => [id, reason])]);
+  if (summary === shownOrders) return;
+  shownOrders = summary;
+  element("orders").replaceChildren(...orders.map(orderRow));
+  if (count > orders.length) element("orders").append(make("p", "hint", `${count - orders.length} more are waiting.`));
+}
+
+/**
+ * A page of rows from between two events. The server searches only so far in one request.
+ * @param {View} target
+ * @param {number} after
+ * @param {number | null} before
+ */
+async function load(target, after, before) {
+  const rows = [];
+  while (before !== null && rows.length < PAGE_ROWS && target === view) {
+    /** @type {import("./api.js").Answers["history"]} */
+    const page = await get("history", { after, before, search: target.search, limit: PAGE_ROWS - rows.length });
+    rows.push(...page.events.map(eventRow));
+    before = page.next;
+  }
+  return { rows, next: before };
+}
+
+function showNote() {
+  const isEmpty = !element("history").childElementCount;
+  let note = "";
+  if (!view.isLoaded) note = "Loading…";
+  else if (!isComplete) note = "Not up to date: payments may be missing from this list.";
+  else if (isEmpty) note = view.search ? "No payment matches." : "No payments yet. They appear here once they are final.";
+  say("history-note", note, "hint");
+  element("older").hidden = view.next === null;
+}
+
+/** @param {(target: View) => Promise<void>} work */
+function change(work) {
+  const done = changes.then(() => work(view)).finally(showNote);
+  changes = done.catch((error) => say("history-note", failure(error).message));
+  return done;
+}
+
+/** @param {View} target */
+async function addNewer(target) {
+  const [list, newest] = [element("history"), lastEvent];
+  if (target.isLoaded && newest === target.newest) return;
+  // A page that stays open at a busy till starts afresh now and then, as it does for other books.
+  const keeps = target.isLoaded && newest > target.newest && list.childElementCount < target.rows + 10 * PAGE_ROWS;
+  const { rows, next } = await load(target, keeps ? target.newest : 0, newest + 1);
+  if (target !== view) return;
+  if (keeps && next === null) {
+    list.prepend(...rows);
+  } else {
+    list.replaceChildren(...rows);
+    Object.assign(target, { next, rows: PAGE_ROWS });
+  }
+  Object.assign(target, { newest, isLoaded: true });
+}
+
+/** @param {View} target */
+async function addOlder(target) {
+  const { rows, next } = await load(target, 0, target.next);
+  if (target !== view) return;
+  element("history").append(...rows);
+  Object.assign(target, { next, rows: target.rows + rows.length });
+}
+
+/** @param {import("./api.js").Status | null} status Null if the wallet cannot be reached. */
+export async function showHistory(status) {
+  isComplete = Boolean(status?.complete);
+  if (!status) return showNote();
+  lastEvent = status.last_event;
+  await change(addNewer);
+}
+
+function search() {
+  view = newView(element("search").value.trim());
+  element("history").replaceChildren();
+  showNote();
+  change(addNewer);
+}
+
+onSubmit("find", search);
+element("search").addEventListener("input", search);
+element("older").addEventListener("click", () => change(addOlder));

@@ -1,0 +1,162 @@
+// The send form. Only a click sends: after a reload or a lost answer, the page asks what happened.
+//
+// An order belongs to the wallet from the moment that it arrives. The tab remembers its attempt only to
+// tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
+
+import { toTokens, toUnits } from "./amounts.js";
+import { cancelPayment, findPayment, get, pay } from "./api.js";
+import { element, failure, onSubmit, say } from "./elements.js";
+
+/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string }} Attempt */
+
+const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
+/**
+ * After any other failure a payment may yet go through, so it may only be repeated as it was.
+ * @type {Set<string | undefined>}
+ */
+const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_funds", "burnt", "expired", "cancelled", "stalled"]);
+const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
+const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
+
+let wallet = "";
+/** @type {Attempt | null} */
+let attempt = null;
+/** The wallet lists the attempt as under way, so the form is free for another. */
+let isHandedOver = false;
+let isBusy = false;
+/** @type {import("./api.js").Order[]} */
+let orders = [];
+/** Whether the amount and the memo belong to a request in `to`. */
+let isFilledFromRequest = false;
+
+function showControls() {
+  const isOpen = Boolean(attempt) && !isHandedOver;
+  element("payment").disabled = isOpen || isBusy;
+  element("pay").disabled = element("give-up").disabled = isBusy;
+  element("pay").textContent = isOpen && !isBusy ? "Try again" : "Send";
+  element("give-up").hidden = !isOpen || isBusy;
+}
+
+/** @param {Attempt | null} next */
+function remember(next) {
+  [attempt, isHandedOver] = [next, false];
+  if (next) sessionStorage.attempt = JSON.stringify(next);
+  else delete sessionStorage.attempt;
+}
+
+function clearForm() {
+  element("send").reset();
+  isFilledFromRequest = false;
+}
+
+/**
+ * @param {string} text
+ * @param {"error" | "hint" | "done"} style
+ */
+function conclude(text, style) {
+  if (style !== "error" && !isHandedOver) clearForm();
+  remember(null);
+  say("send-result", text, style);
+}
+
+/** @param {() => Promise<unknown>} work */
+async function whileBusy(work) {
+  isBusy = true;
+  showControls();
+  try {
+    await work();
+  } catch (error) {
+    say("send-result", failure(error).message);
+  }
+  isBusy = false;
+  showControls();
+}
+
+async function fillFromRequest() {
+  if (isFilledFromRequest) element("amount").value = element("memo").value = "";
+  isFilledFromRequest = false;
+  const text = element("to").value;
+  // Send says what is wrong with a text, once it is whole.
+  const request = text.includes("?") ? await get("request", { text }).catch(() => null) : null;
+  if (!request || text !== element("to").value || element("payment").disabled) return;
+  element("amount").value = request.amount ? toTokens(request.amount) : "";
+  element("memo").value = request.memo;
+  isFilledFromRequest = true;
+}
+
+/** A request is paid once, and so is a payment that is entered again while it waits. */
+async function newAttempt() {
+  const [to, amount, memo] = FIELDS.map((field) => element(field).value);
+  const units = toUnits(amount);
+  const request = await get("request", { text: to }).catch((error) => {
+    throw new Error(`${failure(error).message} Nothing was paid.`);
+  });
+  const same = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
+  const id = same?.id ?? request.payment_id ?? `page-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  return { wallet, id, to, amount, memo, isRequest: id === request.payment_id && !same };
+}
+
+async function send() {
+  const fresh = attempt && !isHandedOver ? null : await newAttempt();
+  const current = fresh ?? /** @type {Attempt} */ (attempt);
+  remember(current);
+  say("send-result", "Sending…", "hint");
+  try {
+    const { amount, repeated } = await pay(current, toUnits(current.amount));
+    if (repeated && fresh?.isRequest) conclude("This request was paid before. Nothing more was sent.", "hint");
+    else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
+  } catch (error) {
+    const { code, message } = failure(error);
+    if (REFUSALS.has(code)) conclude(message, "error");
+    else say("send-result", UNKNOWN);
+  }
+}
+
+async function giveUp() {
+  const { id, amount } = /** @type {Attempt} */ (attempt);
+  say("send-result", "Cancelling…", "hint");
+  const outcome = await cancelPayment(id).catch(() => null);
+  if (!outcome) say("send-result", UNKNOWN);
+  else if (outcome.paid) conclude(`Too late to cancel: sent ${toTokens(toUnits(amount))} tokens.`, "done");
+  else conclude("Cancelled. Nothing was paid.", "hint");
+}
+
+/**
+ * Finds out what has become of the attempt.
+ * @param {import("./api.js").Order[]} underWay
+ */
+export async function followAttempt(underWay) {
+  orders = underWay;
+  const asked = attempt;
+  if (!asked || isBusy) return;
+  if (orders.some((order) => order.id === asked.id)) {
+    if (!isHandedOver) clearForm();
+    isHandedOver = true;
+    say("send-result", WAITING, "hint");
+  } else {
+    const found = await findPayment(asked.id).catch(failure);
+    if (isBusy || attempt !== asked) return;
+    if (!(found instanceof Error)) conclude(`Sent ${toTokens(found.amount)} tokens.`, "done");
+    else if (REFUSALS.has(found.code)) conclude(found.message, "error");
+    else if (found.code === "not_found") say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+  }
+  showControls();
+}
+
+/** @param {string} address The wallet that is unlocked. An attempt at any other is dropped. */
+export function startSending(address) {
+  wallet = address;
+  /** @type {Attempt | null} */
+  const earlier = JSON.parse(sessionStorage.attempt ?? "null");
+  remember(earlier?.wallet === address ? earlier : null);
+  if (attempt) {
+    for (const field of FIELDS) element(field).value = attempt[field];
+    isFilledFromRequest = attempt.to.includes("?");
+    say("send-result", UNKNOWN);
+  }
+  showControls();
+}
+
+onSubmit("send", () => whileBusy(send));
+element("give-up").addEventListener("click", () => whileBusy(giveUp));
+element("to").addEventListener("input", fillFromRequest);

@@ -1,0 +1,233 @@
+//! The event list. An event is stored as the text that is served, so it can never change.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
+use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
+use thistle_store::{Store, StoreError, StoreExt};
+use thistle_wallet::{Entry, Kind};
+
+use super::invoices::Credit;
+use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
+use crate::invoice::{Status, memo_of, reference_in};
+
+#[derive(Serialize)]
+struct Event {
+    sequence: u64,
+    /// It follows from what happened alone, so any books of the wallet give the same.
+    id: String,
+    unix_ms: u64,
+    #[serde(flatten)]
+    kind: EventKind,
+    amount: Amount,
+    key: OneTimeKey,
+    memo: String,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum EventKind {
+    Received {
+        invoice: Option<Progress>,
+        completes_invoice: bool,
+    },
+    /// An invoice was made after payments with its memo. It moves no money.
+    Matched {
+        invoice: Progress,
+        completes_invoice: bool,
+    },
+    Sent {
+        payment_id: Option<String>,
+        to: Option<WalletAddress>,
+        transaction: TxId,
+    },
+    Lost,
+}
+
+#[derive(Serialize)]
+struct Progress {
+    reference: String,
+    amount: Option<Amount>,
+    received: Amount,
+    status: Status,
+}
+
+impl From<Credit> for Progress {
+    fn from(Credit { invoice, .. }: Credit) -> Self {
+        let status = invoice.progress();
+        let (amount, received) = (invoice.terms.amount, invoice.received);
+        Self { reference: invoice.reference, amount, received, status }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stored {
+    pub sequence: u64,
+    pub is_incoming: bool,
+    text: String,
+}
+
+/// What is read back from an event's text.
+#[derive(Deserialize)]
+pub(crate) struct Facts {
+    pub id: String,
+    pub amount: Amount,
+    pub key: OneTimeKey,
+    pub memo: String,
+    payment_id: Option<String>,
+    to: Option<String>,
+    transaction: Option<String>,
+}
+
+impl Facts {
+    /// `wanted` is in lower case. Part of a memo or an id is enough, and the start of anything else.
+    fn matches(self, wanted: &str) -> bool {
+        let mut codes =
+            [Some(self.key.to_string()), self.to, self.transaction].into_iter().flatten();
+        let mut words = [Some(self.memo), self.payment_id].into_iter().flatten();
+        // Any short text begins some code.
+        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.any(|code| code.starts_with(wanted)))
+            || words.any(|text| text.to_lowercase().contains(wanted))
+            || wanted.parse() == Ok(self.amount)
+    }
+}
+
+const LEAST_CODE_CHARACTERS: usize = 8;
+
+fn damaged(error: serde_json::Error) -> StoreError {
+    StoreError::Damaged(format!("an event does not decode: {error}"))
+}
+
+impl Stored {
+    pub fn facts(&self) -> Result<Facts, StoreError> {
+        serde_json::from_str(&self.text).map_err(damaged)
+    }
+
+    pub fn into_json(self) -> Result<Box<RawValue>, StoreError> {
+        RawValue::from_string(self.text).map_err(damaged)
+    }
+}
+
+/// Events, oldest first.
+#[derive(Serialize)]
+pub(crate) struct Page {
+    pub events: Vec<Box<RawValue>>,
+    /// The last event that was looked at, whether or not it is shown.
+    pub next: u64,
+}
+
+/// Events, newest first.
+#[derive(Serialize)]
+pub(crate) struct History {
+    events: Vec<Box<RawValue>>,
+    /// The last event that was looked at, unless none is left.
+    next: Option<u64>,
+}
+
+impl Books {
+    /// Makes an event of `entry` and credits its invoice, unless that was done before.
+    pub fn record(&mut self, entry: Entry) -> Result<(), StoreError> {
+        let Entry { unix_ms, amount, key, memo, .. } = entry;
+        let id = match entry.kind {
+            Kind::Received { .. } => format!("received-{key}"),
+            Kind::Sent { .. } => format!("sent-{key}"),
+            Kind::Lost => format!("lost-{key}"),
+        };
+        if self.has_event(&id)? {
+            return Ok(());
+        }
+        let kind = match entry.kind {
+            Kind::Received { .. } => {
+                let credit = reference_in(&memo).map(|it| self.credit(it, amount, key));
+                let credit = credit.transpose()?.flatten();
+                let completes_invoice = credit.as_ref().is_some_and(|credit| credit.completes);
+                EventKind::Received { invoice: credit.map(Progress::from), completes_invoice }
+            }
+            Kind::Sent { transaction, to, id } => {
+                EventKind::Sent { payment_id: id, to, transaction }
+            }
+            Kind::Lost => EventKind::Lost,
+        };
+        let sequence = self.cursors.last_event + 1;
+        self.append(&Event { sequence, id, unix_ms, kind, amount, key, memo });
+        Ok(())
+    }
+
+    pub(super) fn record_match(
+        &mut self,
+        credit: Credit,
+        key: OneTimeKey,
+    ) -> Result<(), StoreError> {
+        let (terms, memo) = (credit.invoice.terms, memo_of(&credit.invoice.reference));
+        let name = borsh::to_vec(&(&self.owner, &memo, terms.amount)).expect("memory takes it");
+        let id = format!("matched-{}", hex::encode(Sha256::digest(name)));
+        if !self.has_event(&id)? {
+            let kind =
+                EventKind::Matched { completes_invoice: credit.completes, invoice: credit.into() };
+            let (sequence, unix_ms) = (self.cursors.last_event + 1, terms.created_unix_ms);
+            self.append(&Event { sequence, id, unix_ms, kind, amount: Amount::ZERO, key, memo });
+        }
+        Ok(())
+    }
+
+    fn has_event(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(EVENT_IDS, id.as_bytes())?.is_some())
+    }
+
+    fn append(&mut self, event: &Event) {
+        let sequence = event.sequence;
+        let is_incoming =
+            matches!(event.kind, EventKind::Received { .. } | EventKind::Matched { .. });
+        let text = serde_json::to_string(event).expect("an event has only string keys");
+        self.store.put(EVENT_IDS, event.id.as_bytes(), Vec::new());
+        self.store.save(EVENTS, &sequence.to_be_bytes(), &Stored { sequence, is_incoming, text });
+        self.move_cursors(|cursors| cursors.last_event = sequence);
+    }
+
+    /// Up to `limit` events after `after`.
+    pub fn events(&self, after: u64, limit: usize) -> Result<Vec<Stored>, StoreError> {
+        let found = self.range(EVENTS, &after.saturating_add(1).to_be_bytes(), limit)?;
+        Ok(found.into_iter().map(|(_, event)| event).collect())
+    }
+
+    /// Looks at up to `limit` events after `after`.
+    pub fn page(
+        &self,
+        after: u64,
+        limit: usize,
+        is_incoming_only: bool,
+    ) -> Result<Page, StoreError> {
+        let events = self.events(after, limit)?;
+        let next = events.last().map_or(after, |event| event.sequence);
+        let shown = events.into_iter().filter(|event| event.is_incoming || !is_incoming_only);
+        Ok(Page { events: shown.map(Stored::into_json).collect::<Result<_, _>>()?, next })
+    }
+
+    /// Up to `limit` events between the two numbers that match `search`.
+    pub fn history(
+        &self,
+        (after, before): (u64, u64),
+        limit: usize,
+        search: &str,
+        is_incoming_only: bool,
+    ) -> Result<History, StoreError> {
+        let search = search.trim().to_lowercase();
+        let newest = before.saturating_sub(1).min(self.cursors.last_event);
+        let count = if search.is_empty() && !is_incoming_only { limit } else { MOST_SEARCHED };
+        let count = newest.saturating_sub(after).min(count as u64);
+        let mut history = History { events: Vec::new(), next: None };
+        for event in self.events(newest - count, count as usize)?.into_iter().rev() {
+            if history.events.len() == limit {
+                break;
+            }
+            history.next = (event.sequence > after + 1).then_some(event.sequence);
+            if (event.is_incoming || !is_incoming_only)
+                && (search.is_empty() || event.facts()?.matches(&search))
+            {
+                history.events.push(event.into_json()?);
+            }
+        }
+        Ok(history)
+    }
+}

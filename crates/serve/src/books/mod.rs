@@ -1,0 +1,104 @@
+//! The shop's own records: invoices with what they have received, and the event list.
+//!
+//! Both can be rebuilt from the wallet, which archives the history and each invoice's terms. They are
+//! copied rather than served from it, since the wallet's store is a cache, and numbers its entries anew
+//! when it is rebuilt, while a shop relies on its cursor.
+
+mod events;
+mod first_format;
+mod invoices;
+#[cfg(test)]
+mod tests;
+
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_money::WalletAddress;
+use thistle_store::{Store, StoreError, StoreExt, Table, decode};
+
+pub(crate) use events::{History, Page, Stored};
+
+const HEAD: Table = Table(0);
+/// Reference to amount and received, in the first format only.
+const FIRST_INVOICES: Table = Table(1);
+/// Sequence to event.
+const EVENTS: Table = Table(2);
+/// The ids of all events, so that copying an entry twice adds nothing.
+const EVENT_IDS: Table = Table(3);
+/// Reference to terms.
+const TERMS: Table = Table(4);
+/// Reference to what has come with its memo, whether or not it has an invoice.
+const TAKINGS: Table = Table(5);
+/// References, newest invoice first.
+const LISTED: Table = Table(6);
+
+const FORMAT_VERSION: u8 = 2;
+
+/// The most records that one request looks at, so that no search holds up the events.
+const MOST_SEARCHED: usize = 2000;
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Cursors {
+    pub last_event: u64,
+    /// The last entry of the wallet's history that has been copied.
+    pub copied: u64,
+    /// The last event that the webhook has accepted.
+    pub delivered: u64,
+}
+
+pub(crate) struct Books {
+    store: Box<dyn Store + Send>,
+    owner: String,
+    pub cursors: Cursors,
+}
+
+impl Books {
+    /// The books of the wallet at `address`. They are made if `store` is empty.
+    pub fn open(store: Box<dyn Store + Send>, address: WalletAddress) -> anyhow::Result<Self> {
+        let mut books = Self { store, owner: address.to_string(), cursors: Cursors::default() };
+        let mut version = 1_u8;
+        if let Some(head) = books.store.get(HEAD, b"head")? {
+            anyhow::ensure!(
+                head.first() <= Some(&FORMAT_VERSION),
+                "a newer release wrote them; upgrade Thistle"
+            );
+            let owner: String;
+            (version, owner, books.cursors) = decode(HEAD, &head)?;
+            anyhow::ensure!(owner == books.owner, "they belong to another wallet; move them away");
+        }
+        // The first format had no head until its first event.
+        if version == 1 {
+            books.upgrade_first_format()?;
+            books.move_cursors(|_| {});
+            books.sync()?;
+        }
+        Ok(books)
+    }
+
+    pub fn sync(&mut self) -> Result<(), StoreError> {
+        if self.store.is_dirty() { self.store.sync() } else { Ok(()) }
+    }
+
+    pub fn move_cursors(&mut self, change: impl FnOnce(&mut Cursors)) {
+        change(&mut self.cursors);
+        self.store.save(HEAD, b"head", &(FORMAT_VERSION, &self.owner, self.cursors));
+    }
+
+    /// Up to `limit` records whose keys are `from` or greater.
+    fn range<T: BorshDeserialize>(
+        &self,
+        table: Table,
+        from: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, T)>, StoreError> {
+        let mut found = Vec::new();
+        self.store.scan(table, from, &mut |key, value| {
+            if found.len() == limit {
+                return ControlFlow::Break(());
+            }
+            found.push(decode(table, value).map(|value| (key.to_vec(), value)));
+            ControlFlow::Continue(())
+        })?;
+        found.into_iter().collect()
+    }
+}

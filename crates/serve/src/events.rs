@@ -1,0 +1,71 @@
+//! The event list over HTTP: forward for programs, and backward with a search for people.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use serde::Deserialize;
+
+use crate::access::Access;
+use crate::books::{History, Page};
+use crate::failure::{Code, Failure};
+use crate::shop::{Shop, page_limit};
+
+const MAX_WAIT_S: u64 = 30;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct EventsQuery {
+    #[serde(default)]
+    after: u64,
+    limit: Option<usize>,
+    #[serde(default)]
+    wait: u64,
+}
+
+pub(crate) async fn list(
+    access: Access,
+    State(shop): State<Shop>,
+    query: Result<Query<EventsQuery>, QueryRejection>,
+) -> Result<Json<Page>, Failure> {
+    let EventsQuery { after, limit, wait } = query?.0;
+    let (limit, clerk) = (page_limit(limit)?, &shop.clerk);
+    if wait > MAX_WAIT_S {
+        return Err(Code::Invalid.because(format!("`wait` is at most {MAX_WAIT_S} seconds")));
+    }
+    let last = clerk.cursors.borrow().last_event;
+    if after > last {
+        // Waiting here would silently skip the events up to that cursor.
+        return Err(Code::Conflict.because(format!(
+            "the last event is {last}, so this cursor is from other books. Start again from 0, and skip the ids that you know"
+        )));
+    }
+    // Time running out only means an empty page.
+    let _ = tokio::time::timeout(Duration::from_secs(wait), clerk.await_event(after)).await;
+    Ok(Json(clerk.ask(move |books| books.page(after, limit, access == Access::Receive)).await?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HistoryQuery {
+    #[serde(default)]
+    after: u64,
+    before: Option<u64>,
+    limit: Option<usize>,
+    #[serde(default)]
+    search: String,
+}
+
+pub(crate) async fn history(
+    access: Access,
+    State(shop): State<Shop>,
+    query: Result<Query<HistoryQuery>, QueryRejection>,
+) -> Result<Json<History>, Failure> {
+    let HistoryQuery { after, before, limit, search } = query?.0;
+    let (between, limit) = ((after, before.unwrap_or(u64::MAX)), page_limit(limit)?);
+    let found = shop
+        .clerk
+        .ask(move |books| books.history(between, limit, &search, access == Access::Receive));
+    Ok(Json(found.await?))
+}

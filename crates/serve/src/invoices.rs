@@ -1,0 +1,264 @@
+//! Making, finding and listing invoices. The wallet decides their terms, and the books follow it.
+
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
+use thistle_wallet::{InvalidPayment, PaymentUri, WalletError};
+
+use crate::access::Access;
+use crate::copying::adopt_all;
+use crate::failure::{Code, Failure};
+use crate::invoice::{Invoice, MEMO_PREFIX, Status, Terms, memo_of};
+use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
+
+const MAX_REFERENCE_BYTES: usize = 64;
+const TERMS_PER_COPY: usize = 1024;
+
+const _: () = assert!(MEMO_PREFIX.len() + MAX_REFERENCE_BYTES <= MAX_MEMO_BYTES);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct NewInvoice {
+    reference: String,
+    amount: Option<Amount>,
+    expires_in_s: Option<u32>,
+}
+
+/// An invoice as it stands, with what a payer needs.
+#[derive(Serialize)]
+pub(crate) struct Bill {
+    reference: String,
+    amount: Option<Amount>,
+    received: Amount,
+    overpaid: Amount,
+    status: Status,
+    created_unix_ms: Option<u64>,
+    expires_unix_ms: Option<u64>,
+    /// Asks for what is still owed. `None` if that is nothing, or cannot be known.
+    uri: Option<String>,
+    address: WalletAddress,
+    memo: String,
+    backed_up: bool,
+}
+
+/// What the answers to one request have in common.
+#[derive(Clone, Copy)]
+struct Moment {
+    address: WalletAddress,
+    unix_ms: u64,
+    has_all_payments: bool,
+}
+
+impl Moment {
+    fn new(shop: &Shop, has_all_payments: bool) -> Self {
+        Self { address: shop.address, unix_ms: unix_ms(), has_all_payments }
+    }
+
+    fn status(self, invoice: &Invoice) -> Status {
+        invoice.status(self.unix_ms, self.has_all_payments)
+    }
+
+    fn bill(self, invoice: Invoice, backed_up: bool, is_new: bool) -> Bill {
+        let (terms, memo, status) =
+            (invoice.terms, memo_of(&invoice.reference), self.status(&invoice));
+        let is_payable = match status {
+            Status::Open | Status::Underpaid => true,
+            Status::Paid | Status::Expired => false,
+            // Nobody has been asked to pay a new invoice, and deposits are welcome whatever has come.
+            Status::Unknown => {
+                (is_new || terms.amount.is_none())
+                    && invoice.status(self.unix_ms, true) != Status::Expired
+            }
+        };
+        let request = PaymentUri {
+            address: self.address,
+            amount: invoice.owed(),
+            memo,
+            expires: terms.expires_unix_s(),
+        };
+        Bill {
+            amount: terms.amount,
+            received: invoice.received,
+            overpaid: invoice.overpaid(),
+            reference: invoice.reference,
+            status,
+            created_unix_ms: Some(terms.created_unix_ms).filter(|time| *time > 0),
+            expires_unix_ms: terms.expires_unix_s().map(|time| time * 1000),
+            uri: is_payable.then(|| request.to_string()),
+            address: self.address,
+            memo: request.memo,
+            backed_up,
+        }
+    }
+}
+
+fn check_reference(reference: &str) -> Result<(), Failure> {
+    // In a URL's path, the two names of dots would mean other paths.
+    if reference.len() > MAX_REFERENCE_BYTES
+        || matches!(reference, "" | "." | "..")
+        || reference.contains(char::is_control)
+    {
+        let rule = format!(
+            "a reference is 1 to {MAX_REFERENCE_BYTES} bytes with no control character, and not . or .."
+        );
+        return Err(Code::Invalid.because(rule));
+    }
+    Ok(())
+}
+
+/// The invoice as this server knows it, and whether the archive has it.
+async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>, Failure> {
+    let (name, reference) = (memo_of(reference), reference.to_owned());
+    let attachment = shop.desk.ask(move |wallet| wallet.attachment(&name)).await??;
+    let backed_up = attachment.as_ref().is_some_and(|it| it.is_archived);
+    let invoice = shop.clerk.ask(move |books| {
+        adopt_all(books, attachment)?;
+        books.invoice(&reference)
+    });
+    Ok(invoice.await?.map(|invoice| (invoice, backed_up)))
+}
+
+/// Whether the wallet now has every invoice that any copy of it has archived.
+async fn read_archive(shop: &Shop) -> Result<bool, Failure> {
+    let read = shop.desk.run(async |wallet, client| {
+        matches!(client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await, Some(Ok(())))
+    });
+    read.await
+}
+
+fn not_found() -> Failure {
+    Code::NotFound.because("no invoice has this reference")
+}
+
+pub(crate) async fn create(
+    _: Access,
+    State(shop): State<Shop>,
+    body: Result<Json<NewInvoice>, JsonRejection>,
+) -> Result<(StatusCode, Json<Bill>), Failure> {
+    let NewInvoice { reference, amount, expires_in_s } = body?.0;
+    check_reference(&reference)?;
+    if amount == Some(Amount::ZERO) {
+        let advice = "leave it out to take deposits of any amount";
+        return Err(Code::Invalid.because(format!("{}; {advice}", InvalidPayment::ZeroAmount)));
+    } else if expires_in_s == Some(0) {
+        return Err(Code::Invalid.because("`expires_in_s` must be more than zero"));
+    }
+    let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
+    let (name, own_reference) = (memo_of(&reference), reference.clone());
+    let booked = shop.clerk.ask(move |books| books.terms(&own_reference)).await?;
+    let attached = shop.desk.run(async move |wallet, client| {
+        let is_new = booked.is_none() && wallet.attachment(&name)?.is_none();
+        wallet.attach(name.clone(), booked.unwrap_or(asked).to_bytes())?;
+        // A shop must be able to bill while the archive is out of reach, so the answer says how this ended.
+        client.timeout(NETWORK_PATIENCE, wallet.await_archived(&name)).await;
+        Ok::<_, WalletError>(is_new)
+    });
+    let (is_new, has_all_payments) = tokio::try_join!(attached, shop.has_all_payments())?;
+    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
+    let terms = invoice.terms;
+    if (terms.amount, terms.lifetime_s) != (amount, expires_in_s) {
+        let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));
+        let expiry =
+            terms.lifetime_s.map_or("no expiry".into(), |it| format!("an expiry of {it} s"));
+        return Err(Code::Conflict.because(format!(
+            "this reference has an invoice for {amount}, with {expiry}; choose another"
+        )));
+    }
+    let is_new = is_new? && terms == asked;
+    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new);
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(bill)))
+}
+
+pub(crate) async fn find(
+    _: Access,
+    State(shop): State<Shop>,
+    reference: Result<Path<String>, PathRejection>,
+) -> Result<Json<Bill>, Failure> {
+    let reference = reference?.0;
+    check_reference(&reference)?;
+    match look_up(&shop, &reference).await? {
+        Some((invoice, backed_up)) if invoice.progress() == Status::Paid => {
+            return Ok(Json(Moment::new(&shop, false).bill(invoice, backed_up, false)));
+        }
+        None if !read_archive(&shop).await? => {
+            return Err(Code::Unavailable.because(
+                "this server has no such invoice, but could not read the wallet's archive; ask again",
+            ));
+        }
+        _ => {}
+    }
+    let has_all_payments = shop.has_all_payments().await?;
+    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(not_found)?;
+    Ok(Json(Moment::new(&shop, has_all_payments).bill(invoice, backed_up, false)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ListQuery {
+    after: Option<String>,
+    limit: Option<usize>,
+    status: Option<Status>,
+    overpaid: Option<bool>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct List {
+    invoices: Vec<Bill>,
+    next: Option<String>,
+    complete: bool,
+}
+
+/// Brings the books level with the wallet's invoices. Only the first list of a run has many to copy.
+async fn copy_terms(shop: &Shop) -> Result<(), Failure> {
+    let mut copied = shop.terms_copied.lock().await;
+    loop {
+        let after = *copied;
+        let changed = shop.desk.ask(move |wallet| wallet.attachments(after, TERMS_PER_COPY));
+        let changed = changed.await??;
+        let count = changed.len();
+        shop.clerk.ask(move |books| adopt_all(books, changed)).await?;
+        *copied += count as u64;
+        if count < TERMS_PER_COPY {
+            return Ok(());
+        }
+    }
+}
+
+pub(crate) async fn list(
+    _: Access,
+    State(shop): State<Shop>,
+    query: Result<Query<ListQuery>, QueryRejection>,
+) -> Result<Json<List>, Failure> {
+    let ListQuery { after, limit, status, overpaid } = query?.0;
+    let limit = page_limit(limit)?;
+    after.as_deref().map(check_reference).transpose()?;
+    let (has_all_invoices, has_all_payments) =
+        tokio::try_join!(read_archive(&shop), shop.has_all_payments())?;
+    copy_terms(&shop).await?;
+    let after = match after {
+        Some(reference) => Some(look_up(&shop, &reference).await?.ok_or_else(not_found)?.0),
+        None => None,
+    };
+    let moment = Moment::new(&shop, has_all_payments);
+    let is_wanted = move |invoice: &Invoice| {
+        status.is_none_or(|wanted| wanted == moment.status(invoice))
+            && overpaid.is_none_or(|wanted| wanted == (invoice.overpaid() > Amount::ZERO))
+    };
+    let (found, last) =
+        shop.clerk.ask(move |books| books.invoices(after.as_ref(), limit, is_wanted)).await?;
+    let invoices = shop.desk.ask(move |wallet| {
+        let bill = |invoice: Invoice| {
+            let attachment = wallet.attachment(&memo_of(&invoice.reference))?;
+            Ok(moment.bill(invoice, attachment.is_some_and(|it| it.is_archived), false))
+        };
+        found.into_iter().map(bill).collect::<Result<_, WalletError>>()
+    });
+    Ok(Json(List {
+        invoices: invoices.await??,
+        next: last.map(|invoice| invoice.reference),
+        complete: has_all_invoices && has_all_payments,
+    }))
+}

@@ -1,0 +1,58 @@
+//! What every handler can reach, and the one test of whether the books have every payment.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use thistle_money::{NetworkId, WalletAddress};
+use tokio::sync::{Mutex, watch};
+
+use crate::access::Tokens;
+use crate::clerk::Clerk;
+use crate::copying::Copied;
+use crate::desk::Desk;
+use crate::failure::{Code, Failure};
+
+/// How long a question waits for the network, before its answer says what is unknown.
+pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
+
+const DEFAULT_PAGE_ITEMS: usize = 100;
+const MAX_PAGE_ITEMS: usize = 1000;
+
+#[derive(Clone)]
+pub(crate) struct Shop {
+    pub network: NetworkId,
+    pub address: WalletAddress,
+    pub is_watch_only: bool,
+    pub tokens: Arc<Tokens>,
+    pub desk: Desk,
+    pub clerk: Clerk,
+    pub copied: watch::Receiver<Copied>,
+    /// How many of the wallet's changes of attachments are in the books.
+    pub terms_copied: Arc<Mutex<u64>>,
+    /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
+    pub webhook_error: Option<watch::Receiver<Option<String>>>,
+}
+
+impl Shop {
+    /// Whether the books have every incoming payment that was final at the call, at any copy.
+    pub async fn has_all_payments(&self) -> Result<bool, Failure> {
+        let last_entry = self.desk.run(async |wallet, _| {
+            let has_all = wallet.has_all_receipts(NETWORK_PATIENCE).await;
+            (has_all && wallet.durable().await.is_ok()).then(|| wallet.last_sequence())
+        });
+        let Some(last_entry) = last_entry.await? else { return Ok(false) };
+        let mut copied = self.copied.clone();
+        let level = copied.wait_for(|it| it.is_rechecked && it.last_entry >= last_entry);
+        Ok(matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_))))
+    }
+}
+
+pub(crate) fn page_limit(asked: Option<usize>) -> Result<usize, Failure> {
+    Some(asked.unwrap_or(DEFAULT_PAGE_ITEMS))
+        .filter(|limit| (1..=MAX_PAGE_ITEMS).contains(limit))
+        .ok_or_else(|| Code::Invalid.because(format!("`limit` is 1 to {MAX_PAGE_ITEMS}")))
+}
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

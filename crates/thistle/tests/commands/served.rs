@@ -1,0 +1,60 @@
+//! `wallet serve` as a process, beside other commands and with the system's certificates.
+
+use std::process::Command;
+
+use crate::holder::Scene;
+use crate::support::{Process, free_address};
+
+const SERVE: &str = "--supervised wallet --dir alice serve --listen 127.0.0.1:0";
+
+#[test]
+fn a_command_names_the_server_that_holds_its_wallet_and_works_once_that_is_killed() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let mut server = Process::start(folder.command(SERVE), folder.path("serve.log"));
+    server.wait_for_line("Tokens:");
+    let log = server.log();
+    let url = log.lines().find_map(|line| line.strip_prefix("Serving on ")).unwrap();
+    for command in ["history", "sync --timeout 3", "serve"] {
+        folder.refuses(&format!("wallet --dir alice {command}"), &format!("its API at {url},"));
+    }
+    folder.run("wallet --dir alice address");
+    server.kill();
+    folder.run("wallet --dir alice history");
+    assert_eq!(folder.read("alice/lock"), "");
+}
+
+#[test]
+fn a_webhook_trusts_the_systems_certificates_and_no_others() {
+    let scene = Scene::new();
+    let (folder, address) = (&scene.folder, free_address());
+    let openssl = |line: &str| {
+        let mut command = Command::new("openssl");
+        command.args(line.split(' ')).current_dir(folder.path(""));
+        command
+    };
+    let make = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2";
+    for arguments in [
+        "-subj /CN=company -keyout ca.key -out ca.crt".to_owned(),
+        "-subj /CN=stranger -keyout other.key -out other.crt".to_owned(),
+        format!(
+            "-subj /CN=shop -keyout shop.key -out shop.crt -CA ca.crt -CAkey ca.key \
+             -addext subjectAltName=IP:{} -addext basicConstraints=CA:FALSE",
+            address.ip()
+        ),
+    ] {
+        assert!(openssl(&format!("{make} {arguments}")).output().unwrap().status.success());
+    }
+    let receiver =
+        openssl(&format!("s_server -quiet -accept {address} -cert shop.crt -key shop.key"));
+    let mut receiver = Process::start(receiver, folder.path("receiver.log"));
+    let serve = |trusted: &str| {
+        let mut command = folder.command(&format!("{SERVE} --webhook https://{address}/hook"));
+        command.env("SSL_CERT_FILE", trusted).env_remove("SSL_CERT_DIR");
+        Process::start(command, folder.path("serve.log"))
+    };
+    serve("other.crt").wait_for_line("invalid peer certificate");
+    assert!(!receiver.log().contains("POST"));
+    let _server = serve("ca.crt");
+    receiver.wait_for_line("webhook-id: received-");
+}

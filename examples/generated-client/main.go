@@ -1,0 +1,51 @@
+// Bills an order, pays it and checks the proof, through a client that openapi-generator has made.
+//
+// Usage: ./run SHOP_URL SHOP_TOKEN PAYER_URL PAYER_TOKEN
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+
+	"example/thistle"
+)
+
+// More than 32 bits hold.
+const price int64 = 5_000_000_000
+
+func connect(url, token string) *thistle.WalletAPIService {
+	config := thistle.NewConfiguration()
+	config.Servers = thistle.ServerConfigurations{{URL: url}}
+	config.AddDefaultHeader("Authorization", "Bearer "+token)
+	return thistle.NewAPIClient(config).WalletAPI
+}
+
+func must[T any](value T, _ *http.Response, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+func main() {
+	ctx := context.Background()
+	shop, payer := connect(os.Args[1], os.Args[2]), connect(os.Args[3], os.Args[4])
+	cursor := must(shop.GetStatus(ctx).Execute()).LastEvent
+
+	terms := thistle.NewInvoiceTerms("order 17")
+	terms.SetAmount(price)
+	bill := must(shop.CreateInvoice(ctx).InvoiceTerms(*terms).Execute())
+	payment := thistle.NewPaymentTerms("order-17", bill.GetUri(), bill.GetAmount())
+	receipt := must(payer.SendPayment(ctx).PaymentTerms(*payment).Execute())
+
+	event := must(shop.ListEvents(ctx).After(cursor).Wait(30).Execute()).Events[0]
+	fmt.Println("completes:", event.GetCompletesInvoice(), event.GetInvoice().Received)
+	paid := must(shop.ListInvoices(ctx).Status(thistle.PAID).Execute())
+	fmt.Println("paid:", paid.Invoices[0].Reference)
+
+	proof := must(payer.GetProof(ctx, receipt.Keys[0]).Execute())
+	fmt.Println("final:", must(shop.CheckProof(ctx).Proof(*proof).Execute()).Final)
+}

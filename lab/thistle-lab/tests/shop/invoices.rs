@@ -1,0 +1,137 @@
+//! What an invoice asks for, and what it survives.
+
+use serde_json::{Value, json};
+use thistle_bench::Api;
+use thistle_history::FaultKind;
+
+use crate::market::{Market, address, assert_fails, copy_folder};
+
+fn bill(api: &Api, terms: Value) -> Value {
+    api.post("/v1/invoices", &terms).unwrap()
+}
+
+/// The invoice once the server is sure of it. Until then it must ask for nothing.
+fn known(market: &Market, api: &Api, reference: &str) -> Value {
+    let mut invoice = Value::Null;
+    market.wait_until("the invoice's status is known", || {
+        let status;
+        (status, invoice) = api.call(&format!("/v1/invoices/{reference}"), None).unwrap();
+        assert!(matches!(status, 200 | 503), "{invoice}");
+        assert!(invoice["status"] != "unknown" || invoice["uri"].is_null());
+        status == 200 && invoice["status"] != "unknown"
+    });
+    invoice
+}
+
+fn listed(api: &Api, query: &str) -> Value {
+    let list = api.get(&format!("/v1/invoices?{query}")).unwrap();
+    assert_eq!(list["complete"], true);
+    list["invoices"].as_array().unwrap().iter().map(|it| it["reference"].clone()).collect()
+}
+
+#[test]
+fn a_request_asks_for_what_is_owed_and_the_list_finds_the_overpaid_and_the_expired() {
+    let market = Market::open(None);
+    let (till, payer) = (&market.shop.receive, &market.customer.full);
+    let first = bill(till, json!({ "reference": "parts", "amount": 1000 }));
+    market.pay("part", &first["address"], 400, "invoice:parts");
+    market.events(till, 1);
+    let rest = known(&market, till, "parts")["uri"].take();
+    assert!(rest.as_str().unwrap().contains("amount=0.0006&"), "{rest}");
+    market.pay("rest", &rest, 600, "");
+    market.events(till, 2);
+    let paid = known(&market, till, "parts");
+    assert_eq!((&paid["status"], &paid["uri"]), (&json!("paid"), &Value::Null));
+    market.pay("again", &first["uri"], 1000, "");
+
+    let deposits = bill(till, json!({ "reference": "customer" }));
+    for amount in [5, 70] {
+        market.pay(&format!("deposit {amount}"), &deposits["uri"], amount, "");
+    }
+    let in_time = bill(till, json!({ "reference": "in time", "amount": 3, "expires_in_s": 8 }));
+    let receipt = market.pay("in time", &in_time["uri"], 3, "");
+    let late = bill(till, json!({ "reference": "late", "amount": 9, "expires_in_s": 8 }));
+    market.wait_until("it expires", || known(&market, till, "late")["status"] == "expired");
+    assert_eq!(known(&market, till, "late")["uri"], Value::Null);
+    let payment = json!({ "id": "late", "to": late["uri"], "amount": 9 });
+    assert_fails(payer, "/v1/payments", Some(payment), 422, "expired. Nothing was paid");
+    assert_eq!(market.pay("in time", &in_time["uri"], 3, "")["keys"], receipt["keys"]);
+
+    market.await_balance(&market.shop, 2078);
+    let account = known(&market, till, "customer");
+    assert_eq!((&account["received"], &account["uri"]), (&json!(75), &deposits["uri"]));
+    assert_eq!(known(&market, till, "parts")["overpaid"], 1000);
+    assert_eq!(listed(till, ""), json!(["late", "in time", "customer", "parts"]));
+    assert_eq!(listed(till, "after=in%20time&limit=1"), json!(["customer"]));
+    assert_eq!(listed(till, "overpaid=true"), json!(["parts"]));
+    assert_eq!(listed(till, "status=expired"), json!(["late"]));
+}
+
+#[test]
+fn invoices_outlive_old_books_lost_books_and_the_whole_folder() {
+    let mut market = Market::open(None);
+    let (books, backup) =
+        (market.shop_folder().join("shop/books"), market.shop_folder().join("backup"));
+    market.reopen_shop(None, |_| copy_folder(&books, &backup));
+    let paid = bill(&market.shop.full, json!({ "reference": "paid", "amount": 10 }));
+    let open =
+        bill(&market.shop.full, json!({ "reference": "open", "amount": 20, "expires_in_s": 9000 }));
+    assert_eq!(open["backed_up"], true);
+    let check = |market: &Market, api: &Api| {
+        assert_eq!(known(market, api, "open"), open);
+        assert_eq!(known(market, api, "paid")["status"], "paid");
+        assert_eq!(listed(api, ""), json!(["open", "paid"]));
+        let events = market.events(api, 1);
+        assert_eq!((events.len(), &events[0]["completes_invoice"]), (1, &json!(true)));
+    };
+    market.reopen_shop(None, |market| {
+        market.pay("paid", &paid["uri"], 10, "");
+        std::fs::remove_dir_all(&books).unwrap();
+        copy_folder(&backup, &books);
+    });
+    check(&market, &market.shop.full);
+    market.reopen_shop(None, |_| std::fs::remove_dir_all(&books).unwrap());
+    check(&market, &market.shop.full);
+    market.shop.stop().unwrap();
+    check(&market, &market.restore_shop("from the words").full);
+}
+
+#[test]
+fn two_copies_agree_on_an_invoice_and_an_early_payment_counts() {
+    let market = Market::open(None);
+    let (first, second) = (&market.shop.full, market.restore_shop("second"));
+    let invoice = bill(first, json!({ "reference": "a", "amount": 10 }));
+    let other_terms = json!({ "reference": "a", "amount": 11 });
+    assert_fails(&second.full, "/v1/invoices", Some(other_terms), 409, "for 10 base units");
+    assert_eq!(known(&market, &second.full, "a"), invoice);
+
+    market.pay("early", &address(&market.shop), 7, "invoice:b");
+    assert_eq!(market.events(first, 1)[0]["invoice"], Value::Null);
+    assert_eq!(bill(first, json!({ "reference": "b", "amount": 7 }))["status"], "paid");
+    let matched = &market.events(first, 2)[1];
+    assert_eq!(
+        [&matched["type"], &matched["amount"], &matched["completes_invoice"]],
+        [&json!("matched"), &json!(0), &json!(true)]
+    );
+}
+
+#[test]
+fn in_an_outage_what_cannot_be_known_is_unknown_and_a_shop_can_still_bill() {
+    let market = Market::open(None);
+    let api = &market.shop.full;
+    let before = bill(api, json!({ "reference": "before", "amount": 10 }));
+    market.strike_three(FaultKind::Pause);
+    market.wait_until("the outage shows", || api.get("/v1/status").unwrap()["complete"] == false);
+    let unknown = api.get("/v1/invoices/before").unwrap();
+    assert_eq!((&unknown["status"], &unknown["uri"]), (&json!("unknown"), &Value::Null));
+    assert_fails(api, "/v1/invoices/never", None, 503, "could not read");
+    assert_eq!(api.get("/v1/invoices").unwrap()["complete"], false);
+    assert_eq!(market.customer.full.get("/v1/balance").unwrap()["complete"], false);
+    let during = bill(api, json!({ "reference": "during", "amount": 10 }));
+    assert!(during["backed_up"] == false && during["uri"].is_string(), "{during}");
+
+    market.strike_three(FaultKind::Resume);
+    assert_eq!(known(&market, api, "before"), before);
+    market.wait_until("it is backed up", || known(&market, api, "during")["backed_up"] == true);
+    assert_fails(api, "/v1/invoices/never", None, 404, "no invoice");
+}
