@@ -14,7 +14,7 @@ use crate::trial::Trial;
 pub struct Churn {
     /// Enough honest seeds for a first contact. They keep their disks, addresses and seats.
     anchors: Vec<Id>,
-    backups: BTreeMap<Id, MemoryStore>,
+    pub backups: BTreeMap<Id, MemoryStore>,
     pub retiring: BTreeSet<Id>,
     pub gone: BTreeSet<Id>,
     /// How many incarnations each node had had when it left unannounced.
@@ -42,7 +42,7 @@ impl Trial {
     }
 
     /// An honest node that `fits`, more often than not from a contested key's group.
-    fn victim(&mut self, fits: impl Fn(&Self, Id) -> bool) -> Option<Id> {
+    pub fn victim(&mut self, fits: impl Fn(&Self, Id) -> bool) -> Option<Id> {
         let mut candidates = self.fleet();
         candidates.retain(|id| !self.world.is_lying(*id) && fits(self, *id));
         if let Some(address) = self.contested().filter(|_| self.random.random_bool(0.7)) {
@@ -58,8 +58,9 @@ impl Trial {
         self.victim(|trial, id| trial.world.is_running(id))
     }
 
-    fn is_expendable(&self, id: Id) -> bool {
+    pub fn is_expendable(&self, id: Id) -> bool {
         !self.churn.anchors.contains(&id)
+            && !self.mounts.is_away(id)
             && (self.shape.is_reckless || self.premise.has_room_for_loss(id))
     }
 
@@ -147,9 +148,13 @@ impl Trial {
         Some(())
     }
 
-    fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
+    pub fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
         self.premise.add_loss(id);
         self.oracle.absolve(id);
+        self.start_on(id, disk);
+    }
+
+    pub fn start_on(&mut self, id: Id, disk: MemoryStore) {
         self.world.rollback(id, disk);
         self.after_start(id);
     }
@@ -187,7 +192,7 @@ impl Trial {
         Some(())
     }
 
-    fn incarnations(&self, id: Id) -> u32 {
+    pub fn incarnations(&self, id: Id) -> u32 {
         self.world
             .roster()
             .get(&self.world.peer(id).key)
@@ -216,6 +221,7 @@ impl Trial {
             trial.world.is_running(id)
                 && !anchors.contains(&id)
                 && !retiring.contains(&id)
+                && !trial.mounts.is_away(id)
                 && trial.can_spare_one()
         })?;
         self.retire_node(id);

@@ -5,9 +5,11 @@
 //! make progress.
 
 mod churn;
+mod disk_scripts;
 mod duels;
 mod failure;
 mod journal;
+mod mounts;
 mod oracle;
 mod owners;
 mod premise;

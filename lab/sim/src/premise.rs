@@ -21,6 +21,7 @@ pub struct Premise {
     /// They are trusted as one group, for ever.
     seeds: Vec<Id>,
     was_stalled: bool,
+    was_short: bool,
 }
 
 impl Premise {
@@ -36,6 +37,7 @@ impl Premise {
             rosters,
             seeds,
             was_stalled: false,
+            was_short: false,
         };
         premise.observe(world, &world.roster());
         premise
@@ -53,6 +55,7 @@ impl Premise {
             .filter_map(|seat| Some((seat.position, world.id_of(&seat.key)?)))
             .collect();
         let size = self.quorum.size();
+        self.was_short |= (1..size).contains(&positions.len());
         let groups = cells(&positions, size, Cell::ALL).into_iter().map(|(_, members)| members);
         let name = |members: Vec<Position>| {
             members.iter().filter_map(|position| ids.get(position).copied()).collect()
@@ -82,6 +85,11 @@ impl Premise {
 
     pub fn is_lost(&self, id: Id) -> bool {
         self.lost.contains(&id)
+    }
+
+    /// Whether an honest roster has ever had too few members for a group.
+    pub fn was_short(&self) -> bool {
+        self.was_short
     }
 
     pub fn has_losses(&self) -> bool {

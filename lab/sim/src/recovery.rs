@@ -51,6 +51,7 @@ impl Trial {
     fn heal(&mut self) {
         self.world.trace(format_args!("THE STORM ENDS"));
         self.clear_sky();
+        self.remount();
         self.resume_joins();
         for id in self.fleet() {
             self.world.spare(id);

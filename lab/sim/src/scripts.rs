@@ -11,6 +11,9 @@ use thistle_overlay::Position;
 use thistle_protocol::position_of;
 use thistle_world::{Filter, Id, Verdict};
 
+use crate::disk_scripts::{
+    crowded_exit, displaced_empty_start, empty_starts, late_empty_start, retired_backup,
+};
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
@@ -44,6 +47,11 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
+    Script { name: "empty-starts", cast: 6, liar: 3, play: empty_starts },
+    Script { name: "late-empty-start", cast: 4, liar: 3, play: late_empty_start },
+    Script { name: "displaced-empty-start", cast: 8, liar: 2, play: displaced_empty_start },
+    Script { name: "crowded-exit", cast: 4, liar: 3, play: crowded_exit },
+    Script { name: "retired-backup", cast: 5, liar: 3, play: retired_backup },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },
     Script { name: "stale-draw", cast: 6, liar: 1, play: stale_draw },

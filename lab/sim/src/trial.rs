@@ -15,6 +15,7 @@ use crate::churn::Churn;
 use crate::duels::{Duels, PURSES_PER_DUEL};
 use crate::failure::{Checked, Stop, require};
 use crate::journal::Journal;
+use crate::mounts::Mounts;
 use crate::oracle::{Oracle, Sight};
 use crate::owners::Owners;
 use crate::premise::Premise;
@@ -36,6 +37,7 @@ pub struct Trial {
     pub oracle: Oracle,
     pub journal: Journal,
     pub churn: Churn,
+    pub mounts: Mounts,
     pub tickets: Tickets,
     pub siege: Siege,
     pub duels: Duels,
@@ -87,6 +89,7 @@ impl Trial {
             premise: Premise::new(&world),
             oracle: Oracle::new(&mut world, owners.public_keys()),
             churn: Churn::default(),
+            mounts: Mounts::default(),
             siege: Siege::default(),
             tickets: Tickets::new(purses.split_off(PURSES_PER_DUEL * shape.duels)),
             duels: Duels::new(&mut world, &journal, purses),
@@ -188,6 +191,7 @@ impl Trial {
     }
 
     fn after_turn(&mut self, id: Id) -> Checked {
+        self.note_takeover(id);
         let node = self.world.node(id).filter(|_| !self.world.is_lying(id));
         let state = node.map(|node| (node.roster().version(), node.counters().seals));
         let before = match state {

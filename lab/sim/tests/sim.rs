@@ -30,7 +30,8 @@ fn the_first_seeds_break_no_promise_and_do_real_work() {
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     assert!(report.seeds_safety_only + report.seeds_dropped < report.seeds_run / 2);
     assert!(report.spends_saved > 0 && report.payments_final > 0);
-    for event in ["conflicts", "ambush", "roster_changes", "join", "wipe"] {
+    for event in ["conflicts", "ambush", "roster_changes", "join", "wipe", "unmount", "return_disk"]
+    {
         assert!(report.events.0[event] > 0, "{event}");
     }
 }
