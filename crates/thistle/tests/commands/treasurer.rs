@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::os::unix::fs::PermissionsExt;
 
+use thistle_money::{Amount, WalletAddress};
 use thistle_protocol::Network;
 use thistle_wallet::{Seed, address_of};
 
@@ -160,4 +161,50 @@ fn copies_that_race_with_different_files_and_ids_pay_each_row_once() {
     assert_ne!(finished[0].status.success(), finished[1].status.success(), "{complaints:?}");
     assert_eq!(folder.synced_balance("alice"), 100 * TOKEN - ROWS * ROW_UNITS);
     assert_eq!(folder.synced_balance("bob"), ROWS / BOB_EVERY * ROW_UNITS);
+}
+
+#[test]
+fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_copy() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let carol = folder.create_wallet("carol", "net/network.toml");
+    let dave = folder.create_wallet("dave", "net/network.toml");
+    let rows = format!("name,address,amount\nBob,{bob},1\nCarol,{carol},2");
+    folder.write("pay.csv", &rows);
+    folder.write("longer.csv", &format!("{rows}\nDave,{dave},3"));
+    folder.run("wallet --dir alice payout pay.csv --id march");
+    assert_eq!(folder.synced_balance("carol"), 2 * TOKEN);
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    scene.rebuild("watch", "watcher", "wallet --dir alice view-key");
+    for wallet in ["alice", "again", "watcher"] {
+        let history = folder.run(&format!("wallet --dir {wallet} history --csv"));
+        assert_eq!(history.matches(",march\n").count(), 2, "{wallet}: {history}");
+        let status = format!("wallet --dir {wallet} payout longer.csv --status --id");
+        folder.refuses(&format!("{status} april"), "no row of this file");
+        let report = folder.json(&format!("{status} march"));
+        let rows = report["results"].as_array().unwrap().iter();
+        let rows: Vec<_> = rows.map(|it| [&it["columns"]["name"], &it["status"]]).collect();
+        assert_eq!(rows, [["Bob", "uncollected"], ["Carol", "collected"], ["Dave", "unpaid"]]);
+    }
+    assert_eq!(folder.synced_balance("dave"), 0);
+}
+
+#[test]
+fn a_payout_that_has_the_old_ids_and_no_register_is_known_from_the_history() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let network = Network::from_toml(&folder.read("net/network.toml")).unwrap().id();
+    // All that release 0.2.0 did for a file of one row.
+    let rows = vec![(WalletAddress::parse(bob, network).unwrap(), Amount(TOKEN), "")];
+    let digest = thistle_crypto::hash("thistle/payout", &(Some("march"), rows)).to_string();
+    folder.run(&format!("wallet --dir alice send {bob} 1 --id payout-{}-0", &digest[..32]));
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    folder.write("pay.csv", &format!("address,amount\n{bob},1"));
+    folder.write("edited.csv", &format!("address,amount\n{bob},2"));
+    folder.refuses("wallet --dir again payout edited.csv --id march", "with another amount");
+    folder.refuses("wallet --dir again payout pay.csv", "made with Thistle 0.2.0");
+    folder.refuses("wallet --dir again payout pay.csv --id marhc", "made with Thistle 0.2.0");
+    assert_eq!(folder.json("wallet --dir again payout pay.csv --id march")["already_paid"], 1);
+    assert_eq!(folder.json("wallet --dir again payout pay.csv --id april")["paid"], 1);
+    assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
 }

@@ -18,10 +18,10 @@ pub mod sheet;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -29,7 +29,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{Payment, Wallet, WalletError};
+use thistle_wallet::{Finality, OrderState, Payment, SendError, Wallet, WalletError, finality};
 
 use self::numbers::DecimalMark;
 use self::plan::{Batch, File, Plan};
@@ -44,7 +44,8 @@ use crate::patience::Patience;
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
-const PEEKS_IN_FLIGHT: usize = 256;
+const READS_IN_FLIGHT: usize = 512;
+const NAMES_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
@@ -58,6 +59,9 @@ pub struct Args {
     /// Check the file and show the totals, but pay nothing
     #[arg(long)]
     dry_run: bool,
+    /// Show which rows their recipients have collected, and start no payment
+    #[arg(long, conflicts_with = "dry_run")]
+    status: bool,
     /// A name for this payout, such as the month
     #[arg(long, value_name = "KEY")]
     id: Option<String>,
@@ -95,7 +99,21 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let results = Results::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
         .context("nothing was paid")?;
     let run = Run { session: Session::open_in(directory)?, file: File::new(&sheet.rows, id), args };
-    if args.dry_run { run.rehearse(&results) } else { run.pay(&results) }
+    match (args.dry_run, args.status) {
+        (true, _) => run.rehearse(&results),
+        (_, true) => run.show_status(&results),
+        _ => run.pay(&results),
+    }
+}
+
+/// After a sync, reads the register if the entries after `sequence` are of payouts that it lacks.
+/// If the network is slow they go without a name, until the next `payout` reads it.
+pub fn learn_names(session: &mut Session, sequence: u64) -> Result<()> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    if register::lacks_any_after(&wallet, sequence)? {
+        session.block_on(client.timeout(NAMES_PATIENCE, wallet.read_register()))?.transpose()?;
+    }
+    Ok(())
 }
 
 /// One run of the command.
@@ -143,6 +161,43 @@ impl<'a> Run<'a> {
             );
         }
         printed
+    }
+
+    fn show_status(mut self, results: &Results) -> Result<()> {
+        let past = self.learn_past()?;
+        let plan = Plan::new(&self.file, &past);
+        ensure!(
+            plan.batches.iter().any(|it| it.place.is_some() && it.present().next().is_some()),
+            "no row of this file is part of {}; give the file and the --id that were paid",
+            plan.payout
+        );
+        let mut outcomes = self.outcomes(plan)?;
+        // Repeating an id that has paid only fetches its receipt. Without one, its rows are unknown.
+        self.send(&mut outcomes, |it| it.batch.is_paid)?;
+        for Outcome { batch, status } in &mut outcomes {
+            if matches!(status, Status::Unpaid) && batch.place.is_some() && !past.untold.is_empty()
+            {
+                *status = Status::Unknown;
+            }
+        }
+        let (client, patience) = (self.session.client(), self.patience());
+        let ask = async |key| (key, finality(&client, key).await);
+        let asks = stream::iter(outcomes.iter().flat_map(Outcome::keys)).map(ask);
+        let answers = self.session.block_on(async {
+            let (mut asks, mut answers) = (asks.buffer_unordered(READS_IN_FLIGHT), HashMap::new());
+            // A silent network must not cost a wait for every window of keys.
+            let mut deadline = Instant::now() + patience;
+            while let Some(left) = deadline.checked_duration_since(Instant::now())
+                && let Some(Some((key, answer))) = client.timeout(left, asks.next()).await
+            {
+                if answer != Finality::Unknown {
+                    answers.insert(key, answer != Finality::NotYet);
+                    deadline = Instant::now() + patience;
+                }
+            }
+            answers
+        })?;
+        results.report_collection(&outcomes, &answers)
     }
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>> {
@@ -222,7 +277,7 @@ impl<'a> Run<'a> {
         // An id that does not answer counts as unpaid, which pays nothing twice.
         let peeks = stream::iter(ids.filter(|id| !past.paid.contains(*id))).map(peek);
         let payers: Vec<_> =
-            self.session.block_on(peeks.buffer_unordered(PEEKS_IN_FLIGHT).collect())?;
+            self.session.block_on(peeks.buffer_unordered(READS_IN_FLIGHT).collect())?;
         for (id, transaction) in payers.into_iter().flatten() {
             past.untold.remove(&transaction);
             past.paid.insert(id);
@@ -257,10 +312,11 @@ impl<'a> Run<'a> {
     /// The batches that have rows in the file, each with what this copy knows of it.
     fn outcomes(&self, plan: Plan<'a>) -> Result<Vec<Outcome<'a>>> {
         let outcome = |batch: Batch<'a>| {
-            let status = match self.session.wallet.receipt(&batch.booking.id)? {
-                Some(receipt) => Status::Paid(receipt),
-                None if batch.is_paid => Status::PaidElsewhere,
-                None => Status::Unpaid,
+            let status = match self.session.wallet.order(&batch.booking.id)? {
+                OrderState::Paid(receipt) => Status::Paid(receipt),
+                _ if batch.is_paid => Status::PaidElsewhere,
+                OrderState::UnderWay(_) => Status::Unknown,
+                OrderState::Refused(_) | OrderState::Unknown => Status::Unpaid,
             };
             Ok(Outcome { batch, status })
         };
@@ -291,6 +347,9 @@ impl<'a> Run<'a> {
             let sent =
                 wallet.send(Payment { id: Some(batch.booking.id.clone()), recipients }).await;
             bar.inc(batch.rows.len() as u64);
+            if !batch.is_paid && sent.as_ref().is_err_and(SendError::is_refusal) {
+                *status = Status::Unpaid;
+            }
             sent.map(|receipt| *status = Status::Paid(receipt))
         });
         let failure = self.session.block_on(async {

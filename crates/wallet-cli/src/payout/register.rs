@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, TxId, WalletAddress};
-use thistle_wallet::{Kind, MAX_REGISTER_PAGE_BYTES, Wallet};
+use thistle_wallet::{Entry, Kind, MAX_REGISTER_PAGE_BYTES, Wallet};
 
 use super::months::month_before;
 
@@ -144,6 +144,34 @@ pub fn names(wallet: &Wallet) -> Result<HashMap<String, String>> {
     Ok(named.collect())
 }
 
+/// Whether the history after `sequence` has a batch that the pages read so far do not.
+pub fn lacks_any_after(wallet: &Wallet, sequence: u64) -> Result<bool> {
+    let mut ids = HashSet::new();
+    each_entry(wallet, sequence, |entry| {
+        if let Kind::Sent { id: Some(id), .. } = entry.kind {
+            ids.extend(Digest::in_id(&id).and(Some(id)));
+        }
+        Ok(())
+    })?;
+    if !ids.is_empty() {
+        registered(wallet)?.0.iter().for_each(|booking| _ = ids.remove(&booking.id));
+    }
+    Ok(!ids.is_empty())
+}
+
+fn each_entry(
+    wallet: &Wallet,
+    mut after: u64,
+    mut visit: impl FnMut(Entry) -> Result<()>,
+) -> Result<()> {
+    loop {
+        let entries = wallet.history(after, ENTRIES_PER_READ)?;
+        let Some(last) = entries.last() else { return Ok(()) };
+        after = last.sequence;
+        entries.into_iter().try_for_each(&mut visit)?;
+    }
+}
+
 /// All earlier payouts.
 #[derive(Default)]
 pub struct Past {
@@ -163,25 +191,23 @@ impl Past {
         let (registered, pages) = registered(wallet)?;
         let known: HashSet<&str> = registered.iter().map(|booking| &booking.id[..]).collect();
         let mut past = Past { pages, ..Past::default() };
-        let (mut old, mut after) = (Vec::new(), 0);
-        while let entries @ [.., last] = &wallet.history(after, ENTRIES_PER_READ)?[..] {
-            after = last.sequence;
-            for entry in entries {
-                match &entry.kind {
-                    Kind::Sent { to: Some(to), id: Some(id), .. } => {
-                        let Some(digest) = Digest::in_id(id) else { continue };
-                        past.paid.insert(id.clone());
-                        if !known.contains(&id[..]) {
-                            old.push((digest, id.clone(), *to, entry.amount, entry.memo.clone()));
-                        }
+        let mut old = Vec::new();
+        each_entry(wallet, 0, |entry| {
+            match entry.kind {
+                Kind::Sent { to: Some(to), id: Some(id), .. } => {
+                    let Some(digest) = Digest::in_id(&id) else { return Ok(()) };
+                    if !known.contains(&id[..]) {
+                        old.push((digest, id.clone(), to, entry.amount, entry.memo));
                     }
-                    Kind::Sent { transaction, .. } if wallet.is_untold(transaction)? => {
-                        past.untold.entry(*transaction).or_default().push(entry.amount);
-                    }
-                    _ => {}
+                    past.paid.insert(id);
                 }
+                Kind::Sent { transaction, .. } if wallet.is_untold(&transaction)? => {
+                    past.untold.entry(transaction).or_default().push(entry.amount);
+                }
+                _ => {}
             }
-        }
+            Ok(())
+        })?;
         let old = old
             .iter()
             .map(|(digest, id, to, amount, memo)| (*digest, &id[..], (*to, *amount, &memo[..])));

@@ -31,7 +31,12 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     let begun = own.filter_map(|batch| batch.place).min();
     ensure_unpaid_rows_stand(plan)?;
     if begun.is_none() {
-        ensure_none_edited(plan)?;
+        refuse(
+            edited_rows(plan),
+            &format!("differ from those of {}", plan.payout),
+            "What is paid cannot be changed. Pay a difference, or another payout, from a file of \
+             its own with a new --id",
+        )?;
     }
     let others = Others::new(plan, past);
     let (mut repeated, mut unfinished, mut rivals) = (Vec::new(), Vec::new(), HashSet::new());
@@ -148,18 +153,21 @@ fn ensure_unpaid_rows_stand(plan: &Plan) -> Result<()> {
     let is_wanted = |it: &&Batch| !it.is_paid && (adds_rows || it.present().next().is_some());
     let mut missing = plan.batches.iter().filter(is_wanted).flat_map(Batch::missing);
     let Some(first) = missing.next() else { return Ok(()) };
+    let edited = edited_rows(plan);
+    let changes = match edited.is_empty() {
+        true => format!("  {} is gone, and {} more", describe_old(first), missing.count()),
+        false => list_problems(edited),
+    };
     bail!(
-        "{} is unfinished, and {} and {} more were changed or removed. Finish it with the file as it \
-         was. Or put the rows that --dry-run shows as unpaid in a file of their own, correct them, and \
-         pay it with a new --id and --ignore-unfinished",
-        plan.payout,
-        describe_old(first),
-        missing.count()
+        "{} is unfinished, and unpaid rows were changed or removed:\n{changes}\nFinish it with the \
+         file as it was. Or put the rows that --dry-run does not show as paid in a file of their \
+         own, correct them, and pay it with a new --id and --ignore-unfinished",
+        plan.payout
     )
 }
 
 /// A new row is a late addition only if it cannot be a booked row with one cell changed, or a copy.
-fn ensure_none_edited(plan: &Plan) -> Result<()> {
+fn edited_rows(plan: &Plan) -> Vec<(u64, String)> {
     let booked = plan.batches.iter().filter(|batch| batch.place.is_some());
     let missing = booked.clone().flat_map(Batch::missing);
     let payees: HashSet<_> =
@@ -181,12 +189,7 @@ fn ensure_none_edited(plan: &Plan) -> Result<()> {
         Some((row.line, problem))
     };
     let new = plan.batches.iter().filter(|batch| batch.place.is_none()).flat_map(Batch::present);
-    refuse(
-        new.filter_map(problem).collect(),
-        &format!("differ from those of {}", plan.payout),
-        "What is paid cannot be changed. Pay a difference, or another payout, from a file of its \
-         own with a new --id",
-    )
+    new.filter_map(problem).collect()
 }
 
 /// Release 0.2.0 kept this file in the wallet's folder while a payout was unfinished. It is all that

@@ -1,6 +1,6 @@
 //! What became of each row of a payout.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Write;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -49,6 +49,19 @@ pub struct Outcome<'a> {
     pub status: Status,
 }
 
+impl Outcome<'_> {
+    fn key(&self, position: usize) -> Option<OneTimeKey> {
+        let Status::Paid(receipt) = &self.status else { return None };
+        receipt.outputs.get(position).map(|output| output.key)
+    }
+
+    /// The keys that the file's rows were paid to.
+    pub fn keys(&self) -> impl Iterator<Item = OneTimeKey> {
+        let positions = 0..self.batch.rows.len();
+        positions.filter_map(|position| self.batch.rows[position].and(self.key(position)))
+    }
+}
+
 pub fn total<'a>(batches: impl Iterator<Item = &'a Batch<'a>>) -> Amount {
     let amounts = batches.flat_map(Batch::present).map(|(_, row)| row.amount);
     Amount::checked_sum(amounts).expect("the whole file's sum was checked")
@@ -77,6 +90,16 @@ struct Report<'a> {
     unpaid_total: Amount,
     spendable: Amount,
     results: Vec<RowResult<'a>>,
+}
+
+#[derive(Serialize)]
+struct Collection<'a> {
+    rows: usize,
+    collected: usize,
+    uncollected: usize,
+    unpaid: usize,
+    unknown: usize,
+    results: &'a [RowResult<'a>],
 }
 
 /// Where the results go, and in what form.
@@ -127,9 +150,37 @@ impl Results {
         anyhow::bail!("the balance as of the last sync does not cover the unpaid rows")
     }
 
+    /// Reports which rows are final. A key that `is_final` lacks got no answer.
+    pub fn report_collection(
+        &self,
+        outcomes: &[Outcome],
+        is_final: &HashMap<OneTimeKey, bool>,
+    ) -> Result<()> {
+        let mut results = self.rows(outcomes);
+        for result in results.iter_mut().filter(|result| result.status != Status::Unpaid.name()) {
+            result.status = match result.key.and_then(|key| is_final.get(&key)) {
+                Some(true) => "collected",
+                Some(false) => "uncollected",
+                None => "unknown",
+            };
+        }
+        let [collected, uncollected, unpaid, unknown] =
+            ["collected", "uncollected", "unpaid", "unknown"].map(|status| count(&results, status));
+        let rows = results.len();
+        let summary = format!(
+            "{rows} rows: {collected} collected, {uncollected} paid but not collected, \
+             {unpaid} unpaid, {unknown} unknown."
+        );
+        let report =
+            Collection { rows, collected, uncollected, unpaid, unknown, results: &results };
+        self.print(&report, &results, summary)?;
+        ensure!(unknown == 0, "the state of {unknown} rows cannot be known now; try again later");
+        Ok(())
+    }
+
     fn rows<'a>(&'a self, outcomes: &'a [Outcome]) -> Vec<RowResult<'a>> {
         let mut results = Vec::new();
-        for Outcome { batch, status } in outcomes {
+        for outcome @ Outcome { batch, status } in outcomes {
             for (position, row) in batch.rows.iter().enumerate() {
                 let Some(row) = row else { continue };
                 let cells = self.columns.iter().zip(&row.other_cells);
@@ -139,10 +190,7 @@ impl Results {
                     amount: row.amount,
                     memo: &row.memo,
                     status: status.name(),
-                    key: match status {
-                        Status::Paid(receipt) => receipt.outputs.get(position).map(|it| it.key),
-                        _ => None,
-                    },
+                    key: outcome.key(position),
                     columns: cells.map(|(name, cell)| (&name[..], &cell[..])).collect(),
                 });
             }

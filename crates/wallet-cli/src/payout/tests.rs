@@ -113,6 +113,9 @@ fn an_unfinished_payout_is_finished_or_taken_over_but_never_both() {
     let is_paid = |it: &(u8, u64)| treasury.paid.contains(&(address(it.0), it.1));
     let rest: Vec<_> = all.iter().copied().filter(|it| !is_paid(it)).collect();
     treasury.refuses("march", &rest[1..], "were changed or removed");
+    let mut edited = rest.clone();
+    edited[3].1 += 10_000;
+    treasury.refuses("march", &edited, "or removed:\n  row 5: it is row");
     treasury.refuses("april", &all, "rows belong to a payout that is unfinished");
     treasury.refuses("rest", &rest, "still to be paid by the payout with --id \"march\"");
     assert!(treasury.run("rest", &all, IGNORE, 9).is_err());
