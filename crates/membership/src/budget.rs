@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_protocol::Time;
+use thistle_protocol::{Time, reach};
 
 use crate::debt::Debt;
 use crate::gossip::FEW_FACTS;
@@ -46,6 +46,23 @@ fn cost_us(message: &Message) -> u32 {
 impl Budget {
     /// Whether `message` may be handled. If so, it is charged to its sender.
     pub fn admits(&mut self, now: Time, key: PublicKey, is_live: bool, message: &Message) -> bool {
+        self.charge(now, key, is_live, cost_us(message))
+    }
+
+    /// The same for an aside. One that makes this node send elsewhere is dear, to bound that traffic.
+    pub fn admits_aside(
+        &mut self,
+        now: Time,
+        key: PublicKey,
+        is_live: bool,
+        message: &reach::Message,
+    ) -> bool {
+        let is_relayed =
+            matches!(message, reach::Message::Ask { .. } | reach::Message::Occupied { .. });
+        self.charge(now, key, is_live, if is_relayed { 500 } else { 20 })
+    }
+
+    fn charge(&mut self, now: Time, key: PublicKey, is_live: bool, cost_us: u32) -> bool {
         if now >= self.next_sweep {
             self.debts.retain(|_, debt| !debt.left(now).is_zero());
             self.next_sweep = now + MAX_DEBT;
@@ -57,7 +74,7 @@ impl Budget {
         if debt.left(now) > MAX_DEBT {
             return false;
         }
-        let cost = Duration::from_micros(cost_us(message).into());
+        let cost = Duration::from_micros(cost_us.into());
         debt.add(now, cost * PEER_DIVISOR);
         if !is_live {
             self.outsiders.add(now, cost * OUTSIDER_DIVISOR);

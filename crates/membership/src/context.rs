@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Quorum, Seat};
-use thistle_protocol::Time;
+use thistle_protocol::{Time, reach};
 
 use crate::book::Book;
 use crate::message::Message;
@@ -19,7 +19,7 @@ pub struct Context {
     pub network: NetworkId,
     pub secret: SecretKey,
     pub key: PublicKey,
-    /// Where this node is. The roster may say otherwise.
+    /// Where this node claims to be. The roster may say otherwise.
     pub address: SocketAddr,
     /// Random, and names this start of the process.
     pub run: u64,
@@ -46,7 +46,7 @@ impl Context {
 
     /// Whether this node is not where `own` says.
     pub fn has_moved(&self, own: &Seat) -> bool {
-        self.address != own.address && !self.address.ip().is_unspecified()
+        self.address != own.address
     }
 
     pub fn send(&mut self, to: Peer, message: &Message) {
@@ -58,6 +58,12 @@ impl Context {
         let bytes = message.encode();
         let others = peers.into_iter().filter(|peer| peer.key != self.key);
         self.actions.extend(others.map(|peer| Action::Send(peer, bytes.clone())));
+    }
+
+    pub fn send_aside(&mut self, to: Peer, message: reach::Message) {
+        if to.key != self.key {
+            self.actions.push_back(Action::SendAside(to, message));
+        }
     }
 
     pub fn send_seats(&mut self, seats: &[Seat], message: &Message) {

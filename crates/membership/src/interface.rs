@@ -4,10 +4,11 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Peer, Position, Seat, Stage};
-use thistle_protocol::Network;
+use thistle_protocol::{Network, reach};
 use thistle_ticket::Admission;
 
 use crate::{Commons, Departed};
@@ -45,7 +46,7 @@ pub struct Setup {
     pub network: Network,
     /// The node's key.
     pub secret: SecretKey,
-    /// Where others can reach the node. With an unspecified IP address, the roster's stays.
+    /// Where others can reach the node, unless it finds otherwise. With an unspecified IP address, the roster's stays.
     pub address: SocketAddr,
     /// The proof of a ticket. Only a node that has no seat yet needs it.
     pub admission: Option<Admission>,
@@ -60,6 +61,8 @@ pub struct Setup {
 pub enum Action {
     /// Send these bytes, once the store is durable.
     Send(Peer, Vec<u8>),
+    /// Send this to exactly that address.
+    SendAside(Peer, reach::Message),
     /// Find out by a quorum read whether a ticket is saved, and tell [`crate::Membership::checked`].
     CheckSaved {
         /// Names this check in the answer.
@@ -101,6 +104,35 @@ pub enum Standing {
     },
 }
 
+/// Whether strangers can reach a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reach {
+    /// The first test is not over.
+    Untested,
+    /// They can.
+    Reached,
+    /// Its neighbours answer it, but their knocks arrive at no address that it may have.
+    Blocked,
+    /// Too few neighbours answer to tell.
+    Unanswered,
+}
+
+/// Where a node is, and what is known about that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// The address that it claims: the operator's, unless another works and that does not.
+    pub address: SocketAddr,
+    /// Whether strangers can reach it there.
+    pub reach: Reach,
+    /// Where its neighbours last saw its datagrams come from.
+    pub seen_at: Option<SocketAddr>,
+    /// Where another process with its key was started in the last minute. That one is told to stop.
+    pub copy_at: Option<SocketAddr>,
+    /// Where another process with its key holds the seat. This one says nothing more, and must exit.
+    pub displaced_by: Option<SocketAddr>,
+}
+
 /// Why a node is still [`Standing::Starting`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -116,6 +148,8 @@ pub enum Wait {
     Neighbours,
     /// Its seat was given up, and this is a backup. It waits in vain.
     Retired,
+    /// The seat is at another address, where a copy of this node may be running.
+    Copy,
 }
 
 impl fmt::Display for Wait {
@@ -128,6 +162,7 @@ impl fmt::Display for Wait {
                 "waiting for the ticket to be accepted; if this lasts, check that other nodes can \
                  reach this node's address"
             }
+            Self::Copy => "checking that no other process has this node's seat",
             Self::Neighbours => {
                 "waiting for neighbours to confirm that the disk is not an old copy; if this \
                  lasts, check the network"

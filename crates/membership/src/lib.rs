@@ -24,6 +24,7 @@ mod gossip;
 mod inquiry;
 mod interface;
 mod jury;
+mod knocks;
 mod life;
 mod membership;
 mod message;
@@ -39,10 +40,11 @@ mod tables;
 mod tests;
 mod votes;
 mod watch;
+mod whereabouts;
 
 pub use commons::Commons;
 pub use departed::Departed;
-pub use interface::{Action, Config, Listing, Setup, Standing, Wait};
+pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
 pub use membership::{Membership, found};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.

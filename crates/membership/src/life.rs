@@ -98,8 +98,9 @@ impl Life {
         self.record.retiring && self.record.claim.is_none()
     }
 
-    pub fn has_ticket(&self) -> bool {
-        self.ticket.is_some()
+    /// The position that its ticket drew, if it has a valid one.
+    pub fn drawn(&self) -> Option<Position> {
+        self.ticket.as_ref().map(|(position, _)| *position)
     }
 
     /// Asks for an incarnation unless this disk has a live one. Returns whether that is news.
@@ -201,6 +202,11 @@ impl Life {
             self.petition = Some(Petition { fact, jury, retry });
             self.send(context, votes);
         }
+    }
+
+    /// Drops the petition, until the next [`Self::plead`].
+    pub fn withdraw(&mut self) {
+        self.petition = None;
     }
 
     /// Returns whether the node now wants something else. Leavers that all came back and all left

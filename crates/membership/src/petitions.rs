@@ -1,6 +1,6 @@
 //! A juror's checks on what a node asks for its own seat: to join, move, return or leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -9,11 +9,10 @@ use thistle_overlay::{Peer, Position, Stage};
 use thistle_protocol::{Network, Time};
 use thistle_ticket::{Admission, Admitted};
 
-use crate::Action;
 use crate::context::Context;
 use crate::fact::Fact;
-use crate::message::Message;
 use crate::votes::Votes;
+use crate::{Action, knocks};
 
 /// How many petitions may wait for a check at once. The oldest makes way.
 const MAX_CASES: usize = 64;
@@ -48,6 +47,8 @@ impl Strikes {
 pub struct Petitions {
     network: Network,
     cases: Vec<Case>,
+    /// Who answered a knock within the last tick or two, where, and when.
+    reached: VecDeque<(Peer, Time)>,
     strikes: BTreeMap<PublicKey, Strikes>,
 }
 
@@ -60,7 +61,7 @@ pub fn admit(network: &Network, key: PublicKey, admission: &Admission) -> Option
 
 impl Petitions {
     pub fn new(network: Network) -> Self {
-        Self { network, cases: Vec::new(), strikes: BTreeMap::new() }
+        Self { network, cases: Vec::new(), reached: VecDeque::new(), strikes: BTreeMap::new() }
     }
 
     pub fn receive(
@@ -82,7 +83,8 @@ impl Petitions {
         if held.is_some_and(|held| !self.may_follow(context, votes, &held, &fact)) {
             return;
         }
-        if held.is_some_and(|held| held.seat.address == fact.seat.address) {
+        // Only a node that leaves need not show that it can be reached.
+        if held.is_some_and(|held| held.seat.address == fact.seat.address && fact.is_departure()) {
             return votes.endorse(context, fact);
         }
         if !self.cases.iter().any(|case| case.fact == fact) {
@@ -94,7 +96,7 @@ impl Petitions {
         }
         let Some(case) = self.cases.iter().find(|case| case.fact == fact) else { return };
         if case.awaits_echo {
-            context.send(fact.seat.peer(), &Message::Ping { nonce: case.token });
+            knocks::check(context, fact.seat.peer(), case.token);
         }
         if let Some(Admitted { address, tx, .. }) = case.awaited_ticket {
             context.actions.push_back(Action::CheckSaved { token: case.token, address, tx });
@@ -145,16 +147,19 @@ impl Petitions {
             self.cases.remove(0);
         }
         let (token, opened) = (context.random.random(), context.now);
-        self.cases.push(Case { fact, token, awaits_echo: true, awaited_ticket, opened });
+        let awaits_echo = self.reached.iter().all(|(peer, _)| *peer != fact.seat.peer());
+        self.cases.push(Case { fact, token, awaits_echo, awaited_ticket, opened });
     }
 
-    /// `from` has answered a ping.
+    /// `from` has answered a knock.
     pub fn echoed(&mut self, context: &mut Context, votes: &mut Votes, from: Peer, nonce: u64) {
         let is_awaited = |case: &&mut Case| {
             case.awaits_echo && (case.token, case.fact.seat.key) == (nonce, from.key)
         };
         if let Some(case) = self.cases.iter_mut().find(is_awaited) {
             case.awaits_echo = false;
+            self.reached.truncate(MAX_CASES - 1);
+            self.reached.push_front((case.fact.seat.peer(), context.now));
             case.conclude(context, votes);
         }
     }
@@ -181,6 +186,7 @@ impl Petitions {
     }
 
     pub fn tick(&mut self, context: &Context) {
+        self.reached.retain(|(_, at)| context.now < *at + context.tick);
         self.cases.retain(|case| context.now < case.opened + LONGEST_BACK_OFF);
         self.strikes.retain(|_, strikes| context.now < strikes.latest + FORGIVEN_AFTER);
     }

@@ -1,17 +1,19 @@
 //! Notices silent neighbours, and decides when to ask for their eviction.
 //!
 //! Silence is counted in ticks that this node has itself run, not in time. A pause or a jump of
-//! the clock is one tick however long it was, so it accuses nobody.
+//! the clock is one tick however long it was, so it accuses nobody. Every ping is a
+//! [knock](crate::knocks), so a node that only its neighbours can reach counts as silent too.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Position, Seat};
+use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::Time;
 
 use crate::context::Context;
+use crate::knocks;
 use crate::message::Message;
 use crate::votes::Votes;
 
@@ -21,6 +23,8 @@ pub const GRACE_TICKS: u32 = 9;
 const CROWD_TICKS: u32 = 3;
 /// A neighbour that has said nothing in this many whole ticks is pinged at each further one.
 const PING_AFTER_TICKS: u32 = 2;
+/// A juror pings even a neighbour that talks all the time this often.
+pub const LONGEST_KNOCK_GAP_TICKS: u32 = GRACE_TICKS + PING_AFTER_TICKS + 1;
 /// A neighbour counts as silent once a ping has gone unanswered for this long.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How many members are pinged to find out whether the fleet is within reach.
@@ -38,11 +42,26 @@ struct Watched {
     /// Ticks since it last answered a ping.
     ticks_since_echo: u32,
     first_unanswered_ping: Option<Time>,
+    /// What the pings since the last answer ask for. Only their recipient can know it.
+    nonce: Option<u64>,
 }
 
 impl Watched {
     fn new(seat: Seat, is_ward: bool) -> Self {
-        Self { seat, is_ward, ticks: 0, ticks_since_echo: 0, first_unanswered_ping: None }
+        Self {
+            seat,
+            is_ward,
+            ticks: 0,
+            ticks_since_echo: 0,
+            first_unanswered_ping: None,
+            nonce: None,
+        }
+    }
+
+    fn ping(&mut self, context: &mut Context) {
+        let nonce = *self.nonce.get_or_insert_with(|| context.random.random());
+        knocks::check(context, self.seat.peer(), nonce);
+        self.first_unanswered_ping.get_or_insert(context.now);
     }
 
     /// A node that talks but hears nothing is no use, so talk alone buys one more grace period.
@@ -75,10 +94,17 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn heard_from(&mut self, key: &PublicKey) {
-        if let Some(watched) = self.watched.iter_mut().find(|watched| watched.seat.key == *key) {
+    /// Talk from another machine says nothing about the seat's address.
+    pub fn heard_from(&mut self, from: &Peer) {
+        let watched = self.watched.iter_mut().find(|watched| watched.seat.key == from.key);
+        if let Some(watched) = watched.filter(|it| it.seat.address.ip() == from.address.ip()) {
             watched.heard();
         }
+    }
+
+    /// How many neighbours have stopped answering.
+    pub fn silent(&self, now: Time) -> usize {
+        self.watched.iter().filter(|watched| self.is_silent(now, &watched.seat.key)).count()
     }
 
     pub fn is_silent(&self, now: Time, key: &PublicKey) -> bool {
@@ -105,8 +131,7 @@ impl Watch {
         }
         if let Some(watched) = self.watched.iter_mut().find(|watched| watched.seat.key == seat.key)
         {
-            context.send(seat.peer(), &Message::Ping { nonce: 0 });
-            watched.first_unanswered_ping.get_or_insert(context.now);
+            watched.ping(context);
         }
     }
 
@@ -117,8 +142,9 @@ impl Watch {
     }
 
     pub fn echoed(&mut self, from: &PublicKey, nonce: u64) {
-        if let Some(watched) = self.watched.iter_mut().find(|watched| watched.seat.key == *from) {
-            watched.ticks_since_echo = 0;
+        let is_awaited = |it: &&mut Watched| (it.seat.key, it.nonce) == (*from, Some(nonce));
+        if let Some(watched) = self.watched.iter_mut().find(is_awaited) {
+            (watched.ticks_since_echo, watched.nonce) = (0, None);
             watched.heard();
         }
         if let Some(census) = self.census.as_mut().filter(|census| census.nonce == nonce) {
@@ -154,8 +180,7 @@ impl Watch {
             if watched.ticks <= PING_AFTER_TICKS {
                 continue;
             }
-            context.send(watched.seat.peer(), &Message::Ping { nonce: 0 });
-            watched.first_unanswered_ping.get_or_insert(context.now);
+            watched.ping(context);
             let position = watched.seat.position;
             if watched.is_ward && watched.ticks == PING_AFTER_TICKS + 2 {
                 let count = ALERTED_GROUPS * context.quorum().size();
@@ -192,7 +217,7 @@ impl Watch {
         let drawn = live.sample(&mut context.random, CENSUS_SIZE);
         let sample: Vec<Seat> = drawn.filter(|seat| seat.key != suspect).copied().collect();
         let nonce = context.random.random();
-        context.send_seats(&sample, &Message::Ping { nonce });
+        sample.iter().for_each(|seat| knocks::check(context, seat.peer(), nonce));
         let unanswered = sample.iter().map(|seat| seat.key).filter(|key| *key != context.key);
         Census { nonce, asked: sample.len(), unanswered: unanswered.collect() }
     }

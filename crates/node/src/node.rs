@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
-use thistle_membership::{Action, Membership};
+use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, Peer, Position, Roster, Seat};
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Version};
@@ -133,6 +133,11 @@ impl Node {
         self.shared.membership.is_probing(self.shared.now)
     }
 
+    /// Where the node is, and whether it can be reached there.
+    pub fn whereabouts(&self) -> Whereabouts {
+        self.shared.membership.whereabouts()
+    }
+
     /// Every seat that the node knows of.
     pub fn roster(&self) -> &Roster {
         self.shared.roster()
@@ -206,7 +211,15 @@ impl Node {
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
-            Message::Reach(_) => {}
+            Message::Reach(message) => {
+                shared.membership.handle_aside(
+                    shared.now,
+                    from,
+                    message,
+                    shared.records.store_mut(),
+                )?;
+                duties.follow_membership(shared)?;
+            }
             Message::Membership(bytes) => {
                 shared.membership.handle(shared.now, from, &bytes, shared.records.store_mut())?;
                 duties.follow_membership(shared)?;
@@ -265,6 +278,9 @@ impl Node {
                 Action::Send(peer, bytes) => {
                     self.shared.outbox.send(peer, Message::Membership(bytes))
                 }
+                Action::SendAside(peer, message) => {
+                    self.shared.outbox.send_now(peer, Message::Reach(message))
+                }
                 Action::CheckSaved { token, address, tx } => {
                     self.spends.parents.start(
                         Purpose::Ticket(token),
@@ -320,7 +336,7 @@ impl Node {
 
 impl Machine for Node {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
-        self.shared.membership.heard_from(now, from.key);
+        self.shared.membership.heard_from(&from);
         self.guarded(now, |node| node.route(from, message));
     }
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
+use thistle_membership::Whereabouts;
 use thistle_overlay::{Peer, Position};
 
 use crate::duties::Duties;
@@ -58,6 +59,8 @@ pub struct Status {
     pub waiting_for: Option<String>,
     /// Its position, once it has a seat.
     pub position: Option<Position>,
+    /// Its address, and whether it can be reached there.
+    pub whereabouts: Whereabouts,
     /// The live members in its roster.
     pub members: usize,
     /// Its cells in which it answers.
@@ -115,6 +118,7 @@ impl Status {
             },
             waiting_for: shared.membership.waiting_for().map(|wait| wait.to_string()),
             position: duties.me().map(|me| me.position),
+            whereabouts: shared.membership.whereabouts(),
             members: shared.roster().live().len(),
             sealed: count(CellState::Sealed),
             unsealed: count(CellState::Sealing) + count(CellState::Stalled),

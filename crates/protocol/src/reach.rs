@@ -29,8 +29,8 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Reason {
-    /// It wants to know for itself, and so wants `nonce` back.
-    Check { nonce: u64 },
+    /// It wants to know for itself, and so wants `nonce` back at its own address.
+    Check { nonce: u64, reply_to: SocketAddr },
     /// It was asked to, from this address.
     Asked { run: u64, asker: SocketAddr },
 }

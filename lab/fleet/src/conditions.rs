@@ -8,7 +8,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use thistle_crypto::PublicKey;
 use thistle_history::FaultKind;
+use thistle_protocol::Peer;
 use thistle_runtime::Driver;
 
 /// The state of all links.
@@ -18,8 +20,9 @@ pub struct Conditions {
     pub delay: Duration,
     /// The share of datagrams that each link loses.
     pub loss: f64,
-    /// The partitions that stand, oldest first, each with the nodes that it cuts off.
-    pub cuts: Vec<(FaultKind, BTreeSet<SocketAddr>)>,
+    /// The partitions that stand, oldest first, each with the nodes that it cuts off. They
+    /// go by key, since a node sends from two ports.
+    pub cuts: Vec<(FaultKind, BTreeSet<PublicKey>)>,
     /// Nodes join and retire at once, without waiting their turn.
     pub is_hasty: bool,
     /// Clients that are on the cut-off side of every partition.
@@ -27,9 +30,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    fn blocks(&self, from: SocketAddr, to: SocketAddr) -> bool {
+    fn blocks(&self, from: Peer, to: Peer) -> bool {
         self.cuts.iter().any(|(kind, nodes)| {
-            match [from, to].map(|end| nodes.contains(&end) || self.far_clients.contains(&end)) {
+            match [from, to]
+                .map(|end| nodes.contains(&end.key) || self.far_clients.contains(&end.address))
+            {
                 [true, false] => *kind != FaultKind::Deafen,
                 [false, true] => *kind != FaultKind::Mute,
                 _ => false,
@@ -54,11 +59,12 @@ impl Links {
 
     /// Applies the conditions to `driver`'s socket from now on.
     pub fn govern(&self, driver: &mut Driver) {
-        let (links, here) = (self.clone(), driver.local_address());
+        let (links, here) =
+            (self.clone(), Peer { key: driver.key(), address: driver.local_address() });
         driver.set_link(Box::new(move |from| {
             let conditions = links.0.read().expect("no holder panics");
             let is_lost = conditions.loss > 0.0 && rand::random_bool(conditions.loss);
-            (!is_lost && !conditions.blocks(from.address, here)).then_some(conditions.delay)
+            (!is_lost && !conditions.blocks(*from, here)).then_some(conditions.delay)
         }));
     }
 }
@@ -69,16 +75,18 @@ mod tests {
 
     #[test]
     fn each_kind_of_cut_blocks_its_directions_only() {
-        let [inside, far_client, outside, other] =
-            [1, 2, 3, 4].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let [inside, far_client, outside, other] = [1, 2, 3, 4].map(|port| Peer {
+            key: PublicKey([port; 32]),
+            address: ([127, 0, 0, 1], port.into()).into(),
+        });
         for (kind, out, back) in [
             (FaultKind::Partition, true, true),
             (FaultKind::Mute, true, false),
             (FaultKind::Deafen, false, true),
         ] {
             let conditions = Conditions {
-                cuts: vec![(kind, [inside].into())],
-                far_clients: [far_client].into(),
+                cuts: vec![(kind, [inside.key].into())],
+                far_clients: [far_client.address].into(),
                 ..Conditions::default()
             };
             for cut_off in [inside, far_client] {

@@ -225,9 +225,9 @@ impl Fleet {
                 )?;
             }
             FaultKind::Partition | FaultKind::Mute | FaultKind::Deafen => {
-                let mut addresses = std::collections::BTreeSet::new();
-                self.update(nodes, |member| _ = addresses.insert(member.peer.address));
-                self.change_conditions(|conditions| conditions.cuts.push((kind, addresses)))?;
+                let mut keys = std::collections::BTreeSet::new();
+                self.update(nodes, |member| _ = keys.insert(member.peer.key));
+                self.change_conditions(|conditions| conditions.cuts.push((kind, keys)))?;
             }
             FaultKind::Heal => self.change_conditions(|conditions| _ = conditions.cuts.pop())?,
             FaultKind::Wipe => {

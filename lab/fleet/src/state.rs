@@ -134,7 +134,7 @@ impl State {
         };
         let member = &self.members[number];
         let is_cut_off =
-            self.conditions.cuts.iter().any(|(_, nodes)| nodes.contains(&member.peer.address));
+            self.conditions.cuts.iter().any(|(_, nodes)| nodes.contains(&member.peer.key));
         let applies = |condition: &Condition| {
             member.is(*condition)
                 || (*condition == Killed && member.is_lost)

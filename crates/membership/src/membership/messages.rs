@@ -30,7 +30,7 @@ impl Membership {
         if !self.budget.admits(now, from.key, is_live, &message) {
             return Ok(());
         }
-        self.watch.heard_from(&from.key);
+        self.watch.heard_from(&from);
         self.trade_absences(from, &message);
         let context = &mut self.context;
         // It may have moved while this node was away. Asking must not lead to more asking.
@@ -43,6 +43,10 @@ impl Membership {
             (Message::Ping { nonce }, _) => context.send(from, &Message::Pong { nonce }),
             (Message::Locate { nonce }, _) => {
                 context.send(from, &Message::Located { nonce, address: context.address });
+                // Whoever asks has heard this node from another address than its seat's.
+                if is_live {
+                    self.locator.doubt(context);
+                }
             }
             (Message::Recall { run }, _) => {
                 context.send(from, &Message::Recalled { run, stamp: self.keeper.get(&from.key) });
@@ -66,7 +70,6 @@ impl Membership {
     /// Notes whether the sender is at work, and tells one that may not know that this node is not.
     fn trade_absences(&mut self, from: Peer, message: &Message) {
         let may_not_know = match message {
-            Message::Ping { .. } => true,
             Message::Absent => self.absences.hear(&self.context, from.key),
             Message::Pong { .. } | Message::Stamp(_) => {
                 self.absences.forget(self.context.now, &from.key);

@@ -1,6 +1,7 @@
 //! The state machine that the node embeds. It only routes: each rule lives in a module of its own.
 
 mod messages;
+mod reach;
 mod settle;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -34,6 +35,7 @@ use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
+use crate::whereabouts::Locator;
 use crate::{Action, Departed, Listing, Setup, Standing, Wait, sightings};
 
 /// A shorter grace period is stretched to nine of these.
@@ -75,6 +77,7 @@ pub struct Membership {
     references: References,
     watch: Watch,
     absences: Absences,
+    locator: Locator,
     budget: Budget,
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
@@ -142,6 +145,7 @@ impl Membership {
             references: References::default(),
             watch: Watch::default(),
             absences: Absences::default(),
+            locator: Locator::new(context.address),
             budget: Budget::default(),
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
@@ -181,8 +185,9 @@ impl Membership {
         match self.context.seat() {
             _ if self.bootstrap.is_some() => Some(Wait::Roster),
             Some(_) if self.life.is_revoked(&self.context) => Some(Wait::Retired),
+            Some(_) if !self.locator.may_serve() => Some(Wait::Copy),
             Some(_) => (!self.stamper.is_confirmed()).then_some(Wait::Neighbours),
-            None if self.life.has_ticket() => Some(Wait::Seat),
+            None if self.life.drawn().is_some() => Some(Wait::Seat),
             None => Some(if self.has_admission { Wait::ValidTicket } else { Wait::Ticket }),
         }
     }
@@ -260,8 +265,8 @@ impl Membership {
     }
 
     /// Notes any authenticated message. It is cheap.
-    pub fn heard_from(&mut self, _now: Time, key: PublicKey) {
-        self.watch.heard_from(&key);
+    pub fn heard_from(&mut self, from: &Peer) {
+        self.watch.heard_from(from);
     }
 
     /// Exchanges the facts under `prefix` with `peer` at once. Calls that come too fast are ignored.
@@ -321,6 +326,9 @@ impl Membership {
 
     /// The next thing for the host to do.
     pub fn poll_action(&mut self) -> Option<Action> {
+        if self.locator.is_displaced() {
+            self.context.actions.clear();
+        }
         self.context.actions.pop_front()
     }
 
@@ -333,6 +341,7 @@ impl Membership {
             self.is_unsettled.then_some(self.context.now),
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
             self.life.next_deadline(),
+            self.locator.next_deadline(),
             self.stamper.next_deadline(),
             self.reports.next_deadline(),
             self.votes.next_deadline(),
@@ -355,6 +364,7 @@ impl Membership {
         self.reports.advance(context, &mut self.votes);
         self.inquiries.advance(context);
         self.spread.advance(context);
+        self.is_unsettled |= self.locator.advance(context);
         if self.stagger.take_due(now) {
             self.is_unsettled |= self.life.announce(context);
         }
@@ -406,6 +416,8 @@ impl Membership {
         if self.is_absent() {
             absences::tell(&mut self.context);
         }
+        let is_unanswered = self.watch.silent(self.context.now) > self.context.quorum().faults();
+        self.locator.tick(&mut self.context, is_unanswered);
         self.keeper.save(store);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);

@@ -58,8 +58,15 @@ impl Membership {
             self.stamper.forget_opening();
         }
         self.stamper.follow_jury(context);
-        self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
-        let is_placed = self.stamper.is_confirmed() && !self.life.is_revoked(context);
+        self.locator.follow_seat(context, self.life.drawn());
+        if self.locator.may_plead() {
+            self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
+        } else {
+            self.life.withdraw();
+        }
+        let is_placed = self.stamper.is_confirmed()
+            && !self.life.is_revoked(context)
+            && self.locator.may_serve();
         let standing = match context.seat() {
             Some(seat) if is_placed => self.life.standing(seat.position),
             _ => Standing::Starting,

@@ -1,13 +1,14 @@
 //! A fleet of nodes that consist of membership and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_money::{Amount, Genesis, Input, OneTimeKey, Source, TxId};
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage};
-use thistle_protocol::{Network, Rules, Time};
+use thistle_protocol::{Network, Rules, Time, reach};
 use thistle_store::{MemoryStore, Store};
 use thistle_ticket::{Admission, Draw, DrawReply, DrawRequest, Member, Opening, answer};
 
@@ -45,6 +46,14 @@ pub fn departed(shelf: &MemoryStore, resident_seats: usize) -> Departed {
 
 pub struct Node {
     pub peer: Peer,
+    /// What its operator says that its address is, if not that.
+    pub advertised: Option<SocketAddr>,
+    /// An address from which everything is passed on to it.
+    pub relay: Option<SocketAddr>,
+    /// Its firewall lets in only replies, so no knock arrives.
+    pub is_walled: bool,
+    /// Whose key it has.
+    original: usize,
     pub disk: MemoryStore,
     /// With one, it keeps no idle seat in memory for longer than a tick.
     pub shelf: Option<MemoryStore>,
@@ -113,6 +122,10 @@ impl Fleet {
         self.numbers.insert(peer.key, number);
         self.nodes.push(Node {
             peer,
+            advertised: None,
+            relay: None,
+            is_walled: false,
+            original: number,
             disk: MemoryStore::new(),
             shelf: self
                 .nodes
@@ -128,6 +141,15 @@ impl Fleet {
             deadline: None,
         });
         number
+    }
+
+    /// A copy of a node's key and disk at another address, not yet started.
+    pub fn copy(&mut self, original: usize) -> usize {
+        let (copy, Node { peer, disk, counter, .. }) = (self.add(), &self.nodes[original]);
+        let (key, disk, counter) = (peer.key, disk.snapshot(), *counter);
+        let node = &mut self.nodes[copy];
+        (node.original, node.peer.key, node.disk, node.counter) = (original, key, disk, counter);
+        copy
     }
 
     /// Runs a draw for `joiner` with `dealers`, and returns its outcome and its ticket.
@@ -179,8 +201,8 @@ impl Fleet {
         let node = &mut self.nodes[number];
         let setup = Setup {
             network: self.network.clone(),
-            secret: secret(number),
-            address: node.peer.address,
+            secret: secret(node.original),
+            address: node.advertised.unwrap_or(node.peer.address),
             admission: node.admission.clone(),
             config: Config {
                 departed: node.shelf.as_ref().map(|it| departed(it, 0)),
@@ -240,6 +262,9 @@ impl Fleet {
         while let Some(action) = membership.poll_action() {
             match action {
                 Action::Send(to, bytes) => self.wire.send(node.peer, to, bytes),
+                Action::SendAside(to, message) => {
+                    self.wire.launch(Event::Aside { from: node.peer, to, message });
+                }
                 Action::CheckSaved { token, tx, .. } => {
                     membership.checked(now, token, self.saved_tickets.contains(&tx));
                 }
@@ -260,6 +285,7 @@ impl Fleet {
     fn step(&mut self, end: Time) -> bool {
         match self.wire.next(end) {
             Some(Event::Arrival { from, to, bytes }) => self.deliver(from, to, bytes),
+            Some(Event::Aside { from, to, message }) => self.deliver_aside(from, to, message),
             Some(Event::Deadline(number)) => {
                 if self.nodes[number].deadline.is_some_and(|at| at <= self.wire.now) {
                     self.act(number, |_, _| {});
@@ -270,11 +296,29 @@ impl Fleet {
         true
     }
 
-    fn deliver(&mut self, from: Peer, to: Peer, mut bytes: Vec<u8>) {
-        let Some(&number) = self.numbers.get(&to.key) else { return };
-        if self.nodes[number].peer != to {
+    fn number_at(&self, peer: Peer) -> Option<usize> {
+        let is_there = |node: &Node| node.peer == peer || node.relay == Some(peer.address);
+        let original = self.numbers.get(&peer.key).filter(|it| is_there(&self.nodes[**it]));
+        original.copied().or_else(|| self.nodes.iter().position(|node| node.peer == peer))
+    }
+
+    /// To a filter, every aside looks like a ping.
+    fn deliver_aside(&mut self, from: Peer, to: Peer, message: reach::Message) {
+        let Some(number) = self.number_at(to) else { return };
+        let (sender, ping) = (self.numbers[&from.key], Message::Ping { nonce: 0 });
+        if self.filter.as_mut().is_some_and(|filter| filter(sender, number, ping).is_none())
+            || self.nodes[number].is_walled && matches!(message, reach::Message::Knock { .. })
+        {
             return;
         }
+        self.delivered_bytes += borsh::object_length(&message).unwrap();
+        self.delivered_messages += 1;
+        let mut disk = self.nodes[number].disk.clone();
+        self.act(number, |node, now| node.handle_aside(now, from, message, &mut disk).unwrap());
+    }
+
+    fn deliver(&mut self, from: Peer, to: Peer, mut bytes: Vec<u8>) {
+        let Some(number) = self.number_at(to) else { return };
         if let Some((filter, message)) = self.filter.as_mut().zip(Message::decode(&bytes)) {
             let Some(message) = filter(self.numbers[&from.key], number, message) else { return };
             bytes = message.encode();

@@ -12,6 +12,7 @@ mod helpers;
 mod joining;
 mod liars;
 mod random;
+mod reach;
 mod restart;
 mod upkeep;
 mod wire;

@@ -194,7 +194,7 @@ fn a_node_is_not_reached_through_a_liars_relay() {
     let mut fleet = Fleet::found(12, 13);
     let (liar, victim, relay) = (1, fleet.nodes[2].peer, address(600));
     // The relay passes everything on, so the victim answers at both addresses.
-    fleet.nodes[2].peer.address = relay;
+    fleet.nodes[2].relay = Some(relay);
     (0..12)
         .for_each(|to| fleet.forge(liar, to, &Message::Sighted(Peer { address: relay, ..victim })));
     fleet.run_for(seconds(2));

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::Signature;
 use thistle_overlay::{Position, Prefix, Seat};
 use thistle_protocol::Time;
+use thistle_protocol::reach::{Message::Knock, Reason};
 use thistle_store::{DiskStore, MemoryStore, Store};
 
 use super::fleet::{Fleet, founding, secret};
@@ -96,8 +97,9 @@ fn cpu_of_one_node_for_an_hour_on_a_real_disk() {
             node.handle(now, relay.peer, bytes, &mut disk).unwrap();
             node.advance(now, &mut disk).unwrap();
         }
-        while let Some(Action::Send(to, bytes)) = node.poll_action() {
-            if let Some(Message::Ping { nonce }) = Message::decode(&bytes) {
+        while let Some(action) = node.poll_action() {
+            if let Action::SendAside(to, Knock { reason: Reason::Check { nonce, .. }, .. }) = action
+            {
                 node.handle(now, to, &Message::Pong { nonce }.encode(), &mut disk).unwrap();
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_overlay::Peer;
-use thistle_protocol::Time;
+use thistle_protocol::{Time, reach};
 
 pub const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -23,6 +23,7 @@ pub fn address(number: usize) -> SocketAddr {
 
 pub enum Event {
     Arrival { from: Peer, to: Peer, bytes: Vec<u8> },
+    Aside { from: Peer, to: Peer, message: reach::Message },
     Deadline(usize),
 }
 
@@ -32,6 +33,8 @@ pub struct Wire {
     pub delay: Duration,
     pub loss: f64,
     pub random: ChaCha8Rng,
+    /// How many requests for a knock were sent.
+    pub asks: usize,
     events: BTreeMap<(Time, u64), Event>,
     sequence: u64,
 }
@@ -40,7 +43,7 @@ impl Wire {
     pub fn new(seed: u64) -> Self {
         let random = ChaCha8Rng::seed_from_u64(seed);
         let events = BTreeMap::new();
-        Self { now: Time(0), delay: millis(40), loss: 0.0, random, events, sequence: 0 }
+        Self { now: Time(0), delay: millis(40), loss: 0.0, random, asks: 0, events, sequence: 0 }
     }
 
     pub fn schedule(&mut self, at: Time, event: Event) {
@@ -49,10 +52,28 @@ impl Wire {
     }
 
     pub fn send(&mut self, from: Peer, to: Peer, bytes: Vec<u8>) {
+        self.launch(Event::Arrival { from, to, bytes });
+    }
+
+    pub fn launch(&mut self, event: Event) {
+        self.asks +=
+            usize::from(matches!(event, Event::Aside { message: reach::Message::Ask { .. }, .. }));
         if !self.random.random_bool(self.loss) {
             let delay = self.delay.mul_f64(self.random.random_range(1.0..1.25));
-            self.schedule(self.now + delay, Event::Arrival { from, to, bytes });
+            self.schedule(self.now + delay, event);
         }
+    }
+
+    /// The run that a request for a knock names, if `asker` has one on its way.
+    pub fn asked_run(&self, asker: Peer) -> Option<u64> {
+        self.events.values().find_map(|event| match *event {
+            Event::Aside { from, message: reach::Message::Ask { run, .. }, .. }
+                if from == asker =>
+            {
+                Some(run)
+            }
+            _ => None,
+        })
     }
 
     /// Moves the clock to the next event, or to `end` if that comes first.

@@ -1,0 +1,54 @@
+//! Hands each test of an address to the part that it is for.
+
+use thistle_overlay::Peer;
+use thistle_protocol::Time;
+use thistle_protocol::reach::{Message, Reason};
+use thistle_store::{Store, StoreError};
+
+use super::Membership;
+use crate::{Whereabouts, knocks, message};
+
+impl Membership {
+    /// Where the node is, and what is known about that.
+    pub fn whereabouts(&self) -> Whereabouts {
+        self.locator.whereabouts(&self.context)
+    }
+
+    /// Takes a message from another's [`crate::Action::SendAside`].
+    pub fn handle_aside(
+        &mut self,
+        now: Time,
+        from: Peer,
+        message: Message,
+        store: &mut dyn Store,
+    ) -> Result<(), StoreError> {
+        self.context.now = now;
+        let seat = self.roster().get(&from.key).copied();
+        let is_live = seat.is_some_and(|seat| seat.stage.is_live());
+        if !self.budget.admits_aside(now, from.key, is_live, &message) {
+            return Ok(());
+        }
+        self.watch.heard_from(&from);
+        let (context, locator) = (&mut self.context, &mut self.locator);
+        match message {
+            Message::Ask { run, address } => knocks::oblige(context, from, run, address),
+            Message::Seen { run, address } => locator.seen(context, from.key, run, address),
+            Message::Knock { address, reason } => {
+                if let Reason::Check { nonce, reply_to } = reason {
+                    context.send(
+                        Peer { address: reply_to, ..from },
+                        &message::Message::Pong { nonce },
+                    );
+                }
+                self.is_unsettled |= locator.knocked(context, from.key, address, reason);
+            }
+            Message::Occupied { asker, proof } if seat.is_some() => {
+                context.send_aside(Peer { address: asker, ..from }, Message::Taken { proof });
+            }
+            Message::Occupied { .. } => {}
+            Message::Taken { proof } => self.is_unsettled |= locator.taken(context, proof),
+        }
+        self.settle(store);
+        self.check()
+    }
+}

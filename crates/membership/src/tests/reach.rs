@@ -1,0 +1,226 @@
+//! Addresses that change or are walled off, and copies of a running node.
+
+use std::net::SocketAddr;
+
+use thistle_crypto::Hash;
+use thistle_overlay::{Peer, Stage};
+use thistle_protocol::reach::{Message, Reason};
+
+use super::fleet::Fleet;
+use super::wire::{Event, address, millis, seconds};
+use crate::{Action, Reach, Standing};
+
+/// The node's router gets another address, and nobody tells the node.
+fn renumber(fleet: &mut Fleet, number: usize, to: SocketAddr) {
+    let node = &mut fleet.nodes[number];
+    node.advertised.get_or_insert(node.peer.address);
+    node.peer.address = to;
+}
+
+fn forge(fleet: &mut Fleet, from: usize, to: usize, message: Message) {
+    let (from, to) = (fleet.nodes[from].peer, fleet.nodes[to].peer);
+    fleet.wire.launch(Event::Aside { from, to, message });
+}
+
+/// The run that the node names when it asks, as any of its jurors learns it.
+fn restart_and_overhear(fleet: &mut Fleet, number: usize) -> u64 {
+    fleet.kill(number);
+    fleet.start(number);
+    fleet.wire.asked_run(fleet.nodes[number].peer).expect("a node asks when it starts")
+}
+
+#[test]
+fn three_nodes_whose_addresses_change_move_by_themselves_and_stay_members() {
+    for seed in 0..20 {
+        let mut fleet = Fleet::found(10, seed);
+        fleet.wire.loss = 0.05;
+        (0..3).for_each(|number| renumber(&mut fleet, number, address(500 + number)));
+        let have_moved =
+            |fleet: &Fleet| (0..3).all(|it| fleet.seat(it).address == address(500 + it));
+        fleet.run_until(seconds(35), |fleet| have_moved(fleet) && fleet.is_settled());
+        // The settings still name the dead address.
+        fleet.kill(0);
+        fleet.start(0);
+        fleet.run_for(seconds(120));
+        assert!(have_moved(&fleet) && fleet.is_settled() && fleet.is_untouched(), "seed {seed}");
+        let whereabouts = fleet.node(0).whereabouts();
+        assert_eq!((whereabouts.address, whereabouts.reach), (address(500), Reach::Reached));
+    }
+}
+
+#[test]
+fn a_node_returns_to_its_operators_address_when_only_that_works() {
+    let mut fleet = Fleet::found(12, 1);
+    for to in [SocketAddr::new(address(500).ip(), 31_000), address(4)] {
+        renumber(&mut fleet, 4, to);
+        fleet.run_until(seconds(30), |fleet| fleet.seat(4).address == to && fleet.is_settled());
+    }
+    assert!(fleet.is_untouched());
+}
+
+#[test]
+fn a_node_that_strangers_cannot_reach_is_out_until_they_can_and_knows_why() {
+    for (is_renumbered, limit) in [(false, 100), (true, 55)] {
+        let mut fleet = Fleet::found(12, 2);
+        fleet.nodes[4].is_walled = true;
+        if is_renumbered {
+            renumber(&mut fleet, 4, address(500));
+        }
+        for _ in 0..limit {
+            fleet.write(4);
+            fleet.run_for(seconds(1));
+        }
+        for _ in 0..600 {
+            assert_eq!(fleet.stage_at(0, 4), Stage::FOUNDER.left());
+            fleet.run_for(seconds(1));
+        }
+        let whereabouts = fleet.node(4).whereabouts();
+        assert_eq!(whereabouts.reach, Reach::Blocked);
+        assert_eq!(whereabouts.seen_at, Some(fleet.nodes[4].peer.address));
+        fleet.nodes[4].is_walled = false;
+        fleet.run_until(seconds(20), Fleet::is_settled);
+        assert_eq!(fleet.seat(4).peer(), fleet.nodes[4].peer);
+    }
+}
+
+#[test]
+fn a_walled_newcomer_gets_no_seat() {
+    let mut fleet = Fleet::found(12, 3);
+    let joiner = fleet.join();
+    fleet.nodes[joiner].is_walled = true;
+    fleet.run_for(seconds(60));
+    assert_eq!(fleet.stage_at(0, joiner), Stage::ABSENT);
+    assert_eq!(fleet.node(joiner).whereabouts().reach, Reach::Blocked);
+}
+
+#[test]
+fn two_liars_can_neither_move_nor_stop_nor_reassure_a_node_and_three_can_move_it() {
+    for count in [2, 3] {
+        let mut fleet = Fleet::found(12, 4);
+        fleet.nodes[4].is_walled = true;
+        let (liars, relay) = (fleet.jury(4), address(600));
+        let run = restart_and_overhear(&mut fleet, 4);
+        for _ in 0..100 {
+            for &liar in &liars[..count] {
+                forge(&mut fleet, liar, 4, Message::Seen { run, address: relay });
+                forge(&mut fleet, liar, 4, Message::Taken { proof: Hash([liar as u8; 32]) });
+                // A liar's own traffic gets through the wall.
+                let (from, mut disk) = (fleet.nodes[liar].peer, fleet.nodes[4].disk.clone());
+                let knock =
+                    Message::Knock { address: relay, reason: Reason::Asked { run, asker: relay } };
+                let claims = [
+                    knock,
+                    Message::Knock {
+                        address: address(4),
+                        reason: Reason::Check { nonce: 0, reply_to: relay },
+                    },
+                ];
+                for &message in &claims[..if count == 2 { 2 } else { 1 }] {
+                    fleet.act(4, |node, now| {
+                        node.handle_aside(now, from, message, &mut disk).unwrap()
+                    });
+                }
+            }
+            fleet.run_for(millis(100));
+        }
+        let whereabouts = fleet.node(4).whereabouts();
+        let expected =
+            if count == 2 { (address(4), Reach::Blocked) } else { (relay, Reach::Reached) };
+        assert_eq!((whereabouts.address, whereabouts.reach), expected);
+        assert_eq!((whereabouts.displaced_by, fleet.seat(4).address), (None, address(4)));
+    }
+}
+
+#[test]
+fn a_copy_stops_before_it_serves_or_moves_the_seat_and_both_name_the_other() {
+    for (keeps_settings, is_wiped) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fleet = Fleet::found(12, 5);
+        let copy = fleet.copy(4);
+        (0..10).for_each(|_| fleet.write(4));
+        fleet.run_for(seconds(5));
+        fleet.nodes[copy].advertised = keeps_settings.then_some(address(4));
+        if is_wiped {
+            fleet.wipe(copy)
+        } else {
+            fleet.start(copy)
+        }
+        for _ in 0..3_000 {
+            fleet.run_for(millis(10));
+            assert!(keeps_settings || fleet.node(copy).standing() == Standing::Starting);
+        }
+        assert_eq!(fleet.node(copy).standing(), Standing::Starting);
+        assert_eq!(fleet.node(copy).whereabouts().displaced_by, Some(address(4)));
+        assert_eq!(fleet.node(4).whereabouts().copy_at, Some(address(copy)));
+        fleet.kill(copy);
+        assert!(fleet.is_settled() && fleet.is_untouched() && fleet.seat(4).address == address(4));
+        fleet.run_for(seconds(60));
+        assert_eq!(fleet.node(4).whereabouts().copy_at, None);
+    }
+}
+
+#[test]
+fn a_node_that_wakes_to_find_its_seat_with_a_copy_stops_and_does_not_fight() {
+    let mut fleet = Fleet::found(12, 6);
+    let copy = fleet.copy(4);
+    fleet.nodes[4].is_paused = true;
+    fleet.start(copy);
+    fleet.run_until(seconds(5), |fleet| {
+        fleet.node(0).roster().get(&fleet.nodes[4].peer.key).unwrap().address == address(copy)
+    });
+    fleet.nodes[4].is_paused = false;
+    fleet.act(4, |_, _| {});
+    fleet.run_until(seconds(30), |fleet| {
+        fleet.node(4).whereabouts().displaced_by == Some(address(copy))
+    });
+    fleet.kill(4);
+    fleet.run_for(seconds(120));
+    assert!(fleet.is_settled() && fleet.seat(4).address == address(copy));
+}
+
+#[test]
+fn a_restart_is_never_taken_for_a_copy() {
+    let mut fleet = Fleet::found(12, 7);
+    for pause in 0..200 {
+        fleet.kill(4);
+        fleet.start(4);
+        fleet.run_for(millis(pause));
+        let whereabouts = fleet.node(4).whereabouts();
+        assert_eq!((whereabouts.displaced_by, whereabouts.copy_at), (None, None));
+    }
+}
+
+#[test]
+fn a_stranger_gets_no_knock_into_a_members_own_machine_or_site() {
+    let mut fleet = Fleet::found(7, 8);
+    let stranger = Peer { address: "198.51.100.7:1".parse().unwrap(), ..fleet.nodes[1].peer };
+    for (target, is_knocked) in [
+        ("203.0.113.5:7400", true),
+        ("127.0.0.1:53", false),
+        ("192.168.1.1:53", false),
+        ("[::ffff:10.0.0.1]:53", false),
+        ("[fe80::1]:53", false),
+        ("224.0.0.1:53", false),
+    ] {
+        let (address, mut disk) = (target.parse().unwrap(), fleet.nodes[0].disk.clone());
+        fleet.act(0, |node, now| {
+            node.handle_aside(now, stranger, Message::Ask { run: 1, address }, &mut disk).unwrap();
+            let sent: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+            let is_knock =
+                |it: &Action| matches!(it, Action::SendAside(to, _) if to.address == address);
+            assert_eq!(sent.iter().any(is_knock), is_knocked, "{target}");
+        });
+    }
+}
+
+#[test]
+fn a_healthy_fleet_makes_no_survey_after_its_start() {
+    for is_busy in [false, true] {
+        let mut fleet = Fleet::found(30, 9);
+        let asked = fleet.wire.asks;
+        for _ in 0..600 {
+            (0..30).filter(|_| is_busy).for_each(|number| fleet.write(number));
+            fleet.run_for(seconds(1));
+        }
+        assert_eq!((asked > 0, fleet.wire.asks), (true, asked));
+    }
+}
