@@ -35,12 +35,16 @@ const MAX_PARKED: usize = 64;
 /// How long a bare fact waits for its certificate, or a certificate from an unknown jury for the
 /// fact that would explain it.
 const PARKED_FOR: Duration = Duration::from_millis(300);
+/// Jurors that leave together may each count on the others, so the next stand by for this long.
+const STAND_BY: Duration = Duration::from_secs(1);
 
 struct Recent {
     fact: Fact,
     certificate: Certificate,
     /// One bit for each depth at which this node has relayed it.
     relayed: u64,
+    /// Until when this node starts to spread it, should it become one of the closest jurors.
+    stands_by_until: Option<Time>,
 }
 
 pub struct News {
@@ -137,23 +141,24 @@ impl Spread {
         if self.recent.len() == MAX_RECENT {
             self.recent.pop_front();
         }
-        let recent = Recent { fact, certificate, relayed: 0 };
-        self.start(context, &recent);
+        let stands_by_until = Some(context.now + STAND_BY);
+        let mut recent = Recent { fact, certificate, relayed: 0, stands_by_until };
+        if context.book.roster().live().len() > SMALL_FLEET {
+            self.bulletins.count(context);
+        }
+        if context.book.neighbours(fact.position()).iter().any(|seat| seat.key == context.key) {
+            recent.tell(context, &[fact.seat], None);
+        }
+        self.start(context, &mut recent);
         self.recent.push_back(recent);
     }
 
-    fn start(&mut self, context: &mut Context, recent: &Recent) {
+    fn start(&mut self, context: &mut Context, recent: &mut Recent) {
         let (quorum, fact) = (context.quorum(), recent.fact);
         let is_small = context.book.roster().live().len() <= SMALL_FLEET;
-        if !is_small {
-            self.bulletins.count(context);
-        }
-        let jury = context.book.neighbours(fact.position());
+        let jury = context.book.nearest_others(fact.position(), quorum.witnesses());
         let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
-        recent.tell(context, &[fact.seat], None);
-        if rank >= quorum.witnesses() {
-            return;
-        }
+        recent.stands_by_until = None;
         let is_put_off = self.bulletins.is_crowded(context.now) && self.put_off.len() < MAX_RECENT;
         let count = match (is_small, is_put_off) {
             (true, _) => SMALL_FLEET,
@@ -174,7 +179,7 @@ impl Spread {
     pub fn advance(&mut self, context: &mut Context) {
         while let Some(next) = self.put_off.first_entry().filter(|it| it.key().0 <= context.now) {
             let ((_, fact), certificate) = next.remove_entry();
-            let recent = Recent { fact, certificate, relayed: 0 };
+            let recent = Recent { fact, certificate, relayed: 0, stands_by_until: None };
             recent.relay(context, &mut self.bulletins, Prefix::ROOT, 0);
         }
     }
@@ -224,6 +229,13 @@ impl Spread {
     }
 
     pub fn roster_changed(&mut self, context: &mut Context) {
+        let mut recents = std::mem::take(&mut self.recent);
+        for recent in &mut recents {
+            if recent.stands_by_until.is_some_and(|end| context.now < end) {
+                self.start(context, recent);
+            }
+        }
+        self.recent = recents;
         for (end, news) in std::mem::take(&mut self.parked) {
             let news = self.try_news(context, news);
             self.parked.extend(news.map(|news| (end, news)));
