@@ -49,9 +49,7 @@ pub enum Need {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Message {
-    /// Are you there?
-    Ping { nonce: u64 },
-    /// Yes.
+    /// Your [knock](thistle_protocol::reach::Reason::Check) arrived.
     Pong { nonce: u64 },
     /// A juror's hint that a seat has stopped answering.
     Silent { position: Position },

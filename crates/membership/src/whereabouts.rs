@@ -105,7 +105,7 @@ impl Locator {
     /// Whether it may act for its seat. One that starts elsewhere may well be a copy.
     pub fn may_serve(&self) -> bool {
         let starts_elsewhere = !self.has_started && self.seated_at != Some(Some(self.configured));
-        !self.is_displaced() && !(self.hold.is_some() && starts_elsewhere)
+        !(self.is_displaced() || self.hold.is_some() && starts_elsewhere)
     }
 
     /// Looks at the node's own seat, or at the position that its ticket drew.

@@ -11,7 +11,7 @@ impl Scene<'_> {
     pub(crate) fn membership(&mut self, bytes: &[u8]) -> bool {
         let Some(message) = Message::decode(bytes) else { return false };
         let lies = match (message, self.tactic) {
-            (Message::Ping { .. } | Message::Pong { .. }, _) | (_, Tactic::Stall) => return false,
+            (Message::Pong { .. }, _) | (_, Tactic::Stall) => return false,
             (_, Tactic::Silent | Tactic::Refuse) => Vec::new(),
             (Message::Recall { run }, _) => vec![Message::Recalled { run, stamp: None }],
             (Message::Ask { id, facts }, tactic) => {

@@ -42,8 +42,7 @@ impl Trial {
                     petitions.borrow_mut().insert(fact);
                 }
                 Some(
-                    wire::Message::Ping { .. }
-                    | wire::Message::Pong { .. }
+                    wire::Message::Pong { .. }
                     | wire::Message::Recall { .. }
                     | wire::Message::Recalled { .. },
                 ) => return Verdict::Pass,

@@ -47,10 +47,7 @@ impl Kinds {
 /// Whether `message` shows that its sender is alive, and nothing else.
 fn is_heartbeat(message: &Message) -> bool {
     let Message::Membership(bytes) = message else { return matches!(message, Message::Reach(_)) };
-    matches!(
-        wire::Message::decode(bytes),
-        Some(wire::Message::Ping { .. } | wire::Message::Pong { .. })
-    )
+    matches!(wire::Message::decode(bytes), Some(wire::Message::Pong { .. }))
 }
 
 impl Trial {

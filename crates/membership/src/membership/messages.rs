@@ -40,7 +40,6 @@ impl Membership {
             sightings::locate(context, from);
         }
         match (message, &mut self.bootstrap) {
-            (Message::Ping { nonce }, _) => context.send(from, &Message::Pong { nonce }),
             (Message::Locate { nonce }, _) => {
                 context.send(from, &Message::Located { nonce, address: context.address });
                 // Whoever asks has heard this node from another address than its seat's.
@@ -169,8 +168,7 @@ impl Membership {
                     self.is_unsettled = true;
                 }
             }
-            Message::Ping { .. }
-            | Message::Locate { .. }
+            Message::Locate { .. }
             | Message::Recall { .. }
             | Message::Absent
             | Message::Page { .. }

@@ -29,16 +29,18 @@ impl Membership {
             return Ok(());
         }
         self.watch.heard_from(&from);
+        let is_absent = self.is_absent();
         let (context, locator) = (&mut self.context, &mut self.locator);
         match message {
             Message::Ask { run, address } => knocks::oblige(context, from, run, address),
             Message::Seen { run, address } => locator.seen(context, from.key, run, address),
             Message::Knock { address, reason } => {
                 if let Reason::Check { nonce, reply_to } = reason {
-                    context.send(
-                        Peer { address: reply_to, ..from },
-                        &message::Message::Pong { nonce },
-                    );
+                    let knocker = Peer { address: reply_to, ..from };
+                    context.send(knocker, &message::Message::Pong { nonce });
+                    if is_absent {
+                        context.send(knocker, &message::Message::Absent);
+                    }
                 }
                 self.is_unsettled |= locator.knocked(context, from.key, address, reason);
             }

@@ -302,11 +302,11 @@ impl Fleet {
         original.copied().or_else(|| self.nodes.iter().position(|node| node.peer == peer))
     }
 
-    /// To a filter, every aside looks like a ping.
+    /// To a filter, every aside looks like a pong.
     fn deliver_aside(&mut self, from: Peer, to: Peer, message: reach::Message) {
         let Some(number) = self.number_at(to) else { return };
-        let (sender, ping) = (self.numbers[&from.key], Message::Ping { nonce: 0 });
-        if self.filter.as_mut().is_some_and(|filter| filter(sender, number, ping).is_none())
+        let (sender, pong) = (self.numbers[&from.key], Message::Pong { nonce: 0 });
+        if self.filter.as_mut().is_some_and(|filter| filter(sender, number, pong).is_none())
             || self.nodes[number].is_walled && matches!(message, reach::Message::Knock { .. })
         {
             return;

@@ -19,7 +19,6 @@ pub fn samples(fact: Fact) -> Vec<Message> {
     let (prefix, need) = (Prefix::of(position, 3), Need::Mutual);
     let stamp = Stamp { progress: (Stage::FOUNDER, 4), run: 5, seal: Hash([6; 32]) };
     vec![
-        Message::Ping { nonce: 1 },
         Message::Pong { nonce: 1 },
         Message::Silent { position },
         Message::Stamp(stamp),
@@ -61,7 +60,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "6093ec044900ae796d20734193ab670fcec93a161b1ba58207f6983cf6fa9dc3"
+        "5c6ae19e14f9de8f39fa0ad11c53eebbf1899f31855ce7e5da1c49b8b8a790df"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

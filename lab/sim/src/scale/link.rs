@@ -179,7 +179,7 @@ fn membership_kind(message: wire::Message) -> &'static str {
         Compare { need: Need::Urgent | Need::Mutual, .. } | Prove(_) => "urgent_comparisons",
         Compare { .. } | Parts { .. } | Facts(_) => "comparisons",
         Ask { .. } | Holds { .. } => "inquiries",
-        Ping { .. } | Pong { .. } | Silent { .. } => "pings",
+        Pong { .. } | Silent { .. } => "pings",
         Stamp(_) | Recall { .. } | Recalled { .. } => "stamps",
         _ => "juries",
     }
