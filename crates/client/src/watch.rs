@@ -56,7 +56,8 @@ pub struct Watch {
 
 #[derive(Default)]
 struct State {
-    unread: VecDeque<Note>,
+    /// Each with the time of its push, if it came by one.
+    unread: VecDeque<(Note, Option<Time>)>,
     seen: BTreeMap<NoteId, Time>,
     is_ready: bool,
     /// The first member that has listed notes which are not here, and some of those.
@@ -132,9 +133,14 @@ impl Client {
 impl Watch {
     /// The next note. Dropping the future loses none.
     pub async fn next(&mut self) -> Note {
+        self.next_dated().await.0
+    }
+
+    /// The same, and when it was pushed. A note that was listed instead may be of any age.
+    pub async fn next_dated(&mut self) -> (Note, Option<Time>) {
         loop {
-            if let Some(note) = self.try_next() {
-                return note;
+            if let Some(dated) = self.feed.state.borrow_mut().unread.pop_front() {
+                return dated;
             }
             self.feed.changed.notified().await;
         }
@@ -142,7 +148,7 @@ impl Watch {
 
     /// The next note, if one is here.
     pub fn try_next(&mut self) -> Option<Note> {
-        self.feed.state.borrow_mut().unread.pop_front()
+        self.feed.state.borrow_mut().unread.pop_front().map(|(note, _)| note)
     }
 
     /// Returns once a majority has agreed to push notes.
@@ -169,14 +175,18 @@ impl Sink for Feed {
     }
 
     fn put(&mut self, id: NoteId, note: Note) {
-        let mut state = self.state.borrow_mut();
-        state.seen.insert(id, self.client.now());
-        state.unread.push_back(note);
-        self.changed.notify_all();
+        self.add(id, note, None);
     }
 }
 
 impl Feed {
+    fn add(&self, id: NoteId, note: Note, pushed_at: Option<Time>) {
+        let mut state = self.state.borrow_mut();
+        state.seen.insert(id, self.client.now());
+        state.unread.push_back((note, pushed_at));
+        self.changed.notify_all();
+    }
+
     async fn stand_by(mut self, pass: Pass) -> Infallible {
         loop {
             // An idle wallet can wait through any outage.
@@ -211,7 +221,7 @@ impl Feed {
                         exchange.reject(&from.key);
                     }
                     if let Reply::Notes(notes) = reply {
-                        renewals.notes[0] += self.hear_push(notes);
+                        renewals.notes[0] += self.hear_notes(notes, Some(self.client.now()));
                     }
                 }
                 None => {}
@@ -240,12 +250,12 @@ impl Feed {
     }
 
     /// Returns how many of the notes were new.
-    fn hear_push(&mut self, notes: Vec<Note>) -> u32 {
+    fn hear_notes(&mut self, notes: Vec<Note>, pushed_at: Option<Time>) -> u32 {
         let mut new = 0;
         for note in notes {
             let id = NoteId::of(&note);
             if self.wants(id) {
-                self.put(id, note);
+                self.add(id, note, pushed_at);
                 new += 1;
             }
         }
@@ -256,7 +266,7 @@ impl Feed {
     async fn take_from(mut self, member: Peer, request: Request) {
         let client = self.client.with_patience(LISTING_GAP);
         if let Ok(Reply::Notes(notes)) = client.call(member, request).await {
-            self.hear_push(notes);
+            self.hear_notes(notes, None);
         }
     }
 

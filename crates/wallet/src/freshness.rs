@@ -33,6 +33,8 @@ pub(crate) struct Freshness {
     searched: Cell<Option<u64>>,
     /// [`Books::strays`] when the last survey of all coins began.
     pub surveyed: Cell<u64>,
+    /// When the last survey began.
+    pub surveyed_at: Cell<Option<Time>>,
     /// A sync is running for orders that the balance does not cover.
     pub is_sought: Cell<bool>,
     receipts: Looks,
@@ -65,6 +67,7 @@ impl Freshness {
             doubts: Cell::new(0),
             searched: Cell::new(None),
             surveyed: Cell::new(0),
+            surveyed_at: Cell::new(None),
             is_sought: Cell::new(false),
             receipts: Looks::default(),
             coins: Looks::default(),
@@ -82,6 +85,15 @@ impl Freshness {
 
     pub fn knows_the_past(&self) -> bool {
         self.is_newborn() || self.has_searched()
+    }
+
+    /// Whether the coin that a watched note brings needs no peek. A note is pushed when it is first
+    /// posted, so if that was after the last survey began, no copy had spent its coin by then.
+    pub fn is_unspent(&self, pushed_at: Option<Time>) -> bool {
+        match self.surveyed_at.get() {
+            None => self.is_newborn(),
+            surveyed_at => pushed_at >= surveyed_at,
+        }
     }
 
     /// Something may have been missed that only a whole search would find.

@@ -160,11 +160,12 @@ impl Wallet {
         self.0.online.standing.update(|count| count + 1);
         self.0.progress.notify_all();
         loop {
-            let claim = Claim::new(number, watch.next().await);
+            let (note, pushed_at) = watch.next_dated().await;
+            let claim = Claim::new(number, note);
             let (permit, receiver) = (Collector(self).permit().await, Rc::clone(&receiver));
             self.spawn(async move |wallet| {
                 let _permit = permit;
-                Collector(&wallet).take(&receiver, claim, Cue::Watch).await
+                Collector(&wallet).take(&receiver, claim, Cue::Watch { pushed_at }).await
             });
         }
     }

@@ -179,6 +179,7 @@ impl<'a> Search<'a> {
     /// Peeks at every unspent coin, and leaves in doubt just those that may have been used.
     async fn survey(&self) -> Result<(), WalletError> {
         let (wallet, client) = (self.wallet, self.wallet.client());
+        wallet.0.freshness.surveyed_at.set(Some(wallet.now()));
         let (coins, strays) = wallet.read(|books| {
             Ok((books.coins_from(End::Largest, usize::MAX, |_| true)?, books.strays))
         })?;

@@ -37,19 +37,21 @@ pub(super) async fn attempt(
     };
     let attempt = Attempt { wallet, received, settle };
     // Most notes are honest, so the first attempt writes at once.
-    let (finding, is_new) = if received.parents.is_none() {
-        (Finding::Credited, false)
-    } else if claim.answers == 0 && !keys.is_watch_only() {
-        let is_new = cue == Cue::Watch;
-        wallet.prepare_early(&attempt.settle.coin);
-        (attempt.write(is_new).await?, is_new)
-    } else {
-        (attempt.investigate().await?, false)
+    let finding = match cue {
+        _ if received.parents.is_none() => Finding::Credited,
+        _ if claim.answers > 0 || keys.is_watch_only() => attempt.investigate().await?,
+        Cue::Watch { .. } => {
+            wallet.prepare_early(&attempt.settle.coin);
+            let (client, read) = (wallet.client(), async || Box::pin(attempt.investigate()).await);
+            wallet.0.claims.waiting.attempt(&client, attempt.write(true), read).await?
+        }
+        Cue::Listing | Cue::Turn => attempt.write(false).await?,
     };
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited {
         // A write succeeds just as well if another copy made it long ago, and has spent the coin.
-        let unchecked = !is_new || !wallet.0.freshness.knows_the_past();
+        let unchecked =
+            !matches!(cue, Cue::Watch { pushed_at } if wallet.0.freshness.is_unspent(pushed_at));
         let unix_ms = wallet.unix_ms();
         wallet.write(|books| books.credit(received, coin, unix_ms, unchecked))?;
         wallet.offer_early(coin)?;

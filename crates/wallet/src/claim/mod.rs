@@ -7,6 +7,7 @@ mod attempt;
 mod handover;
 mod ledger;
 mod state;
+mod waiting;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use thistle_protocol::Time;
 pub use handover::treasury_delivery;
 pub(crate) use state::Claim;
 use state::Finding;
+use waiting::Waiting;
 
 use crate::{Wallet, WalletError};
 
@@ -28,6 +30,8 @@ use crate::{Wallet, WalletError};
 const MAX_ATTEMPTS: usize = 4096;
 /// And on notes that were not payable when last tried, which may be junk.
 const MAX_RETRIES: usize = 256;
+/// Each keeps its place this long, which bounds an online wallet's retries at 640 a second.
+const RETRY_PLACE_TIME: Duration = Duration::from_millis(400);
 /// An online wallet tries a claim again after a sixteenth of its age, within these bounds.
 const MIN_RETRY_GAP: Duration = Duration::from_millis(100);
 const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
@@ -42,7 +46,7 @@ type Filter = Box<dyn Fn(&str) -> bool>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cue {
     /// A watch has just brought its note, and the payer may still be writing.
-    Watch,
+    Watch { pushed_at: Option<Time> },
     /// A sync found its note in an inbox.
     Listing,
     /// It is parked.
@@ -53,6 +57,7 @@ pub(crate) enum Cue {
 pub(crate) struct Claims {
     attempts: Semaphore,
     retries: Semaphore,
+    waiting: Waiting,
     /// Claims that some task is working on, and who waits for each.
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
@@ -68,6 +73,7 @@ impl Claims {
         Self {
             attempts: Semaphore::new(MAX_ATTEMPTS),
             retries: Semaphore::new(MAX_RETRIES),
+            waiting: Waiting::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
             alarms: RefCell::default(),
@@ -273,8 +279,7 @@ impl Collector<'_> {
             if !wallet.is_online() {
                 return Ok(());
             }
-            // Holding the permit this long bounds the rate, however near the nodes are.
-            join(collector.step(id, None, Cue::Turn), client.sleep(MIN_RETRY_GAP)).await.0
+            join(collector.step(id, None, Cue::Turn), client.sleep(RETRY_PLACE_TIME)).await.0
         });
         let earlier = self.claims().alarms.borrow_mut().insert(id, alarm);
         earlier.into_iter().for_each(|task| self.0.abort(task));

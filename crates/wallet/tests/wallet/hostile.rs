@@ -8,19 +8,19 @@ use futures_util::future::join_all;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
 use thistle_protocol::{Message, Request};
-use thistle_wallet::{Kind, Payee, Payment, Recipient};
+use thistle_wallet::{Kind, Payee, Payment, PaymentProof, Recipient};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::restoring::inbox;
 use crate::town::{Holder, Town, plain, request, seed, settled};
 
 /// A saved coin that no wallet guards.
-struct Loose {
+pub struct Loose {
     secret: SecretKey,
     coin: Coin,
 }
 
-fn loosen(town: &mut Town, from: &Holder, units: u64) -> Loose {
+pub fn loosen(town: &mut Town, from: &Holder, units: u64) -> Loose {
     let secret = SecretKey::from_seed(&hash("loose", &units).0);
     let key = OneTimeKey(secret.public());
     town.cheats.borrow_mut().push(key);
@@ -33,14 +33,32 @@ fn loosen(town: &mut Town, from: &Holder, units: u64) -> Loose {
 
 impl Loose {
     /// Each `variant` is another transaction.
-    fn promise(&self, town: &Town, to: &Holder, variant: u32) -> (Spend, Note) {
+    pub fn promise(&self, town: &Town, to: &Holder, variant: u32) -> (Spend, Note) {
+        let (spend, note, _) = self.promise_with_proof(town, to, variant);
+        (spend, note)
+    }
+
+    pub fn promise_with_proof(
+        &self,
+        town: &Town,
+        to: &Holder,
+        variant: u32,
+    ) -> (Spend, Note, PaymentProof) {
         let (address, amount) = (to.wallet.address(), self.coin.input.amount);
         let payees = [thistle_money::Payee::Wallet { address, amount, memo: "cheat".into() }];
         let (network, coins) = (town.world.network().id(), std::slice::from_ref(&self.coin));
         let payment =
             to.wallet.view_keys().pay(network, coins, &payees, &hash("variant", &variant)).unwrap();
-        let Paid::Wallet { note, .. } = &payment.paid[0] else { panic!("a wallet gets a note") };
-        (payment.assembled.spend(&self.secret, self.coin.origin.clone()).unwrap(), *note.clone())
+        let Paid::Wallet { note, input, secret, .. } = &payment.paid[0] else {
+            panic!("a wallet gets a note")
+        };
+        let shown = borsh::to_vec(&(address, input, secret, "cheat")).unwrap();
+        let proof = format!("thistleproof2:{}", hex::encode(shown)).parse().unwrap();
+        (
+            payment.assembled.spend(&self.secret, self.coin.origin.clone()).unwrap(),
+            *note.clone(),
+            proof,
+        )
     }
 }
 
@@ -55,7 +73,7 @@ pub fn post(town: &mut Town, to: &Holder, notes: Vec<Note>) {
     });
 }
 
-fn write(town: &mut Town, spend: Spend) -> bool {
+pub fn write(town: &mut Town, spend: Spend) -> bool {
     let id = town.world.add_client();
     let client = town.world.client(id);
     town.world.block_on(id, async move { client.write(&spend).await.is_ok() })
@@ -97,31 +115,39 @@ fn a_late_burn_takes_nothing_even_from_a_restored_wallet() {
     town.drain(&restored, 100);
 }
 
-/// Saves the shop's settle, which only `markers` members get to mark before the payer burns its key.
-/// Returns the shop, the members, and the filter that keeps the mark from the others.
-fn burn_under_a_settle(town: &mut Town, markers: usize) -> (Holder, Vec<Id>, Filter) {
-    let (payer, shop) = (town.create(1), town.create(2));
-    let loose = loosen(town, &payer, 100);
-    let ((spend, note), (conflict, _)) =
-        (loose.promise(town, &shop, 0), loose.promise(town, &shop, 1));
-    post(town, &shop, vec![note]);
-    assert!(write(town, spend));
-    let nodes = town.world.nodes();
-    let deaf = nodes[markers..].to_vec();
-    let hush = town.world.filter(move |envelope| {
+/// Keeps new marks from all nodes but the first `markers`.
+pub fn hush(town: &mut Town, markers: usize) -> Filter {
+    let deaf = town.world.nodes()[markers..].to_vec();
+    town.world.filter(move |envelope| {
         let is_mark = matches!(envelope.message, Message::Vote(_) | Message::Replication(_))
             || matches!(request(envelope), Some(Request::Commit(_)));
         if is_mark && deaf.contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
-    });
+    })
+}
+
+/// Saves the shop's settle, which only `markers` members get to mark before the payer burns its key.
+/// Returns the shop, the members, the filter that keeps the mark from the others, and the payer's proof.
+pub fn burn_under_a_settle(
+    town: &mut Town,
+    markers: usize,
+) -> (Holder, Vec<Id>, Filter, PaymentProof) {
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(town, &payer, 100);
+    let ((spend, note, proof), (conflict, _)) =
+        (loose.promise_with_proof(town, &shop, 0), loose.promise(town, &shop, 1));
+    post(town, &shop, vec![note]);
+    assert!(write(town, spend));
+    let nodes = town.world.nodes();
+    let hush = hush(town, markers);
     _ = town.try_sync(&shop);
     assert!(!write(town, conflict));
-    (shop, nodes, hush)
+    (shop, nodes, hush, proof)
 }
 
 #[test]
 fn a_settle_that_reads_as_valid_is_not_shown_until_it_can_be_spent() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (shop, nodes, hush) = burn_under_a_settle(&mut town, 3);
+    let (shop, nodes, hush, _) = burn_under_a_settle(&mut town, 3);
     // Any five answers now include the three marks.
     town.world.cut(&nodes[5..], &town.world.clients());
     _ = town.try_sync(&shop);
@@ -136,7 +162,7 @@ fn a_settle_that_reads_as_valid_is_not_shown_until_it_can_be_spent() {
 #[test]
 fn a_certificate_outlasts_its_write_a_burnt_parent_and_a_restart_of_every_node() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (shop, nodes, hush) = burn_under_a_settle(&mut town, 0);
+    let (shop, nodes, hush, _) = burn_under_a_settle(&mut town, 0);
     nodes.iter().for_each(|node| town.world.restart(*node));
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(30));

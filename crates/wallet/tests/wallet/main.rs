@@ -2,8 +2,11 @@
 
 mod attachments;
 mod copies;
+mod finality;
+mod freshness;
 mod handovers;
 mod hostile;
+mod junk;
 mod memos;
 mod orders;
 mod paying;

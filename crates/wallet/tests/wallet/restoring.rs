@@ -14,7 +14,7 @@ pub fn inbox(town: &mut Town, holder: &Holder) -> Vec<Note> {
     town.world.block_on(holder.id, async move { client.list(&secret).await }).unwrap()
 }
 
-fn watch_only(town: &mut Town, name: u32) -> Holder {
+pub fn watch_only(town: &mut Town, name: u32) -> Holder {
     let (id, disk) = (town.world.add_client(), MemoryStore::new());
     let view = WalletKeys::from_seed(&seed(name).0).view().clone();
     let config = Config { restoring: true, ..Config::default() };

@@ -1,0 +1,170 @@
+//! Junk notes cost less and less, delay nobody, and take no late payer's money with them.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use thistle_money::{NOTE_BYTES, Note};
+use thistle_protocol::Request;
+use thistle_store::{MemoryStore, Store, Table};
+use thistle_wallet::Config;
+use thistle_world::Verdict;
+
+use crate::hostile::{loosen, post, write};
+use crate::restoring::inbox;
+use crate::town::{Holder, ROUND_TRIP, Town, plain, request, settled};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+const LATER_VERSION: u8 = 9;
+
+fn rubbish(version: u8, count: u32) -> Vec<Note> {
+    let note = |number: u32| {
+        let mut note = Note([version; NOTE_BYTES]);
+        note.0[4..8].copy_from_slice(&number.to_le_bytes());
+        note
+    };
+    (0..count).map(note).collect()
+}
+
+fn parked(holder: &Holder) -> usize {
+    let mut rows = 0;
+    let mut count = |_: &[u8], _: &[u8]| {
+        rows += 1;
+        ControlFlow::Continue(())
+    };
+    holder.disk.scan(Table(12), &[], &mut count).unwrap();
+    rows
+}
+
+fn open_on(town: &mut Town, day: u64, disk: MemoryStore) -> Holder {
+    let config = Config { unix_ms_at_open: day * DAY_MS, restoring: true, ..Config::default() };
+    town.open_with(2, disk, config)
+}
+
+/// Opens the holder's store on that day, and syncs.
+fn visit(town: &mut Town, holder: &Holder, day: u64) -> Holder {
+    holder.wallet.close();
+    let again = open_on(town, day, holder.disk.clone());
+    town.sync(&again);
+    again
+}
+
+#[test]
+fn junk_of_every_kind_leaves_the_inbox_soon_and_the_store_in_a_month() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    town.go_online(&shop);
+    let mut notes: Vec<_> =
+        (0..200).map(|variant| loose.promise(&town, &shop, variant).1).collect();
+    notes.extend(
+        [(0, 1000), (2, 100), (LATER_VERSION, 100)]
+            .into_iter()
+            .flat_map(|(version, count)| rubbish(version, count)),
+    );
+    post(&mut town, &shop, notes);
+    town.world.run_for(Duration::from_secs(300));
+    assert_eq!((inbox(&mut town, &shop), parked(&shop)), (vec![], 300));
+    let shop = visit(&mut town, &shop, 29);
+    assert_eq!(town.sync(&shop).waiting_notes, 300);
+    let (shop, restored) =
+        (visit(&mut town, &shop, 31), open_on(&mut town, 31, MemoryStore::new()));
+    for copy in [shop, restored] {
+        assert_eq!(town.sync(&copy).waiting_notes, 0);
+        assert_eq!((parked(&copy), copy.wallet.balance()), (0, settled(0)));
+    }
+}
+
+#[test]
+fn promises_whose_coin_went_elsewhere_end_at_once() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    let (spends, notes): (Vec<_>, _) =
+        (0..20).map(|variant| loose.promise(&town, &shop, variant)).unzip();
+    post(&mut town, &shop, notes);
+    assert_eq!(town.sync(&shop).waiting_notes, 20);
+    assert!(write(&mut town, spends[7].clone()));
+    town.sync(&shop);
+    assert_eq!(
+        (parked(&shop), inbox(&mut town, &shop), shop.wallet.balance()),
+        (0, vec![], settled(100))
+    );
+}
+
+#[test]
+fn a_payer_who_comes_back_after_a_year_still_pays() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, mut shop) = (town.create(1), town.create(2));
+    let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+    post(&mut town, &shop, vec![note]);
+    for day in [0, 1, 31, 365] {
+        shop = visit(&mut town, &shop, day);
+    }
+    assert_eq!((parked(&shop), inbox(&mut town, &shop)), (0, vec![]));
+    assert!(write(&mut town, spend));
+    let shop = visit(&mut town, &shop, 366);
+    assert_eq!(shop.wallet.balance(), settled(100));
+}
+
+/// Leaves 4,000 pieces of junk, and an honest note whose payer is held up. It has paid on return.
+fn bury_an_honest_note(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&mut Town)) {
+    let payer = town.create(1);
+    let loose = loosen(town, &payer, 100);
+    let mut notes: Vec<_> = (0..600).map(|variant| loose.promise(town, shop, variant).1).collect();
+    notes.extend(rubbish(LATER_VERSION, 3400));
+    post(town, shop, notes);
+    town.world.run_for(Duration::from_secs(60));
+    let id = payer.id;
+    let filter = town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Write { .. }) if envelope.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let task = town.start(&payer, plain(shop, 70));
+    town.world.run_for(Duration::from_secs(5));
+    meanwhile(town);
+    town.world.lift(filter);
+    town.world.finish(task).unwrap();
+}
+
+#[test]
+fn one_sync_finds_a_late_payment_under_any_amount_of_junk() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let shop = town.create(2);
+    bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 4001));
+    assert_eq!(town.sync(&shop).received, 1);
+    assert_eq!(shop.wallet.balance(), settled(70));
+}
+
+#[test]
+fn junk_does_not_delay_an_online_wallets_late_payment() {
+    let mut town = Town::new(2, 7, &[(1, 1000)]);
+    let shop = town.create(2);
+    town.go_online(&shop);
+    bury_an_honest_note(&mut town, &shop, |_| ());
+    let start = town.world.now();
+    town.wait_for(&shop, 70);
+    // A pause of a sixteenth of its age, a read and a write.
+    assert!(town.world.now() - start < ROUND_TRIP * 12, "{:?}", town.world.now() - start);
+}
+
+#[test]
+fn a_flood_of_empty_promises_holds_up_payments_for_seconds_at_most() {
+    let mut town = Town::new(3, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    [&payer, &shop].into_iter().for_each(|holder| town.go_online(holder));
+    let mut waits = Vec::new();
+    for round in 0..10 {
+        let notes =
+            (0..100).map(|index| loose.promise(&town, &shop, round * 100 + index).1).collect();
+        post(&mut town, &shop, notes);
+        let start = town.world.now();
+        town.start(&payer, plain(&shop, 1));
+        town.wait_for(&shop, u64::from(round) + 1);
+        waits.push(town.world.now() - start);
+    }
+    // One payment may meet the flood before the wallet has noticed it.
+    waits.sort();
+    assert!(waits[9] < Duration::from_secs(5), "{waits:?}");
+    assert!(waits[..9].iter().all(|wait| *wait < ROUND_TRIP * 15), "{waits:?}");
+}
