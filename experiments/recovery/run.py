@@ -15,6 +15,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -87,12 +88,12 @@ def measure(scene: Scene, seed: int) -> dict[str, Any]:
     scene.wallet("one", "sync")
     scene.wallet("two", "restore", *network, stdin=payer["seed_words"])
     copies = [scene.serve("one"), scene.serve("two")]
-    time.sleep(2)
-    start = time.monotonic()
+    ready = threading.Barrier(ORDERS + 1)
 
     def pay(number: int) -> float:
         draws = random.Random(seed * ORDERS + number)
-        time.sleep(max(0.0, start + number * 0.005 - time.monotonic()))
+        ready.wait()
+        time.sleep(number * 0.005)
         order = {"id": f"order-{number}", "to": shop["address"], "amount": UNITS}
         while (status := post(draws.choice(copies), order)) != 200:
             assert status >= 500 or status == 429, f"order {number} was refused with {status}"
@@ -101,7 +102,9 @@ def measure(scene: Scene, seed: int) -> dict[str, Any]:
 
     with ThreadPoolExecutor(ORDERS) as pool:
         orders = [pool.submit(pay, number) for number in range(ORDERS)]
-        time.sleep(max(0.0, start + 0.5 - time.monotonic()))
+        ready.wait()
+        # The outage catches the first orders at each step of their way.
+        time.sleep(0.2)
         scene.signal_three(signal.SIGSTOP)
         time.sleep(OUTAGE_S)
         scene.signal_three(signal.SIGCONT)
@@ -109,7 +112,8 @@ def measure(scene: Scene, seed: int) -> dict[str, Any]:
         waits = sorted(order.result() - whole for order in orders)
     received = scene.wallet("shop", "sync")["spendable"]
     assert received == ORDERS * UNITS, f"the shop has {received} units"
-    return {"median_s": round(waits[ORDERS // 2], 1), "last_s": round(waits[-1], 1)}
+    held_up = sum(wait > 0 for wait in waits)
+    return {"held_up": held_up, "median_s": round(waits[ORDERS // 2], 1), "last_s": round(waits[-1], 1)}
 
 
 def main() -> None:

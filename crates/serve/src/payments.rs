@@ -131,7 +131,15 @@ pub(crate) async fn send(
         }
         Ok(describe(&id, &wallet.send(payment).await?))
     });
-    sent.await
+    let receipt = sent.await?;
+    // The payment is saved. A restore learns whom it paid from the archive, or else from a repeat.
+    let archive = async |wallet: Wallet, client: Client| {
+        client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
+    };
+    if let Ok(archived) = shop.desk.start(archive) {
+        let _ = archived.await;
+    }
+    Ok(receipt)
 }
 
 /// This copy's word on an id is certain only if it is paid or under way here. The rest is for its slot.

@@ -184,6 +184,17 @@ impl Wallet {
         self.run(async |wallet| wallet.do_chores().await).await
     }
 
+    /// Waits until what has happened so far would outlive this disk. Callers share pages, and one that
+    /// gives up leaves nothing behind.
+    pub async fn await_archive(&self) -> Result<(), WalletError> {
+        let end = self.write(|books| {
+            books.hurry_chores();
+            Ok(books.totals.next_chore)
+        })?;
+        self.archive_soon();
+        self.until(|| self.read(|books| Ok(books.totals.first_chore >= end))).await
+    }
+
     /// Does the chores now if they are many or urgent, and otherwise sees that an online wallet will.
     pub(crate) fn archive_soon(&self) {
         let archive = &self.0.archive;

@@ -7,9 +7,10 @@ use thistle_money::{Amount, Coin, NetworkId, OneTimeKey, Output, Source, Steerin
 use thistle_store::{MemoryStore, Store, Table};
 
 use crate::archive::{Arrival, Record};
-use crate::books::{self, Books};
+use crate::books::{self, Books, Placed};
 use crate::intent::{Built, Intent, Plan, Pointer, SlotValue, Transfer, bare_coin};
 use crate::keyring::{Keyring, Lasting};
+use crate::order::{Generation, Refusal};
 use crate::outbox::Letter;
 use crate::payment::Order;
 use crate::{Payee, Payment, Recipient, Seed, WalletError, address_of};
@@ -131,4 +132,14 @@ fn a_slot_from_a_later_release_is_never_taken_for_empty() {
         keys.unseal::<SlotValue>(&owner, &unknown_variant).err(),
         Some(WalletError::NewerFormat)
     );
+}
+
+#[test]
+fn orders_and_refusals_keep_their_encodings() {
+    let order = built().plan().unwrap().orders[0].clone();
+    let placed = Placed { order, unix_ms: 1, generation: Generation(2).next_life() };
+    let short = Refusal::Insufficient { needed: Amount(3), available: Amount(4) };
+    let refusals = [short, Refusal::Withdrawn, Refusal::IdReused, Refusal::Burnt];
+    let all = (placed, refusals, SlotValue::Refused { nonce: [5; 16] });
+    assert_eq!(digest(&borsh::to_vec(&all).unwrap()), "38793949dd6b62e7");
 }

@@ -10,6 +10,7 @@ mod holder;
 mod joining;
 mod old_files;
 mod operator;
+mod orders;
 mod refusals;
 mod served;
 mod support;

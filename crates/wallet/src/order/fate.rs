@@ -79,17 +79,14 @@ impl<'a> IdSlot<'a> {
             wallet.decide(&self.owner, generation.0, Some(opening.ballot), &ours).await?;
         Ok((decision == Decision::Decided(ours)).then(|| generation.next_life()))
     }
-}
 
-impl Wallet {
-    /// Looks at the id's slot and changes nothing. False means that no copy had paid it when the call
-    /// began. Unlike [`Wallet::is_paid`], it does not keep one from paying it later.
-    pub async fn may_be_paid(&self, id: &str) -> Result<bool, WalletError> {
-        let owner = self.0.keys.public_owner(&Lasting::Id(id));
-        Ok(match self.client().peek(owner).await? {
+    /// Whether the slot holds a pointer. It changes nothing, and so also needs no spending key.
+    pub async fn peek(wallet: &Wallet, id: &str) -> Result<bool, WalletError> {
+        let owner = wallet.0.keys.public_owner(&Lasting::Id(id));
+        Ok(match wallet.client().peek(owner).await? {
             Peeked::Empty { .. } => false,
             Peeked::Value { value, .. } => !matches!(
-                self.0.keys.unseal(&owner, &value)?,
+                wallet.0.keys.unseal(&owner, &value)?,
                 SlotValue::Refused { .. } | SlotValue::Void
             ),
             Peeked::Spent(_) => return Err(WalletError::NewerFormat),

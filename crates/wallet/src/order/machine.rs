@@ -74,12 +74,12 @@ impl Handle {
         self.refusal.borrow().is_none() && self.digest == Some(order.digest())
     }
 
-    pub fn ask(&self, now: Time, is_repeat: bool) -> oneshot::Receiver<Answer> {
+    pub fn ask(&self, asked_at: Time, is_repeat: bool) -> oneshot::Receiver<Answer> {
         assert!(self.refusal.borrow().is_none(), "an order that is being refused takes no caller");
         let (answer, receiver) = oneshot::channel();
         let mut callers = self.callers.borrow_mut();
         callers.retain(|caller| !caller.answer.is_canceled());
-        callers.push(Caller { asked_at: Some(now), is_repeat, answer });
+        callers.push(Caller { asked_at: Some(asked_at), is_repeat, answer });
         receiver
     }
 
@@ -151,7 +151,7 @@ impl Machine {
                 Stage::Opening => self.open().await?,
                 Stage::Paying(opening) => self.pay(opening).await?,
                 Stage::Refusing(opening, refusal) => self.refuse(opening, refusal).await?,
-                Stage::Recalling(pointer) => Stage::Ended(self.recall(pointer).await?),
+                Stage::Recalling(pointer) => self.recall(pointer).await?,
                 Stage::Ended(ending) => break ending,
             };
         };
@@ -257,33 +257,42 @@ impl Machine {
     }
 
     /// The slot and the order together hold all that the payment's history and proof need.
-    async fn recall(&self, pointer: Pointer) -> Result<Result<Receipt, Refusal>, WalletError> {
+    async fn recall(&mut self, pointer: Pointer) -> Result<Stage, WalletError> {
         let (wallet, order, keys) = (&self.wallet, &self.placed.order, &self.wallet.0.keys);
         let (digest, indices) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
         if digest != order.digest() {
-            return Ok(Err(Refusal::IdReused));
+            return Ok(Stage::Ended(Err(Refusal::IdReused)));
         }
         self.handle.waiting.set(Waiting::Saving);
-        if !matches!(wallet.fate_of(pointer.transaction).await?, Some(Fate::Paid | Fate::Seen)) {
-            return Ok(Err(Refusal::Burnt));
+        let lead = OneTimeKey(wallet.lead_of(&pointer)?.public());
+        match wallet.fate_of(pointer.transaction).await? {
+            Some(Fate::Paid | Fate::Seen) => {}
+            Some(Fate::Burnt) => return Ok(Stage::Ended(Err(Refusal::Burnt))),
+            None if matches!(wallet.client().read(lead).await, Ok(Reading::Burnt { .. })) => {
+                return Ok(Stage::Ended(Err(Refusal::Burnt)));
+            }
+            // A liar has hidden the transaction's outputs, which is no reason to say that it failed.
+            None => {
+                self.backoff.wait().await;
+                return Ok(Stage::Opening);
+            }
         }
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
-            return Ok(ending);
+            return Ok(Stage::Ended(ending));
         }
-        let lead = wallet.lead_of(&pointer)?;
         let assembled = wallet.persist(async |client| {
             let (Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. }) =
-                client.read(OneTimeKey(lead.public())).await?
+                client.read(lead).await?
             else {
                 return Err(WalletError::Unavailable);
             };
             let assembled =
                 spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
-            assembled.filter(|it| it.id() == pointer.transaction).ok_or(WalletError::NewerFormat)
+            assembled.filter(|it| it.id() == pointer.transaction).ok_or(WalletError::Unavailable)
         });
         let receipt = order.receipt(&assembled.await?, &indices);
         wallet.write(|books| books.record_recalled(&self.placed, &receipt, &pointer.entropy))?;
-        Ok(Ok(Receipt { repeated: true, ..receipt }))
+        Ok(Stage::Ended(Ok(Receipt { repeated: true, ..receipt })))
     }
 }
 

@@ -63,15 +63,23 @@ impl Wallet {
             return Err(SendError::WatchOnly);
         }
         self.wake();
+        // A request belongs to its id's life as known when it was made, however long it waits here.
+        let asked_at = self.now();
+        let generation = match &order.id {
+            Some(id) => self.read(|books| books.first_generation(id))?,
+            None => Generation::FIRST,
+        };
         let answer = loop {
-            let Some(id) = &order.id else { break self.place(order)?.ask(self.now(), false) };
+            let Some(id) = &order.id else {
+                break self.place(order, generation)?.ask(asked_at, false);
+            };
             if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
                 self.durable().await?;
                 return Ok(paid?);
             }
             let ended = match self.0.orders.find(id) {
-                None => break self.place(order)?.ask(self.now(), false),
-                Some(handle) if handle.takes(&order) => break handle.ask(self.now(), true),
+                None => break self.place(order, generation)?.ask(asked_at, false),
+                Some(handle) if handle.takes(&order) => break handle.ask(asked_at, true),
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;
@@ -104,6 +112,12 @@ impl Wallet {
             Ok(true)
         })
         .await
+    }
+
+    /// Looks at the id's slot and changes nothing. False means that no copy had paid it when the call
+    /// began. Unlike [`Wallet::is_paid`], it does not keep one from paying it later.
+    pub async fn may_be_paid(&self, id: &str) -> Result<bool, WalletError> {
+        IdSlot::peek(self, id).await
     }
 
     /// The receipt of the payment with this id, if this copy knows that it was paid.
@@ -160,13 +174,12 @@ impl Wallet {
         OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting }
     }
 
-    fn place(&self, order: Order) -> Result<Rc<Handle>, SendError> {
+    fn place(&self, order: Order, generation: Generation) -> Result<Rc<Handle>, SendError> {
         if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
-        let mut placed = Placed { order, unix_ms: self.unix_ms(), generation: Generation::FIRST };
-        if let Some(id) = &placed.order.id {
-            placed.generation = self.read(|books| books.first_generation(id))?;
+        let placed = Placed { order, unix_ms: self.unix_ms(), generation };
+        if placed.order.id.is_some() {
             self.write(|books| books.place(&placed))?;
         }
         Ok(Machine::start(self, placed))

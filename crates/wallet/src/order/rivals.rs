@@ -8,10 +8,8 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
-use thistle_client::Peeked;
 
 use crate::Wallet;
-use crate::keyring::Lasting;
 
 #[derive(Default)]
 pub(super) struct Rivals {
@@ -36,11 +34,10 @@ pub(super) fn found(wallet: &Wallet) {
 }
 
 async fn check_queue(wallet: &Wallet) {
-    let (client, keys) = (wallet.client(), &wallet.0.keys);
-    let peeks = wallet.queued_ids().into_iter().map(async |id| {
-        let peeked = client.peek(keys.public_owner(&Lasting::Id(&id))).await;
-        matches!(peeked, Ok(Peeked::Value { .. })).then_some(id)
-    });
+    let peeks = wallet
+        .queued_ids()
+        .into_iter()
+        .map(async |id| (wallet.may_be_paid(&id).await == Ok(true)).then_some(id));
     let used: BTreeSet<_> = join_all(peeks).await.into_iter().flatten().collect();
     wallet.unqueue(|order| order.id.as_ref().is_some_and(|id| used.contains(id)));
 }

@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_protocol::Request;
+use thistle_money::Compact;
+use thistle_protocol::{Held, Message, Reply, Request};
 use thistle_wallet::{Kind, OrderState, Payment, SendError, Waiting};
 use thistle_world::Verdict;
 
@@ -226,4 +227,69 @@ fn an_id_costs_a_payment_one_round_trip() {
         town.world.now() - start
     });
     assert!(with <= without + ROUND_TRIP + ROUND_TRIP / 16, "{with:?} against {without:?}");
+}
+
+#[test]
+fn whom_it_paid_needs_no_repeat_once_the_archive_has_been_awaited() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.go_online(&payer);
+    let key = town.send(&payer, named("rent", &shop, 30)).unwrap().outputs[0].key;
+    let wallet = payer.wallet.clone();
+    town.world.block_on(payer.id, async move { wallet.await_archive().await }).unwrap();
+    let proof = payer.wallet.prove(&key).unwrap().unwrap();
+    town.crash(&payer);
+    assert_eq!(town.restore(1).wallet.prove(&key), Ok(Some(proof)));
+}
+
+#[test]
+fn a_repeat_that_waited_long_behind_a_refusal_does_not_count_as_asking_again() {
+    let (mut town, [payer, _, shop, bank]) = scene();
+    let id = payer.id;
+    let filter = town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Accept { .. }) if envelope.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    town.start(&payer, named("rent", &shop, 500));
+    town.world.run_for(30 * SECOND);
+    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Refusal);
+    let repeat = town.start(&payer, named("rent", &shop, 500));
+    town.send(&bank, plain(&payer, 1000)).unwrap();
+    town.world.run_for(5 * SECOND);
+    town.world.lift(filter);
+    assert_eq!(town.world.finish(repeat), Err(SendError::Withdrawn));
+    assert_shop_has(&mut town, &[&payer], &shop, 0);
+}
+
+#[test]
+fn a_liar_that_hides_the_outputs_does_not_get_a_paid_id_refused() {
+    let (mut town, [payer, other, shop, _]) = scene();
+    let key = town.world.genesis().output(0).unwrap().0.key;
+    let receipt = town.send(&payer, named("rent", &shop, 30)).unwrap();
+    let forged = Rc::new(RefCell::new(Vec::new()));
+    let (queue, victim, network) = (Rc::clone(&forged), other.id, town.world.network().id());
+    let filter = town.world.filter(move |envelope| {
+        let mut message = envelope.message.clone();
+        let Message::Reply { body: Reply::Record(Some(record)), .. } = &mut message else {
+            return Verdict::Pass;
+        };
+        let (Held::Saved(spend @ Compact::Lead { .. }), true) =
+            (&mut record.held, envelope.to == victim)
+        else {
+            return Verdict::Pass;
+        };
+        *spend = Compact::Other { key, signed: spend.signed(network) };
+        queue.borrow_mut().push((envelope.from, message));
+        Verdict::Drop
+    });
+    let (repeat, end) =
+        (town.start(&other, named("rent", &shop, 30)), town.world.now() + 5 * SECOND);
+    while town.world.now() < end {
+        town.world.step();
+        forged
+            .take()
+            .into_iter()
+            .for_each(|(from, message)| town.world.send(from, victim, message));
+    }
+    town.world.lift(filter);
+    assert_eq!(town.world.finish(repeat).unwrap().outputs, receipt.outputs);
 }

@@ -79,6 +79,10 @@ struct Refusals {
 impl Refusals {
     fn call(&mut self, copy: usize, id: &str, is_request: bool) {
         let patience = Duration::from_millis([20, 150, 1000, 20_000][self.storm.below(4)]);
+        self.call_for(patience, copy, id, is_request);
+    }
+
+    fn call_for(&self, patience: Duration, copy: usize, id: &str, is_request: bool) {
         let (holder, world) = (&self.storm.copies[copy].holder, &self.storm.town.world);
         let (wallet, client) = (holder.wallet.clone(), world.client(holder.id));
         let (record, payment, id) = (self.record.clone(), self.orders[id].clone(), id.to_owned());
@@ -137,10 +141,14 @@ impl Refusals {
         self.storm.town.world.run_for(pause);
     }
 
-    fn finish(self) {
+    fn finish(mut self) {
+        let minute = Duration::from_secs(60);
+        self.storm.town.world.heal();
+        self.storm.town.world.run_for(minute);
+        // Most callers have given up, so in some storms no refusal has been heard yet.
+        self.orders.keys().step_by(2).for_each(|id| self.call_for(minute, 0, id, false));
         let Storm { mut town, seed, copies, .. } = self.storm;
-        town.world.heal();
-        town.world.run_for(Duration::from_secs(60));
+        town.world.run_for(minute);
         let shop = &copies[1].holder;
         // With this, every order that can still be paid is affordable. Each backup gets its chance.
         town.sync(shop);
