@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Peer, Quorum, Seat};
 use thistle_program::files::{GENESIS_FILE, NETWORK_FILE, Readers, replace};
-use thistle_protocol::{Network, Rules};
+use thistle_protocol::{Network, Rules, first_seeds};
 
 use crate::config::check_reachable;
 use crate::files::{self, Version};
@@ -47,7 +47,7 @@ impl fmt::Display for Founders {
 
 /// A new network.
 pub struct Founding {
-    /// What wallets and nodes need. The first founders are its seeds.
+    /// What wallets and nodes need. The first founders are its seeds, at most `f` of a machine.
     pub network: Network,
     /// The first members, in the order given.
     pub founders: Vec<Seat>,
@@ -67,10 +67,10 @@ impl Founding {
         if ticket_price == Amount::ZERO {
             return Err(DaemonError::Founders("a ticket must cost something".into()));
         }
-        let seats = Rules::seat_founders(founders);
+        let seats = Rules::spread_founders(quorum, founders);
         let rules = Rules::new(quorum, ticket_price, &seats);
         let tree = GenesisTree::new(rules.charter(), outputs)?;
-        let network = Network::new(tree.genesis(), rules, founders.to_vec())?;
+        let network = Network::new(tree.genesis(), rules, first_seeds(quorum, founders))?;
         Ok(Self { network, founders: seats, tree })
     }
 

@@ -51,12 +51,22 @@ fn render(status: &Status) -> String {
     let (node, counters) = (&status.node, &status.node.counters);
     let metrics: &[(&str, &str, u64)] = &[
         ("member", "1 if the node is a member.", (node.phase == Phase::Member).into()),
+        (
+            "standing_aside",
+            "1 if it leaves its groups to other nodes on its machine.",
+            (node.phase == Phase::Aside).into(),
+        ),
         ("uptime_seconds", "Time since the store was opened.", status.uptime_s),
         ("silent_seconds", "Time since the last message came in.", status.traffic.silent_s),
         ("roster_members", "Live members of the network.", node.members as u64),
         ("cells_sealed", "Cells in which the node votes and answers.", node.sealed as u64),
         ("cells_unsealed", "Cells in which it is catching up.", node.unsealed as u64),
         ("cells_stalled", "Cells that wait for silent members.", node.stalled.len() as u64),
+        (
+            "cells_crowded",
+            "Cells that the loss of one machine would stall.",
+            node.crowded_cells() as u64,
+        ),
         ("cells_unreleased", "Cells that it has left but not handed over.", node.unreleased as u64),
         (
             "repair_backlog",

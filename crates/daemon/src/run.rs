@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use thistle_crypto::{Hash, hash};
 use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
@@ -62,6 +63,13 @@ impl Hooks for () {
     fn node(machine: &mut Node) -> &mut Node {
         machine
     }
+}
+
+/// Linux draws this at each boot, and shows it to the programs that it runs, in containers too.
+fn machine_secret() -> Option<Hash> {
+    const PATH: &str = "/proc/sys/kernel/random/boot_id";
+    let warn = |error: &_| tracing::warn!(%error, "cannot read {PATH}, so will never stand aside");
+    std::fs::read(PATH).inspect_err(warn).ok().map(|id| hash("thistle/machine-secret", &id))
 }
 
 /// A flag that SIGINT and SIGTERM set, in place of ending the process.
@@ -124,6 +132,7 @@ fn serve<H: Hooks>(
     let mut upkeep = Upkeep::new(directory);
     setup.config.membership.contacts = upkeep.contacts().to_vec();
     setup.config.membership.departed = Some(directory.departed()?);
+    setup.config.machine_secret = machine_secret();
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, Box::new(store), driver.now())?;
     let mut machine = hooks.wrap(node, &mut driver);

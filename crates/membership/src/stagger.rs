@@ -41,6 +41,10 @@ impl Stagger {
         self.due.is_some()
     }
 
+    pub fn cancel(&mut self) {
+        self.due = None;
+    }
+
     pub fn take_due(&mut self, now: Time) -> bool {
         self.due.take_if(|due| now >= *due).is_some()
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use thistle_crypto::SecretKey;
+use thistle_crypto::{Hash, SecretKey};
 use thistle_money::WalletAddress;
 use thistle_protocol::Network;
 use thistle_ticket::Admission;
@@ -23,6 +23,8 @@ pub struct Config {
     pub repair_entries_per_s: u32,
     /// The room for notes and slots, beyond 1 KiB for each saved spend. Their toll rises as it fills.
     pub unbacked_quota_bytes: u64,
+    /// What all nodes on this machine know, and no others. Without it the node never stands aside.
+    pub machine_secret: Option<Hash>,
 }
 
 impl Default for Config {
@@ -33,6 +35,7 @@ impl Default for Config {
             courtesy: Duration::from_secs(1),
             repair_entries_per_s: 800_000,
             unbacked_quota_bytes: 16 << 30,
+            machine_secret: None,
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::Result;
 use crate::courtesy::Courtesy;
 use crate::replication::{Replicator, Sweeper};
 use crate::shared::Shared;
+use crate::siblings::Siblings;
 use crate::standbys::{Leavers, Standbys};
 
 /// A node that is not ready announces itself all the same once it has copied nothing for this
@@ -37,11 +38,13 @@ pub(crate) struct Duties {
     outside_since: Option<Time>,
     courtesy: Courtesy,
     leavers: Leavers,
-    /// Present from the wish to retire until the membership is asked.
+    siblings: Siblings,
+    /// Present from the wish to leave until the membership is asked.
     standbys: Option<Standbys>,
     /// The membership has been asked for the change, and is seeing it through.
     has_announced: bool,
     has_resigned: bool,
+    has_stood_aside: bool,
     stirred: Stirred,
 }
 
@@ -52,6 +55,11 @@ impl Duties {
 
     pub fn repair_backlog(&self) -> usize {
         self.replicator.backlog()
+    }
+
+    /// The members on its machine for which it stands aside, or is about to.
+    pub fn gives_way_to(&self) -> &[Peer] {
+        self.siblings.preferred()
     }
 
     pub fn take_stirred(&mut self) -> Stirred {
@@ -107,6 +115,7 @@ impl Duties {
         if is_near || is_moved {
             self.stirred.seals = true;
             self.courtesy.step_back(shared);
+            self.siblings.outdate();
             self.choose_cells(shared);
             crate::past_views::note(shared)?;
         }
@@ -163,6 +172,9 @@ impl Duties {
             }
             (Notice::StandingBy { is_ready }, Some(standbys)) => {
                 standbys.hear(shared.now, &from.key, is_ready)
+            }
+            (Notice::SameMachine { proof, again }, _) => {
+                self.siblings.hear(shared, from, proof, again)
             }
             _ => {}
         }
@@ -243,7 +255,14 @@ impl Duties {
         if is_live {
             (self.outside_since, self.has_announced) = (None, false);
         }
-        if shared.records.is_retiring() {
+        self.siblings.review(shared, is_live);
+        if !shared.records.is_retiring() && self.gives_way_to().is_empty() {
+            self.standbys = None;
+        }
+        self.has_stood_aside &= is_live;
+        if !shared.records.is_retiring() && !self.gives_way_to().is_empty() {
+            self.stand_aside(shared, is_live);
+        } else if shared.records.is_retiring() {
             if !self.has_resigned && (!is_live || self.may_resign(shared)) {
                 (self.has_resigned, self.standbys) = (true, None);
                 shared.membership.retire(shared.now);
@@ -270,6 +289,16 @@ impl Duties {
         }
     }
 
+    /// A member goes as a retiring one does, but it keeps copying, and comes back as if evicted.
+    fn stand_aside(&mut self, shared: &mut Shared, is_live: bool) {
+        if !is_live || self.has_stood_aside || self.may_resign(shared) {
+            (self.has_stood_aside, self.standbys) = (is_live, None);
+            (self.outside_since, self.has_announced) = (None, false);
+            self.courtesy.cancel();
+            shared.membership.step_out(shared.now);
+        }
+    }
+
     fn may_resign(&mut self, shared: &mut Shared) -> bool {
         let standbys = self.standbys.get_or_insert_with(|| Standbys::new(shared.now));
         if self.me.is_some_and(|me| !standbys.are_ready(shared, me.position)) {
@@ -282,7 +311,8 @@ impl Duties {
     /// When [`Self::come_or_go`] is next due.
     fn next_decision(&self) -> Option<Time> {
         let notice = self.standbys.as_ref().map(Standbys::next_deadline);
-        notice.into_iter().chain(self.courtesy.next_deadline()).min()
+        let review = (!self.siblings.is_current()).then_some(Time(0));
+        [notice, review, self.courtesy.next_deadline()].into_iter().flatten().min()
     }
 
     /// Whether it has a base and a copy in every cell that it holds.
@@ -340,6 +370,7 @@ impl Duties {
             return Ok(());
         }
         self.choose_cells(shared);
+        self.siblings.outdate();
         self.come_or_go(shared);
         self.replicator.tick(shared)
     }

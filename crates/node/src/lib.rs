@@ -11,6 +11,7 @@
 //! | `records` | What is on the disk, and the log of changes to it |
 //! | `replication` | Copying from neighbours, and dropping what was released |
 //! | `duties`, `courtesy` | Joins the roster, the handover and the copying |
+//! | `siblings` | Stands aside where its machine would crowd a group |
 
 mod backlog;
 mod config;
@@ -27,6 +28,7 @@ mod replication;
 mod requests;
 mod scan;
 mod shared;
+mod siblings;
 mod slots;
 mod spends;
 mod standbys;
@@ -37,7 +39,7 @@ mod toll;
 pub use config::{Config, Setup};
 pub use node::{Node, found};
 pub use records::{holds_foreign_spends, plant, plant_sorted};
-pub use status::{Counters, Phase, Stall, Status};
+pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
 pub use thistle_membership::Config as MembershipConfig;
 

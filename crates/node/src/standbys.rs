@@ -3,7 +3,7 @@
 //! In a group with two faulty members no request passes until the newcomer has sealed, and without
 //! a copy that takes as long as the cell is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
@@ -17,6 +17,8 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(250);
 const WORD_LASTS: Duration = Duration::from_secs(1);
 /// A standby may lie, or its cell may be stalled, so a leaver waits no longer than this.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for the silent nodes of a lost machine to be evicted, even in several waves.
+const STALL_PATIENCE: Duration = Duration::from_secs(180);
 /// Enough for the leaver to wait for its turn, and for its fact to be made.
 const COPY_LASTS: Duration = Duration::from_secs(30);
 const MAX_LEAVERS: usize = 64;
@@ -42,18 +44,26 @@ impl Leavers {
 pub(crate) struct Standbys {
     since: Time,
     due: Time,
-    /// Until when each is waited for, unless it speaks again.
+    /// The groups that its going would make, each with the node that would enter it.
+    successions: Vec<(Peer, Vec<Peer>)>,
+    /// Until when each standby is waited for, unless it speaks again.
     awaited: BTreeMap<PublicKey, Time>,
+    /// Until when each member of those groups counts as running.
+    heard: BTreeMap<PublicKey, Time>,
 }
 
 impl Standbys {
     pub fn new(now: Time) -> Self {
-        Self { since: now, due: now, awaited: BTreeMap::new() }
+        let (successions, awaited, heard) = Default::default();
+        Self { since: now, due: now, successions, awaited, heard }
     }
 
     pub fn hear(&mut self, now: Time, from: &PublicKey, is_ready: bool) {
         if let Some(until) = self.awaited.get_mut(from) {
             *until = if is_ready { now } else { now + WORD_LASTS };
+        }
+        if let Some(until) = self.heard.get_mut(from) {
+            *until = now + WORD_LASTS;
         }
     }
 
@@ -62,12 +72,31 @@ impl Standbys {
         let now = shared.now;
         if self.due <= now {
             self.due = now + NOTICE_INTERVAL;
-            for peer in next_in_line(shared, leaver) {
-                self.awaited.entry(peer.key).or_insert(now + WORD_LASTS);
+            self.successions = successions(shared, leaver);
+            let mut told = BTreeSet::new();
+            for (standby, group) in &self.successions {
+                self.awaited.entry(standby.key).or_insert(now + WORD_LASTS);
+                told.extend(group.iter().copied());
+            }
+            for peer in told {
+                self.heard.entry(peer.key).or_insert(now);
                 shared.outbox.send(peer, Message::Notice(Notice::Leaving));
             }
         }
-        now - self.since >= PATIENCE || self.awaited.values().all(|until| *until <= now)
+        let waited = now - self.since;
+        // An operator's wish to retire must come true in the end. Standing aside can always wait.
+        let is_overdue = shared.records.is_retiring() && waited >= STALL_PATIENCE;
+        (waited >= PATIENCE || self.awaited.values().all(|until| *until <= now))
+            && (is_overdue || !self.would_stall(now, shared.network.quorum().faults()))
+    }
+
+    /// Whether its going would draw a silent node into a group that has `f` already. That happens
+    /// between the loss of a machine and its eviction, and the group would never seal again.
+    fn would_stall(&self, now: Time, faults: usize) -> bool {
+        let is_silent = |peer: &&Peer| self.heard[&peer.key] <= now;
+        self.successions.iter().any(|(standby, group)| {
+            is_silent(&standby) && group.iter().filter(is_silent).count() > faults
+        })
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -75,21 +104,22 @@ impl Standbys {
     }
 }
 
-/// The nodes that would enter some group if `leaver` went.
-fn next_in_line(shared: &Shared, leaver: Position) -> Vec<Peer> {
+/// The groups that would replace `leaver`'s if it went, each with the node that would enter.
+fn successions(shared: &Shared, leaver: Position) -> Vec<(Peer, Vec<Peer>)> {
     let (roster, size) = (shared.roster(), shared.network.quorum().size());
-    let mut standbys = Vec::new();
+    let peer = |position: &Position| Some(roster.at(*position)?.peer());
+    let mut found = Vec::new();
     for zone in shared.handover.iter().flat_map(|handover| handover.zones()) {
         let around = roster.live_under(zone.widened(3)).iter().map(|seat| seat.position);
         let around: Vec<Position> = around.collect();
-        for (cell, members) in cells(&around, size, zone.cell()) {
-            if members.contains(&leaver) {
-                let widened = cells(&around, size + 1, cell).into_iter().flat_map(|(_, all)| all);
-                standbys.extend(widened.filter(|position| !members.contains(position)));
+        let groups = cells(&around, size, zone.cell()).into_iter();
+        for (cell, members) in groups.filter(|(_, members)| members.contains(&leaver)) {
+            for (_, mut next) in cells(&around, size + 1, cell) {
+                next.retain(|position| *position != leaver);
+                let standby = next.iter().find(|it| !members.contains(it)).and_then(peer);
+                found.extend(standby.map(|it| (it, next.iter().filter_map(peer).collect())));
             }
         }
     }
-    standbys.sort_unstable();
-    standbys.dedup();
-    standbys.into_iter().filter_map(|position| Some(roster.at(position)?.peer())).collect()
+    found
 }

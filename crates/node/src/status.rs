@@ -1,9 +1,12 @@
 //! What a node tells its operator.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
 use thistle_membership::Whereabouts;
-use thistle_overlay::{Peer, Position};
+use thistle_overlay::{MachineShare, Peer, Position, crowding_machines};
 
 use crate::duties::Duties;
 use crate::shared::Shared;
@@ -18,6 +21,8 @@ pub enum Phase {
     Joining,
     /// It is in the roster.
     Member,
+    /// It keeps its seat and its copies, but leaves its groups to other nodes on its machine.
+    Aside,
     /// It is handing its cells over.
     Retiring,
     /// It may exit.
@@ -31,6 +36,37 @@ pub struct Stall {
     pub cell: String,
     /// The members that do not answer, or not with the disk that they had.
     pub silent: Vec<Peer>,
+}
+
+/// A machine that has more than `f` members of some of this node's groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crowding {
+    /// Its address.
+    pub machine: IpAddr,
+    /// The cells of those groups. They would stall if it were lost.
+    pub cells: Vec<String>,
+    /// How many of the network's members it runs.
+    pub members: usize,
+    /// Whether the network is large enough for some of them to stand aside.
+    pub can_be_spread: bool,
+}
+
+impl Crowding {
+    fn of(shared: &Shared, cells: &[CellStatus]) -> Vec<Self> {
+        let (roster, quorum) = (shared.roster(), shared.network.quorum());
+        let mut crowded = BTreeMap::<IpAddr, Vec<String>>::new();
+        for cell in cells.iter().filter(|cell| cell.state != CellState::Releasing) {
+            for machine in crowding_machines(cell.members.iter().copied(), quorum) {
+                crowded.entry(machine).or_default().push(cell.name.clone());
+            }
+        }
+        let describe = |(machine, cells)| {
+            let share = MachineShare::of(machine, roster.live());
+            let can_be_spread = share.can_be_spread(quorum, false);
+            Self { machine, cells, members: share.here, can_be_spread }
+        };
+        crowded.into_iter().map(describe).collect()
+    }
 }
 
 /// Totals since the node started.
@@ -76,6 +112,12 @@ pub struct Status {
     pub unreleased: usize,
     /// All of those cells.
     pub cells: Vec<CellStatus>,
+    /// The machines whose loss would stall some of its cells.
+    #[serde(default)]
+    pub crowded: Vec<Crowding>,
+    /// The members on its machine for which it stands aside, or is about to.
+    #[serde(default)]
+    pub gives_way_to: Vec<Peer>,
     /// Cells still being compared, counted once for each neighbour.
     pub repair_backlog: usize,
     /// Keys with a write in progress.
@@ -114,6 +156,7 @@ impl Status {
                 Some(_) if has_retired => Phase::Retired,
                 Some(_) if shared.records.is_retiring() => Phase::Retiring,
                 Some(_) if duties.is_live(shared) => Phase::Member,
+                Some(_) if !duties.gives_way_to().is_empty() => Phase::Aside,
                 Some(_) => Phase::Joining,
             },
             waiting_for: shared.membership.waiting_for().map(|wait| wait.to_string()),
@@ -125,6 +168,8 @@ impl Status {
             stalled: stalled.into_iter().map(stall).collect(),
             awaits_old_disk,
             unreleased: count(CellState::Releasing),
+            crowded: Crowding::of(shared, &cells),
+            gives_way_to: duties.gives_way_to().to_vec(),
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,
             counters: shared.counters,
@@ -135,5 +180,15 @@ impl Status {
     /// Whether it is a member that answers in all of its cells.
     pub fn is_serving(&self) -> bool {
         self.phase == Phase::Member && self.unsealed == 0
+    }
+
+    /// How many of its cells the loss of one machine would stall.
+    pub fn crowded_cells(&self) -> usize {
+        BTreeSet::from_iter(self.crowded.iter().flat_map(|crowding| &crowding.cells)).len()
+    }
+
+    /// Whether it serves or stands aside, and is not about to change that.
+    pub fn is_at_rest(&self) -> bool {
+        self.phase == Phase::Aside || self.is_serving() && self.gives_way_to.is_empty()
     }
 }

@@ -4,6 +4,7 @@
 //! `thistle-membership`, and what happens when they change is the job of `thistle-handover`.
 
 mod group;
+mod machines;
 mod quorum;
 mod roster;
 mod seat;
@@ -14,6 +15,7 @@ mod view;
 mod zone;
 
 pub use group::{Group, GroupId, cells};
+pub use machines::{MachineShare, crowding_machines};
 pub use quorum::{InvalidQuorum, Quorum};
 pub use roster::Roster;
 pub use seat::{Peer, Seat, Stage};

@@ -5,6 +5,7 @@
 //! transport version.
 
 mod acknowledgement;
+mod founders;
 pub mod handover;
 pub mod inbox;
 pub mod limits;
@@ -21,6 +22,7 @@ mod subnet;
 mod trimmed;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
+pub use founders::first_seeds;
 pub use machine::{Fatal, Machine, Time};
 pub use message::{DecodeError, Message, Notice, Reply, Request, Vote};
 pub use network::{Family, Network, NetworkError, Rules};

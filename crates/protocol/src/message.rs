@@ -54,15 +54,22 @@ pub enum Message {
     Reach(reach::Message),
 }
 
-/// It only prompts copying ahead. No rule of the handover rests on it.
+/// It only bears on when nodes come and go. No rule of the handover rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Notice {
-    /// The sender is about to retire.
+    /// The sender is about to retire or stand aside.
     Leaving,
     /// The answer.
     StandingBy {
         /// The sender has copied the cells that it would enter.
         is_ready: bool,
+    },
+    /// The sender runs on the receiver's machine.
+    SameMachine {
+        /// A hash of that machine's secret and of both keys.
+        proof: Hash,
+        /// Asks for the same in return.
+        again: bool,
     },
 }
 

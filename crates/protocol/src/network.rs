@@ -5,9 +5,9 @@ use std::net::SocketAddr;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, Genesis, NetworkId};
-use thistle_overlay::{Peer, Position, Quorum, Seat, Stage};
+use thistle_overlay::{Peer, Quorum, Seat};
 
 const FILE_VERSION: u32 = 1;
 
@@ -28,20 +28,6 @@ impl Rules {
     /// The rules of a network that `founders` start.
     pub fn new(quorum: Quorum, ticket_price: Amount, founders: &[Seat]) -> Self {
         Self { quorum, ticket_price, founders: Self::founders_digest(founders) }
-    }
-
-    /// Seats for a list of founders, in its order. Each position depends on all the keys.
-    pub fn seat_founders(founders: &[Peer]) -> Vec<Seat> {
-        let mut keys: Vec<PublicKey> = founders.iter().map(|peer| peer.key).collect();
-        keys.sort_unstable();
-        let salt = hash("thistle/founder-keys", &keys);
-        let seat = |peer: &Peer| Seat {
-            position: Position::of(&hash("thistle/founder-position", &(salt, peer.key))),
-            key: peer.key,
-            stage: Stage::FOUNDER,
-            address: peer.address,
-        };
-        founders.iter().map(seat).collect()
     }
 
     /// Commits to the keys and positions of `founders`, in any order.

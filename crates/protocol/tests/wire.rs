@@ -249,7 +249,8 @@ impl Samples {
         messages.extend(self.replication().into_iter().map(Message::Replication));
         messages.extend(self.handover().into_iter().map(Message::Handover));
         messages.push(Message::Membership(vec![1, 2]));
-        let notices = [Notice::Leaving, Notice::StandingBy { is_ready: true }];
+        let same_machine = Notice::SameMachine { proof: Hash([7; 32]), again: true };
+        let notices = [Notice::Leaving, Notice::StandingBy { is_ready: true }, same_machine];
         messages.extend(notices.map(Message::Notice));
         messages
     }

@@ -81,15 +81,19 @@ impl Fleet {
         Ok(Struck { nodes, wanted, broken_groups: self.find_broken_groups() })
     }
 
-    /// Strikes every running node of the first `count` doomed sites, whatever that does to their groups.
+    /// Strikes every running node of the next `count` doomed sites, whatever that does to their groups.
+    /// A `leave` destroys them.
     pub fn strike_machines(&self, kind: FaultKind, count: usize) -> Result<Struck> {
         let nodes: Vec<PublicKey> = {
-            let state = self.state();
-            let (ranks, sites) = (&state.doomed, state.sites);
-            let is_running = |number: &Number| {
-                use Condition::{Gone, Killed, Paused};
-                state.members[*number].is_started
-                    && !matches!(state.condition(*number), Gone | Killed | Paused)
+            let mut state = self.state();
+            let first = state.destroyed;
+            state.destroyed += if kind == FaultKind::Leave { count } else { 0 };
+            let (ranks, sites) = (&state.doomed[first..], state.sites);
+            let is_running = |number: &Number| match state.condition(*number) {
+                Condition::Gone => false,
+                _ if kind == FaultKind::Leave => true,
+                Condition::Killed | Condition::Paused => false,
+                _ => state.members[*number].is_started,
             };
             let numbers = ranks
                 .iter()

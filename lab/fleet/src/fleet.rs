@@ -64,7 +64,9 @@ pub struct Plan {
     pub directory: PathBuf,
     /// Run the nodes at these sites, not on this machine. See [`NodeSite`](crate::NodeSite).
     pub sites: Vec<SocketAddr>,
-    /// How many of the sites [`Fleet::strike_machines`] may strike.
+    /// Without sites, deal the nodes out to this many loopback addresses. With 0, each has its own.
+    pub machines: usize,
+    /// How many of the sites or machines [`Fleet::strike_machines`] may strike.
     pub doomed_sites: usize,
     /// The secret that the sites ask for.
     pub token: String,
@@ -87,6 +89,7 @@ impl Plan {
             program: std::env::current_exe().unwrap_or_default(),
             directory: std::env::temp_dir(),
             sites: Vec::new(),
+            machines: 0,
             doomed_sites: 0,
             token: String::new(),
             history: None,
@@ -168,7 +171,8 @@ impl Fleet {
         };
         sites.order(&order, &Vec::from_iter(0..plan.nodes))?;
 
-        let mut doomed = Vec::from_iter(0..plan.sites.len());
+        let machines = plan.sites.len().max(plan.machines);
+        let mut doomed = Vec::from_iter(0..machines);
         doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
         doomed.truncate(plan.doomed_sites);
         let roster = Roster::new(plan.quorum, founding.founders.iter().copied());
@@ -177,7 +181,7 @@ impl Fleet {
             is_hasty: plan.is_hasty,
             ..Conditions::default()
         };
-        let mut state = State::new(roster, conditions, plan.sites.len().max(1), doomed);
+        let mut state = State::new(roster, conditions, machines.max(1), doomed);
         members.into_iter().for_each(|member| _ = state.add(member));
         let fleet = Self(Arc::new(Shared {
             standing: Mutex::new(Standing::new(plan.seed)),
@@ -279,6 +283,12 @@ impl Fleet {
     pub fn condition(&self, node: &PublicKey) -> Condition {
         let state = self.state();
         state.numbers.get(node).map_or(Condition::Gone, |number| state.condition(*number))
+    }
+
+    /// Whether a node leaves its groups to others on its machine.
+    pub fn is_aside(&self, node: &PublicKey) -> bool {
+        let state = self.state();
+        state.numbers.get(node).is_some_and(|number| state.members[*number].is_aside)
     }
 
     /// Whether no node is joining, recovering or retiring, and all that work are sealed members.

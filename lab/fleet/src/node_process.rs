@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::SecretKey;
 use thistle_daemon::{Hooks, NodeDirectory};
 use thistle_liar::{Liar, Plot};
-use thistle_node::Node;
+use thistle_node::{Node, Phase};
 use thistle_overlay::{Seat, Stage};
 use thistle_protocol::Network;
 use thistle_runtime::Driver;
@@ -50,8 +50,10 @@ pub type Instructions = (Conditions, Role);
 /// A line of a node's standard output, sent when it changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// It is a member, and sealed in all its cells.
+    /// It is a member and sealed in all its cells, or it stands aside.
     pub is_sealed: bool,
+    /// It is the latter.
+    pub is_aside: bool,
     /// What it says of itself while it is not.
     pub trouble: String,
     /// What its roster says of its neighbourhood, itself included, but for founders that have not changed.
@@ -165,7 +167,7 @@ impl Lab {
             .collect();
         let status = node.status();
         let thistle_node::Status { phase, unsealed, unreleased, .. } = status;
-        let trouble = if status.is_serving() {
+        let trouble = if status.is_at_rest() {
             String::new()
         } else {
             let (stalled, wait) =
@@ -174,6 +176,11 @@ impl Lab {
                 "{phase:?}, with {unsealed} cells unsealed, {stalled} stalled and {unreleased} to release, waiting for {wait}"
             )
         };
-        Status { is_sealed: status.is_serving(), trouble, neighbours }
+        Status {
+            is_sealed: status.is_at_rest(),
+            is_aside: phase == Phase::Aside,
+            trouble,
+            neighbours,
+        }
     }
 }

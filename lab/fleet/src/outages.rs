@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use thistle_history::{Event, FaultKind};
-use thistle_overlay::{Position, Roster};
+use thistle_overlay::{MachineShare, Position, Roster, Seat};
 
 use crate::{
     Condition, Fleet, Struck,
@@ -26,8 +26,16 @@ impl State {
                     Condition::Gone | Condition::Killed | Condition::Paused
                 )
         };
-        roster.group(position).count(|key| self.numbers.get(key).is_some_and(is_down))
-            > roster.quorum().faults()
+        let (group, quorum) = (roster.group(position), roster.quorum());
+        let down =
+            group.members().iter().filter(|it| self.numbers.get(&it.key).is_some_and(is_down));
+        let machines = Vec::from_iter(down.map(Seat::machine));
+        // The network itself must keep one machine from stopping a group, so that is no excuse.
+        let is_own_fault = || {
+            machines.iter().all(|machine| *machine == machines[0])
+                && MachineShare::of(machines[0], roster.live()).can_be_spread(quorum, false)
+        };
+        machines.len() > quorum.faults() && !is_own_fault()
     }
 }
 

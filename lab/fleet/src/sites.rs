@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::{
     Plan, Usage,
@@ -20,6 +20,7 @@ use crate::{
 
 /// Below the range from which the kernel picks ports, so that no wildcard socket takes it by chance.
 const LOOPBACK_PORT: u16 = 29_171;
+const MOST_PORTS: usize = 3000;
 
 /// All the machines of a fleet.
 pub enum Sites {
@@ -36,10 +37,12 @@ impl Sites {
     pub fn open(plan: &Plan, news: &Sender<(Number, News)>) -> Result<Self> {
         let run: u64 = rand::random();
         if plan.sites.is_empty() {
-            let (loopback, root) =
-                (Loopback::claim()?, plan.directory.join(format!("thistle-lab-{run:016x}")));
-            let block = loopback.block;
-            let addresses = Box::new(move |node| Loopback::node(block, node));
+            let (loopback, root) = (
+                Loopback::claim(plan.machines)?,
+                plan.directory.join(format!("thistle-lab-{run:016x}")),
+            );
+            let (block, machines) = (loopback.block, loopback.machines);
+            let addresses = Box::new(move |node| Loopback::node(block, machines, node));
             let local = Local::start(plan.program.clone(), root, addresses, news.clone())?;
             return Ok(Self::Here { local, loopback, clients: 0 });
         }
@@ -53,7 +56,7 @@ impl Sites {
 
     pub fn node_address(&self, node: Number) -> Result<SocketAddr> {
         match self {
-            Self::Here { loopback, .. } => Loopback::node(loopback.block, node),
+            Self::Here { loopback, .. } => Loopback::node(loopback.block, loopback.machines, node),
             Self::Elsewhere(sites) => {
                 node_address(sites[node % sites.len()].address, node / sites.len())
             }
@@ -119,18 +122,20 @@ fn all_at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(usize, &T) -> R + Sy
 }
 
 /// A part of 127.0.0.0/8 that no other lab on this machine uses. Every node gets an IP address of
-/// its own, and finds its port free when it restarts.
+/// its own, or that of its machine, and finds its port free when it restarts.
 pub struct Loopback {
     block: u8,
+    machines: usize,
     /// Holding the block's first address is the claim. It ends with the process.
     _claim: UdpSocket,
 }
 
 impl Loopback {
-    fn claim() -> Result<Self> {
+    fn claim(machines: usize) -> Result<Self> {
         let claim = |block| {
             Some(Self {
                 block,
+                machines,
                 _claim: UdpSocket::bind((Ipv4Addr::new(127, block, 0, 1), LOOPBACK_PORT)).ok()?,
             })
         };
@@ -142,12 +147,16 @@ impl Loopback {
             .context("no block of loopback addresses is free; the lab needs Linux")
     }
 
-    fn node(block: u8, rank: usize) -> Result<SocketAddr> {
+    fn node(block: u8, machines: usize, node: Number) -> Result<SocketAddr> {
+        let (rank, turn) =
+            if machines == 0 { (node, 0) } else { (node % machines, node / machines) };
+        ensure!(turn < MOST_PORTS, "a machine takes at most {MOST_PORTS} nodes");
         let high = u8::try_from(1 + rank / 250)
             .ok()
             .filter(|high| *high < 255)
             .context("too many nodes for one machine")?;
-        Ok((Ipv4Addr::new(127, block, high, 1 + (rank % 250) as u8), LOOPBACK_PORT).into())
+        Ok((Ipv4Addr::new(127, block, high, 1 + (rank % 250) as u8), LOOPBACK_PORT + turn as u16)
+            .into())
     }
 
     /// With port 0, for the kernel to fill in.

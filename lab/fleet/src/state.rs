@@ -44,6 +44,7 @@ pub struct Member {
     /// Every condition that applies, but for `CutOff` and `Working`.
     conditions: Vec<Condition>,
     pub is_sealed: bool,
+    pub is_aside: bool,
     pub trouble: String,
     /// False while a joiner is still buying its ticket.
     pub is_started: bool,
@@ -65,6 +66,7 @@ impl Member {
             peer,
             conditions: Vec::new(),
             is_sealed: false,
+            is_aside: false,
             trouble: "not started".to_owned(),
             is_started: false,
             awaits_start: false,
@@ -96,6 +98,8 @@ pub struct State {
     pub sites: usize,
     /// The ranks of the sites that a fault may strike whole.
     pub doomed: Vec<usize>,
+    /// So many of those have been destroyed.
+    pub destroyed: usize,
     pub members: Vec<Member>,
     pub numbers: HashMap<PublicKey, Number>,
     /// The union of what the nodes say of their neighbourhoods.
@@ -112,6 +116,7 @@ impl State {
         Self {
             sites,
             doomed,
+            destroyed: 0,
             members: Vec::new(),
             numbers: HashMap::new(),
             roster: Arc::new(roster),
@@ -146,12 +151,12 @@ impl State {
             .unwrap_or(Working)
     }
 
-    /// Whether it is not joining, recovering or retiring, and is a sealed member if it works.
+    /// Whether it is not joining, recovering or retiring, and is sealed or aside if it works.
     pub fn is_settled(&self, number: Number) -> bool {
         match self.condition(number) {
             Condition::Working => {
-                self.members[number].is_sealed
-                    && self.seat(number).is_some_and(|seat| seat.stage.is_live())
+                let Member { is_sealed, is_aside, .. } = self.members[number];
+                is_sealed && self.seat(number).is_some_and(|seat| seat.stage.is_live() != is_aside)
             }
             Condition::Joining | Condition::Recovering | Condition::Retiring => false,
             _ => true,
@@ -185,7 +190,7 @@ impl State {
             News::SiteLost | News::SiteBack => return Vec::new(),
             News::Status(status) => {
                 member.is_sealed = status.is_sealed && !member.awaits_start;
-                member.trouble = status.trouble;
+                (member.is_aside, member.trouble) = (status.is_aside, status.trouble);
                 if member.is_sealed {
                     member.set(Condition::Recovering, false);
                     member.set(Condition::Joining, false);

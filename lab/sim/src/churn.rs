@@ -13,7 +13,7 @@ use crate::trial::Trial;
 #[derive(Default)]
 pub struct Churn {
     /// Enough honest seeds for a first contact. They keep their disks, addresses and seats.
-    anchors: Vec<Id>,
+    pub anchors: Vec<Id>,
     pub backups: BTreeMap<Id, MemoryStore>,
     pub retiring: BTreeSet<Id>,
     pub gone: BTreeSet<Id>,
@@ -186,10 +186,14 @@ impl Trial {
 
     pub fn leave(&mut self) -> Option<()> {
         let id = self.victim(|trial, id| trial.is_expendable(id) && trial.can_spare_one())?;
+        self.lose(id);
+        Some(())
+    }
+
+    pub fn lose(&mut self, id: Id) {
         self.premise.add_loss(id);
         self.churn.left_after.insert(id, self.incarnations(id));
         self.vanish(id);
-        Some(())
     }
 
     pub fn incarnations(&self, id: Id) -> u32 {

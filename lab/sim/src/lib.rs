@@ -9,6 +9,7 @@ mod disk_scripts;
 mod duels;
 mod failure;
 mod journal;
+mod machines;
 mod mounts;
 mod oracle;
 mod owners;
@@ -68,6 +69,9 @@ pub struct Args {
     /// that is little more than one group.
     #[arg(long, value_name = "COUNT")]
     pub most_founders: Option<usize>,
+    /// Run only the storms in which nodes share machines.
+    #[arg(long)]
+    pub machines: bool,
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
@@ -127,6 +131,9 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     let script = SCRIPTS.iter().find(|script| args.script.as_deref() == Some(script.name));
     let mut shape = script.map_or_else(|| Shape::draw(seed), Shape::of_script);
     if args.most_founders.is_some_and(|most| shape.is_siege || shape.founders > most) {
+        return None;
+    }
+    if args.machines && shape.machines == 0 && script.is_none() {
         return None;
     }
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));

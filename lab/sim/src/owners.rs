@@ -286,6 +286,7 @@ impl Trial {
             self.install(owner, MemoryStore::new(), true);
             self.balance_all()?;
         }
+        let mut paid = 0;
         for (number, Order { to, amount, is_sent, .. }) in self.owners.orders.iter().enumerate() {
             let times = self.owners.times_paid(number);
             require!("paid_twice", times <= 1, "order {number} was paid {times} times");
@@ -300,9 +301,10 @@ impl Trial {
                 is_right || !is_sent,
                 "order {number} was sent, and owner {to} never got it"
             );
-            self.outcome.payments_offered += 1;
-            self.outcome.payments_final += times as u64;
+            paid += times as u64;
         }
+        self.outcome.payments_offered = self.owners.orders.len() as u64;
+        self.outcome.payments_final = paid;
         Ok(())
     }
 

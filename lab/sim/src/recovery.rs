@@ -6,7 +6,7 @@ use rand::RngExt;
 use thistle_history::{BURN_LIMIT_US, Event, FaultKind, REPAIR_LIMIT_US};
 use thistle_liar::Tactic;
 use thistle_money::{Address, OneTimeKey, TxId};
-use thistle_node::{Node, Status};
+use thistle_node::{Node, Phase, Status};
 use thistle_overlay::Seat;
 use thistle_protocol::position_of;
 use thistle_world::Id;
@@ -41,7 +41,7 @@ impl Trial {
             match progress {
                 Err(Stop::Failed(failure))
                     if failure.is_of_progress() && !self.premise.promises_progress() => {}
-                result => return result,
+                result => return result.and_then(|()| self.survive_a_machine()),
             }
         }
         self.outcome.promised = Promised::SafetyOnly;
@@ -69,7 +69,7 @@ impl Trial {
         self.spread_plot();
     }
 
-    fn require_progress(&mut self) -> Checked {
+    pub fn require_progress(&mut self) -> Checked {
         let (healed, conflicts) = (self.world.now(), self.conflicts());
         self.outcome.tally.add("conflicts", conflicts.len() as u64);
         let unburnt = |trial: &mut Self| {
@@ -92,6 +92,11 @@ impl Trial {
             while trial.join().is_some() {}
             trial.unsettled().or_else(|| trial.tickets.unfinished())
         })?;
+        self.require_spread()?;
+        let is_aside = |(_, node): &(Id, &Node)| node.status().phase == Phase::Aside;
+        self.outcome
+            .tally
+            .add("nodes_aside", self.world.honest_nodes().filter(is_aside).count() as u64);
         self.wait_until("unrepaired", remaining(self), |trial| trial.unreplicated())?;
         self.outcome.repair = self.world.now() - healed;
         self.journal.add(Event::Fault {
@@ -113,7 +118,7 @@ impl Trial {
             let Some(node) = self.world.node(id) else { return Some(format!("{id:?} is down")) };
             if can_shrink && self.churn.retiring.contains(&id) {
                 return Some(format!("{id:?} has not retired: {}", describe(node)));
-            } else if !node.status().is_serving() && !self.churn.retiring.contains(&id) {
+            } else if !node.status().is_at_rest() && !self.churn.retiring.contains(&id) {
                 return Some(format!("{id:?} does not serve: {}", describe(node)));
             } else if node.roster().live() != live {
                 return Some(format!("{id:?} has another roster"));

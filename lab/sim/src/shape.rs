@@ -23,6 +23,8 @@ pub struct Shape {
     pub script: Option<&'static Script>,
     pub quorum: Quorum,
     pub founders: usize,
+    /// How many machines the nodes share. With 0, each has its own.
+    pub machines: usize,
     pub joiners: usize,
     pub liars: usize,
     pub tactics: Vec<Tactic>,
@@ -77,12 +79,14 @@ impl Shape {
             let factor = [0, 1, 1, 3][random.random_range(usize::from(action.is_essential)..4)];
             (*action, action.weights[usize::from(is_siege)] * factor)
         };
-        let actions = ACTIONS.iter().map(weigh).collect();
+        let usual = ACTIONS.iter().filter(|action| action.weights != [0, 0]);
+        let actions = usual.map(weigh).collect();
         let storm = Self {
             is_siege,
             script: None,
             quorum,
             founders,
+            machines: 0,
             joiners: if random.random_bool(0.5) { random.random_range(1..=size.min(5)) } else { 0 },
             liars,
             tactics,
@@ -99,7 +103,11 @@ impl Shape {
             steps: random.random_range(40..=160),
             actions,
         };
-        if is_siege { storm.into_siege(&mut random) } else { storm }
+        match seed % 16 {
+            _ if is_siege => storm.into_siege(&mut random),
+            14 => storm.onto_machines(&mut random),
+            _ => storm,
+        }
     }
 
     pub fn of_script(script: &'static Script) -> Self {
@@ -111,6 +119,23 @@ impl Shape {
             liars: 1,
             duels: 1,
             ..Self::draw(1)
+        }
+    }
+
+    /// From too few machines to spread a group, to enough. Liars would use up what the loss of a
+    /// machine needs, so most of these storms have none.
+    fn onto_machines(mut self, random: &mut ChaCha8Rng) -> Self {
+        let (faults, size) = (self.quorum.faults(), self.quorum.size());
+        let machines = random.random_range(4..=size + 3);
+        let rare = ACTIONS.iter().filter(|action| action.weights == [0, 0]);
+        self.actions.extend(rare.map(|action| (*action, random.random_range(1..=2))));
+        Self {
+            machines,
+            founders: (machines * random.random_range(faults + 1..=faults + 3)).min(36),
+            joiners: random.random_range(0..=5),
+            liars: if random.random_ratio(1, 4) { self.liars } else { 0 },
+            owners: random.random_range(2..=3),
+            ..self
         }
     }
 

@@ -21,7 +21,7 @@ macro_rules! actions {
 #[derive(Clone, Copy)]
 pub struct Action {
     pub name: &'static str,
-    /// In an open storm, and in a siege.
+    /// In an open storm, and in a siege. One with neither happens only where nodes share machines.
     pub weights: [u32; 2],
     /// No seed turns it off.
     pub is_essential: bool,
@@ -97,6 +97,9 @@ actions! {
     pay: [8, 0] essential,
     crash_wallet: [2, 0],
     copy_wallet: [1, 0],
+
+    crash_machine: [0, 0],
+    destroy_machine: [0, 0],
 }
 
 impl Trial {

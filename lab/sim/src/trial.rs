@@ -68,6 +68,7 @@ impl Trial {
             seed,
             nodes: shape.founders,
             positions: shape.script.map(|script| line_up(script, &outputs[0])).unwrap_or_default(),
+            machines: shape.machines,
             faults: shape.quorum.into(),
             outputs,
             config,

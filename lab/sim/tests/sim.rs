@@ -14,6 +14,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         without,
         script,
         most_founders: None,
+        machines: false,
         safety_only: false,
         shelves: false,
         trace: false,
@@ -41,6 +42,15 @@ fn no_promise_breaks_when_left_facts_go_straight_to_disk() {
     let report = run(Args { shelves: true, ..args(0..20, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     assert!(report.events.0["roster_changes"] > 0);
+}
+
+#[test]
+fn no_promise_breaks_when_whole_machines_are_lost() {
+    let report = run(Args { machines: true, ..args(0..160, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    for event in ["crash_machine", "destroy_machine", "last_machine", "nodes_aside"] {
+        assert!(report.events.0[event] > 0, "{event}");
+    }
 }
 
 #[test]

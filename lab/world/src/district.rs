@@ -17,7 +17,7 @@ use thistle_store::{MemoryStore, Store};
 use crate::fact_log::{FactLog, Rows, Stock, rows};
 use crate::founding::Founding;
 use crate::process::Process;
-use crate::{Envelope, FIRST_PORT, Id, Plan, World};
+use crate::{Envelope, FIRST_PORT, Id, PORT_STEP, Plan, World};
 
 /// A message for another district, and when it arrives.
 pub type Parcel = (Duration, Box<Envelope>);
@@ -42,7 +42,7 @@ pub struct Constitution {
 
 /// Which district `address` would lie in.
 pub fn district_of(address: SocketAddr) -> usize {
-    address.port().wrapping_sub(FIRST_PORT).into()
+    (address.port().wrapping_sub(FIRST_PORT) % PORT_STEP).into()
 }
 
 impl Constitution {

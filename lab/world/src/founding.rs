@@ -10,7 +10,7 @@ use thistle_money::{Amount, GenesisTree, Output};
 use thistle_overlay::{Position, Quorum, Seat};
 use thistle_protocol::{Network, Peer, Rules};
 
-use crate::{Links, Purse, World, district_at, socket};
+use crate::{Links, Purse, World, district_at, node_socket, socket};
 
 /// What to found.
 #[derive(Clone)]
@@ -21,6 +21,8 @@ pub struct Plan {
     pub nodes: usize,
     /// The positions of the first founders. The others' follow from their keys.
     pub positions: Vec<Position>,
+    /// Nodes are dealt out to this many machines in turn, wherever they sit. With 0, each has its own.
+    pub machines: usize,
     /// `f`.
     pub faults: u8,
     /// The genesis outputs. If there are none, one that nobody can spend stands in.
@@ -43,6 +45,7 @@ impl Default for Plan {
             seed: 0,
             nodes: 12,
             positions: Vec::new(),
+            machines: 0,
             faults: 2,
             outputs: Vec::new(),
             ticket_price: Amount::TOKEN,
@@ -78,7 +81,7 @@ impl Founding {
         let mut sockets = vec![0; districts];
         for seat in &mut founders {
             let district = district_at(seat.position, districts);
-            seat.address = socket(district, sockets[district]);
+            seat.address = node_socket(plan.machines, district, sockets[district]);
             sockets[district] += 1;
         }
         let mut outputs = std::mem::take(&mut plan.outputs);
@@ -122,6 +125,7 @@ impl World {
             config: plan.config.clone(),
             longest_fsync: plan.longest_fsync,
             shelves: plan.shelves,
+            machines: plan.machines,
             message_times: Default::default(),
             random,
             now: Duration::ZERO,

@@ -61,6 +61,7 @@ pub struct World {
     config: thistle_node::Config,
     longest_fsync: Duration,
     shelves: bool,
+    machines: usize,
     /// What each message costs the nodes whose work takes time.
     message_times: BTreeMap<Id, Duration>,
     random: ChaCha8Rng,
@@ -120,10 +121,29 @@ impl World {
         self.sockets.insert(address, id);
         address
     }
+
+    /// The same for a node, on the next machine in turn.
+    fn new_node_socket(&mut self, id: Id) -> SocketAddr {
+        if self.machines == 0 {
+            return self.new_socket(id);
+        }
+        let mut addresses = (0..).map(|number| node_socket(self.machines, self.number, number));
+        let address = addresses.find(|it| !self.sockets.contains_key(it)).expect("ports are left");
+        self.sockets.insert(address, id);
+        address
+    }
 }
 
 /// The port names the district.
 const FIRST_PORT: u16 = 7000;
+/// The ports of one machine's nodes are this far apart. There are fewer districts.
+const PORT_STEP: u16 = 128;
+
+fn node_socket(machines: usize, district: usize, number: usize) -> SocketAddr {
+    let Some(rank) = number.checked_div(machines) else { return socket(district, number) };
+    let [high, low] = ((number % machines) as u16).to_be_bytes();
+    SocketAddr::from(([11, 0, high, low], FIRST_PORT + district as u16 + PORT_STEP * rank as u16))
+}
 
 fn socket(district: usize, number: usize) -> SocketAddr {
     let [_, high, middle, low] = (number as u32).to_be_bytes();

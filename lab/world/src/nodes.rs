@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use thistle_client::Task;
-use thistle_crypto::SecretKey;
+use thistle_crypto::{SecretKey, hash};
 use thistle_liar::{Liar, Plot};
 use thistle_money::Address;
 use thistle_node::{Node, Setup};
@@ -56,11 +56,11 @@ impl World {
         seats.iter().filter_map(|seat| self.id_of(&seat.key)).collect()
     }
 
-    /// Whether all honest running nodes are members, agree on who is, and are sealed everywhere.
+    /// Whether all honest running nodes agree on who is a member, and are sealed everywhere or stand aside.
     pub fn is_settled(&self) -> bool {
         let mut nodes = self.honest_nodes().peekable();
         let Some(members) = nodes.peek().map(|(_, node)| node.roster().live()) else { return true };
-        nodes.all(|(_, node)| node.roster().live() == members && node.status().is_serving())
+        nodes.all(|(_, node)| node.roster().live() == members && node.status().is_at_rest())
     }
 
     /// Runs until [`World::is_settled`], for at most [`PATIENCE`].
@@ -84,7 +84,7 @@ impl World {
     /// The same, with a given key.
     pub fn add_node(&mut self, secret: SecretKey) -> Id {
         let id = Id(self.processes.len());
-        let peer = Peer { key: secret.public(), address: self.new_socket(id) };
+        let peer = Peer { key: secret.public(), address: self.new_node_socket(id) };
         let directory = Directory {
             secret,
             disk: MemoryStore::new(),
@@ -154,6 +154,8 @@ impl World {
         process.clock.reset(self.now);
         let mut config = self.config.clone();
         config.membership.departed = self.shelves.then(|| crate::shelf::on(disk.clone()));
+        let machine = process.peer.machine().to_string();
+        config.machine_secret = (self.machines > 0).then(|| hash("world/machine", &machine));
         let setup = Setup {
             network: self.network.clone(),
             secret: secret.clone(),
@@ -196,7 +198,7 @@ impl World {
     /// Restarts a node at another network address.
     pub fn move_address(&mut self, id: Id) {
         self.trace(format_args!("move {id:?}"));
-        self.processes[id.0].peer.address = self.new_socket(id);
+        self.processes[id.0].peer.address = self.new_node_socket(id);
         self.restart(id);
     }
 

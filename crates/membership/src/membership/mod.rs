@@ -291,9 +291,11 @@ impl Membership {
         }
     }
 
-    /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it.
+    /// Ends the seat's live incarnation as an eviction would, once the fleet can spare it. A return
+    /// that is waiting its turn is called off.
     pub fn step_out(&mut self, now: Time) {
         self.context.now = now;
+        self.stagger.cancel();
         self.is_unsettled |= self.life.step_out(&self.context);
     }
 

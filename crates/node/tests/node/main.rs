@@ -9,6 +9,7 @@ mod kept;
 mod leaving;
 mod long_cells;
 mod long_storms;
+mod machines;
 mod outages;
 mod overload;
 mod resuming;

@@ -1,5 +1,6 @@
 //! `thistle node`: an operator's commands.
 
+mod crowding;
 mod join;
 mod members;
 mod retire;

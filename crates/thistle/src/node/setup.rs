@@ -9,7 +9,6 @@ use thistle_daemon::{Config, FOUNDERS_FILE, Founders, NodeDirectory};
 use thistle_money::WalletAddress;
 use thistle_program::files::read_network;
 use thistle_program::output::Format;
-use thistle_protocol::Rules;
 
 /// What goes into `node.toml`.
 #[derive(clap::Args)]
@@ -52,7 +51,11 @@ pub fn init(directory: &Path, settings: &Settings, format: Format) -> Result<()>
 
 pub fn found(directory: &Path, args: &FoundArgs, format: Format) -> Result<()> {
     let (node, network) = (NodeDirectory::open(directory)?, read_network(&args.network)?);
-    let seats = Rules::seat_founders(&Founders::read(&args.network.with_file_name(FOUNDERS_FILE))?);
+    let founders = Founders::read(&args.network.with_file_name(FOUNDERS_FILE))?;
+    let seats = network.rules().founders_seats(&founders).context(
+        "the founders cannot start the network: they are not the ones that its genesis names. Use \
+         founders.toml as it was published, even if an address has changed",
+    )?;
     node.found(&network, &seats)?;
     let seat = seats.iter().find(|seat| seat.key == node.peer().key).context("no seat")?;
     format.print(

@@ -80,8 +80,9 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
         Phase::Member if status.node.unsealed > 0 && status.node.stalled.is_empty() => {
             advice.push("Wait: the node is catching up with its neighbours.".into());
         }
-        Phase::Member | Phase::Retired => {}
+        Phase::Member | Phase::Aside | Phase::Retired => {}
     }
+    advice.extend(super::crowding::advice(&status.node, quorum));
     for stall in &status.node.stalled {
         let silent: Vec<_> = stall.silent.iter().map(|peer| peer.address.to_string()).collect();
         advice.push(format!(
@@ -124,6 +125,7 @@ address  {}, {reach}
 network  {}, {} members
 phase    {:?}, up for {} s
 cells    {} sealed, {} unsealed, {} stalled, {} to hand over
+machines {}
 repair   {} waiting, {} records copied
 spends   {} saved, {} burnt, {} requests refused
 disk     {} MiB used, {} MiB free",
@@ -138,6 +140,7 @@ disk     {} MiB used, {} MiB free",
         node.unsealed,
         node.stalled.len(),
         node.unreleased,
+        super::crowding::summary(node),
         node.repair_backlog,
         counters.copied,
         counters.saved,

@@ -178,7 +178,7 @@ impl<'a> Director<'a> {
                 roster_before,
             }));
         }
-        if is_site && kind.undone_by().is_some() {
+        if is_site && !kind.is_undoing() {
             game.begin_probe();
             game.send_errand(Errand::TimeStalls(at, broken_groups));
         }

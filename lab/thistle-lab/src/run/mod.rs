@@ -47,7 +47,7 @@ use self::{
     troupe::Troupe,
 };
 use crate::wallets::Cue;
-use thistle_lab::trace::Trace;
+use thistle_lab::trace::{Action, Trace};
 
 /// How long the last look at one wallet or spend may take.
 const CHECK_LIMIT: Duration = Duration::from_secs(30);
@@ -89,6 +89,9 @@ pub struct Args {
     /// Run the nodes at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
     #[arg(long = "site", value_name = "SITES", value_parser = addresses)]
     sites: Vec<Addresses>,
+    /// Deal the nodes out to this many loopback addresses, each of which stands for a machine.
+    #[arg(long, conflicts_with = "sites", value_parser = value_parser!(u16).range(1..))]
+    machines: Option<u16>,
     /// Run the wallets at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
     #[arg(long = "wallet-site", value_name = "SITES", value_parser = addresses)]
     wallet_sites: Vec<Addresses>,
@@ -147,10 +150,13 @@ pub fn run(args: &Args) -> Result<Report> {
     let say = |news: Arguments| eprintln!("after {:.0?}: {news}", began.elapsed());
     let trace =
         Trace::read(crate::open(&args.trace)?).with_context(|| args.trace.display().to_string())?;
-    let machines = trace.faults.iter().map(|action| action.machines).max().unwrap_or_default();
+    let is_final = |action: &&Action| action.kind == FaultKind::Leave;
+    let destroyed: usize = trace.faults.iter().filter(is_final).map(|it| it.machines).sum();
+    let struck = trace.faults.iter().filter(|it| !is_final(it)).map(|it| it.machines).max();
+    let (machines, shared) = (destroyed + struck.unwrap_or_default(), args.machines.unwrap_or(0));
     ensure!(
-        machines <= args.sites.concat().len(),
-        "the trace strikes whole machines: name at least {machines} with --site"
+        machines <= args.sites.concat().len().max(shared.into()),
+        "the trace strikes whole machines: give at least {machines} with --site or --machines"
     );
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let threads = args.threads.map_or((cores / 2).clamp(2, 16), usize::from);
@@ -170,6 +176,7 @@ pub fn run(args: &Args) -> Result<Report> {
         is_hasty: args.hasty,
         directory: args.directory(),
         sites: args.sites.concat(),
+        machines: shared.into(),
         doomed_sites: machines,
         token: crate::site::token(),
         ..Plan::new(nodes, outputs)

@@ -182,7 +182,9 @@ async fn time_repair(game: &Game, client: &Client, change: &Change) {
             !is_live(node)
         }
         (FaultKind::Retire, condition) => condition == Condition::Gone && !is_live(node),
-        (_, Condition::Working | Condition::Joining | Condition::Recovering) => is_live(node),
+        (_, Condition::Working | Condition::Joining | Condition::Recovering) => {
+            is_live(node) || game.fleet.is_aside(node)
+        }
         _ => true,
     };
     let limit = Duration::from_micros(REPAIR_LIMIT_US).min(game.patience);

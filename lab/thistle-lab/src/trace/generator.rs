@@ -155,6 +155,11 @@ impl Generator {
         self.strike(until_ms, FaultKind::Restart, None, None);
     }
 
+    /// Destroys one machine, `percent` of the way through the load.
+    pub fn destroy_machine(&mut self, percent: u64) {
+        self.strike(self.length_ms * percent / 100, FaultKind::Leave, None, Some(1));
+    }
+
     fn strike(
         &mut self,
         at_ms: u64,

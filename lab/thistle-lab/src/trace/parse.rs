@@ -279,7 +279,10 @@ impl Parser {
 fn action(at: Duration, kind: FaultKind, fraction: Option<f64>, machines: usize) -> Result<Action> {
     if machines > 0 {
         ensure!(fraction.is_none(), "give `fraction` or `machines`, not both");
-        ensure!(kind.undone_by().is_some(), "only kill, pause and partitions strike `machines`");
+        ensure!(
+            kind.undone_by().is_some() || kind == FaultKind::Leave,
+            "only kill, pause, leave and partitions strike `machines`"
+        );
     }
     let fraction = if kind.is_undoing() || machines > 0 {
         0.0

@@ -68,6 +68,9 @@ enum Workload {
     Breathe,
     /// Market, with 5% of the nodes lost for good without notice.
     Loss,
+    /// Calm, with one machine destroyed, then a third of the nodes replaced, then another machine
+    /// destroyed. Needs --machines or --site.
+    Machines,
     /// Market, with 40% of the nodes lost and restored. Needs --beyond-premise.
     Outage,
     /// Market, with an even partition and then an uneven one. Needs --beyond-premise.
@@ -93,6 +96,7 @@ impl Workload {
         match self {
             Self::Churn => (500, 600),
             Self::Peak => (1000, 60),
+            Self::Machines => (200, 300),
             Self::Collective => (3000, 600),
             Self::Breathe => (100, 240),
             Self::Storm => (200, 90),
@@ -111,7 +115,7 @@ impl Workload {
             _ => trace.market(per_second, 0, length_ms, 0.0),
         }
         match self {
-            Self::Calm | Self::Flood => {}
+            Self::Calm | Self::Flood | Self::Machines => {}
             Self::Peak => trace.double_spends(500),
             Self::Payouts => trace.payouts(1000, 1000),
             Self::Surge => trace.market(9.0 * per_second, length_ms / 5, length_ms * 2 / 5, 0.0),
@@ -169,6 +173,14 @@ impl Workload {
                 trace.fault(97, Retire, 0.28);
             }
             Self::Loss => trace.fault(30, Leave, 0.05),
+            Self::Machines => {
+                trace.destroy_machine(10);
+                for step in 0..11 {
+                    trace.fault(35 + 2 * step, Join, 0.03);
+                    trace.fault(36 + 2 * step, Retire, 0.03);
+                }
+                trace.destroy_machine(70);
+            }
             Self::Outage => trace.outage([25, 60], Kill, 0.4),
             Self::Split => {
                 trace.outage([15, 40], Partition, 0.5);

@@ -1,0 +1,99 @@
+//! Keeps this node out of groups that have `f` members on its machine already.
+//!
+//! The roster says which seats have this node's IP address, but strangers can share an address. So a
+//! seat counts only once it has shown that it knows the machine's secret. Nobody else can push this
+//! node out, and nobody else is asked to believe anything: the node leaves and returns like any other.
+
+use std::collections::BTreeSet;
+
+use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_overlay::{MachineShare, Peer, Seat};
+use thistle_protocol::{Message, Notice, Time};
+
+use crate::shared::Shared;
+
+/// A machine's nodes start together. For this part of the grace period, one that is outside stays
+/// out on the roster's word, while the others have yet to answer.
+const START_DIVISOR: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct Siblings {
+    /// The seats that have shown the machine's secret.
+    proven: BTreeSet<PublicKey>,
+    /// The members that this node leaves its groups to. While there are any it stands aside.
+    preferred: Vec<Peer>,
+    first_review: Option<Time>,
+    is_current: bool,
+}
+
+fn proof(shared: &Shared, from: PublicKey, to: PublicKey) -> Option<Hash> {
+    Some(hash("thistle/same-machine", &(shared.config.machine_secret?, from, to)))
+}
+
+fn show_proof(shared: &mut Shared, to: Peer, again: bool) {
+    if let Some(proof) = proof(shared, shared.key, to.key) {
+        shared.outbox.send(to, Message::Notice(Notice::SameMachine { proof, again }));
+    }
+}
+
+impl Siblings {
+    pub fn preferred(&self) -> &[Peer] {
+        &self.preferred
+    }
+
+    /// Whether [`Self::review`] has nothing to do.
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// Notes that the neighbourhood may have changed.
+    pub fn outdate(&mut self) {
+        self.is_current = false;
+    }
+
+    /// Takes [`Notice::SameMachine`].
+    pub fn hear(&mut self, shared: &mut Shared, from: Peer, shown: Hash, again: bool) {
+        if proof(shared, from.key, shared.key) != Some(shown) {
+            return;
+        }
+        if shared.roster().get(&from.key).is_some() && self.proven.insert(from.key) {
+            self.outdate();
+        }
+        if again {
+            show_proof(shared, from, false);
+        }
+    }
+
+    /// Decides whether the node stands aside. `is_live` is whether this life is a member.
+    pub fn review(&mut self, shared: &mut Shared, is_live: bool) {
+        if std::mem::replace(&mut self.is_current, true) {
+            return;
+        }
+        let since = *self.first_review.get_or_insert(shared.now);
+        let is_starting = shared.now - since < shared.config.membership.grace / START_DIVISOR;
+        let was_aside = !std::mem::take(&mut self.preferred).is_empty();
+        let (roster, quorum) = (shared.membership.roster(), shared.network.quorum());
+        self.proven.retain(|key| roster.get_resident(key).is_some());
+        // The seat of a lost disk is in its groups anyway, and must be taken up or given up first.
+        let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
+        let Some(own) = own.filter(|_| shared.config.machine_secret.is_some()) else { return };
+        let groups = own.groups_around(roster.live(), quorum);
+        let claimed = BTreeSet::from_iter(own.crowds(&groups, quorum).concat());
+        let can_be_spread = || {
+            let share = MachineShare::of(own.machine(), roster.live());
+            MachineShare { here: share.here + usize::from(!is_live), ..share }
+                .can_be_spread(quorum, was_aside)
+        };
+        if claimed.is_empty() || !can_be_spread() {
+            return;
+        }
+        let counts = |seat: &Seat| self.proven.contains(&seat.key) || is_starting && !is_live;
+        self.preferred = own.gives_way_to(&groups, quorum, counts).iter().map(Seat::peer).collect();
+        if !was_aside && !self.preferred.is_empty() {
+            tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine");
+        }
+        for seat in claimed.iter().filter(|seat| !self.proven.contains(&seat.key)) {
+            show_proof(shared, seat.peer(), true);
+        }
+    }
+}

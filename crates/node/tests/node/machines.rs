@@ -1,0 +1,153 @@
+//! Nodes that share a machine keep out of each other's groups.
+
+use std::time::Duration;
+
+use thistle_crypto::Hash;
+use thistle_node::{Phase, Status};
+use thistle_overlay::Position;
+use thistle_protocol::{Message, Notice};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+const MACHINES: usize = 8;
+
+/// Nodes 0, 8 and 16 share a machine. All 17 sit in the given order, the first nearest to 0.
+fn plan(order: [usize; 17]) -> Plan {
+    let rank = |node| order.iter().position(|it| *it == node).unwrap() as u64;
+    let positions = (0..17).map(|node| Position(rank(node) << 59)).collect();
+    Plan { nodes: 17, machines: MACHINES, positions, outputs: Purse::outputs(8), ..Plan::default() }
+}
+
+/// The three are among the first 8, which make up all groups of the lowest quarter.
+fn crowded() -> Plan {
+    plan([0, 8, 16, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15])
+}
+
+fn status(world: &World, node: Id) -> Status {
+    world.node(node).unwrap().status()
+}
+
+fn aside(world: &World) -> Vec<Id> {
+    let all = world.honest_nodes().filter(|(_, node)| node.status().phase == Phase::Aside);
+    all.map(|(id, _)| id).collect()
+}
+
+fn is_spread(world: &World) -> bool {
+    world.honest_nodes().all(|(_, node)| node.status().crowded.is_empty())
+}
+
+fn trio(world: &World) -> Vec<Id> {
+    world.nodes().into_iter().step_by(MACHINES).collect()
+}
+
+fn write_all(scene: &mut Scene) {
+    for purse in 0..8 {
+        let (spend, _) = scene.world.purse(purse).pay(100);
+        scene.write(&spend).unwrap();
+    }
+}
+
+#[test]
+fn the_third_of_a_machine_stands_aside_and_stays_so_through_a_restart_until_another_retires() {
+    let mut scene = Scene::of(crowded());
+    let (mut staying, world) = (trio(&scene.world), &mut scene.world);
+    let [third] = aside(world)[..] else { panic!("{:?} stand aside", aside(world)) };
+    staying.retain(|node| *node != third);
+    assert_eq!(status(world, third).gives_way_to, [0, 1].map(|it| world.peer(staying[it])));
+    assert!(is_spread(world));
+
+    let members = world.roster().live().to_vec();
+    trio(world).into_iter().for_each(|node| world.crash(node));
+    world.restart(third);
+    world.run_for(SOON / 2);
+    staying.iter().for_each(|node| world.restart(*node));
+    world.run_for(60 * SOON);
+    assert_eq!((world.roster().live(), aside(world)), (&members[..], vec![third]));
+
+    world.retire(staying[0]);
+    assert!(world.run_until(3 * SOON, |world| status(world, third).is_serving()));
+    world.settle();
+    assert!(is_spread(world));
+    write_all(&mut scene);
+}
+
+#[test]
+fn the_loss_of_that_machine_stops_no_write() {
+    let mut scene = Scene::of(crowded());
+    trio(&scene.world).into_iter().for_each(|node| scene.world.crash(node));
+    write_all(&mut scene);
+    scene.world.run_for(12 * SOON);
+    scene.world.settle();
+    assert_eq!(scene.world.roster().live().len(), 14);
+}
+
+#[test]
+fn a_node_that_stands_aside_can_retire() {
+    let mut world = Scene::of(crowded()).world;
+    let third = aside(&world)[0];
+    world.retire(third);
+    assert!(world.run_until(3 * SOON, |world| world.has_retired(third)));
+}
+
+#[test]
+fn strangers_at_the_same_address_push_nobody_out() {
+    let mut world = World::found(crowded());
+    let forged = Message::Notice(Notice::SameMachine { proof: Hash([7; 32]), again: false });
+    let passed = forged.clone();
+    world.filter(move |envelope| match &envelope.message {
+        Message::Notice(Notice::SameMachine { .. }) if envelope.message != passed => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    for _ in 0..60 {
+        for (from, to) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+            world.send(trio(&world)[from], trio(&world)[to], forged.clone());
+        }
+        world.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(world.roster().live().len(), 17);
+    let [crowding] = &status(&world, world.nodes()[1]).crowded[..] else { panic!() };
+    assert_eq!((crowding.members, crowding.can_be_spread), (3, true));
+}
+
+#[test]
+fn too_few_machines_keep_all_their_members_and_say_so() {
+    for machines in 1..=3 {
+        let mut world = Scene::of(Plan { nodes: 18, machines, ..Plan::default() }).world;
+        world.run_for(6 * SOON);
+        assert_eq!(world.roster().live().len(), 18);
+        for (_, node) in world.honest_nodes() {
+            let crowded = node.status().crowded;
+            assert!(!crowded.is_empty() && crowded.iter().all(|it| !it.can_be_spread));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_stands_aside_comes_back_when_the_fleet_runs_short() {
+    let mut world = Scene::of(crowded()).world;
+    let others = Vec::from_iter(world.nodes().into_iter().filter(|it| !trio(&world).contains(it)));
+    for node in &others[5..] {
+        world.retire(*node);
+        assert!(world.run_until(30 * SOON, |world| world.has_retired(*node)));
+    }
+    world.run_for(3 * SOON);
+    assert_eq!((world.roster().live().len(), aside(&world)), (8, Vec::new()));
+}
+
+#[test]
+fn a_leaver_waits_while_its_going_would_draw_in_a_third_node_of_a_lost_machine() {
+    // The lowest quarter has just 7 members, with two of the machine. The third is in the next.
+    let mut plan = plan([0, 8, 1, 2, 3, 4, 5, 6, 16, 7, 9, 10, 11, 12, 13, 14, 15]);
+    plan.positions[6] = Position(u64::MAX);
+    let mut scene = Scene::of(plan);
+    let (leaver, world) = (scene.world.nodes()[1], &mut scene.world);
+    assert!(is_spread(world) && aside(world).is_empty());
+    trio(world).into_iter().for_each(|node| world.crash(node));
+    world.retire(leaver);
+    world.run_for(3 * SOON);
+    assert_eq!(world.roster().live().len(), 17);
+    assert!(world.run_until(18 * SOON, |world| world.has_retired(leaver)));
+    world.settle();
+    write_all(&mut scene);
+}

@@ -1,0 +1,118 @@
+//! Which seats share a machine, and where too many of them share a group.
+//!
+//! A group is *crowded* if more than `f` of its members are on one machine, since losing that
+//! machine then stalls it for good. A seat that enters only pushes others out of groups, so it can
+//! crowd them with its own machine alone. One that leaves can bring any machine's seats together.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use crate::seats::{place, under};
+use crate::{Cell, Peer, Position, Prefix, Quorum, Seat, cells};
+
+impl Peer {
+    /// Nodes with one IP address count as one machine.
+    pub fn machine(&self) -> IpAddr {
+        self.address.ip().to_canonical()
+    }
+}
+
+impl Seat {
+    /// See [`Peer::machine`].
+    pub fn machine(&self) -> IpAddr {
+        self.peer().machine()
+    }
+
+    /// The groups near this seat, with it as a member beside `live`, which is in order of position.
+    /// They are all the groups of each node in them.
+    pub fn groups_around(&self, live: &[Seat], quorum: Quorum) -> Vec<(Cell, Vec<Seat>)> {
+        // No group reaches across a split whose halves can each fill one.
+        let mut scope = Prefix::ROOT;
+        while scope.halves().iter().all(|half| under(live, *half).len() >= quorum.size()) {
+            scope = Prefix::of(self.position, scope.depth() + 1);
+        }
+        let mut around = under(live, scope).to_vec();
+        around.retain(|seat| seat.position != self.position);
+        around.insert(place(&around, self.position), *self);
+        let positions: Vec<Position> = around.iter().map(|seat| seat.position).collect();
+        let seat = |position: &Position| around[place(&around, *position)];
+        let found = cells(&positions, quorum.size(), scope.cell()).into_iter();
+        found.map(|(cell, members)| (cell, members.iter().map(seat).collect())).collect()
+    }
+
+    /// For each of `groups` that this seat crowds, the other members on its machine.
+    pub fn crowds(&self, groups: &[(Cell, Vec<Seat>)], quorum: Quorum) -> Vec<Vec<Seat>> {
+        let is_sibling = |seat: &&Seat| seat.key != self.key && seat.machine() == self.machine();
+        let own = groups.iter().filter(|(_, members)| members.contains(self));
+        let siblings = own.map(|(_, members)| members.iter().filter(is_sibling).copied().collect());
+        siblings.filter(|siblings: &Vec<Seat>| siblings.len() >= quorum.faults()).collect()
+    }
+
+    /// The seats on this one's machine that it should leave its `groups` to, if any. Only those that
+    /// satisfy `counts` are considered.
+    ///
+    /// Of members, the `f` that serve most addresses stay. An outsider displaces a member only if it
+    /// would serve over twice as many. Without that, a part of the space that has lost its members
+    /// could never fill again, since whoever came would be in all groups of the next part too.
+    pub fn gives_way_to(
+        &self,
+        groups: &[(Cell, Vec<Seat>)],
+        quorum: Quorum,
+        counts: impl Fn(&Seat) -> bool,
+    ) -> Vec<Seat> {
+        let served = |seat: &Seat| -> u128 {
+            let own = groups.iter().filter(|(_, members)| members.contains(seat));
+            own.map(|(cell, _)| 1 << (64 - cell.fixed_bits())).sum()
+        };
+        let goes_first = |other: &Seat| match self.stage.is_live() {
+            true => (served(other), self.position) > (served(self), other.position),
+            false => 2 * served(other) >= served(self),
+        };
+        let mut found = Vec::new();
+        for mut siblings in self.crowds(groups, quorum) {
+            siblings.retain(|other| counts(other) && goes_first(other));
+            if siblings.len() >= quorum.faults() {
+                found.append(&mut siblings);
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+}
+
+/// The machines that have more than `f` of one group's `members`.
+pub fn crowding_machines(members: impl IntoIterator<Item = Peer>, quorum: Quorum) -> Vec<IpAddr> {
+    let mut counts = BTreeMap::<IpAddr, usize>::new();
+    members.into_iter().for_each(|peer| *counts.entry(peer.machine()).or_default() += 1);
+    counts.into_iter().filter(|(_, count)| *count > quorum.faults()).map(|it| it.0).collect()
+}
+
+/// How much of a fleet one machine runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MachineShare {
+    /// Its members.
+    pub here: usize,
+    /// All other members.
+    pub elsewhere: usize,
+}
+
+impl MachineShare {
+    /// The share of `machine` in `live`.
+    pub fn of(machine: IpAddr, live: &[Seat]) -> Self {
+        let here = live.iter().filter(|seat| seat.machine() == machine).count();
+        Self { here, elsewhere: live.len() - here }
+    }
+
+    /// Whether the fleet can do without the seats that crowd this machine's groups. If a machine
+    /// runs more than this, so many would stand aside that the rest were cheap to capture.
+    ///
+    /// A seat that `is_aside` already stays so up to twice that share, because each that follows it
+    /// changes the shares of all. The journal's `machines.md` has the figures.
+    pub fn can_be_spread(self, quorum: Quorum, is_aside: bool) -> bool {
+        let needed = quorum.majority() * self.here.saturating_sub(quorum.faults());
+        // A fleet of just one group could evict nobody.
+        self.here + self.elsewhere > quorum.size() + 1
+            && self.elsewhere * if is_aside { 2 } else { 1 } >= needed
+    }
+}

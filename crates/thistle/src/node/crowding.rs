@@ -1,0 +1,51 @@
+//! What `thistle node status` says about nodes that share a machine.
+
+use thistle_node::{Crowding, Phase, Status};
+use thistle_overlay::Quorum;
+
+pub fn summary(node: &Status) -> String {
+    let machines = Vec::from_iter(node.crowded.iter().map(|it| it.machine.to_string()));
+    match node.crowded_cells() {
+        0 if node.phase == Phase::Aside => {
+            "standing aside, so that this one crowds no group".into()
+        }
+        0 => "no cell depends on one machine".into(),
+        cells => format!("{cells} cells would stall without {}", machines.join(" or ")),
+    }
+}
+
+pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
+    let mut advice = Vec::new();
+    if !node.gives_way_to.is_empty() && node.phase != Phase::Retiring {
+        let others = Vec::from_iter(node.gives_way_to.iter().map(|peer| peer.address.to_string()));
+        advice.push(format!(
+            "Keep the node running, or move it to another machine. It stands aside because a group \
+             may have only {} of one machine, and {} are on this one. It keeps its seat, and comes \
+             back by itself when there is room.",
+            quorum.faults(),
+            others.join(", ")
+        ));
+    }
+    // Whoever runs a whole network on a loopback address has no use for this.
+    let is_devnet = |it: &&Crowding| it.machine.is_loopback() && it.members == node.members;
+    for Crowding { machine, members, can_be_spread, .. } in
+        node.crowded.iter().filter(|it| !is_devnet(it))
+    {
+        let remedy = match can_be_spread {
+            true => "Its extra nodes stand aside by themselves. If this lasts, they are down or \
+                     cannot reach each other, or are separate systems behind one address."
+                .to_owned(),
+            false => format!(
+                "It runs {members} of the network's {} members, too many to spread. Move nodes to \
+                 other machines, or add machines.",
+                node.members
+            ),
+        };
+        advice.push(format!(
+            "Machine {machine} has more than {} members of one group, which would stall for good \
+             if it were lost. {remedy}",
+            quorum.faults()
+        ));
+    }
+    advice
+}
