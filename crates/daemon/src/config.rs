@@ -1,19 +1,13 @@
 //! `node.toml`: what an operator may set.
 
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::{Duration, Instant};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use thistle_money::{NetworkId, WalletAddress};
+use thistle_protocol::Family;
 
 use crate::DaemonError;
 use crate::files::Version;
-
-/// How long a datagram may take to the router and back, and how often it is sent meanwhile.
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-const PROBE: &[u8] = b"thistle: is this my own address?";
 
 /// A node's settings. They are read at start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,36 +33,18 @@ impl Config {
 
     /// Where others reach the node.
     pub fn address(&self) -> SocketAddr {
-        self.advertise.unwrap_or(self.listen)
+        let address = self.advertise.unwrap_or(self.listen);
+        SocketAddr::new(address.ip().to_canonical(), address.port())
     }
 
-    /// Whether a datagram sent from here to `advertise` fails to arrive at `listen`, which must be
-    /// free. Neighbours answer to wherever a message came from, so they seat a node that has a wrong
-    /// `advertise`, though no wallet can reach it. It is only a doubt: some routers forward nothing
-    /// from the inside.
-    pub fn doubts_advertise(&self) -> bool {
-        self.address() != self.listen && !self.probe_arrives().unwrap_or(false)
-    }
-
-    fn probe_arrives(&self) -> io::Result<bool> {
-        let listener = UdpSocket::bind(self.listen)?;
-        listener.set_read_timeout(Some(PROBE_INTERVAL))?;
-        let any: IpAddr = match self.address() {
-            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    /// The socket to open in a network of `family`. Either wildcard stands for that family's.
+    pub fn socket(&self, family: Family) -> Result<SocketAddr, DaemonError> {
+        let ip: IpAddr = match (self.listen.ip(), family) {
+            (ip, Family::V4) if ip.is_unspecified() => Ipv4Addr::UNSPECIFIED.into(),
+            (ip, Family::V6) if ip.is_unspecified() => Ipv6Addr::UNSPECIFIED.into(),
+            (ip, _) => check_family(self.listen, family).map(|()| ip.to_canonical())?,
         };
-        let sender = UdpSocket::bind((any, 0))?;
-        let (started, mut sent, mut datagram) = (Instant::now(), 0, [0; PROBE.len()]);
-        while started.elapsed() < PROBE_PATIENCE {
-            if started.elapsed() >= PROBE_INTERVAL * sent {
-                sender.send_to(PROBE, self.address())?;
-                sent += 1;
-            }
-            if listener.recv(&mut datagram).is_ok() && datagram == PROBE {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(SocketAddr::new(ip, self.listen.port()))
     }
 
     /// Refuses a payout address that nobody on `network` could pay.
@@ -82,8 +58,13 @@ impl Config {
     }
 }
 
+pub fn check_family(address: SocketAddr, family: Family) -> Result<(), DaemonError> {
+    (Family::of(address) == family).then_some(()).ok_or(DaemonError::Family { address, family })
+}
+
 pub fn check_reachable(address: SocketAddr) -> Result<(), DaemonError> {
-    if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
+    let ip = address.ip();
+    if ip.is_unspecified() || ip.is_multicast() || ip != ip.to_canonical() || address.port() == 0 {
         return Err(DaemonError::Unreachable(address));
     }
     Ok(())

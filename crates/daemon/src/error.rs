@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use thistle_money::GenesisError;
 use thistle_program::files::FileError;
-use thistle_protocol::{Fatal, NetworkError};
+use thistle_protocol::{Family, Fatal, NetworkError};
 use thistle_runtime::RuntimeError;
 use thistle_store::StoreError;
 
@@ -58,6 +58,36 @@ pub enum DaemonError {
         "other nodes cannot reach {0}; give this machine's own address and a port, as the address to listen on or to advertise"
     )]
     Unreachable(SocketAddr),
+    /// The node could not talk to the network's members.
+    #[error(
+        "this network's nodes have {family} addresses, so they cannot reach {address}; listen on and advertise an {family} address"
+    )]
+    Family {
+        /// The node's address.
+        address: SocketAddr,
+        /// The network's kind.
+        family: Family,
+    },
+    /// The network's members tried the node's address in vain.
+    #[error(
+        "strangers cannot reach {address}, though nodes hear this machine from {seen_at}; let UDP through to that port, or correct the address to advertise"
+    )]
+    Blocked {
+        /// The node's address.
+        address: SocketAddr,
+        /// Where its datagrams came from.
+        seen_at: SocketAddr,
+    },
+    /// Too few members answered to test the node's address.
+    #[error(
+        "too few nodes answer what is sent from {0}; check that this address can reach the network, and try again"
+    )]
+    Unanswered(SocketAddr),
+    /// Another process has the node's key and its seat.
+    #[error(
+        "another copy of this node is running at {0}, so this one stopped; to move a node, stop it first and then move its directory"
+    )]
+    Displaced(SocketAddr),
     /// Nobody could pay the operator.
     #[error("the payout address is for another network; give one of a wallet on this network")]
     ForeignPayout,

@@ -102,6 +102,12 @@ fn check_founders(quorum: Quorum, founders: &[Peer]) -> Result<(), DaemonError> 
     let (mut keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
     for &Peer { key, address } in founders {
         check_reachable(address)?;
+        let first = founders[0].address;
+        if address.is_ipv4() != first.is_ipv4() {
+            return refuse(format!(
+                "{first} and {address} cannot reach each other; give all IPv4 addresses, or all IPv6"
+            ));
+        }
         if !key.is_well_formed() {
             return refuse(format!("{key} is not a node's key"));
         }

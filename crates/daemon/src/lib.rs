@@ -6,6 +6,7 @@
 mod config;
 pub mod control;
 mod directory;
+mod doorbell;
 mod error;
 mod files;
 mod founding;
@@ -19,10 +20,11 @@ use std::io;
 
 pub use config::Config;
 pub use directory::NodeDirectory;
+pub use doorbell::test_address;
 pub use error::DaemonError;
 pub use founding::{FOUNDERS_FILE, Founders, Founding};
 pub use run::{Exit, Hooks, run, stop_signal};
-pub use status::{Status, Traffic};
+pub use status::{OtherVersion, Status, Traffic};
 
 /// Ends this process when its standard input closes.
 ///

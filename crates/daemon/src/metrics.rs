@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
-use thistle_node::Phase;
+use thistle_node::{Phase, Reach};
 
 use crate::listener::{Listener, PATIENCE, read_request};
 use crate::status::Reporter;
@@ -49,6 +49,7 @@ fn answer(mut socket: &TcpStream, reporter: &Reporter) -> io::Result<()> {
 
 fn render(status: &Status) -> String {
     let (node, counters) = (&status.node, &status.node.counters);
+    let (whereabouts, traffic) = (&node.whereabouts, &status.traffic);
     let metrics: &[(&str, &str, u64)] = &[
         ("member", "1 if the node is a member.", (node.phase == Phase::Member).into()),
         (
@@ -58,6 +59,26 @@ fn render(status: &Status) -> String {
         ),
         ("uptime_seconds", "Time since the store was opened.", status.uptime_s),
         ("silent_seconds", "Time since the last message came in.", status.traffic.silent_s),
+        (
+            "reachable",
+            "1 if strangers can reach the node.",
+            (whereabouts.reach == Reach::Reached).into(),
+        ),
+        (
+            "address_changed",
+            "1 if it has left the address in its settings.",
+            (status.address != status.configured_address).into(),
+        ),
+        (
+            "copy_running",
+            "1 if another process with its key ran in the last minute.",
+            whereabouts.copy_at.is_some().into(),
+        ),
+        (
+            "other_version_members",
+            "Members that speak another wire version.",
+            traffic.other_versions.len() as u64,
+        ),
         ("roster_members", "Live members of the network.", node.members as u64),
         ("cells_sealed", "Cells in which the node votes and answers.", node.sealed as u64),
         ("cells_unsealed", "Cells in which it is catching up.", node.unsealed as u64),
@@ -88,6 +109,11 @@ fn render(status: &Status) -> String {
         ("records_copied_total", "Records copied from neighbours.", counters.copied),
         ("received_bytes_total", "Bytes of datagrams received.", status.traffic.received_bytes),
         ("shed_datagrams_total", "Datagrams dropped in overload.", status.traffic.shed_datagrams),
+        (
+            "other_version_datagrams_total",
+            "Datagrams of another wire version.",
+            traffic.other_version_datagrams,
+        ),
         ("sent_bytes_total", "Bytes of datagrams sent.", status.traffic.sent_bytes),
     ];
     let lines = metrics.iter().map(|(name, help, value)| {

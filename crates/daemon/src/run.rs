@@ -118,8 +118,8 @@ fn serve<H: Hooks>(
     directory.bind(network)?;
     let store = DiskStore::open(directory.store_path())?;
     let (config, peer) = (directory.config(), directory.peer());
-    let address_in_doubt = config.doubts_advertise();
-    let mut driver = Driver::bind(config.listen, directory.secret().clone(), network.id())?;
+    let socket = config.socket(network.family())?;
+    let mut driver = Driver::bind(socket, directory.secret().clone(), network.id())?;
     let mut setup = Setup {
         network: network.clone(),
         secret: directory.secret().clone(),
@@ -138,31 +138,29 @@ fn serve<H: Hooks>(
     let mut machine = hooks.wrap(node, &mut driver);
 
     let (remote, jobs) = Remote::new(driver.waker());
-    let reporter = Reporter {
-        remote,
-        directory: directory.clone(),
-        network: network.id(),
-        started,
-        address_in_doubt,
-    };
+    let reporter =
+        Reporter { remote, directory: directory.clone(), network: network.id(), started };
     let _control = control::listen(directory.path(), reporter.clone())?;
     let _metrics = config.metrics.map(|address| metrics::listen(address, reporter)).transpose()?;
     // Moved, to be dropped before the listeners: none then waits for a job that will never run.
     let pending_jobs = jobs;
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");
-    if address_in_doubt {
-        tracing::warn!(advertise = %peer.address, "what this machine sends there does not arrive");
-    }
 
     let mut meter = Meter::new(&driver);
     while !stop.load(Ordering::Relaxed) {
+        let whereabouts = H::node(&mut machine).whereabouts();
+        if let Some(address) = whereabouts.displaced_by {
+            return Err(DaemonError::Displaced(address));
+        }
+        driver.set_home(whereabouts.address.ip());
         driver.turn(&mut machine, MOST_WAIT).map_err(|error| match error {
             RuntimeError::Machine(fatal) => stopped(fatal),
             other => other.into(),
         })?;
-        let (node, traffic) = (H::node(&mut machine), meter.read(&driver));
+        let node = H::node(&mut machine);
+        meter.follow(&driver);
         if let Ok(job) = pending_jobs.try_recv() {
-            job(node, traffic);
+            job(node, meter.read(&driver));
             // One job a turn, so that each sees only what is durable. More may be waiting.
             driver.waker().wake();
         }

@@ -23,9 +23,8 @@ pub struct Status {
     pub key: PublicKey,
     /// Where it tells others to reach it.
     pub address: SocketAddr,
-    /// At start, what this machine sent to that address did not arrive.
-    #[serde(default)]
-    pub address_in_doubt: bool,
+    /// Where its settings say that it is.
+    pub configured_address: SocketAddr,
     /// Its network.
     pub network: NetworkId,
     /// The time since it opened its store.
@@ -44,7 +43,7 @@ pub struct Status {
 }
 
 /// What has passed through the socket since the node started.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Traffic {
     /// Bytes of datagrams that came in.
     pub received_bytes: u64,
@@ -56,32 +55,52 @@ pub struct Traffic {
     pub shed_datagrams: u64,
     /// The time since the last of those messages, or since the start.
     pub silent_s: u64,
+    /// Datagrams from nodes or wallets of another wire version.
+    pub other_version_datagrams: u64,
+    /// The members that have lately sent such datagrams.
+    pub other_versions: Vec<OtherVersion>,
+}
+
+/// A member that this node cannot talk to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OtherVersion {
+    /// Where it is.
+    pub address: SocketAddr,
+    /// The wire version that it speaks.
+    pub version: u8,
 }
 
 /// Follows a socket's counters from turn to turn.
 pub struct Meter {
-    traffic: Traffic,
+    received_messages: u64,
     heard_at: Time,
 }
 
 impl Meter {
     pub fn new(driver: &Driver) -> Self {
-        Self { traffic: Traffic::default(), heard_at: driver.now() }
+        Self { received_messages: 0, heard_at: driver.now() }
     }
 
-    pub fn read(&mut self, driver: &Driver) -> Traffic {
-        let (now, totals) = (driver.now(), driver.statistics());
-        if totals.messages_received != self.traffic.received_messages {
-            self.heard_at = now;
+    pub fn follow(&mut self, driver: &Driver) {
+        let received = driver.statistics().messages_received;
+        if std::mem::replace(&mut self.received_messages, received) != received {
+            self.heard_at = driver.now();
         }
-        self.traffic = Traffic {
+    }
+
+    pub fn read(&self, driver: &Driver) -> Traffic {
+        let (totals, foreign) = (driver.statistics(), driver.foreign_peers().into_iter());
+        Traffic {
             received_bytes: totals.bytes_received,
             sent_bytes: totals.bytes_sent,
             received_messages: totals.messages_received,
             shed_datagrams: totals.datagrams_shed,
-            silent_s: (now - self.heard_at).as_secs(),
-        };
-        self.traffic
+            silent_s: (driver.now() - self.heard_at).as_secs(),
+            other_version_datagrams: totals.datagrams_foreign,
+            other_versions: foreign
+                .map(|(peer, version)| OtherVersion { address: peer.address, version })
+                .collect(),
+        }
     }
 }
 
@@ -92,7 +111,6 @@ pub struct Reporter {
     pub directory: NodeDirectory,
     pub network: NetworkId,
     pub started: Instant,
-    pub address_in_doubt: bool,
 }
 
 impl Reporter {
@@ -103,8 +121,8 @@ impl Reporter {
         Ok(Status {
             release: env!("CARGO_PKG_VERSION").into(),
             key: peer.key,
-            address: peer.address,
-            address_in_doubt: self.address_in_doubt,
+            address: node.whereabouts.address,
+            configured_address: peer.address,
             network: self.network,
             uptime_s: self.started.elapsed().as_secs(),
             node,

@@ -108,7 +108,7 @@ pub enum Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reach {
-    /// The first test is not over.
+    /// A test is under way, and has not been passed at once.
     Untested,
     /// They can.
     Reached,

@@ -139,6 +139,21 @@ impl Locator {
         }
     }
 
+    /// Tests the address now, for an operator who waits.
+    pub fn probe(&mut self, context: &mut Context) {
+        if self.survey.is_some() {
+            self.ask(context, context.address);
+        } else if self.seated_at.is_some() {
+            self.begin(context);
+        }
+    }
+
+    /// Whether the present address may still pass its test.
+    pub fn is_probing(&self, context: &Context) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.rounds <= ROUNDS_BEFORE_MOVING)
+            && !self.is_knocked_at(context, context.address)
+    }
+
     pub fn tick(&mut self, context: &mut Context, is_unanswered: bool) {
         let is_fresh = |ticks: &mut u32| {
             *ticks += 1;
@@ -278,9 +293,9 @@ impl Locator {
         if self.hold.is_some() {
             return false;
         }
-        let may_move = |survey: &&Survey| survey.rounds > ROUNDS_BEFORE_MOVING;
-        let mut others =
-            self.survey.as_ref().filter(may_move).map_or(Vec::new(), |it| it.candidates.clone());
+        let overdue = self.survey.as_ref().filter(|survey| survey.rounds > ROUNDS_BEFORE_MOVING);
+        let is_overdue = overdue.is_some();
+        let mut others = overdue.map_or(Vec::new(), |survey| survey.candidates.clone());
         // Neighbours on the node's own site may reach it where the others do not.
         others.sort_by_key(|address| {
             std::cmp::Reverse(self.knocks.keys().filter(|(at, _)| at == address).count())
@@ -298,6 +313,8 @@ impl Locator {
             }
             self.reach = Reach::Reached;
             self.survey.take_if(|_| address == self.configured);
+        } else if is_overdue && self.reach == Reach::Reached {
+            self.reach = Reach::Untested;
         }
         before != (context.address, false)
     }

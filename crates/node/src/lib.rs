@@ -41,6 +41,6 @@ pub use node::{Node, found};
 pub use records::{holds_foreign_spends, plant, plant_sorted};
 pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
-pub use thistle_membership::Config as MembershipConfig;
+pub use thistle_membership::{Config as MembershipConfig, Reach, Whereabouts};
 
 type Result<T = ()> = std::result::Result<T, thistle_store::StoreError>;

@@ -120,8 +120,9 @@ impl Node {
     }
 
     /// Pings the members of its cells, so that [`Self::status`] names all that have died once
-    /// [`Self::is_probing`] ends.
+    /// [`Self::is_probing`] ends. It tests its own address too.
     pub fn probe(&mut self) {
+        self.shared.membership.probe_address(self.shared.now);
         let members = self.status().cells.into_iter().flat_map(|cell| cell.members);
         for key in members.map(|peer| peer.key).collect::<BTreeSet<_>>() {
             self.shared.membership.probe(self.shared.now, &key);

@@ -6,8 +6,9 @@ use std::{
     time::Duration,
 };
 
-use thistle_crypto::{Hash, SecretKey};
-use thistle_money::{Amount, Genesis, NetworkId};
+use aegis::aegis128l::Aegis128L;
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
+use thistle_money::{Address, Amount, Genesis, NetworkId};
 use thistle_overlay::Quorum;
 use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Rules, Time};
 use thistle_runtime::{Driver, RuntimeError, now, random_seed};
@@ -91,6 +92,12 @@ impl Side {
             self.turn(TICK);
         }
     }
+}
+
+fn network_of(seeds: Vec<Peer>) -> Network {
+    let rules = Rules::new(Quorum::new(1).unwrap(), Amount(1), &[]);
+    let genesis = Genesis { charter: rules.charter(), root: Hash([0; 32]), supply: Amount(1) };
+    Network::new(genesis, rules, seeds).unwrap()
 }
 
 fn message(bytes: usize) -> Message {
@@ -204,9 +211,7 @@ fn a_taken_port_is_named() {
 fn block_on_runs_timers_tasks_and_wakes_from_other_threads() {
     let seeds = [Side::new(true), Side::new(false)];
     let peer = |side: &Side| Peer { key: side.driver.key(), address: side.driver.local_address() };
-    let rules = Rules::new(Quorum::new(1).unwrap(), Amount(1), &[]);
-    let genesis = Genesis { charter: rules.charter(), root: Hash([0; 32]), supply: Amount(1) };
-    let network = Network::new(genesis, rules, seeds.iter().map(peer).collect()).unwrap();
+    let network = network_of(seeds.iter().map(peer).collect());
     let (mut driver, mut host) = Driver::host(&network).unwrap();
     let (client, start) = (host.client(), now());
     let sum = driver.block_on(&mut host, async {
@@ -217,4 +222,78 @@ fn block_on_runs_timers_tasks_and_wakes_from_other_threads() {
         from_task + receiver.await.unwrap()
     });
     assert!(sum.unwrap() == 3 && now() >= start + 5 * TICK);
+}
+
+/// A peer of another wire version, which seals as `docs/transport.md` says.
+struct Foreigner {
+    secret: SecretKey,
+    socket: UdpSocket,
+}
+
+impl Foreigner {
+    fn new() -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self { secret: SecretKey::from_seed(&random_seed().unwrap()), socket }
+    }
+
+    fn peer(&self) -> Peer {
+        Peer { key: self.secret.public(), address: self.socket.local_addr().unwrap() }
+    }
+
+    fn say(&self, version: u8, network: NetworkId, to: Peer, frames: &[u8]) {
+        let (own, shared) = (self.secret.public(), self.secret.shared(&to.key).unwrap());
+        let key = hash("thistle/transport/key", &(version, network.0, shared, own, to.key));
+        let header = [&[version], &own.0[..], &[9; 16]].concat();
+        let cipher = Aegis128L::<16>::new(key.0.first_chunk().unwrap(), &[9; 16]);
+        let (sealed, tag) = cipher.encrypt(frames, &header);
+        self.socket.send_to(&[&header, &sealed, &tag[..]].concat(), to.address).unwrap();
+    }
+
+    /// Ignores all but the first datagram in the version `heard`, and answers that.
+    fn answer(&self, heard: u8, version: u8, network: NetworkId) {
+        let mut datagram = [0; 1_500];
+        loop {
+            let (_, address) = self.socket.recv_from(&mut datagram).unwrap();
+            if datagram[0] == heard {
+                let key = PublicKey(*datagram[1..].first_chunk().unwrap());
+                return self.say(version, network, Peer { key, address }, &[]);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_names_an_older_or_newer_network_but_not_on_the_word_of_one_liar() {
+    for (heard, version, count) in [(1, 1, 2), (2, 2, 2), (3, 4, 2), (3, 4, 1)] {
+        let seeds = [(); 4].map(|()| Foreigner::new());
+        let network = network_of(seeds.iter().map(Foreigner::peer).collect());
+        let (mut driver, mut host) = Driver::host(&network).unwrap();
+        let client = host.client().with_patience(if count == 1 { 4_000 * TICK } else { PATIENCE });
+        let outcome = std::thread::scope(|scope| {
+            for seed in &seeds[..count] {
+                scope.spawn(|| seed.answer(heard, version, network.id()));
+            }
+            driver.block_on(&mut host, client.locate(Address(Hash([0; 32]))))
+        });
+        match outcome {
+            Err(RuntimeError::Version { version: named, .. }) => {
+                assert_eq!((named, count), (version, 2))
+            }
+            other => assert!(count == 1 && other.unwrap().is_err()),
+        }
+    }
+}
+
+#[test]
+fn a_node_names_a_member_of_another_version_and_only_counts_a_stranger() {
+    let (member, stranger, mut server) = (Foreigner::new(), Foreigner::new(), Side::new(false));
+    server.machine.member = Some(member.peer().address);
+    let to = Peer { key: server.driver.key(), address: server.driver.local_address() };
+    member.say(2, NETWORK, to, &[1, 0, 0]);
+    stranger.say(2, NETWORK, to, &[1, 0, 0]);
+    server.turn_until(|server| server.driver.statistics().datagrams_foreign == 2);
+    assert_eq!(server.driver.foreign_peers(), [(member.peer(), 2)]);
+    let mut answer = [0; 100];
+    assert_eq!((stranger.socket.recv(&mut answer).unwrap(), answer[0]), (65, 3));
 }

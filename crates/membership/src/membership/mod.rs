@@ -249,7 +249,7 @@ impl Membership {
 
     /// Whether an answer to a ping may still come in time.
     pub fn is_probing(&self, now: Time) -> bool {
-        self.watch.is_probing(now)
+        self.watch.is_probing(now) || self.locator.is_probing(&self.context)
     }
 
     /// Whether neighbours have said that `f+1` of `keys` were in one group at `position`. If not

@@ -14,6 +14,13 @@ impl Membership {
         self.locator.whereabouts(&self.context)
     }
 
+    /// Tests the node's address, so that [`Self::whereabouts`] is up to date once
+    /// [`Self::is_probing`] ends.
+    pub fn probe_address(&mut self, now: Time) {
+        self.context.now = now;
+        self.locator.probe(&mut self.context);
+    }
+
     /// Takes a message from another's [`crate::Action::SendAside`].
     pub fn handle_aside(
         &mut self,

@@ -1,13 +1,14 @@
 //! `thistle node join`: from nothing to a seat. Each step can be interrupted and run again.
 
-use std::net::UdpSocket;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use thistle_crypto::Hash;
 use thistle_daemon::{Config, DaemonError, Hooks, NodeDirectory, control};
+use thistle_money::Address;
 use thistle_node::{Node, Status};
 use thistle_program::files::read_network;
 use thistle_program::output::{Format, notice};
@@ -93,9 +94,9 @@ fn buy_ticket(
     client.add_contacts(&network.seeds);
 
     // Mistakes are cheapest before the price is paid.
-    UdpSocket::bind(config.listen)
-        .with_context(|| format!("cannot listen on {}", config.listen))?;
     config.check_payout(network.id())?;
+    let group = session.block_on(client.locate(Address(Hash(client.random_bytes()))))??;
+    thistle_daemon::test_address(config, &network, &group.peers)?;
     let node = node.map_or_else(|| NodeDirectory::create(directory, config), Ok)?;
     node.bind(&network)?;
     let mut progress = DiskStore::open(directory.join(TICKET_FOLDER))?;

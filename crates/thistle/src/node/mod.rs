@@ -3,6 +3,7 @@
 mod crowding;
 mod join;
 mod members;
+mod reach;
 mod retire;
 mod serve;
 mod service;

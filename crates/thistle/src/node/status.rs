@@ -8,20 +8,18 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
-use thistle_node::Phase;
+use thistle_node::{Phase, Reach};
 use thistle_overlay::Quorum;
 use thistle_program::output::{self, Format};
 
 const MIB: u64 = 1 << 20;
 /// Enough for the store's largest merge, and for time to act.
 const LOW_DISK_BYTES: u64 = 2048 * MIB;
-/// Neighbours poll a node every few seconds, so one that hears nothing for this long is cut off.
-const SILENCE_S: u64 = 10;
 
 #[derive(Serialize)]
 struct Report<'a> {
     running: bool,
-    /// Whether anyone has lately got through to the node's socket.
+    /// Whether strangers can reach the node.
     reachable: bool,
     #[serde(flatten)]
     status: &'a Status,
@@ -47,30 +45,18 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
         }
         Err(error) => return Err(error.into()),
     };
-    let reachable = status.traffic.received_messages > 0 && status.traffic.silent_s < SILENCE_S;
+    let reachable = super::reach::is_reachable(&status);
     let report =
         Report { running: true, reachable, status: &status, advice: advice(&status, quorum) };
     format.print(&report, render(&report)?)
 }
 
 fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
-    let mut advice = Vec::new();
-    if status.traffic.silent_s >= SILENCE_S {
-        advice.push(format!(
-            "Nothing reaches the node. Let UDP through to {}, and check that other nodes are up.",
-            status.address
-        ));
-    }
-    if status.address_in_doubt {
-        advice.push(format!(
-            "At start, {} did not lead to this node. Correct `advertise` or forward that port, and \
-             restart. Ignore this if your router forwards only from the outside.",
-            status.address
-        ));
-    }
+    let mut advice = super::reach::advice(status);
     match status.node.phase {
         Phase::Starting => advice
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
+        Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
         Phase::Joining => advice.push("Wait: the node is copying its share of the records.".into()),
         Phase::Retiring if status.node.members <= quorum.size() => advice.push(
             "Keep the node running: it cannot leave a network this small until another joins."
@@ -111,13 +97,9 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     advice
 }
 
-fn render(Report { status, reachable, advice, .. }: &Report) -> Result<String> {
+fn render(Report { status, advice, .. }: &Report) -> Result<String> {
     let (node, counters) = (&status.node, &status.node.counters);
-    let reach = match (reachable, status.address_in_doubt) {
-        (false, _) => "not reached",
-        (true, true) => "in doubt",
-        (true, false) => "reachable",
-    };
+    let reach = super::reach::summary(status);
     let mut text = format!(
         "\
 node     {}, release {}

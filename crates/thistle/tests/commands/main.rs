@@ -11,6 +11,8 @@ mod joining;
 mod old_files;
 mod operator;
 mod orders;
+#[cfg(target_os = "linux")]
+mod reach;
 mod refusals;
 mod served;
 mod support;

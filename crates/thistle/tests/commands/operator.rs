@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
@@ -32,12 +32,12 @@ pub fn start_all(folder: &Folder, count: usize) -> Vec<Process> {
     nodes
 }
 
-fn configure(folder: &Folder, node: &str, setting: &str) {
+pub fn configure(folder: &Folder, node: &str, setting: &str) {
     let file = format!("{node}/node.toml");
     folder.write(&file, &format!("{}{setting}\n", folder.read(&file)));
 }
 
-fn http(address: &str, request: &[u8]) -> String {
+pub fn http(address: &str, request: &[u8]) -> String {
     let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     socket.write_all(request).unwrap();
     socket.read_to_string(&mut response).unwrap();
@@ -95,24 +95,6 @@ fn status_logs_and_metrics_describe_the_live_node() {
     let down: Value =
         serde_json::from_slice(&folder.output("node status --dir n0 --json").stdout).unwrap();
     assert_eq!(down["running"], false);
-}
-
-#[test]
-fn status_doubts_an_advertised_address_that_leads_elsewhere() {
-    let folder = Folder::new();
-    found(&folder, 7);
-    let mistyped = free_address();
-    // Listening on every address needs a port that is free on all of them.
-    let port = UdpSocket::bind("0.0.0.0:0").unwrap().local_addr().unwrap().port();
-    let host = mistyped.ip();
-    for (advertise, is_wrong) in [(mistyped.to_string(), true), (format!("{host}:{port}"), false)] {
-        let settings = format!("listen = \"0.0.0.0:{port}\"\nadvertise = \"{advertise}\"\n");
-        folder.write("n0/node.toml", &settings);
-        let mut node = start(&folder, "n0");
-        node.wait_for_line("started");
-        assert_eq!(folder.json("node status --dir n0")["address_in_doubt"], is_wrong);
-        assert_eq!(folder.run("node status --dir n0").contains("Correct `advertise`"), is_wrong);
-    }
 }
 
 #[test]
