@@ -15,9 +15,24 @@ use crate::{
 /// only overlaps the reads of parents that were saved during the sweep.
 const JUDGE_WINDOW: usize = 256;
 
+/// What an audit comes to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditVerdict {
+    /// Every coin comes from genesis.
+    Sound,
+    /// All that could be read is sound, but some cells could not be.
+    #[default]
+    Incomplete,
+    /// A group has saved a spend that the rules forbid.
+    Faulty,
+}
+
 /// The state of the currency, as of some moment during the audit for each transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Audit {
+    /// What the rest comes to.
+    pub verdict: AuditVerdict,
     /// All the money that genesis made.
     pub genesis_supply: Amount,
     /// In outputs that no finished transaction has spent, and no burn has blocked.
@@ -38,15 +53,29 @@ pub struct Audit {
     pub burnt_keys: u64,
     /// The first [`MAX_FAULTS`](crate::MAX_FAULTS) spends that should never have been saved.
     pub faults: Vec<Fault>,
+    /// The cells whose groups did not answer, by name. What is saved there has not been seen.
+    pub unverified: Vec<String>,
+    /// The money that went into those cells, or may have. It is in neither `unspent` nor `destroyed`.
+    pub unverified_value: Amount,
     /// What this run added to the cache.
     pub this_run: Progress,
 }
 
 impl Audit {
-    /// Whether there is no fault, and the money adds up to the supply.
+    /// Whether everything was seen, there is no fault, and the money adds up to the supply.
     pub fn is_sound(&self) -> bool {
-        self.faults.is_empty()
-            && self.unspent.checked_add(self.destroyed) == Some(self.genesis_supply)
+        self.verdict == AuditVerdict::Sound
+    }
+
+    fn judge(&self) -> AuditVerdict {
+        let total = Amount::checked_sum([self.unspent, self.destroyed, self.unverified_value]);
+        if !self.faults.is_empty() || total != Some(self.genesis_supply) {
+            AuditVerdict::Faulty
+        } else if self.unverified.is_empty() {
+            AuditVerdict::Sound
+        } else {
+            AuditVerdict::Incomplete
+        }
     }
 }
 
@@ -72,10 +101,17 @@ impl fmt::Display for Audit {
         writeln!(formatter, "Unspent         {unspent} ({unfinished} in unfinished transactions)")?;
         writeln!(formatter, "Destroyed       {destroyed} ({tickets} for tickets, {burnt} burnt)")?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "FAULT: {fault}"))?;
-        formatter.write_str(if self.is_sound() {
-            "Sound: every coin comes from genesis, and unspent plus destroyed equals the supply."
-        } else {
-            "NOT SOUND: a group has saved a spend that the rules forbid."
+        if !self.unverified.is_empty() {
+            let (value, cells) = (self.unverified_value, self.unverified.join(" "));
+            writeln!(
+                formatter,
+                "Unverified      {value}, which went into or through the stalled cells {cells}"
+            )?;
+        }
+        formatter.write_str(match self.verdict {
+            AuditVerdict::Sound => "Sound: every coin comes from genesis, and unspent plus destroyed equals the supply.",
+            AuditVerdict::Incomplete => "INCOMPLETE: no fault in what could be read, but too few nodes answered for some cells.",
+            AuditVerdict::Faulty => "NOT SOUND: a group has saved a spend that the rules forbid.",
         })
     }
 }
@@ -84,14 +120,24 @@ impl Walker {
     /// Checks every saved spend of the network, and adds up the money. Payments may go on meanwhile.
     pub async fn audit(&self) -> Result<Audit, Error> {
         self.run(false, async {
+            self.unverified.replace(Some(Default::default()));
             self.sweep().await?;
             self.judge_all().await?;
             let mut audit = Audit {
                 genesis_supply: self.client.network().genesis().supply,
+                unverified: self
+                    .unverified
+                    .borrow()
+                    .iter()
+                    .flatten()
+                    .map(|it| it.cell().to_string())
+                    .collect(),
+                faults: self.faults(),
+                this_run: self.progress(),
                 ..Audit::default()
             };
             self.tally(&mut audit)?;
-            Ok(Audit { faults: self.faults(), this_run: self.progress(), ..audit })
+            Ok(Audit { verdict: audit.judge(), ..audit })
         })
         .await
     }

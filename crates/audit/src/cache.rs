@@ -57,11 +57,13 @@ impl Cursor {
     pub const START: Cursor = Cursor::At([0; 32]);
 }
 
-/// The judgement of a finished transaction.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// The judgement of a finished transaction, which is the worst of its parents'.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verdict {
     /// All its money comes from genesis.
     Sound,
+    /// No fault was found, but some of its ancestry is out of reach.
+    Unverified,
     /// It or an ancestor has a fault.
     Tainted,
 }
@@ -71,6 +73,9 @@ enum Mark {
     Sound,
     /// Holds for one run only, so that every run finds and names the fault anew.
     Tainted {
+        run: u64,
+    },
+    Unverified {
         run: u64,
     },
 }
@@ -216,14 +221,15 @@ impl Cache {
         match mark {
             Mark::Sound => Some(Verdict::Sound),
             Mark::Tainted { run } => (run == self.header.run).then_some(Verdict::Tainted),
+            Mark::Unverified { run } => (run == self.header.run).then_some(Verdict::Unverified),
         }
     }
 
     pub fn put_verdict(&mut self, lead: OneTimeKey, verdict: Verdict) -> Result<(), StoreError> {
-        let mark = if verdict == Verdict::Sound {
-            Mark::Sound
-        } else {
-            Mark::Tainted { run: self.header.run }
+        let mark = match verdict {
+            Verdict::Sound => Mark::Sound,
+            Verdict::Unverified => Mark::Unverified { run: self.header.run },
+            Verdict::Tainted => Mark::Tainted { run: self.header.run },
         };
         self.put(MARKS, &lead.0.0, &mark)
     }

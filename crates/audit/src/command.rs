@@ -18,7 +18,7 @@ use thistle_program::output::Format;
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
-use crate::{Audit, Error, Progress, Verification, Walker};
+use crate::{Audit, AuditVerdict, Error, Progress, Verification, Walker};
 
 /// Check every spend back to genesis, and add up the money
 #[derive(clap::Args)]
@@ -57,7 +57,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         fs::write(&file, walker.picture(around)?)
             .with_context(|| format!("cannot write {}", file.display()))?;
     }
-    ensure!(audit.is_sound(), "the audit found faults");
+    ensure!(audit.verdict != AuditVerdict::Faulty, "the audit found faults");
+    ensure!(
+        audit.is_sound(),
+        "some cells are unverified; run this again later, and it will resume"
+    );
     Ok(())
 }
 

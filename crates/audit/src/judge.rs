@@ -37,6 +37,7 @@ enum Payer {
     /// Finished, but not yet traced.
     Unjudged(Transaction),
     Nobody(Cause),
+    OutOfReach,
 }
 
 impl Walker {
@@ -51,6 +52,7 @@ impl Walker {
             let verdict = match frame.unchecked.pop() {
                 Some(input) => match self.claim(&input, frame.lead, &on_path).await? {
                     Payer::Judged(verdict) => verdict,
+                    Payer::OutOfReach => Verdict::Unverified,
                     Payer::Nobody(cause) => {
                         self.blame(input.key, cause);
                         Verdict::Tainted
@@ -74,9 +76,7 @@ impl Walker {
                     std::mem::replace(&mut frame, child).verdict
                 }
             };
-            if verdict == Verdict::Tainted {
-                frame.verdict = verdict;
-            }
+            frame.verdict = frame.verdict.max(verdict);
         }
     }
 
@@ -87,8 +87,8 @@ impl Walker {
         lead: OneTimeKey,
         on_path: &BTreeSet<OneTimeKey>,
     ) -> Result<Payer, Error> {
-        let payer = self.payer(input).await?;
-        if !matches!(payer, Payer::Nobody(_)) {
+        let payer = self.unless_unverified(self.payer(input).await)?.unwrap_or(Payer::OutOfReach);
+        if !matches!(payer, Payer::Nobody(_) | Payer::OutOfReach) {
             self.cache_mut().put_spender(input.source, input.index, lead)?;
         }
         let is_cycle = matches!(input.source, Source::Lead(parent) if on_path.contains(&parent));

@@ -24,7 +24,7 @@ mod tally;
 mod verify;
 mod walker;
 
-pub use audit::Audit;
+pub use audit::{Audit, AuditVerdict};
 pub use command::{Args, audit_network, run, verify_to_genesis};
 pub use error::Error;
 pub use fault::{Cause, Fault, MAX_FAULTS};

@@ -57,12 +57,16 @@ impl Walker {
 
     /// Caches the outcome of a fresh quorum read. Returns whether the key has a spend not yet known as saved.
     pub(crate) async fn refresh(&self, key: OneTimeKey) -> Result<bool, Error> {
+        let position = Position::of(&key.address().0);
+        if self.is_unverified(position) {
+            return Err(Error::Unavailable(position));
+        }
         self.reading.borrow_mut().insert(key);
         let reading = self.client.read(key).await;
         self.reading.borrow_mut().remove(&key);
         self.read_ended.notify_all();
         self.count(|progress| progress.single_reads += 1);
-        let saved = match reading.map_err(|_| Error::Unavailable(Position::of(&key.address().0)))? {
+        let saved = match reading.map_err(|_| Error::Unavailable(position))? {
             Reading::Absent => return Ok(false),
             Reading::Pending(_) => None,
             Reading::Valid(spend) => Some(spend),

@@ -22,7 +22,7 @@ const LEAST_SLICE_BITS: u8 = 4;
 const MOST_SLICE_BITS: u8 = 6;
 /// A listing that stands still for this long looks its zone up again, as the members may have changed.
 const STALL: Duration = Duration::from_secs(3);
-/// After this many stalls in a row, the zone is unavailable.
+/// After this many stalls in a row, the zone is left unverified.
 const MAX_STALLS: u32 = 10;
 /// Even a listing that moves looks its zone up this often: former members list nothing, but readily.
 const ZONE_LIFETIME: Duration = Duration::from_secs(30);
@@ -34,9 +34,10 @@ const MIN_SAMPLE: usize = 16;
 const MAX_UNVERIFIED: usize = 2048;
 
 impl Walker {
-    /// On return the cache holds every spend that was committed before the call, and maybe later ones.
+    /// On return the cache holds every spend that was committed before the call, and maybe later ones,
+    /// but for the zones that were given up on.
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
-        let depth = zone(&self.client, Position(0)).await?.prefix.depth();
+        let depth = zone(&self.client, Position(0)).await.map_or(0, |zone| zone.prefix.depth());
         let bits = depth.clamp(LEAST_SLICE_BITS, MOST_SLICE_BITS);
         let slices =
             (0..1u64 << bits).map(|slice| Prefix::of(Position(slice << (64 - bits)), bits));
@@ -56,7 +57,10 @@ impl Walker {
         let (mut position, mut reach) = (slice.first(), Reach::Start);
         let (mut router, mut routed_at, mut stalls) = (self.client.clone(), self.client.now(), 0);
         loop {
-            let zone = zone(&router, position).await?;
+            let Ok(zone) = zone(&router, position).await else {
+                self.give_up_on(slice);
+                return Ok(());
+            };
             let prefix = Prefix::of(position, zone.prefix.depth().max(slice.depth()));
             let mut listing = Listing::new(&self.client, &zone, prefix, reach, is_brief);
             while reach != Reach::End {
@@ -80,7 +84,8 @@ impl Walker {
                 }
             }
             if stalls == MAX_STALLS {
-                return Err(Error::Unavailable(position));
+                self.give_up_on(prefix);
+                (reach, stalls) = (Reach::End, 0);
             }
             if stalls > 0 || self.client.now() > routed_at + ZONE_LIFETIME {
                 (router, routed_at) = (self.client.cold(), self.client.now());
@@ -146,7 +151,8 @@ impl Walker {
         if unverified.borrow().len() >= MAX_UNVERIFIED {
             self.admit(unverified.take())?;
         }
-        let reads = stream::iter(doubtful).map(|key| self.refresh(key));
+        let reads =
+            stream::iter(doubtful).map(async |key| self.unless_unverified(self.refresh(key).await));
         reads.buffer_unordered(READ_WINDOW >> LEAST_SLICE_BITS).try_for_each(async |_| Ok(())).await
     }
 }

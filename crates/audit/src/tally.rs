@@ -1,13 +1,15 @@
 //! Adds up the outputs that no finished transaction has spent.
 //!
-//! The sum does not assume that the graph is sound: invented money makes it exceed the supply.
+//! The sum does not assume that the graph is sound: invented money makes it exceed the supply. Money that
+//! reaches a stalled cell, or joins money that has been through one, is counted once, where it does.
 
-use thistle_money::{Amount, Effect, Input, Output, Transaction};
+use thistle_money::{Amount, Effect, Input, Output, Source, Transaction};
+use thistle_protocol::position_of;
 use thistle_store::StoreError;
 
 use crate::{
     Audit, Walker,
-    cache::{Cache, Cursor},
+    cache::{Cursor, Verdict},
 };
 
 impl Walker {
@@ -15,7 +17,7 @@ impl Walker {
     pub(crate) fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
         let cache = self.cache();
         audit.burnt_keys = cache.count_burnt()?;
-        count_outputs(&cache, &[], &self.genesis, &cache.spent_of_genesis()?, audit)?;
+        self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, audit)?;
         let mut cursor = Cursor::START;
         while let Some(page) = cache.next_page(&mut cursor)? {
             audit.spends += page.len() as u64;
@@ -25,8 +27,9 @@ impl Walker {
                 };
                 audit.transactions += 1;
                 match effect {
+                    _ if entry.verdict == Some(Verdict::Unverified) => {}
                     Effect::Pay(outputs) => {
-                        count_outputs(&cache, &inputs, &outputs, &entry.spent, audit)?
+                        self.count_outputs(&inputs, &outputs, &entry.spent, audit)?
                     }
                     Effect::Ticket(_) => add(&mut audit.tickets, inputs[0].amount),
                     Effect::Draw(..) => {}
@@ -37,35 +40,46 @@ impl Walker {
         add(&mut audit.destroyed, audit.burnt);
         Ok(())
     }
-}
 
-fn count_outputs(
-    cache: &Cache,
-    parents: &[Input],
-    outputs: &[Output],
-    spent: &[u32],
-    audit: &mut Audit,
-) -> Result<(), StoreError> {
-    let mut is_parent_burnt = None;
-    for (index, output) in (0..).zip(outputs) {
-        if spent.binary_search(&index).is_ok() {
-            continue;
+    fn count_outputs(
+        &self,
+        parents: &[Input],
+        outputs: &[Output],
+        spent: &[u32],
+        audit: &mut Audit,
+    ) -> Result<(), StoreError> {
+        let (cache, is_whole) = (self.cache(), audit.unverified.is_empty());
+        let source = parents.first().map_or(Source::Genesis, |lead| Source::Lead(lead.key));
+        let mut is_parent_burnt = None;
+        for (index, output) in (0..).zip(outputs) {
+            if spent.binary_search(&index).is_ok() {
+                if !is_whole
+                    && let Some(spender) = cache.spender(source, index)?
+                    && cache.verdict(spender)? == Some(Verdict::Unverified)
+                {
+                    add(&mut audit.unverified_value, output.amount);
+                }
+                continue;
+            }
+            if is_parent_burnt.is_none() {
+                is_parent_burnt = Some(parents.iter().try_fold(false, |any, parent| {
+                    cache.is_burnt(parent.key).map(|is_burnt| any || is_burnt)
+                })?);
+            }
+            let is_saved = cache.has_saved(output.key)?;
+            // The rest of a saved spend's transaction may be out of sight.
+            if !is_whole && (is_saved || self.is_unverified(position_of(&output.key.address()))) {
+                add(&mut audit.unverified_value, output.amount);
+            // A burnt parent cannot undo a spend that was saved before.
+            } else if cache.is_burnt(output.key)? || (is_parent_burnt == Some(true) && !is_saved) {
+                add(&mut audit.burnt, output.amount);
+            } else {
+                add(&mut audit.unspent, output.amount);
+                add(&mut audit.unfinished, if is_saved { output.amount } else { Amount::ZERO });
+            }
         }
-        if is_parent_burnt.is_none() {
-            is_parent_burnt = Some(parents.iter().try_fold(false, |any, parent| {
-                cache.is_burnt(parent.key).map(|is_burnt| any || is_burnt)
-            })?);
-        }
-        // A burnt parent cannot undo a spend that was saved before.
-        let is_saved = cache.has_saved(output.key)?;
-        if cache.is_burnt(output.key)? || (is_parent_burnt == Some(true) && !is_saved) {
-            add(&mut audit.burnt, output.amount);
-        } else {
-            add(&mut audit.unspent, output.amount);
-            add(&mut audit.unfinished, if is_saved { output.amount } else { Amount::ZERO });
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Only invented money can overflow, and the fault that invented it is reported.

@@ -9,6 +9,7 @@ use std::{
 use futures_util::future::{Either, select};
 use thistle_client::{Client, sync::Notify};
 use thistle_money::{GenesisTree, OneTimeKey, Output};
+use thistle_overlay::{Position, Prefix};
 use thistle_store::Store;
 
 use crate::{Cause, Error, Fault, MAX_FAULTS, cache::Cache, rest::Rest};
@@ -40,6 +41,8 @@ pub struct Walker {
     /// Whether the ancestors of each spend that arrives are read ahead.
     pub(crate) reads_ahead: Cell<bool>,
     pub(crate) rest: Rest,
+    /// The parts of the address space that an audit has given up on. `None` in a walk that may not.
+    pub(crate) unverified: RefCell<Option<BTreeSet<Prefix>>>,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -63,6 +66,7 @@ impl Walker {
             read_ended: Notify::new(),
             reads_ahead: Cell::new(false),
             rest: Rest::default(),
+            unverified: RefCell::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),
@@ -85,6 +89,7 @@ impl Walker {
         self.reads_ahead.set(reads_ahead);
         self.reading.take();
         self.rest.end();
+        self.unverified.take();
         self.faults.take();
         self.progress.take();
         let syncing = async {
@@ -115,6 +120,33 @@ impl Walker {
 
     pub(crate) fn progress(&self) -> Progress {
         self.progress.get()
+    }
+
+    pub(crate) fn is_unverified(&self, position: Position) -> bool {
+        self.unverified.borrow().iter().flatten().any(|prefix| prefix.contains(position))
+    }
+
+    /// Lets an audit go on past a group that did not answer, by giving up on the addresses around it.
+    pub(crate) fn unless_unverified<T>(
+        &self,
+        result: Result<T, Error>,
+    ) -> Result<Option<T>, Error> {
+        match result {
+            Err(Error::Unavailable(position)) if self.unverified.borrow().is_some() => {
+                self.give_up_on(self.client.likely_zone(position));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    pub(crate) fn give_up_on(&self, prefix: Prefix) {
+        if let Some(unverified) = &mut *self.unverified.borrow_mut()
+            && !unverified.iter().any(|wider| wider.cell().covers(prefix.cell()))
+        {
+            unverified.retain(|narrower| !prefix.cell().covers(narrower.cell()));
+            unverified.insert(prefix);
+        }
     }
 
     pub(crate) fn blame(&self, key: OneTimeKey, cause: Cause) {

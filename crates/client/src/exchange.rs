@@ -16,6 +16,7 @@ use thistle_overlay::{Group, GroupId, Position, Zone};
 use thistle_protocol::{Peer, Reply, Request, Time, position_of};
 
 use crate::client::OpenCall;
+use crate::holes::PROBE;
 use crate::lane::Lane;
 use crate::lookup::is_plausible;
 use crate::mailbox::{Delivery, Mailbox};
@@ -63,6 +64,7 @@ pub(crate) struct Exchange {
     routes_version: u64,
     regroups: u32,
     refreshed: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    started: Time,
     deadline: Time,
     alarm: Option<Time>,
     /// When to ask those again who have answered, since another member names a different group.
@@ -78,6 +80,9 @@ impl Exchange {
     /// Finds the group, and sends to it. An error means that nothing was sent.
     pub async fn start(client: &Client, request: Request) -> Result<Self, Error> {
         let address = request.address();
+        if !client.may_try(&address) {
+            return Err(Error::Unavailable);
+        }
         let client = client.wanted_since(client.wanted_since.unwrap_or(client.now()));
         let (start, group) = (client.now(), client.find_group(address).await?);
         let patience = client.patience.saturating_sub(client.now() - start);
@@ -94,6 +99,7 @@ impl Exchange {
             routes_version: client.routes_version(),
             regroups: 0,
             refreshed: None,
+            started: client.now(),
             deadline,
             alarm: None,
             doubts_at: None,
@@ -241,16 +247,19 @@ impl Exchange {
 
     fn wake(&mut self, is_short: bool) -> Result<(), Error> {
         let now = self.client.now();
+        self.weigh_holes();
         self.alarm = self.alarm.filter(|alarm| *alarm > now);
         if self.doubts_at.take_if(|due| *due <= now).is_some() {
             let answered = self.members.iter().filter(|member| member.named == self.group.id());
             answered.for_each(|member| member.call.repeat_now());
         }
-        if is_short && self.is_held_back() {
+        let is_in_vain =
+            is_short && now - self.started >= PROBE && self.client.holes().contains(&self.address);
+        if is_short && !is_in_vain && self.is_held_back() {
             // Were the wait in our own queue to count, a long enough queue would send every
             // request just as its caller gave up.
             self.extend();
-        } else if now >= self.deadline {
+        } else if is_in_vain || now >= self.deadline {
             return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable
             } else {
@@ -274,6 +283,10 @@ impl Exchange {
         Ok(())
     }
 
+    fn weigh_holes(&self) {
+        self.client.links().belief.weigh(self.client.now(), self.client.quorum(), &self.group);
+    }
+
     /// Whether the wait is overload, in a group that is still there. No search would help.
     fn is_only_busy(&self) -> bool {
         let (lane, majority) = (Lane::of(&self.request), self.client.quorum().majority());
@@ -292,6 +305,7 @@ impl Exchange {
 
     fn take(&mut self, Delivery { call, group, reply }: Delivery) -> Option<Answer> {
         let index = self.members.iter().position(|member| member.call.id == call)?;
+        self.weigh_holes();
         let member = &mut self.members[index];
         match reply {
             Reply::Refused(_) => member.named = GroupId::NONE,

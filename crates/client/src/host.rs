@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time};
+use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
 use crate::entrance::Entrance;
@@ -121,6 +121,8 @@ impl Machine for Host {
             }
             let delivery = Delivery { call: id, group, reply: body };
             self.client.links().receive(self.client.now(), &from.key, delivery);
+        } else if let Message::Holes(holes::Message::Hint { id, holes }) = message {
+            self.client.hear_holes(from.key, id, holes);
         }
     }
 

@@ -80,6 +80,11 @@ impl Client {
         self.routes().zone(position_of(&address)).cloned().ok_or(Error::Unavailable)
     }
 
+    /// The extent of the zone around `position`, or a guess at it if it has not been looked up.
+    pub fn likely_zone(&self, position: Position) -> Prefix {
+        self.routes().likely_zone(position)
+    }
+
     /// The group of `address`, as this client believes it. Free once its zone is known.
     pub async fn locate(&self, address: Address) -> Result<Located, Error> {
         let group = self.find_group(address).await?;

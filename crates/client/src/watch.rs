@@ -188,6 +188,7 @@ impl Feed {
     }
 
     async fn stand_by(mut self, pass: Pass) -> Infallible {
+        let mut backoff = self.client.backoff();
         loop {
             // An idle wallet can wait through any outage.
             let client = self.client.with_patience(WATCH);
@@ -196,7 +197,10 @@ impl Feed {
             {
                 let Err(_) = self.listen(exchange).await;
             }
-            self.client.backoff().wait().await;
+            if !self.client.holes().contains(&thistle_money::Address::of(&pass.inbox)) {
+                backoff = self.client.backoff();
+            }
+            backoff.wait().await;
         }
     }
 

@@ -18,6 +18,7 @@ mod config;
 mod courtesy;
 mod draws;
 mod duties;
+mod holes;
 mod inboxes;
 mod node;
 mod outbox;

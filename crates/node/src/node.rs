@@ -11,12 +11,14 @@ use thistle_handover::Handover;
 use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, Peer, Position, Roster, Seat};
+use thistle_protocol::holes::Holes;
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Version};
 use thistle_protocol::{Fatal, Machine, Message, Network, Reply, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::draws::Openings;
 use crate::duties::{Duties, save_handover};
+use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
@@ -56,6 +58,7 @@ pub struct Node {
     spends: Spends,
     inboxes: Inboxes,
     openings: Openings,
+    holes: HoleList,
     tick_at: Time,
     aged_at: Time,
     /// Since when its records have needed it no more.
@@ -105,6 +108,7 @@ impl Node {
             requests: Requests::new(),
             inboxes: Inboxes::default(),
             openings: Openings::default(),
+            holes: HoleList::new(),
             tick_at: now,
             aged_at: now,
             released_at: None,
@@ -137,6 +141,11 @@ impl Node {
     /// Where the node is, and whether it can be reached there.
     pub fn whereabouts(&self) -> Whereabouts {
         self.shared.membership.whereabouts()
+    }
+
+    /// The cells, anywhere in the network, that it tells wallets are stalled.
+    pub fn holes(&self) -> &Holes {
+        self.holes.listed()
     }
 
     /// Every seat that the node knows of.
@@ -198,7 +207,10 @@ impl Node {
     fn route(&mut self, from: Peer, message: Message) -> Result {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
-            Message::Request { id, group, waited_ms, body } => {
+            Message::Request { id, group, waited_ms, holes, body } => {
+                if let Some(digest) = holes {
+                    self.holes.correct(shared, from, id, digest);
+                }
                 let waited = Duration::from_millis(waited_ms.into());
                 requests.take(shared, Asker { peer: from, id, group }, waited, body);
             }
@@ -208,6 +220,7 @@ impl Node {
             Message::Reply { id, group, body } => {
                 spends.hear_reply(shared, from, id, group, body)?
             }
+            Message::Holes(message) => self.holes.hear(shared, from, message),
             Message::Vote(vote) => spends.hear_vote(shared, from, vote)?,
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
@@ -235,6 +248,11 @@ impl Node {
             self.tick()?;
         }
         self.duties.advance(&mut self.shared)?;
+        if self.holes.wants_a_look(self.shared.now) {
+            let status = self.status();
+            self.holes.look(&mut self.shared, &status);
+        }
+        self.holes.advance(&mut self.shared);
         self.shared.writes_in_flight = self.spends.in_flight();
         self.requests.begin_turn(&mut self.shared);
         // A step can feed an earlier one: a parent's group may include this very node.
@@ -363,6 +381,7 @@ impl Machine for Node {
             self.requests.next_deadline(),
             self.spends.next_deadline(),
             self.openings.next_deadline(),
+            self.holes.next_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

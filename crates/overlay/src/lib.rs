@@ -21,6 +21,6 @@ pub use roster::Roster;
 pub use seat::{Peer, Seat, Stage};
 pub use seats::RosterPool;
 pub use shelf::Shelf;
-pub use space::{Cell, Position, Prefix};
+pub use space::{Cell, NotACell, Position, Prefix};
 pub use view::View;
 pub use zone::Zone;

@@ -227,6 +227,25 @@ impl fmt::Display for Cell {
     }
 }
 
+impl std::str::FromStr for Cell {
+    type Err = NotACell;
+
+    fn from_str(name: &str) -> Result<Self, NotACell> {
+        let bits = name.strip_suffix('*').filter(|bits| bits.len() <= 64).ok_or(NotACell)?;
+        bits.chars().zip((0..64).rev()).try_fold(Self::ALL, |cell, (sign, index)| match sign {
+            'x' => Ok(cell),
+            '0' => Ok(Self::new(cell.mask | 1 << index, cell.value)),
+            '1' => Ok(Self::new(cell.mask | 1 << index, cell.value | 1 << index)),
+            _ => Err(NotACell),
+        })
+    }
+}
+
+/// The text is not the name of a [`Cell`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a cell's name is up to 64 of `0`, `1` and `x`, and then `*`")]
+pub struct NotACell;
+
 impl fmt::Debug for Cell {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)

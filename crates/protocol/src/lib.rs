@@ -7,6 +7,7 @@
 mod acknowledgement;
 mod founders;
 pub mod handover;
+pub mod holes;
 pub mod inbox;
 pub mod limits;
 mod machine;

@@ -10,7 +10,7 @@ use crate::inbox::{Clearance, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, reach,
+    Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, holes, reach,
     replication, trimmed,
 };
 
@@ -27,6 +27,9 @@ pub enum Message {
         /// For how long the sender has wanted this. Members that cannot serve everything serve the
         /// oldest, and so they all serve the same.
         waited_ms: u32,
+        /// The [digest](holes::Holes::digest) of the stalled cells that a client believes in. A node
+        /// that disagrees also sends its list.
+        holes: Option<u32>,
         /// What is asked.
         body: Request,
     },
@@ -52,6 +55,8 @@ pub enum Message {
     Notice(Notice),
     /// Tests of an address.
     Reach(reach::Message),
+    /// Word of stalled cells.
+    Holes(holes::Message),
 }
 
 /// It only bears on when nodes come and go. No rule of the handover rests on it.
@@ -268,7 +273,7 @@ pub enum DecodeError {
 impl Message {
     /// A request that has not had to wait.
     pub fn request(id: u64, group: GroupId, body: Request) -> Self {
-        Self::Request { id, group, waited_ms: 0, body }
+        Self::Request { id, group, waited_ms: 0, holes: None, body }
     }
 
     /// Appends the message's bytes to `buffer`.

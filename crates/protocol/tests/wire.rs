@@ -7,6 +7,7 @@ use thistle_money::{
 };
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, Farewell, PastView, Report};
+use thistle_protocol::holes;
 use thistle_protocol::inbox::{Clearance, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
@@ -239,6 +240,7 @@ impl Samples {
             id: 1,
             group,
             waited_ms: 2,
+            holes: Some(3),
             body,
         }));
         messages.extend(self.replies().into_iter().map(|body| Message::Reply {
@@ -252,6 +254,14 @@ impl Samples {
         let same_machine = Notice::SameMachine { proof: Hash([7; 32]), again: true };
         let notices = [Notice::Leaving, Notice::StandingBy { is_ready: true }, same_machine];
         messages.extend(notices.map(Message::Notice));
+        let list = || holes::Holes::new([thistle_overlay::Cell::new(5 << 60, 1 << 60)]);
+        let words = [
+            holes::Message::Ask,
+            holes::Message::Own(list()),
+            holes::Message::Rumour(list()),
+            holes::Message::Hint { id: 1, holes: list() },
+        ];
+        messages.extend(words.map(Message::Holes));
         messages
     }
 }

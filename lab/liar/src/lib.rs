@@ -105,7 +105,7 @@ impl Machine for Liar {
             (Message::Vote(vote), _) => scene.vote(vote),
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),
-            (Message::Notice(_), _) => tactic == Tactic::Silent,
+            (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,
             (Message::Reach(_), _) => false,
             (Message::Membership(bytes), _) => scene.membership(bytes),
         };

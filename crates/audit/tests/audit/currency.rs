@@ -235,7 +235,7 @@ fn two_liars_can_neither_hide_nor_add_a_spend_nor_hold_the_audit_up() {
 }
 
 #[test]
-fn without_a_quorum_the_audit_gives_no_verdict_and_later_resumes() {
+fn without_a_quorum_the_audit_names_what_it_could_not_verify_and_later_resumes() {
     let mut script = Script::new(2);
     economy(&script);
     let silent = script.roster.nearest(Position(u64::MAX), 3);
@@ -243,7 +243,14 @@ fn without_a_quorum_the_audit_gives_no_verdict_and_later_resumes() {
         (!silent.contains(seat) || matches!(reply, Reply::Zone(_))).then_some(reply)
     });
     let result = script.run(Duration::MAX, async |walker| walker.audit().await).unwrap();
-    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    let audit = result.unwrap();
+    assert!(!audit.is_sound() && audit.faults.is_empty(), "{audit:?}");
+    assert_eq!(audit.verdict, thistle_audit::AuditVerdict::Incomplete);
+    let cells = audit.unverified.iter().map(|name| name.parse::<thistle_overlay::Cell>().unwrap());
+    assert!(cells.clone().any(|cell| cell.contains(Position(u64::MAX))), "{audit:?}");
+    assert!(!cells.clone().any(|cell| cell.contains(Position(0))), "{audit:?}");
+    assert!(audit.unverified_value.0 > 0 && audit.spends > 0, "{audit:?}");
+    assert_eq!(audit.unspent.0 + audit.destroyed.0 + audit.unverified_value.0, 2 * COIN);
 
     script.lie = Box::new(|_, _, reply| Some(reply));
     let audit = script.audit();

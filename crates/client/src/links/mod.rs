@@ -18,6 +18,7 @@ use thistle_protocol::{Message, Request, Time};
 
 use self::windows::Link;
 use crate::Stats;
+use crate::holes::Belief;
 use crate::lane::Lane;
 use crate::mailbox::Mailbox;
 use crate::pace::RoundTrip;
@@ -74,6 +75,7 @@ impl Call {
 }
 
 pub(crate) struct Links {
+    pub belief: Belief,
     calls: HashMap<u64, Call>,
     links: HashMap<(PublicKey, Lane), Link>,
     sweep_at: usize,
@@ -91,6 +93,7 @@ pub(crate) struct Links {
 impl Links {
     pub fn new(random: ChaCha8Rng) -> Self {
         Self {
+            belief: Belief::default(),
             calls: HashMap::new(),
             links: HashMap::new(),
             sweep_at: SWEEP_AT_LINKS,

@@ -57,6 +57,11 @@ impl Links {
         }
     }
 
+    /// Whether call `id` is open, and went to `node`.
+    pub fn has_asked(&self, node: &PublicKey, id: u64) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.peer.key == *node)
+    }
+
     fn defer(&mut self, now: Time, delivery: Delivery) {
         let id = delivery.call;
         let Some(call) = self.calls.get_mut(&id) else { return };

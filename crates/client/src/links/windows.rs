@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_overlay::Group;
+use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Request, Time};
 
 use super::{Call, Links, State};
@@ -137,7 +138,9 @@ impl Links {
             (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX)
         });
         let (group, body) = (call.group, Request::clone(&call.request));
-        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, body }));
+        // Only a member of a known group is worth hearing on this.
+        let holes = (group != GroupId::NONE).then(|| self.belief.digest());
+        self.outbox.push_back((call.peer, Message::Request { id, group, waited_ms, holes, body }));
         self.stats.requests += 1;
         self.stats.retransmissions += u64::from(call.was_sent());
         call.sends = call.sends.saturating_add(1);

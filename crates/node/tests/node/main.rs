@@ -4,6 +4,7 @@ mod accusing;
 mod congestion;
 mod copying;
 mod disks;
+mod holes;
 mod inboxes;
 mod kept;
 mod leaving;

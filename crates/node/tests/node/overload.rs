@@ -74,7 +74,13 @@ fn a_flood_of_junk_spends_is_rationed_and_delays_an_honest_write_only_by_turns()
         for spend in spends {
             let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
             let id = position_of(&spend.address()).0;
-            let message = Message::Request { id, group: GroupId::NONE, waited_ms: u32::MAX, body };
+            let message = Message::Request {
+                id,
+                group: GroupId::NONE,
+                waited_ms: u32::MAX,
+                holes: None,
+                body,
+            };
             nodes.iter().for_each(|node| scene.world.send(flooder, *node, message.clone()));
         }
         let (spend, start) = (scene.world.purse(1 + round as u32).pay(10_000).0, scene.world.now());

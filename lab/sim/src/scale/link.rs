@@ -164,7 +164,7 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Vote(_) => "votes",
         Message::Reach(_) => "pings",
         Message::Replication(_) => "copying",
-        Message::Handover(_) | Message::Notice(_) => "hearings",
+        Message::Handover(_) | Message::Notice(_) | Message::Holes(_) => "hearings",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),
     }
 }

@@ -1,0 +1,113 @@
+//! The cells that a host believes to be stalled.
+//!
+//! Each request to a group shows a digest of this belief, and a member that knows otherwise sends its
+//! list ahead of its answer. So the first exchange of a run brings the list, and while all agree it
+//! costs no message. A cell is added on the word of `f+1` members of one group, and dropped on that of
+//! `2f+1`, so that liars can do neither.
+
+use std::collections::VecDeque;
+use std::future::Future;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_crypto::PublicKey;
+use thistle_money::Address;
+use thistle_overlay::{Cell, Group, Quorum};
+use thistle_protocol::Time;
+use thistle_protocol::holes::Holes;
+
+use crate::Client;
+use crate::sync::Notify;
+
+/// How long a member's word counts. An idle wallet hears from each member of its inbox's group sooner.
+const WORD_LASTS: Duration = Duration::from_secs(45);
+const MAX_WORDS: usize = 64;
+/// One operation in this time may try a listed cell, for this long. Its members say if it has reopened.
+pub(crate) const PROBE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Belief {
+    holes: Rc<Holes>,
+    digest: u32,
+    /// Each node's last list, the newest first.
+    words: VecDeque<(PublicKey, Time, Holes)>,
+    next_probe: Time,
+    changed: Notify,
+}
+
+impl Belief {
+    pub fn digest(&self) -> u32 {
+        self.digest
+    }
+
+    /// Takes one node's list. It counts once an exchange [weighs](Self::weigh) a group of that node's.
+    fn hear(&mut self, now: Time, from: PublicKey, list: Holes) {
+        self.words.retain(|(key, ..)| *key != from);
+        self.words.truncate(MAX_WORDS - 1);
+        self.words.push_front((from, now, list));
+    }
+
+    /// Believes what enough members of `group` have lately said.
+    pub fn weigh(&mut self, now: Time, quorum: Quorum, group: &Group) {
+        while self.words.pop_back_if(|(_, at, _)| now - *at >= WORD_LASTS).is_some() {}
+        let members = self.words.iter().filter(|(key, ..)| group.contains(key));
+        let lists: Vec<&Holes> = members.map(|(.., list)| list).collect();
+        if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.holes) {
+            return;
+        }
+        let naming = |cell: &Cell| lists.iter().filter(|list| list.lists(cell)).count();
+        let named = lists.iter().flat_map(|list| list.cells());
+        let added = named.filter(|cell| naming(cell) >= quorum.witnesses());
+        let kept =
+            self.holes.cells().iter().filter(|it| lists.len() - naming(it) < quorum.majority());
+        let holes = Holes::new(added.chain(kept).copied());
+        if holes != *self.holes {
+            (self.digest, self.holes) = (holes.digest(), Rc::new(holes));
+            // What other groups said before is older than what has just been believed.
+            self.words.retain(|(key, ..)| group.contains(key));
+            self.changed.notify_all();
+        }
+    }
+}
+
+impl Client {
+    /// The cells that have been stalled for long, as far as the groups that this host has asked
+    /// anything know. An operation in one of them fails within about a second.
+    ///
+    /// Two copies of a wallet may differ in this, so nothing that they must agree on may depend on it.
+    pub fn holes(&self) -> Rc<Holes> {
+        Rc::clone(&self.links().belief.holes)
+    }
+
+    /// Ends at the first change of [`Self::holes`] after this call.
+    pub fn holes_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
+        self.links().belief.changed.notified()
+    }
+
+    /// Takes the list that a node sent for call `id`. It may have been overtaken by the answer, and the
+    /// exchange have ended: then that was the last group to give a quorum.
+    pub(crate) fn hear_holes(&self, from: PublicKey, id: u64, list: Holes) {
+        let last = self.routes().working.clone().filter(|(group, _)| group.contains(&from));
+        let mut links = self.links();
+        if last.is_some() || links.has_asked(&from, id) {
+            links.belief.hear(self.now(), from, list);
+        }
+        if let Some((group, _)) = last {
+            links.belief.weigh(self.now(), self.quorum(), &group);
+        }
+    }
+
+    /// Whether a request to `address` is worth sending. Those that a stalled member holds would fill
+    /// the windows that its healthy cells need.
+    pub(crate) fn may_try(&self, address: &Address) -> bool {
+        let belief = &mut self.links().belief;
+        if !belief.holes.contains(address) {
+            return true;
+        }
+        let is_due = belief.next_probe <= self.now();
+        if is_due {
+            belief.next_probe = self.now() + PROBE;
+        }
+        is_due
+    }
+}

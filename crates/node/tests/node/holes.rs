@@ -1,0 +1,150 @@
+//! How nodes and clients learn of stalled cells, and forget them.
+
+use std::cell::Cell as Counter;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_client::{Error, Holes};
+use thistle_money::OneTimeKey;
+use thistle_overlay::Cell;
+use thistle_protocol::Message;
+use thistle_protocol::holes::Message as Word;
+use thistle_world::{Id, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+const KNOWN_WITHIN: Duration = Duration::from_secs(120);
+
+impl Scene {
+    fn read(&mut self, client: Id, key: OneTimeKey) -> Result<(), Error> {
+        let reader = self.world.client(client);
+        self.world.block_on(client, async move { reader.read(key).await.map(drop) })
+    }
+
+    /// A key whose group has none of `nodes`.
+    fn key_apart_from(&self, nodes: &[Id]) -> OneTimeKey {
+        let mut keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public()));
+        keys.find(|key| self.world.group(key.address()).iter().all(|it| !nodes.contains(it)))
+            .unwrap()
+    }
+}
+
+fn all_list(world: &World, test: impl Fn(&Holes) -> bool) -> bool {
+    world.honest_nodes().all(|(_, node)| test(node.holes()))
+}
+
+#[test]
+fn a_long_stall_reaches_every_node_and_a_new_client_and_is_taken_back_when_it_ends() {
+    let mut scene = Scene::new(60);
+    let key = scene.world.purse(0).key();
+    let lost = scene.world.group(key.address())[..3].to_vec();
+    let healthy = scene.key_apart_from(&lost);
+    lost.iter().for_each(|node| scene.world.crash(*node));
+    scene.world.run_for(Duration::from_secs(25));
+    assert!(all_list(&scene.world, Holes::is_empty), "a short outage is waited out");
+    scene.world.run_for(KNOWN_WITHIN - Duration::from_secs(25));
+    assert!(all_list(&scene.world, |holes| holes.contains(&key.address())));
+
+    let (client, restarted) = (scene.client, scene.world.group(healthy.address())[0]);
+    scene.read(client, healthy).unwrap();
+    let holes = scene.world.client(client).holes();
+    assert!(holes.contains(&key.address()) && !holes.contains(&healthy.address()));
+    let start = scene.world.now();
+    assert_eq!(scene.read(client, key), Err(Error::Unavailable));
+    assert!(scene.world.now() - start < Duration::from_secs(3));
+
+    scene.world.crash(restarted);
+    scene.world.restart(restarted);
+    scene.world.run_for(Duration::from_secs(60));
+    assert!(all_list(&scene.world, |holes| holes.contains(&key.address())));
+
+    lost.iter().for_each(|node| scene.world.restart(*node));
+    scene.world.settle();
+    scene.world.run_for(Duration::from_secs(30));
+    assert!(all_list(&scene.world, Holes::is_empty));
+    assert!(scene.world.client(client).holes().contains(&key.address()));
+    scene.read(client, key).unwrap();
+    assert!(
+        scene.world.run_until(Duration::from_millis(10), |it| it.client(client).holes().is_empty())
+    );
+}
+
+#[test]
+fn a_healthy_network_says_nothing_of_holes_even_with_two_members_gone() {
+    let mut scene = Scene::new(30);
+    let words = Rc::new(Counter::new(0));
+    let counted = Rc::clone(&words);
+    scene.world.filter(move |envelope| {
+        counted.update(|count| count + u32::from(matches!(envelope.message, Message::Holes(_))));
+        Verdict::Pass
+    });
+    let spend = scene.world.purse(0).pay(100).0;
+    scene.world.group(spend.address())[..2].iter().for_each(|node| scene.world.crash(*node));
+    scene.world.run_for(KNOWN_WITHIN);
+    scene.write(&spend).unwrap();
+    assert_eq!(words.get(), 0);
+}
+
+#[test]
+fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
+    for liars in [2, 3] {
+        let mut scene = Scene::new(30);
+        let address = scene.world.purse(0).key().address();
+        let position = thistle_protocol::position_of(&address);
+        let lie = Holes::new([Cell::new(u64::MAX, position.0)]);
+        let (group, nodes) = (scene.world.group(address), scene.world.nodes());
+        let strangers = nodes.iter().filter(|node| !group.contains(node));
+        let liars: Vec<Id> = group[..liars].iter().chain(strangers.skip(1)).copied().collect();
+        let victim = *nodes.iter().find(|node| !group.contains(node)).unwrap();
+        let (silenced, truth) = (liars.clone(), Message::Holes(Word::Own(Holes::default())));
+        scene.world.filter(move |envelope| match silenced.contains(&envelope.from) {
+            true if envelope.message == truth => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        for _ in 0..SOON.as_secs() {
+            for liar in &liars {
+                for word in [Word::Rumour(lie.clone()), Word::Own(lie.clone())] {
+                    scene.world.deliver(*liar, victim, Message::Holes(word));
+                }
+            }
+            scene.world.run_for(Duration::from_secs(1));
+        }
+        let is_listed = scene.world.node(victim).unwrap().holes().contains(&address);
+        assert_eq!(is_listed, liars.contains(&group[2]));
+    }
+}
+
+#[test]
+fn a_client_lists_a_cell_on_the_word_of_three_members_and_drops_it_on_that_of_five() {
+    let mut scene = Scene::new(30);
+    let key = scene.world.purse(0).key();
+    let (client, group) = (scene.client, scene.world.group(key.address()));
+    scene.read(client, key).unwrap();
+    let asked = Rc::new(std::cell::RefCell::new(Vec::new()));
+    let noted = Rc::clone(&asked);
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Holes(_) if envelope.to == client => Verdict::Drop,
+        Message::Request { id, .. } if envelope.from == client => {
+            noted.borrow_mut().push((envelope.to, id));
+            Verdict::Pass
+        }
+        _ => Verdict::Pass,
+    });
+    let lie = Holes::new([Cell::new(u64::MAX, 0)]);
+    let (none, mut believed) = (Holes::default(), Vec::new());
+    for (speakers, holes) in [(2, &lie), (3, &lie), (4, &none), (5, &none)] {
+        let reader = scene.world.client(client);
+        let read = scene.world.spawn(client, async move { reader.read(key).await });
+        assert!(scene.world.run_until(SOON, |_| asked.borrow().len() >= group.len()));
+        for (member, id) in asked.take().into_iter().filter(|it| group[..speakers].contains(&it.0))
+        {
+            for _ in 0..3 {
+                let hint = Word::Hint { id, holes: holes.clone() };
+                scene.world.deliver(member, client, Message::Holes(hint));
+            }
+        }
+        scene.world.finish(read).unwrap();
+        believed.push(!scene.world.client(client).holes().is_empty());
+    }
+    assert_eq!(believed, [false, true, true, false]);
+}
