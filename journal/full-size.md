@@ -72,4 +72,4 @@ and compared only `spendable`. All 390 were shops, and all were short, by at mos
 Histories now record `pending`. The rule and its limits are unchanged, so this run counts as failed on it, and it could not be repeated. The
 same thing had happened once before on a starved machine ([lab.md](lab.md#the-last-look-at-a-wallet)), and bounding a sync's merges only made it rarer. There are two real
 fixes. A shop could merge as it goes, so that its last sync has nothing to do. Or the lab could look again at a wallet that it interrupted, once its own
-crowd of syncs has passed.
+crowd of syncs has passed. Neither was taken: [merges now stay spendable](receiving.md#short-balances).

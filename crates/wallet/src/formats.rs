@@ -143,3 +143,13 @@ fn orders_and_refusals_keep_their_encodings() {
     let all = (placed, refusals, SlotValue::Refused { nonce: [5; 16] });
     assert_eq!(digest(&borsh::to_vec(&all).unwrap()), "38793949dd6b62e7");
 }
+
+#[test]
+fn pages_of_waiting_notes_and_nonces_keep_their_encodings() {
+    let note = Box::new(thistle_money::Note([1; thistle_money::NOTE_BYTES]));
+    let page = [
+        Record::Waiting { address_number: 2, note, since_unix_ms: 3 },
+        Record::Nonce(Hash([4; 32])),
+    ];
+    assert_eq!(digest(&borsh::to_vec(&page).unwrap()), "4a734490ff9465d4");
+}

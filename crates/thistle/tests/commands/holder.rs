@@ -218,6 +218,28 @@ fn a_sync_that_is_cut_short_by_its_timeout_says_so_and_resumes() {
     assert_eq!(["alice", "again"].map(|name| folder.synced_balance(name)), [100 * TOKEN; 2]);
 }
 
+#[test]
+fn a_balance_is_complete_only_when_the_network_confirms_it() {
+    let scene = Scene::new();
+    let Scene { folder, .. } = &scene;
+    let balance = |name: &str| {
+        let balance = folder.json(&format!("wallet --dir {name} balance --timeout 60"));
+        (balance["spendable"].as_u64().unwrap() / TOKEN, balance["complete"] == true)
+    };
+    scene.copy("alice", "backup");
+    assert_eq!(balance("backup"), (100, true));
+    folder.run(&scene.send("alice", "a"));
+    assert_eq!(["alice", "backup", "bob"].map(balance), [(99, true), (100, false), (0, false)]);
+    folder.run("wallet --dir backup sync");
+    folder.run("wallet --dir bob sync");
+    assert_eq!(["backup", "bob"].map(balance), [(99, true), (1, true)]);
+
+    let cut_short = folder.output("wallet --dir bob sync --timeout 0 --json");
+    let report: serde_json::Value = serde_json::from_slice(&cut_short.stdout).unwrap();
+    assert_eq!((cut_short.status.code(), &report["complete"]), (Some(1), &false.into()));
+    assert!(report["waiting_notes"].is_null());
+}
+
 fn files_under(path: std::path::PathBuf) -> Vec<std::path::PathBuf> {
     match fs::read_dir(&path) {
         Ok(entries) => entries.flat_map(|entry| files_under(entry.unwrap().path())).collect(),

@@ -287,3 +287,16 @@ fn the_seed_alone_finds_a_treasury_that_never_synced() {
         assert_eq!(wallet.balance(), settled(units));
     }
 }
+
+#[test]
+fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    shower(&mut town, &payer, &shop, 3600, 1);
+    town.sync(&shop);
+    drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
+    let stuck_merges = [(); 2].map(|()| town.try_sync(&shop).unwrap().unfinished);
+    // One sync begins at most 64 merges, of 16 coins each.
+    assert!(stuck_merges[0] <= 64 && stuck_merges[1] > 64, "{stuck_merges:?}");
+    assert_eq!(shop.wallet.balance(), settled(3600));
+}
