@@ -170,7 +170,8 @@ impl Records {
         // Saturated nodes write more than a page in each round trip. The reader would fall off the
         // log, and then compare all its cells when it can least afford to.
         let is_far_behind = goal.saturating_sub(after.entries) > FAR_BEHIND_ENTRIES;
-        let most = if is_far_behind { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
+        // A quiet log is read rarely, so a hearing early in a burst finds seconds of it unread.
+        let most = if is_far_behind || is_urgent { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
         let mut take = |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
             let seen = row.len().saturating_sub((row_end - reached) as usize);
             for entry in &row[seen..] {
@@ -247,7 +248,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_reader_that_is_far_behind_gets_long_pages_and_they_fit_a_message() {
+    fn only_a_reader_that_is_far_behind_or_at_a_hearing_gets_long_pages_and_they_fit_a_message() {
         let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
         let start = records.log_end();
         for number in 0..2 * FAR_BEHIND_ENTRIES {
@@ -255,14 +256,15 @@ mod tests {
             let key = Key { address: Address(id), kind: Kind::Note(NoteId([0; 16])) };
             records.append_to_log(Entry { key, version: Version::Fixed });
         }
-        let mut page_after = |skipped| {
+        let mut page_after = |skipped, is_urgent| {
             let after = Cursor { entries: start.entries + skipped, ..start };
-            let page = records.tail(Some(after), &[Cell::ALL], true).unwrap();
+            let page = records.tail(Some(after), &[Cell::ALL], is_urgent).unwrap();
             assert!(borsh::object_length(&page).unwrap() < MAX_MESSAGE_BYTES);
             let Answer::Tail { entries, .. } = page else { panic!("{page:?}") };
             entries.len()
         };
-        assert!(page_after(0) > 3 * MAX_PAGE_ENTRIES);
-        assert!(page_after(FAR_BEHIND_ENTRIES) <= MAX_PAGE_ENTRIES);
+        assert!(page_after(0, false) > 3 * MAX_PAGE_ENTRIES);
+        assert!(page_after(FAR_BEHIND_ENTRIES, false) <= MAX_PAGE_ENTRIES);
+        assert!(page_after(FAR_BEHIND_ENTRIES, true) > 3 * MAX_PAGE_ENTRIES);
     }
 }
