@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use thistle_overlay::Seat;
+use thistle_membership::Listing;
 
 use crate::files::Version;
 use crate::listener::{Listener, PATIENCE, read_request};
@@ -40,6 +40,7 @@ enum Command {
     Retire,
     Members,
     Probe,
+    GiveUpStore,
 }
 
 /// How the node in `directory` is doing.
@@ -62,8 +63,13 @@ pub fn retire(directory: &Path) -> Result<Status, DaemonError> {
     ask(directory, Command::Retire)
 }
 
-/// The live members, by the node's roster.
-pub fn members(directory: &Path) -> Result<Vec<Seat>, DaemonError> {
+/// Tells a node on an empty or old store that the one before it will not come back.
+pub fn give_up_store(directory: &Path) -> Result<(), DaemonError> {
+    ask(directory, Command::GiveUpStore)
+}
+
+/// Who has a seat, by the node's roster.
+pub fn members(directory: &Path) -> Result<Listing, DaemonError> {
     ask(directory, Command::Members)
 }
 
@@ -121,8 +127,9 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
             }
             send(socket, &())
         }
-        Command::Members => {
-            send(socket, &reporter.remote.call(|node, _| node.roster().live().to_vec())?)
+        Command::Members => send(socket, &reporter.remote.call(|node, _| node.listing())?),
+        Command::GiveUpStore => {
+            send(socket, &reporter.remote.call(|node, _| node.give_up_old_disk())?)
         }
     }
 }

@@ -75,7 +75,7 @@ pub enum Action {
 }
 
 /// Who has a seat, by one node's roster.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Listing {
     /// The members.
     pub live: Vec<Seat>,

@@ -45,6 +45,7 @@ pub(crate) struct Duties {
     has_announced: bool,
     has_resigned: bool,
     has_stood_aside: bool,
+    pub has_given_up_old_disk: bool,
     stirred: Stirred,
 }
 
@@ -359,7 +360,8 @@ impl Duties {
             !cell.without(handover.released_cells()).is_empty()
                 || present_groups(shared, *cell).into_iter().any(is_short)
         };
-        handover.is_old_disk_wanted() || self.replicator.held().iter().any(is_shut)
+        !self.has_given_up_old_disk
+            && (handover.is_old_disk_wanted() || self.replicator.held().iter().any(is_shut))
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {

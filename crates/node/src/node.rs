@@ -169,6 +169,12 @@ impl Node {
         self.tick_at = Time(0);
     }
 
+    /// Lets this disk take the seat over although a cell waits for the one before it, which is of no
+    /// use from then on. It holds until the node stops.
+    pub fn give_up_old_disk(&mut self) {
+        self.duties.has_given_up_old_disk = true;
+    }
+
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;

@@ -139,8 +139,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let (after, seconds) = (read(&processes)?, started.elapsed().as_secs_f64());
 
     let is_behind = |directory: &&NodeDirectory| {
-        !control::members(directory.path())
-            .is_ok_and(|members: Vec<Seat>| members == distance.members())
+        !control::members(directory.path()).is_ok_and(|members| members.live == distance.members())
     };
     let violations = directories.iter().filter(is_behind).count();
 

@@ -111,7 +111,8 @@ impl Trial {
     fn reopen(&mut self) -> Checked {
         self.silence_liars();
         self.remount();
-        self.fleet().into_iter().for_each(|id| self.revive_node(id));
+        // A restart forgets what the liar has reported.
+        self.blackout();
         let position = position_of(&self.contested().expect("the script has a contested key"));
         self.wait_until("stuck", REPAIR_LIMIT, |trial| {
             let sealed = trial.world.honest_nodes().filter_map(|(_, it)| it.sealed_group(position));

@@ -236,6 +236,11 @@ impl World {
         self.wake_soon(id);
     }
 
+    /// Tells a running node that the disk before its present one is lost for good.
+    pub fn give_up_old_disk(&mut self, id: Id) {
+        self.processes[id.0].node_mut().expect("the node runs").node_mut().give_up_old_disk();
+    }
+
     /// Whether the node has exited, after [`World::retire`].
     pub fn has_retired(&self, id: Id) -> bool {
         self.directory(id).has_retired

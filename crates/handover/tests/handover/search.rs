@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_overlay::{Position, Prefix, Seat};
 
+use crate::node::Node;
 use crate::world::World;
 
 struct Schedule {
@@ -22,10 +23,15 @@ struct Schedule {
     facts: Vec<Seat>,
     awake: Vec<usize>,
     founders: usize,
+    /// Whether `f+1` members of a group are started on empty disks, and later get the real ones back.
+    unmounts: bool,
+    /// The real disks meanwhile, each with the address of the shut group.
+    away: Vec<(usize, Node, Position)>,
+    remounted: usize,
 }
 
 impl Schedule {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, unmounts: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let faults = if seed.is_multiple_of(4) { 2 } else { 1 };
         let size = 3 * usize::from(faults) + 1;
@@ -46,6 +52,9 @@ impl Schedule {
             facts,
             awake: (0..count).collect(),
             founders,
+            unmounts,
+            away: Vec::new(),
+            remounted: 0,
         }
     }
 
@@ -79,6 +88,9 @@ impl Schedule {
         let subject = world.random.random_range(0..world.nodes.len());
         // Some founders always stay, so that every roster can fill a group.
         let may_leave = subject >= world.quorum.size().min(self.founders);
+        if self.away.iter().any(|(away, ..)| *away == subject) {
+            return self.ask_for_seat(subject, number);
+        }
         let fact = match (world.seat(subject).stage.is_live(), world.random.random_range(0..10)) {
             _ if world.nodes[subject].me.is_retiring => return,
             (false, _) => world.enter(subject),
@@ -93,6 +105,60 @@ impl Schedule {
         self.facts.push(fact);
         world.nodes[number].learn([fact]);
         self.note_groups(subject);
+    }
+
+    fn unmount(&mut self) {
+        let world = &mut self.world;
+        let Some(&address) = self.addresses.choose(&mut world.random) else { return };
+        let mut members = world.group(&world.issued, address);
+        members.retain(|member| !world.liars.contains(member));
+        let is_settled = |node: &Node| {
+            node.is_sealed(address)
+                && !node.me.is_retiring
+                && node.roster.view(address) == world.issued.view(address)
+        };
+        if members.iter().all(|member| is_settled(&world.nodes[*member])) {
+            for &member in members.sample(&mut world.random, world.quorum.witnesses()) {
+                self.away.push((member, world.wipe(member), address));
+            }
+        }
+    }
+
+    /// An empty disk steps out, or takes the seat over if the handover lets it. That loses the real
+    /// disk, which is excused only if the node no longer sees itself in the shut group.
+    fn ask_for_seat(&mut self, subject: usize, told: usize) {
+        let world = &mut self.world;
+        let (node, is_live) = (&world.nodes[subject], world.seat(subject).stage.is_live());
+        let fact = if !node.handover.is_old_disk_wanted() && node.first_stage.is_none() {
+            let is_excused = |(away, _, address): &(usize, Node, Position)| {
+                *away == subject && !world.group(&node.roster, *address).contains(&subject)
+            };
+            self.wiped.extend(self.away.iter().any(is_excused).then_some(subject));
+            world.enter(subject)
+        } else if is_live && subject >= world.quorum.size() {
+            world.leave(subject, false)
+        } else {
+            return;
+        };
+        self.facts.push(fact);
+        self.world.nodes[told].learn([fact]);
+        self.note_groups(subject);
+    }
+
+    /// A real disk whose seat was taken over is an old one, and starts afresh.
+    fn remount(&mut self) {
+        for (number, mut real, _) in std::mem::take(&mut self.away) {
+            if self.world.nodes[number].first_stage.is_some() {
+                self.world.wipe(number);
+                let fact = self.world.enter(number);
+                self.facts.push(fact);
+            } else {
+                real.restart(self.world.random.random());
+                self.world.nodes[number] = real;
+                self.remounted += 1;
+            }
+            self.note_groups(number);
+        }
     }
 
     /// Delivers some of what is on its way between the nodes that are awake, in any order.
@@ -129,6 +195,10 @@ impl Schedule {
                     .filter(|_| world.random.random_range(0..odds) > 0)
                     .collect();
             }
+            if self.unmounts && step % 100 == 10 {
+                if self.away.is_empty() { self.unmount() } else { self.remount() }
+            }
+            let world = &mut self.world;
             world.now = world.now + Duration::from_millis(40);
             let Some(&number) = self.awake.choose(&mut world.random) else { continue };
             match world.random.random_range(0..100) {
@@ -183,6 +253,7 @@ impl Schedule {
     /// The network heals and the liars fall silent: every honest member must seal.
     fn heal(&mut self) -> Result<(), String> {
         self.world.liars_talk = false;
+        self.remount();
         let facts: Vec<_> = self.world.issued.seats_under(Prefix::ROOT).copied().collect();
         self.world.tell_all(&facts);
         (0..self.world.nodes.len()).for_each(|number| self.note_groups(number));
@@ -204,24 +275,32 @@ impl Schedule {
     }
 }
 
-/// Returns how many addresses had a spend saved, and stayed inside the premise.
-fn search(seeds: impl Iterator<Item = u64>) -> usize {
-    let (mut saves, mut failures) = (0, Vec::new());
+/// Returns how many addresses had a spend saved and stayed inside the premise, and how many real
+/// disks were put back in time.
+fn search(seeds: impl Iterator<Item = u64>, unmounts: bool) -> (usize, usize) {
+    let (mut saves, mut remounted, mut failures) = (0, 0, Vec::new());
     for seed in seeds {
-        let mut schedule = Schedule::new(seed);
+        let mut schedule = Schedule::new(seed, unmounts);
         if let Err(failure) = schedule.storm().and_then(|()| schedule.heal()) {
             failures.push(format!("seed {seed}: {failure}"));
         }
+        remounted += schedule.remounted;
         saves +=
             schedule.addresses.iter().filter(|it| schedule.world.saved.contains_key(it)).count();
     }
     assert!(failures.is_empty(), "{failures:#?}");
-    saves
+    (saves, remounted)
 }
 
 #[test]
 fn no_schedule_loses_a_spend_or_gets_stuck() {
-    assert!(search(0..200) > 200, "the search saves too few spends to show anything");
+    assert!(search(0..200, false).0 > 200, "the search saves too few spends to show anything");
+}
+
+#[test]
+fn nor_does_one_in_which_a_group_loses_its_disks_for_a_while() {
+    let (saves, remounted) = search(0..200, true);
+    assert!(saves > 100 && remounted > 200, "{saves} saves and {remounted} disks show too little");
 }
 
 #[test]
@@ -229,7 +308,8 @@ fn no_schedule_loses_a_spend_or_gets_stuck() {
 fn nor_do_many_more() {
     std::thread::scope(|scope| {
         for first in 200..208 {
-            scope.spawn(move || println!("{} saves", search((first..40_000).step_by(8))));
+            let counts = move |unmounts| search((first..40_000).step_by(8), unmounts);
+            scope.spawn(move || println!("saves and disks: {:?}", [false, true].map(counts)));
         }
     });
 }

@@ -92,10 +92,11 @@ impl World {
         seat
     }
 
-    pub fn wipe(&mut self, number: usize) {
+    /// Returns the node as it was, with its disk.
+    pub fn wipe(&mut self, number: usize) -> Node {
         let Node { me, roster, .. } = &self.nodes[number];
-        self.nodes[number] =
-            Node::new(number, me.position, roster.clone(), None, self.random.random());
+        let empty = Node::new(number, me.position, roster.clone(), None, self.random.random());
+        std::mem::replace(&mut self.nodes[number], empty)
     }
 
     pub fn tell_all(&mut self, facts: &[Seat]) {

@@ -171,7 +171,8 @@ impl Records {
         // log, and then compare all its cells when it can least afford to.
         let is_far_behind = goal.saturating_sub(after.entries) > FAR_BEHIND_ENTRIES;
         // A quiet log is read rarely, so a hearing early in a burst finds seconds of it unread.
-        let most = if is_far_behind || is_urgent { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
+        let most =
+            if is_far_behind || is_urgent { MAX_LONG_PAGE_ENTRIES } else { MAX_PAGE_ENTRIES };
         let mut take = |row_end: u64, row: &[Entry], chunk: Option<Chunk>| {
             let seen = row.len().saturating_sub((row_end - reached) as usize);
             for entry in &row[seen..] {

@@ -44,6 +44,9 @@ pub(crate) const DOUBTS: Table = Table(6);
 pub(crate) const PAST_VIEWS: Table = Table(7);
 pub(crate) const KEPT_SPENDS: Table = Table(8);
 
+/// An address, a kind and an id.
+const INBOX_KEY_BYTES: usize = 32 + 1 + 16;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Totals {
     /// The membership's name for this disk's life, which also names the log.
@@ -97,6 +100,7 @@ impl Records {
             tickets: Default::default(),
         };
         records.load_tickets()?;
+        records.count_old_clearances()?;
         Ok(records)
     }
 
@@ -143,7 +147,7 @@ impl Records {
         self.totals.drops += 1;
     }
 
-    /// The room that notes and slots take, beyond what the saved spends account for.
+    /// The room that notes, clearances and slots take, beyond what the saved spends account for.
     pub fn unbacked_bytes(&self) -> u64 {
         self.totals.unbacked_bytes.saturating_sub(self.backing.bytes())
     }
@@ -249,10 +253,13 @@ impl Records {
 
 /// The room that `item` takes, if it is of a kind that needs no saved spend.
 fn unbacked_bytes(item: &Item) -> u64 {
-    match item {
-        Item::Slot(_) | Item::Note(_) => borsh::object_length(item).unwrap_or(0) as u64,
-        Item::Spend(_) | Item::Clearance(_) | Item::Admission(_) => 0,
-    }
+    let keys = match item {
+        Item::Slot(_) | Item::Note(_) => 0,
+        // Its own, and one in `CLEARED` for each id, whether or not there was such a note.
+        Item::Clearance(clearance) => 1 + clearance.ids.len(),
+        Item::Spend(_) | Item::Admission(_) => return 0,
+    };
+    (borsh::object_length(item).unwrap_or(0) + keys * INBOX_KEY_BYTES) as u64
 }
 
 fn misfiled(key: &Key) -> StoreError {

@@ -9,8 +9,11 @@ use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{StoreExt, decode};
 
 use super::memo::MAX_INBOX_IDS;
-use super::{CLEARED, INBOX_SIZES, ITEMS, Records, encode, misfiled};
+use super::{CLEARED, INBOX_SIZES, ITEMS, META, Records, encode, misfiled, unbacked_bytes};
 use crate::Result;
+
+/// Present once the totals include clearances. Releases up to 0.2.0 left them out.
+const CLEARANCES_COUNTED: &[u8] = b"clearances-counted";
 
 fn key(inbox: &Address, id: NoteId) -> Key {
     Key { address: *inbox, kind: Kind::Note(id) }
@@ -115,15 +118,75 @@ impl Records {
         self.put(key, &Item::Clearance(clearance));
         if removed == 0 { Ok(()) } else { self.resize_inbox(inbox, -removed) }
     }
+
+    /// Adds an older store's clearances to its totals, once. It visits only the cleared inboxes.
+    pub(super) fn count_old_clearances(&mut self) -> Result {
+        if self.store.get(META, CLEARANCES_COUNTED)?.is_some() {
+            return Ok(());
+        }
+        let mut from = Vec::new();
+        while let Some(inbox) = self.first_cleared_inbox(&from)? {
+            let first = Key { address: inbox, kind: Kind::Clearance(NoteId([0; 16])) };
+            let mut bytes: Result<u64> = Ok(0);
+            self.store.scan(ITEMS, &encode(&first), &mut |key, value| {
+                if !key.starts_with(&inbox.0.0) {
+                    return ControlFlow::Break(());
+                }
+                bytes =
+                    bytes.clone().and_then(|sum| Ok(sum + unbacked_bytes(&decode(ITEMS, value)?)));
+                ControlFlow::Continue(())
+            })?;
+            self.totals.unbacked_bytes += bytes?;
+            from = [&inbox.0.0[..], &[u8::MAX]].concat();
+        }
+        self.store.put(META, CLEARANCES_COUNTED, Vec::new());
+        self.store.save(META, b"totals", &self.totals);
+        Ok(())
+    }
+
+    fn first_cleared_inbox(&self, from: &[u8]) -> Result<Option<Address>> {
+        let mut found = None;
+        self.store.scan(CLEARED, from, &mut |key, _| {
+            found = Some(decode::<Key>(CLEARED, key));
+            ControlFlow::Break(())
+        })?;
+        Ok(found.transpose()?.map(|key| key.address))
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use thistle_crypto::hash;
-    use thistle_money::NOTE_BYTES;
+    use thistle_crypto::{SecretKey, hash};
+    use thistle_money::{NOTE_BYTES, NetworkId};
+    use thistle_overlay::Cell;
     use thistle_store::MemoryStore;
 
     use super::*;
+
+    #[test]
+    fn clearances_of_an_older_store_are_counted_once_and_refunded_with_their_cell() {
+        let disk = MemoryStore::new();
+        let open = || Records::open(Box::new(disk.clone())).unwrap();
+        let mut records = open();
+        for number in 0..6_u8 {
+            let owner = SecretKey::from_seed(&[number / 2; 32]);
+            let (inbox, id) = (Address::of(&owner.public()), NoteId([number + 1; 16]));
+            let ids = vec![id, NoteId([0; 16])];
+            records.clear(&inbox, Clearance::new(NetworkId(hash("net", &0)), &owner, ids)).unwrap();
+        }
+        let counted = std::mem::take(&mut records.totals.unbacked_bytes);
+        assert_eq!(counted, 6 * (133 + 3 * 49));
+        records.store.delete(META, CLEARANCES_COUNTED);
+        records.sync().unwrap();
+        for _ in 0..2 {
+            records = open();
+            assert_eq!(records.unbacked_bytes(), counted);
+            records.sync().unwrap();
+        }
+        records.totals.unbacked_bytes += 1;
+        records.purge_items(Cell::ALL, None, usize::MAX).unwrap();
+        assert_eq!(records.unbacked_bytes(), 1);
+    }
 
     #[test]
     fn a_listing_from_memory_equals_a_scan_as_an_inbox_fills_empties_and_is_forgotten() {

@@ -225,6 +225,23 @@ fn the_other_cells_of_the_three_get_seven_working_members() {
 }
 
 #[test]
+fn three_that_give_up_their_disks_are_members_again_and_the_group_stays_shut_and_says_so() {
+    for (seed, nodes) in [(13, 7), (14, 12)] {
+        let mut case = Case::new(seed, nodes);
+        case.swap(empty());
+        case.assert_shut();
+        let (world, address) = (&mut case.scene.world, case.spend.address());
+        case.struck.iter().for_each(|id| world.give_up_old_disk(*id));
+        assert!(!world.run_until(LONG, |world| sealed_members(world, address) > 4));
+        assert_eq!(world.roster().live().len(), nodes);
+        for id in world.group(address) {
+            let status = world.node(id).unwrap().status();
+            assert!(status.phase == Phase::Member && !status.stalled.is_empty(), "{status:?}");
+        }
+    }
+}
+
+#[test]
 fn a_backup_of_a_retired_node_stays_out_and_one_of_an_evicted_node_returns() {
     let mut scene = Scene::new(10);
     let [retired, evicted, witness] = [9, 8, 0].map(|index| scene.world.nodes()[index]);

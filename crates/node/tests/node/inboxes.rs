@@ -1,11 +1,14 @@
 //! Who may read an inbox, and what filling one costs.
 
+use std::ops::ControlFlow;
+
 use thistle_crypto::{SecretKey, puzzle};
 use thistle_money::{Address, NOTE_BYTES, Note};
 use thistle_protocol::inbox::{Clearance, NoteId, Pass, toll_subject};
 use thistle_protocol::limits::BASE_WORK;
 use thistle_protocol::replication::Kind;
 use thistle_protocol::{Refusal, Reply, Request};
+use thistle_store::{Store, Table};
 use thistle_world::{Id, Plan, Purse};
 
 use crate::{SOON, Scene, item};
@@ -105,6 +108,39 @@ fn the_toll_rises_as_the_quota_fills_and_falls_when_notes_are_cleared() {
     scene.world.block_on(scene.client, async move { client.clear(&inbox, &ids).await }).unwrap();
     scene.world.run_for(SOON);
     assert_eq!(price(&mut scene, node, &Purse::secret(901)), BASE_WORK);
+}
+
+/// Each paid note lets its owner store a clearance of 256 ids, which is 16 times its size.
+#[test]
+fn clearances_raise_the_toll_by_all_the_room_that_they_take() {
+    const STEP_BYTES: usize = 10_000;
+    let unbacked_quota_bytes = 32 * STEP_BYTES as u64;
+    let config = thistle_node::Config { unbacked_quota_bytes, ..Default::default() };
+    let (mut scene, inbox) =
+        (Scene::of(Plan { nodes: 7, config, ..Plan::default() }), Purse::secret(900));
+    let client = scene.world.client(scene.client);
+    scene.world.block_on(scene.client, async move {
+        for round in 0..7 {
+            client.post(inbox.public(), &note(round)).await.unwrap();
+            let ids: Vec<_> = (0..256).map(|n| NoteId::of(&note(round + 1000 * n))).collect();
+            client.clear(&inbox, &ids).await.unwrap();
+        }
+    });
+    scene.world.run_for(SOON);
+    for node in scene.world.nodes() {
+        let mut bytes = 0;
+        for items_or_cleared in [Table(1), Table(3)] {
+            let mut count = |key: &[u8], value: &[u8]| {
+                bytes += key.len() + value.len();
+                ControlFlow::Continue(())
+            };
+            scene.world.disk(node).scan(items_or_cleared, &[], &mut count).unwrap();
+        }
+        assert_eq!(bytes / STEP_BYTES, 11);
+        scene.world.restart(node);
+        scene.world.settle();
+        assert_eq!(price(&mut scene, node, &Purse::secret(901)), BASE_WORK << (11 - 4));
+    }
 }
 
 #[test]

@@ -3,14 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_daemon::{NodeDirectory, control};
 use thistle_money::{Amount, WalletAddress};
-use thistle_overlay::Seat;
+use thistle_overlay::{Seat, Stage};
 use thistle_program::output::{Format, notice};
 use thistle_protocol::{Reply, Request};
 use thistle_runtime::Driver;
@@ -25,7 +25,8 @@ Example:
   thistle node members --dir node --amount 2.5 > payout.csv
   thistle wallet --dir treasury payout payout.csv --id 2027-03
 
-Each member is asked for its payout address. Those that give none are named on standard error.")]
+Each member is asked for its payout address. Those that give none are named on standard error, and
+so are nodes that were evicted or are joining.")]
 pub struct Args {
     /// What each member is to get, in tokens
     #[arg(long, value_name = "TOKENS", default_value = "1")]
@@ -36,19 +37,39 @@ pub struct Args {
 struct Member {
     key: PublicKey,
     address: std::net::SocketAddr,
+    /// If not, its payout address is unknown.
     answered: bool,
     payout_address: Option<WalletAddress>,
 }
 
+/// A seat that is no member now, and may be one at any moment.
+#[derive(Serialize)]
+struct Away {
+    key: PublicKey,
+    address: std::net::SocketAddr,
+    state: &'static str,
+}
+
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let network = NodeDirectory::open(directory)?.network()?;
-    let seats = control::members(directory)?;
+    if let Some(why) = control::status(directory)?.node.waiting_for {
+        bail!("the members are unknown, since this node has not started: {why}");
+    }
+    let listing = control::members(directory)?;
+    let (seats, long_gone) = (listing.live, listing.long_gone);
     let (mut driver, mut host) = Driver::host(&network)?;
     let client = host.client().with_patience(PATIENCE);
     let mut members: Vec<Member> = driver.block_on(&mut host, async move {
         stream::iter(seats).map(|seat| ask(&client, seat)).buffer_unordered(WINDOW).collect().await
     })?;
     members.sort_unstable_by_key(|member| member.key);
+    // From behind a broken link, the roster is as old as the break.
+    let answers = members.iter().filter(|member| member.answered).count();
+    ensure!(
+        answers >= network.quorum().majority(),
+        "the members are unknown, since only {answers} of the {} in this node's roster answered",
+        members.len()
+    );
 
     // Addresses, amounts and keys are letters, digits and points, so no cell needs quoting.
     let mut rows = vec!["address,amount,node".to_owned()];
@@ -59,7 +80,17 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
             None => notice!("left out: {key} at {address} did not answer"),
         }
     }
-    format.print(&serde_json::json!({"members": members}), rows.join("\n"))
+    let away = |Seat { key, address, stage, .. }| {
+        let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
+        notice!("left out: {key} at {address} is {state}, and may be a member at any moment");
+        Away { key, address, state }
+    };
+    let away: Vec<_> = listing.away.into_iter().map(away).collect();
+    if long_gone > 0 {
+        notice!("left out: {long_gone} older seats that were retired or evicted");
+    }
+    let report = serde_json::json!({"members": members, "away": away, "long_gone": long_gone});
+    format.print(&report, rows.join("\n"))
 }
 
 async fn ask(client: &Client, seat: Seat) -> Member {

@@ -1,6 +1,7 @@
 //! `thistle node`: an operator's commands.
 
 mod crowding;
+mod give_up;
 mod join;
 mod members;
 mod reach;
@@ -47,6 +48,11 @@ enum Command {
     Status,
     /// Give up the seat for good, once other nodes hold its records
     Retire(retire::Args),
+    /// Say that the store which this node had before is lost for good
+    ///
+    /// A node on an empty or old store stays out while a stalled cell needs its real one. This lets
+    /// it be a member again. The real store can then no longer help that cell to reopen.
+    GiveUpStore(give_up::Args),
     /// List the network's members as a file for `thistle wallet payout`
     Members(members::Args),
     /// Print a systemd unit for this node
@@ -63,6 +69,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Run(args) => serve::run(&dir, &args, format),
         Command::Status => status::run(&dir, format),
         Command::Retire(args) => retire::run(&dir, &args, format),
+        Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
         Command::Service(args) => service::run(&dir, &args, format),
         Command::Init(settings) => setup::init(&dir, &settings, format),

@@ -57,6 +57,12 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
         Phase::Starting => advice
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
         Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
+        Phase::Joining if status.node.awaits_old_disk => advice.push(
+            "This store is empty or old, and a stalled cell needs the one that the node had before. \
+             Stop the node and put that back: is its volume mounted? If it is lost for good, see \
+             `thistle node give-up-store --help`."
+                .into(),
+        ),
         Phase::Joining => advice.push("Wait: the node is copying its share of the records.".into()),
         Phase::Retiring if status.node.members <= quorum.size() => advice.push(
             "Keep the node running: it cannot leave a network this small until another joins."
@@ -72,7 +78,8 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     for stall in &status.node.stalled {
         let silent: Vec<_> = stall.silent.iter().map(|peer| peer.address.to_string()).collect();
         advice.push(format!(
-            "Cell {} is stalled. It resumes by itself when enough of these nodes answer: {}.",
+            "Cell {} is stalled. It resumes by itself when enough of these nodes answer with \
+             the stores that they had: {}.",
             stall.cell,
             silent.join(", ")
         ));
@@ -100,13 +107,27 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
 fn render(Report { status, advice, .. }: &Report) -> Result<String> {
     let (node, counters) = (&status.node, &status.node.counters);
     let reach = super::reach::summary(status);
+    // A node that has not started has looked at no cell, and its roster may be old or missing.
+    let (members, cells) = match node.phase {
+        Phase::Starting => ("members unknown".to_owned(), "unknown".to_owned()),
+        _ => (
+            format!("{} members", node.members),
+            format!(
+                "{} sealed, {} unsealed, {} stalled, {} to hand over",
+                node.sealed,
+                node.unsealed,
+                node.stalled.len(),
+                node.unreleased
+            ),
+        ),
+    };
     let mut text = format!(
         "\
 node     {}, release {}
 address  {}, {reach}
-network  {}, {} members
+network  {}, {members}
 phase    {:?}, up for {} s
-cells    {} sealed, {} unsealed, {} stalled, {} to hand over
+cells    {cells}
 machines {}
 repair   {} waiting, {} records copied
 spends   {} saved, {} burnt, {} requests refused
@@ -115,13 +136,8 @@ disk     {} MiB used, {} MiB free",
         status.release,
         status.address,
         status.network,
-        node.members,
         node.phase,
         status.uptime_s,
-        node.sealed,
-        node.unsealed,
-        node.stalled.len(),
-        node.unreleased,
         super::crowding::summary(node),
         node.repair_backlog,
         counters.copied,

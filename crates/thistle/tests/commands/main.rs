@@ -15,6 +15,7 @@ mod orders;
 mod reach;
 mod refusals;
 mod served;
+mod stores;
 mod support;
 mod treasurer;
 mod upgrade;

@@ -1,0 +1,105 @@
+//! Nodes that start on another store than their own, and a backup of a retired node.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::operator::{NETWORK, found, start, start_all};
+use crate::support::{Folder, Process, TOKEN, wait_until};
+
+const STRUCK: [usize; 3] = [4, 5, 6];
+
+fn copy(folder: &Folder, from: &str, to: &str) {
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command.arg("-a").args([from, to].map(|it| folder.path(it))).status().unwrap().success()
+    );
+}
+
+/// Stops the three, gives `change` each one's store, and starts them.
+fn restart(folder: &Folder, nodes: &mut [Process], change: impl Fn(&str)) {
+    STRUCK.iter().for_each(|index| nodes[*index].kill());
+    for index in STRUCK {
+        change(&format!("n{index}/store"));
+        nodes[index] = start(folder, &format!("n{index}"));
+    }
+}
+
+fn status(folder: &Folder, node: &str) -> Value {
+    let output = folder.output(&format!("node status --json --dir {node}"));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// Waits until the three are past their patience, and checks what everyone says.
+fn assert_shut(folder: &Folder) {
+    for node in STRUCK.map(|index| format!("n{index}")) {
+        wait_until("the node has waited", || {
+            let status = status(folder, &node);
+            status["awaits_old_disk"] == true && status["cells"][0]["state"] == "stalled"
+        });
+        assert!(folder.run(&format!("node status --dir {node}")).contains("volume mounted?"));
+    }
+    let stalled = status(folder, "n0")["stalled"].take();
+    assert_eq!(stalled[0]["silent"].as_array().map(Vec::len), Some(3), "{stalled}");
+    assert!(folder.run("node status --dir n0").contains("is stalled"));
+    folder.refuses("node give-up-store --dir n4", "--yes");
+    folder.refuses("node give-up-store --dir n0 --yes", "not waiting");
+}
+
+#[test]
+fn a_group_stays_shut_on_empty_and_on_old_stores_and_reopens_with_the_real_ones() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    let alice = folder.create_wallet("alice", NETWORK);
+    let remove = |store: &str| fs::remove_dir_all(folder.path(store)).unwrap();
+    let pay = |id| folder.run(&format!("wallet --dir launch/treasury send {alice} 1 --id {id}"));
+    restart(&folder, &mut nodes, |store| copy(&folder, store, &format!("{store}.old")));
+    STRUCK.iter().for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    pay(1);
+    // A copy is exposed once its node's stamps have gone round.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    restart(&folder, &mut nodes, |store| {
+        fs::rename(folder.path(store), folder.path(format!("{store}.real"))).unwrap();
+    });
+    assert_shut(&folder);
+    for (kind, is_real) in [("old", false), ("real", true)] {
+        restart(&folder, &mut nodes, |store| {
+            remove(store);
+            copy(&folder, &format!("{store}.{kind}"), store);
+        });
+        if !is_real {
+            assert_shut(&folder);
+        }
+    }
+    (0..7).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    // Every quorum now needs all three.
+    nodes.drain(..2);
+    pay(2);
+    assert_eq!(folder.synced_balance("alice"), 2 * TOKEN);
+    assert_eq!(status(&folder, "n3")["stalled"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn a_retired_nodes_backup_is_told_why_it_stays_out_and_lists_no_members() {
+    let folder = Folder::new();
+    found(&folder, 8);
+    copy(&folder, "n7", "backup");
+    fs::remove_dir_all(folder.path("backup/store")).unwrap();
+    let mut nodes = start_all(&folder, 8);
+    folder.run("node retire --dir n7 --yes");
+    nodes[7].end();
+    let _backup = start(&folder, "backup");
+    wait_until("the backup knows", || {
+        status(&folder, "backup")["waiting_for"].as_str().is_some_and(|why| why.contains("retired"))
+    });
+    assert!(folder.run("node status --dir backup").contains("cells    unknown"));
+    folder.refuses("node members --dir backup", "the members are unknown");
+    let list = folder.json("node members --dir n0");
+    let count = |field: &str| list[field].as_array().unwrap().len();
+    assert_eq!((count("members"), count("away")), (7, 0));
+
+    nodes.drain(1..4);
+    folder.refuses("node members --dir n0", "only 4 of the 7");
+}
