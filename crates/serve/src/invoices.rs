@@ -154,9 +154,16 @@ pub(crate) async fn create(
         wallet.attach(name.clone(), booked.unwrap_or(asked).to_bytes())?;
         // A shop must be able to bill while the archive is out of reach, so the answer says how this ended.
         client.timeout(NETWORK_PATIENCE, wallet.await_archived(&name)).await;
-        Ok::<_, WalletError>(is_new)
+        // Writing a page has read all before it, which is what a look at the network would do.
+        let is_written = is_new && wallet.attachment(&name)?.is_some_and(|it| it.is_archived);
+        let is_current = is_written && wallet.balance().complete;
+        wallet.durable().await?;
+        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.last_sequence())))
     });
-    let (is_new, has_all_payments) = tokio::try_join!(attached, shop.has_all_payments())?;
+    let (is_new, has_all_payments) = match attached.await?? {
+        (is_new, Some(last_entry)) => (is_new, shop.has_copied(last_entry).await),
+        (is_new, None) => (is_new, shop.has_all_payments().await?),
+    };
     let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
     let terms = invoice.terms;
     if (terms.amount, terms.lifetime_s) != (amount, expires_in_s) {
@@ -167,7 +174,7 @@ pub(crate) async fn create(
             "this reference has an invoice for {amount}, with {expiry}; choose another"
         )));
     }
-    let is_new = is_new? && terms == asked;
+    let is_new = is_new && terms == asked;
     let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new);
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(bill)))
 }

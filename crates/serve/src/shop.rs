@@ -41,9 +41,14 @@ impl Shop {
             (has_all && wallet.durable().await.is_ok()).then(|| wallet.last_sequence())
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };
+        Ok(self.has_copied(last_entry).await)
+    }
+
+    /// Whether the books have the wallet's history up to `last_entry`, or get it shortly.
+    pub async fn has_copied(&self, last_entry: u64) -> bool {
         let mut copied = self.copied.clone();
         let level = copied.wait_for(|it| it.is_rechecked && it.last_entry >= last_entry);
-        Ok(matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_))))
+        matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_)))
     }
 }
 

@@ -8,4 +8,5 @@ mod market;
 mod orders;
 mod page;
 mod proxy;
+mod storm;
 mod webhooks;
