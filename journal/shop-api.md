@@ -1,6 +1,7 @@
 # The shop's API
 
-All of these were weighed on paper, and only the choice was built.
+The first three were weighed on paper, and only the choice was built. The figures further down come from debug builds on a
+32-core machine at a load of 60 to 190, so compare them only with each other. [Invoices](invoices.md) have a page of their own.
 
 **How a payment finds its invoice.** A fresh address for each invoice is the usual way. Here every address has an
 inbox that must be watched, so a wallet has at most 1,000. The invoice's reference travels in the memo instead.
@@ -15,6 +16,34 @@ the background at each start.
 
 **A send that takes too long answers 504, not 202.** Many clients take any 2xx for success.
 
-**Webhooks post pages, in order.** One post for each event would tie a shop to one event per round trip, or give up
-the order. The cost is that one page which the receiver always rejects holds up all later ones. `/v1/status`
-shows that, and the event list still works.
+**Webhooks post one event each.** They used to post pages of up to 100, with the body's hash as `webhook-id`, so as not to tie
+a shop to one event per round trip. That was wrong. After a restart the page held whichever events were waiting by then, so
+the first came under a second id, and a receiver that skips by that header, as Standard Webhooks advises, took it twice.
+
+| Option | One id for an event | Events a second, to a receiver that takes 20 ms |
+|---|---|---|
+| Pages, named by their hash (0.2.0, a release build) | No | 3,592 |
+| Pages whose bounds are stored before the post (not built) | Not after old or lost books | |
+| **One event, named by its own id, in order** | Yes | 41 |
+| The same, 64 at once (`--webhook-posts 64`) | Yes | 868 |
+
+One run each of `experiments/invoices/webhook-rate`. An event's id follows from its output's key, so it needs no state and
+survives anything. The price is the rate. Posting many at once wins much of it back but gives up the order, which the manual
+of 0.2.0 promised, so it is a switch. `GET /v1/events` still gives 1,000 in order for one round trip. The body is still a
+page, of one, so receivers need no change. The webhook's place is saved beside the posts and not between them, since a crash
+then only repeats some.
+
+**The page sends only on a click.** It used to keep an order in the tab and send it again on load. That failed both ways: a
+closed tab forgot an order that the wallet still had, and an open one sent it from whichever wallet was unlocked next. Storage
+that outlives the tab would have cured the first and worsened the second. Now the wallet lists its own orders, and the tab keeps
+an attempt, with its wallet's address, only to ask what became of it. The page also had a parser for requests, which read `+`
+as a space. It now asks the server, and so gets the id under which a request is paid once.
+
+**`GET /v1/payments/ID` looks at the id's slot.** This copy's refusal is no answer, since another may have been asked again and
+have paid. Nor can it call `is_paid`, which cancels. So it peeks, and says 504 if the slot may hold a payment.
+
+**A decimal comma is taken on the page,** where it was refused: a phone's number pad may offer no point. `1,500` is still refused.
+
+**What broke generated clients** (openapi-generator 7.26): the untagged webhook overwrote the untagged paths, integers with no
+format became 32 bits wide, and in Go the schema `NewInvoice` clashed with the constructor of `Invoice`. CI generates Go, which
+shows all three.

@@ -53,6 +53,7 @@ pub(crate) async fn check(
             "address": proof.to,
             "amount": proof.amount(),
             "key": proof.output.key,
+            "memo": proof.memo,
             "final": is_final,
         }))),
         Err(error @ ProofError::Unavailable) => Err(Code::Unavailable.because(error)),

@@ -64,13 +64,13 @@ fn a_cancellation_that_races_a_payment_tells_the_truth() {
 fn a_proof_goes_from_the_payers_api_to_the_shops() {
     let market = Market::open(None);
     let (till, to) = (&market.shop.receive, address(&market.shop));
-    let key = market.pay("a", &to, 7, "")["keys"][0].take();
+    let key = market.pay("a", &to, 7, "tea")["keys"][0].take();
     market.events(till, 1);
     let path = format!("/v1/proofs/{}", key.as_str().unwrap());
     let proof = market.customer.full.get(&path).unwrap();
     assert_eq!(
         till.post("/v1/proofs", &proof).unwrap(),
-        json!({ "address": to, "amount": 7, "key": key, "final": true })
+        json!({ "address": to, "amount": 7, "key": key, "memo": "tea", "final": true })
     );
     assert_fails(&market.shop.full, &path, None, 404, "no payment");
     assert_fails(till, "/v1/proofs", Some(json!({ "proof": "paid" })), 400, "not a whole");
