@@ -61,7 +61,7 @@ impl Moment {
         invoice.status(self.unix_ms, self.has_all_payments)
     }
 
-    fn bill(self, invoice: Invoice, backed_up: bool, is_new: bool) -> Bill {
+    fn bill(self, invoice: Invoice, backed_up: bool, is_unseen: bool) -> Bill {
         let (terms, memo, status) =
             (invoice.terms, memo_of(&invoice.reference), self.status(&invoice));
         let is_payable = match status {
@@ -69,7 +69,7 @@ impl Moment {
             Status::Paid | Status::Expired => false,
             // Nobody has been asked to pay a new invoice, and deposits are welcome whatever has come.
             Status::Unknown => {
-                (is_new || terms.amount.is_none())
+                (is_unseen || terms.amount.is_none())
                     && invoice.status(self.unix_ms, true) != Status::Expired
             }
         };
@@ -158,11 +158,14 @@ pub(crate) async fn create(
         let is_written = is_new && wallet.attachment(&name)?.is_some_and(|it| it.is_archived);
         let is_current = is_written && wallet.balance().complete;
         wallet.durable().await?;
-        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.last_sequence())))
+        // A restore that has not read the archive cannot tell a new invoice from one that is paid.
+        let is_unseen = is_written || !wallet.is_restoring();
+        Ok::<_, WalletError>((is_new, is_unseen, is_current.then(|| wallet.last_sequence())))
     });
-    let (is_new, has_all_payments) = match attached.await?? {
-        (is_new, Some(last_entry)) => (is_new, shop.has_copied(last_entry).await),
-        (is_new, None) => (is_new, shop.has_all_payments().await?),
+    let (is_new, is_unseen, last_entry) = attached.await??;
+    let has_all_payments = match last_entry {
+        Some(last_entry) => shop.has_copied(last_entry).await,
+        None => shop.has_all_payments().await?,
     };
     let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
     let terms = invoice.terms;
@@ -175,7 +178,7 @@ pub(crate) async fn create(
         )));
     }
     let is_new = is_new && terms == asked;
-    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new);
+    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new && is_unseen);
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(bill)))
 }
 

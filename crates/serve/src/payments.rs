@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_client::Client;
@@ -69,6 +70,18 @@ fn describe(id: &str, receipt: &Receipt) -> Json<Value> {
 fn check_id(id: &str) -> Result<(), Failure> {
     let is_valid = (1..=MAX_ID_BYTES).contains(&id.len());
     is_valid.then_some(()).ok_or_else(|| Code::Invalid.because(InvalidPayment::Id))
+}
+
+/// The payment's id in a request's path.
+pub(crate) struct PathId(String);
+
+impl FromRequestParts<Shop> for PathId {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
+        let Path(id) = Path::<String>::from_request_parts(parts, shop).await?;
+        check_id(&id).map(|()| Self(id))
+    }
 }
 
 impl From<SendError> for Failure {
@@ -177,20 +190,16 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
 pub(crate) async fn find(
     _: Owner,
     State(shop): State<Shop>,
-    id: Result<Path<String>, PathRejection>,
+    PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    let id = id?.0;
-    check_id(&id)?;
     shop.desk.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
 }
 
 pub(crate) async fn cancel(
     _: Owner,
     State(shop): State<Shop>,
-    id: Result<Path<String>, PathRejection>,
+    PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    let id = id?.0;
-    check_id(&id)?;
     let ended = await_outcome(&shop, async move |wallet| {
         let is_paid = pay_or_refuse(&wallet, &id).await?;
         Ok(Json(json!({ "id": id, "paid": is_paid })))

@@ -55,6 +55,24 @@ pub trait StoreExt: Store {
         self.get(table, key)?.map(|bytes| decode(table, &bytes)).transpose()
     }
 
+    /// Up to `limit` records whose keys are `from` or greater.
+    fn range<T: BorshDeserialize>(
+        &self,
+        table: Table,
+        from: &[u8],
+        limit: usize,
+    ) -> Result<Vec<(Vec<u8>, T)>, StoreError> {
+        let mut found = Vec::new();
+        self.scan(table, from, &mut |key, value| {
+            if found.len() == limit {
+                return ControlFlow::Break(());
+            }
+            found.push(decode(table, value).map(|value| (key.to_vec(), value)));
+            ControlFlow::Continue(())
+        })?;
+        found.into_iter().collect()
+    }
+
     /// Encodes `value` and puts it under `key`.
     fn save<T: BorshSerialize + ?Sized>(&mut self, table: Table, key: &[u8], value: &T) {
         self.put(table, key, borsh::to_vec(value).expect("encoding into memory cannot fail"));

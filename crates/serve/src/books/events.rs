@@ -187,7 +187,7 @@ impl Books {
 
     /// Up to `limit` events after `after`.
     pub fn events(&self, after: u64, limit: usize) -> Result<Vec<Stored>, StoreError> {
-        let found = self.range(EVENTS, &after.saturating_add(1).to_be_bytes(), limit)?;
+        let found = self.store.range(EVENTS, &after.saturating_add(1).to_be_bytes(), limit)?;
         Ok(found.into_iter().map(|(_, event)| event).collect())
     }
 

@@ -1,7 +1,7 @@
 //! Books of 0.1.0 and 0.2.0, which kept an invoice as two amounts and counted only later payments.
 
 use thistle_money::Amount;
-use thistle_store::{Store, StoreError};
+use thistle_store::{Store, StoreError, StoreExt};
 
 use super::{Books, FIRST_INVOICES, MOST_SEARCHED};
 use crate::invoice::{Terms, reference_in};
@@ -10,7 +10,7 @@ impl Books {
     /// Makes no event: the shop has seen each of these payments, and may have matched it by hand.
     pub(super) fn upgrade_first_format(&mut self) -> Result<(), StoreError> {
         for (name, (amount, _)) in
-            self.range::<(Amount, Amount)>(FIRST_INVOICES, &[], usize::MAX)?
+            self.store.range::<(Amount, Amount)>(FIRST_INVOICES, &[], usize::MAX)?
         {
             let reference =
                 str::from_utf8(&name).map_err(|error| StoreError::Damaged(error.to_string()))?;

@@ -94,7 +94,7 @@ impl Books {
     ) -> Result<(Vec<Invoice>, Option<Invoice>), StoreError> {
         let from = after.map(|it| [place_in_list(&it.reference, it.terms), vec![0]].concat());
         let references =
-            self.range::<String>(LISTED, &from.unwrap_or_default(), MOST_SEARCHED + 1)?;
+            self.store.range::<String>(LISTED, &from.unwrap_or_default(), MOST_SEARCHED + 1)?;
         let (mut found, mut last) = (Vec::new(), None);
         for (searched, (_, reference)) in references.iter().enumerate() {
             if found.len() == limit || searched == MOST_SEARCHED {

@@ -10,8 +10,6 @@ mod invoices;
 #[cfg(test)]
 mod tests;
 
-use std::ops::ControlFlow;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
 use thistle_store::{Store, StoreError, StoreExt, Table, decode};
@@ -82,23 +80,5 @@ impl Books {
     pub fn move_cursors(&mut self, change: impl FnOnce(&mut Cursors)) {
         change(&mut self.cursors);
         self.store.save(HEAD, b"head", &(FORMAT_VERSION, &self.owner, self.cursors));
-    }
-
-    /// Up to `limit` records whose keys are `from` or greater.
-    fn range<T: BorshDeserialize>(
-        &self,
-        table: Table,
-        from: &[u8],
-        limit: usize,
-    ) -> Result<Vec<(Vec<u8>, T)>, StoreError> {
-        let mut found = Vec::new();
-        self.store.scan(table, from, &mut |key, value| {
-            if found.len() == limit {
-                return ControlFlow::Break(());
-            }
-            found.push(decode(table, value).map(|value| (key.to_vec(), value)));
-            ControlFlow::Continue(())
-        })?;
-        found.into_iter().collect()
     }
 }

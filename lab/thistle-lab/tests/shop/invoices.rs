@@ -129,6 +129,9 @@ fn in_an_outage_what_cannot_be_known_is_unknown_and_a_shop_can_still_bill() {
     assert_eq!(market.customer.full.get("/v1/balance").unwrap()["complete"], false);
     let during = bill(api, json!({ "reference": "during", "amount": 10 }));
     assert!(during["backed_up"] == false && during["uri"].is_string(), "{during}");
+    let blind =
+        bill(&market.restore_shop("restored").full, json!({ "reference": "before", "amount": 10 }));
+    assert_eq!((&blind["status"], &blind["uri"]), (&json!("unknown"), &Value::Null));
 
     market.strike_three(FaultKind::Resume);
     assert_eq!(known(&market, api, "before"), before);
