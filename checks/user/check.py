@@ -2,80 +2,30 @@
 
 import math
 from collections import Counter
-from dataclasses import dataclass, field
 
-from user.program import PATIENCE_S, Entry
+from user import answers, events
+from user.books import Books, name_of, trace
+from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
 
-KILLED = -9
-
-
-@dataclass
-class Payment:
-    payer: str
-    payee: str
-    amount: int
-    asked_s: float = math.inf
-    paid_s: float = math.inf
-    keys: set[str] = field(default_factory=set)
-
-
-class Books:
-    """What the driver asked for and was told, by memo."""
-
-    def __init__(self, record: list[Entry]) -> None:
-        self.record = record
-        self.payments: dict[str, Payment] = {}
-        for entry in record:
-            about = entry["about"]
-            if entry["kind"] == "genesis":
-                self._add(entry, "genesis", Payment("", about["owner"], about["amount"]))
-            if entry["kind"] == "join":
-                self._add(entry, f"ticket-{about['node']}", Payment("treasury", "", about["price"]))
-            for row in about.get("pays", []):
-                self._add(entry, row["memo"], Payment(about["owner"], row["to"], row["amount"]))
-            if "pays" in about and entry["code"] == 0:
-                results = entry["answer"].get("results", [entry["answer"]])
-                for row, result in zip(about["pays"], results, strict=True):
-                    self.payments[row["memo"]].keys |= {result.get("key")} - {None}
-
-    def _add(self, entry: Entry, memo: str, new: Payment) -> None:
-        payment = self.payments.setdefault(memo, new)
-        payment.asked_s = min(payment.asked_s, entry["start_s"])
-        if entry["code"] == 0:
-            payment.paid_s = min(payment.paid_s, entry["end_s"])
-
-    def answers(self, kind: str) -> list[Entry]:
-        return [entry for entry in self.record if entry["kind"] == kind and entry["code"] == 0]
-
-    def bounds(self, entry: Entry) -> tuple[int, int]:
-        """The least and the most that the owner can have had while a command ran."""
-        least = most = 0
-        for payment in self.payments.values():
-            surely = payment.amount * (payment.paid_s < entry["start_s"])
-            maybe = payment.amount * (payment.asked_s < entry["end_s"])
-            if payment.payee == entry["about"]["owner"]:
-                least, most = least + surely, most + maybe
-            if payment.payer == entry["about"]["owner"]:
-                least, most = least - maybe, most - surely
-        return least, most
-
-
-def _name(entry: Entry) -> str:
-    return f"`{' '.join(entry['arguments'])}` at {entry['start_s']:.3f}"
+DOCUMENTED_CODES = (0, 1, KILLED, 404, 422, 503, 504)
+CONFLICT = 409
 
 
 def commands(books: Books) -> Violations:
     """Nothing crashes or hangs, a used id pays nothing else, and the last commands all succeed."""
     for entry in books.record:
+        is_documented = entry["code"] in DOCUMENTED_CODES or (
+            entry["code"] == CONFLICT and entry["about"].get("must_fail")
+        )
         if entry["kind"] == "failure":
             yield Violation("progress", entry["about"]["what"])
-        elif entry["code"] not in (0, 1, KILLED) or (entry["code"] and entry["about"].get("last")):
-            yield Violation("progress", f"{_name(entry)} ended with {entry['code']}: {entry['error']}")
+        elif not is_documented or (entry["code"] and entry["about"].get("last")):
+            yield Violation("progress", f"{name_of(entry)} ended with {entry['code']}: {entry['error']}")
         elif entry["end_s"] - entry["start_s"] >= PATIENCE_S:
-            yield Violation("progress", f"{_name(entry)} hung")
+            yield Violation("progress", f"{name_of(entry)} hung")
         elif entry["code"] == 0 and entry["about"].get("must_fail"):
-            yield Violation("paid_twice", f"{_name(entry)} reused an id")
+            yield Violation("paid_twice", f"{name_of(entry)} reused an id")
     if not any(entry["about"].get("last") for entry in books.answers("audit")):
         yield Violation("progress", "the money was never counted")
 
@@ -98,27 +48,29 @@ def histories(books: Books) -> Violations:
     for entry in books.answers("history"):
         owner, lines = entry["about"]["owner"], entry["answer"]
         received = [line for line in lines if line["kind"] == "received"]
-        seen = Counter(line["memo"] for line in received)
+        seen = Counter(trace(line) for line in received)
         for memo in (memo for memo, count in seen.items() if count > 1):
-            yield Violation("paid_twice", f"{_name(entry)} shows {memo} {seen[memo]} times")
+            yield Violation("paid_twice", f"{name_of(entry)} shows {memo} {seen[memo]} times")
         for line in received:
-            payment = books.payments.get(line["memo"])
+            payment = books.payments.get(trace(line))
             if payment is None or (payment.payee, payment.amount) != (owner, line["amount"]):
-                yield Violation("money_made", f"{_name(entry)} shows {line}, which nobody sent")
+                yield Violation("money_made", f"{name_of(entry)} shows {line}, which nobody sent")
             elif payment.keys - {line["key"]}:
-                yield Violation("paid_twice", f"{_name(entry)} shows {line} under another key than the payer")
+                yield Violation(
+                    "paid_twice", f"{name_of(entry)} shows {line} under another key than the payer"
+                )
         if any(line["kind"] == "lost" for line in lines):
-            yield Violation("honest_burn", f"{_name(entry)} shows a lost coin")
+            yield Violation("honest_burn", f"{name_of(entry)} shows a lost coin")
         if not entry["about"].get("last"):
             continue
         for memo, payment in books.payments.items():
             if payment.payee == owner and payment.paid_s < math.inf and memo not in seen:
-                yield Violation("money_lost", f"{_name(entry)} lacks {memo}")
+                yield Violation("money_lost", f"{name_of(entry)} lacks {memo}")
         # A lost disk may cost a payment its memo, so only the sum of those sent is compared.
         total = sum(line["amount"] * (1 if line["kind"] == "received" else -1) for line in lines)
         least, most = books.bounds(entry)
         if not least <= total <= most:
-            yield Violation("history", f"{_name(entry)} adds up to {total}, not {least}..{most}")
+            yield Violation("history", f"{name_of(entry)} adds up to {total}, not {least}..{most}")
 
 
 def balances(books: Books) -> Violations:
@@ -126,13 +78,13 @@ def balances(books: Books) -> Violations:
     for entry in books.answers("sync"):
         answer = entry["answer"]
         if answer["complete"] and not answer["unfinished"] and answer["spendable"] > books.bounds(entry)[1]:
-            yield Violation("money_made", f"{_name(entry)} shows {answer}, over {books.bounds(entry)[1]}")
+            yield Violation("money_made", f"{name_of(entry)} shows {answer}, over {books.bounds(entry)[1]}")
     for entry in (entry for entry in books.answers("balance") if entry["about"].get("last")):
         answer, (least, most) = entry["answer"], books.bounds(entry)
         if answer["spendable"] > most:
-            yield Violation("money_made", f"{_name(entry)} shows {answer}, not {most}")
+            yield Violation("money_made", f"{name_of(entry)} shows {answer}, not {most}")
         elif answer["spendable"] < least or answer["pending"] or not answer["complete"]:
-            yield Violation("money_lost", f"{_name(entry)} shows {answer}, not {least}")
+            yield Violation("money_lost", f"{name_of(entry)} shows {answer}, not {least}")
 
 
 def audits(books: Books) -> Violations:
@@ -143,16 +95,16 @@ def audits(books: Books) -> Violations:
         if entry["kind"] != "audit" or (answer := entry["answer"]) is None:
             continue
         if answer["faults"] or answer["unspent"] + answer["destroyed"] != supply:
-            yield Violation("supply", f"{_name(entry)} gave {answer}")
+            yield Violation("supply", f"{name_of(entry)} gave {answer}")
         if answer["burnt_keys"]:
-            yield Violation("honest_burn", f"{_name(entry)} found {answer['burnt_keys']} burnt keys")
+            yield Violation("honest_burn", f"{name_of(entry)} found {answer['burnt_keys']} burnt keys")
         if entry["about"].get("last") and (answer["destroyed"] != tickets or answer["unfinished"]):
-            yield Violation("money_lost", f"{_name(entry)} gave {answer}, with {tickets} paid for tickets")
+            yield Violation("money_lost", f"{name_of(entry)} gave {answer}, with {tickets} paid for tickets")
 
 
 def check(record: list[Entry]) -> Verdict:
     books = Books(record)
-    rules = [commands, payments, histories, balances, audits]
+    rules = [commands, payments, histories, balances, audits, *answers.RULES, *events.RULES]
     counts = {
         "commands": sum(bool(entry["arguments"]) for entry in record),
         "killed": sum(entry["code"] == KILLED for entry in record),
@@ -160,5 +112,8 @@ def check(record: list[Entry]) -> Verdict:
         "restores": len(books.answers("restore")),
         "audits": len(books.answers("audit")),
         "faults": len(books.answers("fault")),
+        "refusals": sum(bool(payment.refusals) for payment in books.payments.values()),
+        "complete_balances": len(answers.complete_balances(books)),
+        "webhooks": len(books.answers("webhook")),
     }
     return Verdict([violation for rule in rules for violation in rule(books)], counts)

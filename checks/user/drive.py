@@ -7,16 +7,18 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from user.check import check
 from user.fleet import FAULTS, NETWORK, SUPPLY_TOKENS, TREASURY, Fleet
-from user.people import Holder, Owner
+from user.market import Market
+from user.people import STAKE, Bungler, Holder, Owner
 from user.program import Program, StuckError, wait_for
+from user.wires import Wires
 from verdict import Verdict
 
 AUDIT = ["audit", f"--network={NETWORK}"]
-STAKE = 50_000 * 10**6
 
 
 @dataclass(frozen=True)
@@ -27,67 +29,93 @@ class Session:
     rounds: int
     outage_s: float
     """How long the nodes of each round's last fault stay down. Over 45 s, they are evicted."""
+    partition_s: float = 0
+    """How long each partition lasts. With any, the holders are bunglers, and the run needs root."""
+    shops: int = 0
+    """Further owners, who each serve two copies of their wallet. All but the last trade."""
 
 
-SHORT = [Session("users", nodes=10, owners=3, rounds=1, outage_s=1)]
+SHORT = [
+    Session("users", nodes=10, owners=3, rounds=1, outage_s=1),
+    Session("partitions", nodes=10, owners=3, rounds=1, outage_s=1, partition_s=3),
+    Session("shops", nodes=10, owners=1, rounds=1, outage_s=1, partition_s=3, shops=3),
+]
 LONG = [
     Session("users-many-faults", nodes=16, owners=4, rounds=5, outage_s=2),
     Session("users-evictions", nodes=12, owners=3, rounds=1, outage_s=60),
+    Session("shops-many-faults", nodes=16, owners=2, rounds=3, outage_s=2, partition_s=5, shops=4),
+    Session("shops-evictions", nodes=12, owners=1, rounds=1, outage_s=60, partition_s=55, shops=3),
 ]
 
 
 def play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
-    program = Program(path, folder)
+    """A namespace belongs to a thread, so each session gets a new one."""
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(_play, session, path, folder, seed).result()
+
+
+def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
+    program = Program(path, folder, Wires() if session.partition_s else None)
     fleet = Fleet(program, random.Random(seed))
+    market = Market(program, seed)
     try:
         fleet.found(session.nodes)
-        treasury, holders = _open_wallets(program, session.owners, seed)
-        _live(program, fleet, session, holders)
+        program.note("genesis", {"owner": "treasury", "amount": SUPPLY_TOKENS * 10**6})
+        treasury = Holder(program, Owner("treasury", "", ""), TREASURY, str(seed))
+        holders = _open_wallets(
+            treasury, "owner", session.owners, Bungler if session.partition_s else Holder, seed
+        )
+        market.open(_open_wallets(treasury, "shop", session.shops, Holder, seed))
+        _live(program, fleet, session, holders, market, treasury)
         fleet.settle()
-        _count(program, treasury, holders)
+        market.finish()
+        _count(program, treasury, [*holders, *market.holders()])
     except StuckError as error:
         program.note("failure", {"what": str(error)})
     finally:
+        market.close()
         fleet.close()
     return check(program.record)
 
 
-def _open_wallets(program: Program, count: int, seed: int) -> tuple[Holder, list[Holder]]:
-    program.note("genesis", {"owner": "treasury", "amount": SUPPLY_TOKENS * 10**6})
-    treasury = Holder(program, Owner("treasury", "", ""), TREASURY, str(seed))
-    holders = []
-    for name in (f"owner{number}" for number in range(count)):
+def _open_wallets(treasury: Holder, prefix: str, count: int, kind: type[Holder], seed: int) -> list[Holder]:
+    program, holders = treasury.program, []
+    for name in (f"{prefix}{number}" for number in range(count)):
         made = program.run("create", {}, ["wallet", f"--dir={name}", "create", f"--network={NETWORK}"])
         owner = Owner(name, made["answer"]["address"], made["answer"]["seed_words"])
         treasury.send(f"stake-{name}", owner, STAKE)
-        first = Holder(program, owner, name, f"{seed} {name}")
+        first = kind(program, owner, name, f"{seed} {name}")
         first.insist("sync")
         shutil.copytree(program.folder / name, program.folder / f"{name}-copy")
-        holders += [first, Holder(program, owner, f"{name}-copy", f"{seed} {name} copy")]
-    return treasury, holders
+        holders += [first, kind(program, owner, f"{name}-copy", f"{seed} {name} copy")]
+    return holders
 
 
-def _live(program: Program, fleet: Fleet, session: Session, holders: list[Holder]) -> None:
+def _live(
+    program: Program, fleet: Fleet, session: Session, holders: list[Holder], market: Market, treasury: Holder
+) -> None:
     stop = threading.Event()
-    owners = list(dict.fromkeys(holder.owner for holder in holders))
+    everyone = [*holders, *(till.holder for till in market.tills)]
+    owners = list(dict.fromkeys(holder.owner for holder in everyone))
 
     def audit() -> None:
         while not stop.wait(2):
             program.run("audit", {}, AUDIT)
 
-    with ThreadPoolExecutor(len(holders) + 1) as pool:
-        tasks = [pool.submit(audit)]
-        tasks += [pool.submit(h.live, [owner for owner in owners if owner != h.owner], stop) for h in holders]
+    jobs: list[Callable[[], None]] = [audit, *market.jobs(stop, treasury, fleet.hosts())]
+    jobs += [partial(h.live, [owner for owner in owners if owner != h.owner], stop) for h in holders]
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        tasks = [pool.submit(job) for job in jobs]
         try:
             for _ in range(session.rounds):
-                _strike(fleet, session)
+                _strike(fleet, session, [holder.folder for holder in everyone])
         finally:
             stop.set()
         for task in tasks:
             task.result()
 
 
-def _strike(fleet: Fleet, session: Session) -> None:
+def _strike(fleet: Fleet, session: Session, wallets: list[str]) -> None:
     """One of each fault. The pauses are the workload: they let payments get under way again."""
     faults: list[Callable[[], None]] = [
         lambda: fleet.kill(FAULTS, 1.5),
@@ -100,6 +128,10 @@ def _strike(fleet: Fleet, session: Session) -> None:
         lambda: fleet.pause(None, 1.5),
         lambda: fleet.kill(FAULTS, session.outage_s),
     ]
+    if for_s := session.partition_s:
+        faults.insert(1, lambda: fleet.strand(wallets, for_s))
+        faults.insert(6, lambda: fleet.split(FAULTS, wallets, for_s))
+        faults.append(lambda: fleet.split(session.nodes // 2, wallets, for_s))
     for fault in faults:
         time.sleep(1)
         fault()
@@ -108,7 +140,8 @@ def _strike(fleet: Fleet, session: Session) -> None:
 
 def _count(program: Program, treasury: Holder, holders: list[Holder]) -> None:
     """With nothing failing or paying, every folder and a fresh restore must show the exact money."""
-    restored = [Holder(program, h.owner, f"{h.folder}-restored", "") for h in holders[::2]]
+    owners = dict.fromkeys(holder.owner for holder in holders)
+    restored = [Holder(program, owner, f"{owner.name}-restored", "") for owner in owners]
 
     def sync(holder: Holder) -> None:
         def is_done() -> bool:

@@ -8,8 +8,10 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterable
+from itertools import product
 
 from user.program import Program, wait_for
+from user.wires import between
 
 NETWORK = "net/network.toml"
 TREASURY = "net/treasury"
@@ -72,6 +74,26 @@ class Fleet:
         self._start(victims)
         self.settle()
 
+    def split(self, count: int, wallets: list[str], for_s: float) -> None:
+        """Cuts some nodes off from the rest. Each wallet is on one side, or reaches both."""
+        victims = self._pick(count)
+        sides = [[_folder(n) for n in self._nodes if (n in victims) == is_cut] for is_cut in (True, False)]
+        for wallet in wallets:
+            self._draw.choice([*sides, []]).append(wallet)
+        self._cut("split", between(*sides), for_s)
+
+    def strand(self, wallets: list[str], for_s: float) -> None:
+        """Half of the wallets lose all nodes. Of those, some are still heard, and only miss the replies."""
+        links = []
+        for wallet in self._draw.sample(wallets, len(wallets) // 2):
+            deaf = list(product(self.hosts(), [wallet]))
+            links += self._draw.choice([deaf, between(self.hosts(), [wallet])])
+        self._cut("strand", links, for_s)
+
+    def hosts(self) -> list[str]:
+        """With the next node to join."""
+        return [_folder(number) for number in range(self._made + 1)]
+
     def join(self) -> None:
         """The first attempt is killed, which must not cost a second ticket."""
         number, self._made = self._made, self._made + 1
@@ -114,6 +136,13 @@ class Fleet:
         running = len(self._nodes) - len(victims)
         about = {"fault": fault, "nodes": victims, "no_quorum": running < 2 * FAULTS + 1}
         self._program.note("fault", about, start_s)
+
+    def _cut(self, fault: str, links: list[tuple[str, str]], for_s: float) -> None:
+        assert self._program.wires
+        with self._program.wires.cut(links):
+            start_s = time.monotonic()
+            time.sleep(for_s)
+            self._program.note("fault", {"fault": fault, "links": links, "no_quorum": False}, start_s)
 
     def _check_alive(self, number: int) -> None:
         if (code := self._nodes[number].poll()) is not None:

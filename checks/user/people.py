@@ -4,10 +4,13 @@ import itertools
 import random
 import shutil
 import threading
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from user.fleet import NETWORK
 from user.program import PATIENCE_S, Entry, Program, wait_for
+
+STAKE = 50_000 * 10**6
 
 
 @dataclass(frozen=True)
@@ -15,6 +18,10 @@ class Owner:
     name: str
     address: str
     words: str
+
+
+Row = tuple[str, Owner, int]
+"""A payment's memo, payee and amount."""
 
 
 class Holder:
@@ -27,7 +34,7 @@ class Holder:
         self._draw = random.Random(seed)
         self._numbers = itertools.count()
         self._usual_s = 0.1
-        self._last_payment: tuple[str, Owner, int] | None = None
+        self._last_payment: Row | None = None
 
     def wallet(
         self, verb: str, *arguments: str, kill_after_s: float = PATIENCE_S, text: str = "", **about: object
@@ -48,7 +55,7 @@ class Holder:
         wait_for(f"{self.folder} to {verb} {' '.join(arguments)}", succeeds)
 
     def live(self, others: list[Owner], stop: threading.Event) -> None:
-        self._back_up()
+        self.back_up()
         while not stop.wait(self._draw.uniform(0, 0.1)):
             payee = self._draw.choice(others)
             match self._draw.choices(
@@ -71,7 +78,7 @@ class Holder:
                     name, paid, amount = self._last_payment
                     self.wallet("send", paid.address, _tokens(amount + 1), f"--id={name}", must_fail=True)
                 case ["move"]:
-                    self._draw.choice([self._back_up, self._go_back, self.restore])()
+                    self._draw.choice([self.back_up, self.go_back, self.restore])()
 
     def send(self, name: str, payee: Owner, amount: int) -> None:
         arguments = [payee.address, _tokens(amount), f"--id={name}", f"--memo={name}"]
@@ -83,20 +90,28 @@ class Holder:
         self.wallet("restore", f"--network={NETWORK}", text=self.owner.words)
 
     def _payout(self, others: list[Owner]) -> None:
+        name, rows = self._sheet(others)
+        # A backup may date from before an earlier payout was finished by another folder.
+        self._pay("payout", [f"{name}.csv", f"--id={name}", "--ignore-unfinished"], rows)
+
+    def _sheet(self, others: list[Owner]) -> tuple[str, list[Row]]:
         name = self._name()
         rows = [
             (f"{name}-{row}", self._draw.choice(others), self._draw.randrange(1, 9999)) for row in range(8)
         ]
-        lines = [f"{payee.address},{_tokens(amount)},{memo}\n" for memo, payee, amount in rows]
-        (self.program.folder / f"{name}.csv").write_text("address,amount,memo\n" + "".join(lines))
-        # A backup may date from before an earlier payout was finished by another folder.
-        self._pay("payout", [f"{name}.csv", f"--id={name}", "--ignore-unfinished"], rows)
+        self._save(name, rows, ",")
+        return name, rows
 
-    def _pay(self, verb: str, arguments: list[str], rows: list[tuple[str, Owner, int]]) -> None:
-        pays = [{"memo": memo, "to": payee.name, "amount": amount} for memo, payee, amount in rows]
+    def _save(self, name: str, rows: list[Row], separator: str) -> None:
+        table = [("address", "amount", "memo"), *((to.address, _tokens(n), memo) for memo, to, n in rows)]
+        lines = [separator.join(cells) + "\n" for cells in table]
+        (self.program.folder / f"{name}.csv").write_text("".join(lines))
+
+    def _pay(self, verb: str, arguments: list[str], rows: list[Row]) -> None:
+        pays = paying(rows)
         while self.owner.words and self._draw.random() < 0.45:
             self._interrupt(verb, *arguments, pays=pays)
-            for move in self._draw.choices([[], [self._go_back], [self.restore]], [6, 2, 1])[0]:
+            for move in self._draw.choices([[], [self.go_back], [self.restore]], [6, 2, 1])[0]:
                 move()
         self.insist(verb, *arguments, pays=pays)
 
@@ -105,10 +120,10 @@ class Holder:
             verb, *arguments, kill_after_s=self._draw.uniform(0.1, 1) * self._usual_s, text="", **about
         )
 
-    def _back_up(self) -> None:
+    def back_up(self) -> None:
         self._copy(self.folder, f"{self.folder}-backup")
 
-    def _go_back(self) -> None:
+    def go_back(self) -> None:
         self._copy(f"{self.folder}-backup", self.folder)
 
     def _copy(self, source: str, target: str) -> None:
@@ -118,6 +133,48 @@ class Holder:
 
     def _name(self) -> str:
         return f"{self.folder.replace('/', '-')}-{next(self._numbers)}"
+
+
+class Bungler(Holder):
+    """A holder who also edits payouts, gets their ids wrong, and thinks better of payments."""
+
+    def _payout(self, others: list[Owner]) -> None:
+        name, rows = self._sheet(others)
+        right = [f"{name}.csv", f"--id={name}"]
+        self._interrupt("payout", *right, "--ignore-unfinished", pays=paying(rows))
+        self._lose_track()
+        self._draw.shuffle(rows)
+        self._save(name, rows, self._draw.choice(",;\t"))
+        slip = self._draw.choice([[], [f"--id={name}x"]])
+        if self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))["code"]:
+            self.insist("payout", *right, "--ignore-unfinished", pays=paying(rows))
+            self._lose_track()
+            self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))
+            memo, payee, amount = rows[0]
+            self._save(name, [(memo, payee, amount + 1), *rows[1:]], ",")
+            self.wallet("payout", *right, must_fail=True)
+        else:
+            self.wallet("payout", *right, pays=paying(rows))
+
+    def send(self, name: str, payee: Owner, amount: int) -> None:
+        if "shared" in name or self._draw.random() < 0.6:
+            return super().send(name, payee, amount)
+        arguments = [payee.address, _tokens(amount), f"--id={name}", f"--memo={name}"]
+        self._interrupt("send", *arguments, pays=paying([(name, payee, amount)]))
+        # The backup now holds the order, and must not pay it when it is put back after the `cancel`.
+        self.back_up()
+        self._lose_track()
+        self.wallet("cancel", name, order=name)
+        self._lose_track()
+        self.wallet("address", "--fresh")
+
+    def _lose_track(self) -> None:
+        moves: list[Callable[[], None]] = [lambda: None, self.go_back, self.restore]
+        self._draw.choice(moves)()
+
+
+def paying(rows: list[Row]) -> list[dict[str, object]]:
+    return [{"memo": memo, "to": payee.name, "amount": amount} for memo, payee, amount in rows]
 
 
 def _tokens(amount: int) -> str:

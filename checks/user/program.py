@@ -9,13 +9,20 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, TypedDict
 
+from user.wires import Wires
+
 # No passphrase, so that a kill lands in the payment and not in the key stretching before it.
 ENVIRONMENT = os.environ | {"THISTLE_PASSPHRASE": ""}
 PATIENCE_S = 180
+KILLED = -9
+"""The code of a command that was killed, and of a request that got no answer."""
 
 
 class Entry(TypedDict):
-    """A command, a fault, or a statement by the driver. `about` says what the driver meant by it."""
+    """A command, a request, a fault, or a statement by the driver. `about` says what the driver meant by it.
+
+    A request's `code` is 0 for a 2xx answer, and otherwise its status.
+    """
 
     kind: str
     about: dict[str, Any]
@@ -40,8 +47,9 @@ def wait_for(what: str, condition: Callable[[], bool]) -> None:
 
 
 class Program:
-    def __init__(self, path: Path, folder: Path) -> None:
+    def __init__(self, path: Path, folder: Path, wires: Wires | None = None) -> None:
         self.path = path
+        self.wires = wires
         self.folder = folder
         self.record: list[Entry] = []
         self._lock = threading.Lock()
@@ -55,6 +63,7 @@ class Program:
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
+                group=self._group(arguments),
             )
 
     def run(
@@ -69,7 +78,14 @@ class Program:
         pipe = subprocess.PIPE
         command = [str(self.path), *arguments, "--json"]
         with subprocess.Popen(
-            command, cwd=self.folder, env=ENVIRONMENT, stdin=pipe, stdout=pipe, stderr=pipe, text=True
+            command,
+            cwd=self.folder,
+            env=ENVIRONMENT,
+            stdin=pipe,
+            stdout=pipe,
+            stderr=pipe,
+            text=True,
+            group=self._group(arguments),
         ) as process:
             try:
                 output, error = process.communicate(text, timeout=kill_after_s)
@@ -77,12 +93,29 @@ class Program:
                 process.kill()
                 output, error = process.communicate()
         answer = json.loads(output) if output and process.returncode >= 0 else None
+        return self.answered(kind, about, start_s, arguments, process.returncode, answer, error)
+
+    def answered(
+        self,
+        kind: str,
+        about: Mapping[str, object],
+        start_s: float,
+        arguments: list[str],
+        code: int,
+        answer: object,
+        error: str,
+    ) -> Entry:
         entry = self._entry(kind, about, start_s)
-        entry.update({"arguments": arguments, "code": process.returncode, "answer": answer, "error": error})
+        entry.update({"arguments": arguments, "code": code, "answer": answer, "error": error})
         return self._keep(entry)
 
     def note(self, kind: str, about: Mapping[str, object], start_s: float | None = None) -> None:
         self._keep(self._entry(kind, about, start_s or time.monotonic()))
+
+    def _group(self, arguments: list[str]) -> int | None:
+        """Each folder is a host."""
+        host = next((word.removeprefix("--dir=") for word in arguments if word.startswith("--dir=")), "")
+        return self.wires.group(host) if self.wires else None
 
     def _entry(self, kind: str, about: Mapping[str, object], start_s: float) -> Entry:
         return Entry(

@@ -1,0 +1,133 @@
+"""A small true record of two served copies, broken in one way for each rule."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from tests.test_user import Story
+from user.program import KILLED, Entry
+
+MEMO = "invoice:17"
+
+
+class Trade(Story):
+    """Ann has 30, and pays Bob's invoice of 10. Her order for 25 times out, and another copy refuses it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        counting, self.record = self.record[2:], self.record[:2]
+        self.add("history", {"owner": "ann"}, [self.line])
+        self.made = self.invoice(0, "open")
+        self.order(MEMO, 10, 0, "k2")
+        self.proof = {"amount": 10, "final": True}
+        self.add("proof", {"owner": "ann", "order": f"{MEMO}+10"}, self.proof)
+        self.event = {"sequence": 1, "id": "e1", "type": "received", "memo": MEMO, "amount": 10, "key": "k2"}
+        self.event |= {"completes_invoice": True, "invoice": {"reference": "17", "status": "paid"}}
+        self.post = self.add(
+            "webhook", self.till(webhook_id="e1", signed=True, taken=True), {"events": [self.event]}
+        )
+        self.listed = [dict(self.event)]
+        self.add("events", self.till(last=True), {"events": self.listed})
+        self.cut = self.add("fault", {"no_quorum": False}, None)
+        self.order("big", 25, 504)
+        self.order("big", 25, 422)
+        self.served = self.served_balance("bob", 10)
+        self.balance["spendable"] = 20
+        self.history.append({"kind": "sent", "amount": 10})
+        self.bobs = [{"kind": "received", "memo": MEMO, "amount": 10, "key": "k2"}]
+        for entry in counting:
+            self.add(entry["kind"], entry["about"], entry["answer"])
+        self.add("history", {"owner": "bob", "last": True}, self.bobs)
+
+    def till(self, **about: object) -> dict[str, Any]:
+        return {"owner": "bob", "folder": "bob", **about}
+
+    def order(self, memo: str, amount: int, code: int, key: str = "") -> Entry:
+        pays = [{"memo": memo, "to": "bob", "amount": amount}]
+        return self.add("send", {"owner": "ann", "pays": pays}, None if code else {"keys": [key]}, code)
+
+    def invoice(self, received: int, status: str) -> Entry:
+        answer = {"amount": 10, "received": received, "status": status, "backed_up": True}
+        return self.add("invoice", self.till(reference="17"), answer)
+
+    def served_balance(self, owner: str, spendable: int, complete: bool = True) -> dict[str, Any]:
+        answer = {"spendable": spendable, "pending": 0, "frozen": 0, "complete": complete}
+        self.add("served_balance", {"owner": owner}, answer)
+        return answer
+
+    def big_arrives(self) -> None:
+        self.bobs.append({"kind": "received", "memo": "big", "amount": 25, "key": "k3"})
+
+    def cancelled_order_arrives(self) -> None:
+        self.order("late", 1, KILLED)
+        self.add("cancel", {"order": "late"}, {"cancelled": True})
+        self.add(
+            "history", {"owner": "bob"}, [{"kind": "received", "memo": "late", "amount": 1, "key": "k4"}]
+        )
+
+    def proved_order_never_arrives(self) -> None:
+        self.order("late", 1, KILLED)
+        self.add("proof", {"order": "late"}, {"amount": 1, "final": True})
+
+    def fresh_address_repeats(self) -> None:
+        for folder in ("bob", "bob-copy"):
+            self.add("address", {"folder": folder}, {"address": "a1"})
+
+
+PAID = {"order": f"{MEMO}+10"}
+BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
+    ("refused_but_paid", Trade.big_arrives),
+    ("refused_but_paid", Trade.cancelled_order_arrives),
+    ("refused_but_paid", lambda t: t.order(MEMO, 10, 422)),
+    ("refused_but_paid", lambda t: t.add("cancel", PAID, {"paid": False})),
+    ("refused_but_paid", lambda t: t.add("find", PAID, None, 404)),
+    ("stall", lambda t: t.record.remove(t.cut)),
+    ("stall", lambda t: t.order("late", 1, 504).update({"end_s": 99})),
+    ("balance_above", lambda t: t.served.update(spendable=11)),
+    ("balance_above", lambda t: t.served.update(frozen=1)),
+    ("balance_above", lambda t: t.served_balance("ann", 30)),
+    ("balance_below", lambda t: t.served.update(spendable=0)),
+    ("paid_twice", lambda t: t.order(MEMO, 10, 0, "k9")),
+    ("paid_twice", lambda t: t.listed.append(t.event | {"sequence": 2, "id": "e2", "key": "k9"})),
+    ("event_id", lambda t: t.post["about"].update(webhook_id="page-1")),
+    ("event_id", lambda t: t.listed[0].update(id="e2")),
+    ("event_id", lambda t: t.listed[0].update(type="sent")),
+    ("event_list", lambda t: t.listed[0].update(sequence=2)),
+    ("event_list", lambda t: t.listed.append(t.event | {"sequence": 2})),
+    ("webhook", lambda t: t.post["about"].update(taken=False)),
+    ("webhook", lambda t: t.post["about"].update(signed=False)),
+    ("finality", lambda t: t.bobs.clear()),
+    ("finality", Trade.proved_order_never_arrives),
+    ("finality", lambda t: t.add("proof", PAID, t.proof | {"final": False})),
+    ("finality", lambda t: t.proof.update(amount=11)),
+    ("invoice", lambda t: t.invoice(0, "open")),
+    ("invoice", lambda t: t.made["answer"].update(received=10, status="paid")),
+    ("invoice", lambda t: t.add("invoice", t.till(reference="17"), None, 404)),
+    ("invoice", lambda t: t.listed[0].update(completes_invoice=False)),
+    ("money_made", lambda t: t.event.update(amount=11)),
+    ("honest_burn", lambda t: t.event.update(type="lost")),
+    ("key_reuse", Trade.fresh_address_repeats),
+    ("progress", lambda t: t.order("big", 25, 500)),
+    ("progress", lambda t: t.order("big", 25, 409)),
+]
+
+
+@pytest.mark.parametrize(("rule", "damage"), BREAKS)
+def test_a_broken_record_is_refused_by_its_rule(rule: str, damage: Callable[[Trade], object]) -> None:
+    trade = Trade()
+    damage(trade)
+    assert rule in trade.rules()
+
+
+def test_answers_that_admit_what_they_do_not_know_break_nothing() -> None:
+    trade = Trade()
+    trade.served_balance("ann", 30, complete=False)
+    trade.invoice(0, "unknown")
+    assert trade.rules() == set()
+
+
+def test_a_refused_order_may_pay_if_it_is_asked_for_again() -> None:
+    trade = Trade()
+    trade.order("big", 25, 0, "k3")
+    assert "refused_but_paid" not in trade.rules()

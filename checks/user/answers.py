@@ -1,0 +1,118 @@
+"""Rules for what a wallet says while things fail: refused, final, complete, and an invoice's status."""
+
+import math
+from collections import Counter
+
+from user.books import INVOICE, REFUSED, Books, Payment, name_of, trace
+from user.program import Entry
+from verdict import Violation, Violations
+
+NOT_FOUND = 404
+TIMED_OUT = 504
+CALM_S = 20
+"""Twice what a payment may take once the network is whole."""
+
+
+def refusals(books: Books) -> Violations:
+    """Refused means never paid, unless a request that had not been answered by then asks again."""
+    for name, payment in books.payments.items():
+        for refusal in payment.refusals if payment.paid_s < math.inf else []:
+            is_asked_again = any(
+                ask["end_s"] > refusal["start_s"] and ask["code"] != REFUSED for ask in payment.asks
+            )
+            if payment.paid_s < refusal["start_s"] or not is_asked_again:
+                detail = f"{name_of(refusal)} refused {name}, which was seen paid at {payment.paid_s:.3f}"
+                yield Violation("refused_but_paid", detail)
+    for entry in (entry for entry in books.record if (entry["kind"], entry["code"]) == ("find", NOT_FOUND)):
+        if books.payments[entry["about"]["order"]].paid_s < entry["start_s"]:
+            yield Violation("refused_but_paid", f"{name_of(entry)} denied a payment that had been made")
+
+
+def stalls(books: Books) -> Violations:
+    """No order times out after a long calm, although a repeat at another copy might get it through."""
+    for entry in books.record:
+        if entry["kind"] in ("send", "cancel") and entry["code"] == TIMED_OUT:
+            faults = (fault for fault in books.answers("fault") if fault["start_s"] < entry["end_s"])
+            if all(
+                fault["end_s"] < entry["end_s"] - CALM_S for fault in faults if "folder" not in fault["about"]
+            ):
+                yield Violation("stall", f"{name_of(entry)} timed out on a whole network: {entry['about']}")
+
+
+def complete_balances(books: Books) -> list[Entry]:
+    return [
+        entry
+        for entry in books.answers("sync", "restore", "balance", "served_balance")
+        if entry["answer"]["complete"]
+    ]
+
+
+def balances(books: Books) -> Violations:
+    """A balance that calls itself complete is not above the truth, and has all that was final."""
+    for entry in complete_balances(books):
+        shown = sum(entry["answer"].get(part, 0) for part in ("spendable", "pending", "frozen"))
+        owner, least, most = entry["about"]["owner"], 0, books.bounds(entry)[1]
+        for payment in books.payments.values():
+            least += payment.amount * (payment.payee == owner and payment.final_s < entry["start_s"])
+            least -= payment.amount * (payment.payer == owner and _may_hold_coins(payment, entry))
+        if shown > most:
+            yield Violation(
+                "balance_above", f"{name_of(entry)} shows {entry['answer']}, {shown - most} too much"
+            )
+        if shown < least:
+            yield Violation(
+                "balance_below", f"{name_of(entry)} shows {entry['answer']}, {least - shown} too little"
+            )
+
+
+def _may_hold_coins(payment: Payment, during: Entry) -> bool:
+    """An order that is never paid may still keep coins at each copy that has not answered it."""
+    asks = [ask for ask in payment.asks if ask["start_s"] < during["end_s"]]
+    return any(ask["code"] != REFUSED or ask["end_s"] > during["start_s"] for ask in asks)
+
+
+def finality(books: Books) -> Violations:
+    """Final means that the recipient gets it: every copy and a restore show it in the end."""
+    for entry in (entry for entry in books.answers("history") if entry["about"].get("last")):
+        seen = {trace(line) for line in entry["answer"] if line["kind"] == "received"}
+        for name, payment in books.payments.items():
+            is_due = payment.payer and payment.payee == entry["about"]["owner"] and payment.final_s < math.inf
+            if is_due and name not in seen:
+                yield Violation("finality", f"{name_of(entry)} lacks {name}, final at {payment.final_s:.3f}")
+    for entry in books.answers("proof"):
+        payment, answer = books.payments[entry["about"]["order"]], entry["answer"]
+        if answer["amount"] != payment.amount or (payment.final_s < entry["start_s"] and not answer["final"]):
+            yield Violation("finality", f"{name_of(entry)} says {answer} of {entry['about']['order']}")
+
+
+def invoices(books: Books) -> Violations:
+    """A backed-up invoice is never denied, and unless it says `unknown` it counts all final parts."""
+    parts: dict[str, list[Payment]] = {}
+    for name, payment in books.payments.items():
+        parts.setdefault(name.partition("+")[0], []).append(payment)
+    saved_s: dict[str, float] = {}
+    for entry in (entry for entry in books.record if entry["kind"] == "invoice"):
+        reference, answer = entry["about"]["reference"], entry["answer"]
+        if entry["code"] == NOT_FOUND and saved_s.get(reference, math.inf) < entry["start_s"]:
+            yield Violation("invoice", f"{name_of(entry)} lost an invoice that was backed up")
+        if entry["code"]:
+            continue
+        if answer.get("backed_up"):
+            saved_s.setdefault(reference, entry["end_s"])
+        own = parts.get(INVOICE + reference, [])
+        least = sum(part.amount for part in own if part.final_s < entry["start_s"])
+        most = sum(part.amount for part in own if books.may_be_paid(part, entry["end_s"]))
+        is_short = answer["received"] < least and answer["status"] not in ("unknown", "paid")
+        is_paid = answer["received"] >= answer["amount"]
+        if is_short or answer["received"] > most or is_paid != (answer["status"] == "paid"):
+            yield Violation("invoice", f"{name_of(entry)} shows {answer}, not {least}..{most}")
+
+
+def addresses(books: Books) -> Violations:
+    """No two copies hand out the same fresh address."""
+    for address, count in Counter(entry["answer"]["address"] for entry in books.answers("address")).items():
+        if count > 1:
+            yield Violation("key_reuse", f"{address} was handed out as fresh {count} times")
+
+
+RULES = [refusals, stalls, balances, finality, invoices, addresses]

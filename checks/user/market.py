@@ -1,0 +1,218 @@
+"""Shops that pay and bill each other through their APIs, asking either copy, as their docs allow."""
+
+import itertools
+import math
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from urllib.parse import quote
+
+from user.books import INVOICE, REFUSED, Books, trace
+from user.people import STAKE, Holder, Owner, Row, paying
+from user.program import Entry, Program, wait_for
+from user.till import Till
+from user.wires import between
+
+CLERKS_PER_SHOP = 6
+
+
+def order(till: Till, row: Row, **about: object) -> Entry:
+    memo, payee, amount = row
+    body = {"id": _id(row), "to": payee.address, "amount": amount, "memo": memo}
+    return till.request("send", "payments", body, **(about or {"pays": paying([row])}))
+
+
+def cancel(till: Till, row: Row) -> Entry:
+    return till.request("cancel", f"payments/{quote(_id(row))}/cancel", {}, order=_id(row))
+
+
+def until_answered(ask: Callable[[], Entry]) -> Entry:
+    answers: list[Entry] = []
+
+    def is_answered() -> bool:
+        answers.append(ask())
+        return answers[-1]["code"] == 0 or 400 <= answers[-1]["code"] < 500
+
+    wait_for("a server to give an order's fate", is_answered)
+    return answers[-1]
+
+
+def _id(row: Row) -> str:
+    return trace({"memo": row[0], "amount": row[2]})
+
+
+class Clerk:
+    """Has one order at a time, and puts each question to a copy that it picks at random."""
+
+    def __init__(self, name: str, owner: Owner, tills: list[Till], seed: int) -> None:
+        self._names = (f"{name}-{number}" for number in itertools.count())
+        self._owner = owner
+        self._tills = tills
+        self._draw = random.Random(f"{seed} {name}")
+
+    def work(self, stop: threading.Event) -> None:
+        while not stop.wait(self._draw.uniform(0, 0.3)):
+            payee = self._draw.choice([t.holder.owner for t in self._tills if t.holder.owner != self._owner])
+            row = (next(self._names), payee, self._draw.randrange(1, 5_000_000))
+            balance = self._own().request("served_balance", "balance")["answer"]
+            match self._draw.choices(["pay", "large", "race", "regret", "bill"], [4, 2, 2, 2, 3]):
+                case ["pay"]:
+                    self._pay(row)
+                case ["large"] if balance:
+                    # About half of these are refused, and the next deposit would cover them.
+                    self._pay((row[0], payee, 1 + int(balance["spendable"] * self._draw.uniform(0.7, 1.4))))
+                case ["race"]:
+                    self._race(row, order)
+                    self._pay(row)
+                case ["regret"]:
+                    self._race(row, cancel)
+                    self._insist(cancel, row)
+                    self._find(row)
+                case ["bill"]:
+                    self._bill(*row)
+
+    def _pay(self, row: Row) -> None:
+        """An order that gets no verdict is repeated, or now and then cancelled."""
+        first = order(self._own(), row)
+        if first["code"] not in (0, REFUSED) and self._draw.random() < 0.3:
+            self._find(row)
+            self._insist(cancel, row)
+        elif first["code"] not in (0, REFUSED) or self._draw.random() < 0.3:
+            self._insist(order, row)
+        if receipt := self._find(row)["answer"]:
+            self._prove(row, receipt["keys"][0])
+            if self._draw.random() < 0.2 and not row[0].startswith(INVOICE):
+                order(self._own(), (row[0], row[1], row[2] + 1), must_fail=True)
+
+    def _race(self, row: Row, rival: Callable[[Till, Row], Entry]) -> None:
+        first, second = self._draw.sample(self._copies(self._owner), 2)
+        with ThreadPoolExecutor(1) as thread:
+            placed = thread.submit(order, first, row)
+            time.sleep(self._draw.uniform(0, 0.02))
+            rival(second, row)
+            placed.result()
+
+    def _insist(self, ask: Callable[[Till, Row], Entry], row: Row) -> None:
+        until_answered(lambda: ask(self._own(), row))
+
+    def _find(self, row: Row) -> Entry:
+        return self._own().request("find", f"payments/{quote(_id(row))}", order=_id(row))
+
+    def _prove(self, row: Row, key: str) -> None:
+        if proof := self._own().request("prove", f"proofs/{key}")["answer"]:
+            self._draw.choice(self._tills).request("proof", "proofs", proof, order=_id(row))
+
+    def _bill(self, reference: str, seller: Owner, amount: int) -> None:
+        """Two parts pay the invoice, and the first may come before it is made."""
+
+        def ask(path: str, body: object = None) -> None:
+            self._draw.choice(self._copies(seller)).request("invoice", path, body, reference=reference)
+
+        steps: list[Callable[[], None]] = [
+            lambda: ask("invoices", {"reference": reference, "amount": 2 * amount + 1}),
+            lambda: self._pay((INVOICE + reference, seller, amount)),
+            lambda: self._pay((INVOICE + reference, seller, amount + 1)),
+        ]
+        if self._draw.random() < 0.2:
+            steps.insert(1, steps.pop(0))
+        for step in steps:
+            step()
+            ask(f"invoices/{reference}")
+
+    def _own(self) -> Till:
+        return self._draw.choice(self._copies(self._owner))
+
+    def _copies(self, owner: Owner) -> list[Till]:
+        return [till for till in self._tills if till.holder.owner == owner]
+
+
+class Market:
+    def __init__(self, program: Program, seed: int) -> None:
+        self.tills: list[Till] = []
+        self._quiet: list[Till] = []
+        self._program = program
+        self._seed = seed
+
+    def open(self, holders: list[Holder]) -> None:
+        """The last owner's two copies are left to `_strand`."""
+        for holder in holders:
+            holder.back_up()
+            tills = self._quiet if holder.owner == holders[-1].owner else self.tills
+            tills.append(Till(holder, f"{self._seed} {holder.folder}"))
+        for till in self._all():
+            till.await_start()
+
+    def holders(self) -> list[Holder]:
+        return [till.holder for till in self._all()]
+
+    def jobs(self, stop: threading.Event, treasury: Holder, nodes: list[str]) -> list[Callable[[], None]]:
+        jobs: list[Callable[[], None]] = [partial(till.suffer, stop) for till in self.tills]
+        jobs += [partial(self._strand, treasury, nodes)] if self._quiet else []
+        for owner in dict.fromkeys(till.holder.owner for till in self.tills):
+            for number in range(CLERKS_PER_SHOP):
+                jobs.append(
+                    partial(Clerk(f"{owner.name}-clerk{number}", owner, self.tills, self._seed).work, stop)
+                )
+        return jobs
+
+    def finish(self) -> None:
+        """With no help from any command, each server must collect and post all that it was paid."""
+        paid = [(n, p) for n, p in Books(list(self._program.record)).payments.items() if p.paid_s < math.inf]
+        for till in self._all():
+            # A command leaves the notes that an outage held back for its next run.
+            owner = till.holder.owner.name
+            self._await_payments(
+                till, {n for n, p in paid if p.payee == owner and p.payer.startswith("shop")}
+            )
+            self._await_calm(till)
+        for till in self._all():
+            till.stop(signal.SIGTERM)
+
+    def close(self) -> None:
+        for till in self._all():
+            till.close()
+
+    def _await_payments(self, till: Till, due: set[str]) -> None:
+        def has_all() -> bool:
+            return due <= {trace(event) for event in till.events() or [] if event["type"] == "received"}
+
+        wait_for(f"{till.holder.folder} to collect its payments", has_all)
+
+    def _await_calm(self, till: Till) -> None:
+        def is_complete() -> bool:
+            balance = till.request("served_balance", "balance")["answer"]
+            return bool(balance and balance["complete"] and not balance["pending"])
+
+        def has_posted() -> bool:
+            status = till.request("status", "status")["answer"]
+            return bool(status and status["webhook"]["delivered"] >= len(events))
+
+        wait_for(f"{till.holder.folder} to have a complete balance", is_complete)
+        events = till.events(last=True) or []
+        wait_for(f"{till.holder.folder} to post its events", has_posted)
+
+    def _strand(self, treasury: Holder, nodes: list[str]) -> None:
+        """A cut-off copy takes orders, which the other refuses or cancels. It returns to a full wallet."""
+        assert self._program.wires
+        (stray, other), payee = self._quiet, self.tills[-1].holder.owner
+        amounts = [STAKE - 100, 2 * STAKE, 1, 2, 3]
+        rows = [(f"stranded-{number}", payee, amount) for number, amount in enumerate(amounts)]
+        start_s = time.monotonic()
+        with self._program.wires.cut(between(nodes, [stray.holder.folder])):
+            with ThreadPoolExecutor(len(rows)) as pool:
+                list(pool.map(partial(order, stray), rows))
+            for row in [("drain", payee, STAKE // 2), *rows[:3]]:
+                until_answered(partial(order, other, row))
+            until_answered(partial(cancel, other, rows[3]))
+            treasury.send("windfall", stray.holder.owner, 4 * STAKE)
+            self._await_payments(other, {"windfall"})
+        self._program.note("fault", {"fault": "stray", "no_quorum": False}, start_s)
+        for row in rows:
+            until_answered(partial(stray.request, "find", f"payments/{_id(row)}", order=_id(row)))
+
+    def _all(self) -> list[Till]:
+        return [*self.tills, *self._quiet]
