@@ -77,11 +77,16 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     advice.extend(super::crowding::advice(&status.node, quorum));
     for stall in &status.node.stalled {
         let silent: Vec<_> = stall.silent.iter().map(|peer| peer.address.to_string()).collect();
+        // A node outside the group does not ask the members of earlier ones.
+        let awaited = match silent.is_empty() {
+            true => "its earlier members answer with the stores that they had".to_owned(),
+            false => {
+                format!("these nodes answer with the stores that they had: {}", silent.join(", "))
+            }
+        };
         advice.push(format!(
-            "Cell {} is stalled. It resumes by itself when enough of these nodes answer with \
-             the stores that they had: {}.",
-            stall.cell,
-            silent.join(", ")
+            "Cell {} is stalled. It resumes by itself when enough of {awaited}.",
+            stall.cell
         ));
     }
     let unheard = status.node.cells.iter().flat_map(|cell| &cell.unheard);
