@@ -22,7 +22,10 @@ use crate::sync::Notify;
 /// How long a member's word counts. An idle wallet hears from each member of its inbox's group sooner.
 const WORD_LASTS: Duration = Duration::from_secs(45);
 const MAX_WORDS: usize = 64;
-/// One operation in this time may try a listed cell, for this long. Its members say if it has reopened.
+/// A host that has heard no group for this long lets one operation try a listed cell, whose members
+/// will say if it has reopened.
+const PROBE_GAP: Duration = Duration::from_secs(3);
+/// How long an operation goes on in a listed cell.
 pub(crate) const PROBE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -79,6 +82,11 @@ impl Client {
         Rc::clone(&self.links().belief.holes)
     }
 
+    /// Whether any group has answered, so that an empty [`Self::holes`] means that there are none.
+    pub fn has_had_quorum(&self) -> bool {
+        self.routes().working.is_some()
+    }
+
     /// Ends at the first change of [`Self::holes`] after this call.
     pub fn holes_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
         self.links().belief.changed.notified()
@@ -100,13 +108,15 @@ impl Client {
     /// Whether a request to `address` is worth sending. Those that a stalled member holds would fill
     /// the windows that its healthy cells need.
     pub(crate) fn may_try(&self, address: &Address) -> bool {
+        let confirmed_at = self.routes().working.as_ref().map(|(_, time)| *time);
         let belief = &mut self.links().belief;
         if !belief.holes.contains(address) {
             return true;
         }
-        let is_due = belief.next_probe <= self.now();
+        let is_due = belief.next_probe <= self.now()
+            && confirmed_at.is_none_or(|time| self.now() - time >= PROBE_GAP);
         if is_due {
-            belief.next_probe = self.now() + PROBE;
+            belief.next_probe = self.now() + PROBE_GAP;
         }
         is_due
     }

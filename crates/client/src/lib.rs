@@ -43,6 +43,7 @@ pub use entrance::Place;
 pub use error::Error;
 pub use executor::{Sleep, Task, yield_now};
 pub use host::{Host, Stats};
+pub use inbox::spare_inbox;
 pub use lookup::Located;
 pub use read::Reading;
 pub use report::{Operation, Report};

@@ -56,6 +56,6 @@ async fn balance(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Fail
     let balance =
         shop.desk.run(async |wallet, _| wallet.checked_balance(NETWORK_PATIENCE).await).await?;
     Ok(Json(
-        json!({ "spendable": balance.spendable, "pending": balance.pending, "complete": balance.complete }),
+        json!({ "spendable": balance.spendable, "pending": balance.pending, "frozen": balance.frozen, "complete": balance.complete }),
     ))
 }

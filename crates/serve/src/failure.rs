@@ -19,6 +19,8 @@ pub(crate) enum Code {
     Burnt,
     Expired,
     Cancelled,
+    /// The payment could not be kept out of a stalled cell.
+    Stalled,
     Busy,
     /// The answer depends on the network, which did not give it in time.
     Unavailable,
@@ -44,9 +46,11 @@ impl Code {
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::Conflict => StatusCode::CONFLICT,
-            Self::InsufficientFunds | Self::Burnt | Self::Expired | Self::Cancelled => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
+            Self::InsufficientFunds
+            | Self::Burnt
+            | Self::Expired
+            | Self::Cancelled
+            | Self::Stalled => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Busy | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         }

@@ -88,13 +88,14 @@ impl From<SendError> for Failure {
     fn from(error: SendError) -> Self {
         let code = match error {
             SendError::Invalid(_) => Code::Invalid,
-            SendError::Insufficient { .. } => Code::InsufficientFunds,
+            SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
             SendError::IdReused => Code::Conflict,
             SendError::Withdrawn => Code::Cancelled,
+            SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
             SendError::Busy => Code::Busy,
-            SendError::Wallet(_) => Code::OutcomeUnknown,
+            SendError::Wallet(_) | SendError::IdStalled => Code::OutcomeUnknown,
         };
         code.because(error)
     }

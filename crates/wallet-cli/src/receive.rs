@@ -76,11 +76,16 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     let mut balance = session.wallet.balance();
     balance.complete &= report.is_some();
     let mut text = report::describe(balance);
-    if let Some(SyncReport { received, waiting_notes, unknown_notes, .. }) = report {
+    if let Some(SyncReport { received, waiting_notes, unknown_notes, stalled_notes, .. }) = report {
         text.insert_str(0, &format!("Payments received: {received}\n"));
         if *waiting_notes > 0 {
             text += &format!(
                 "\n{waiting_notes} announced payments have not been paid, and may never be."
+            );
+        }
+        if *stalled_notes > 0 {
+            text += &format!(
+                "\n{stalled_notes} announced payments cannot arrive until a stalled cell reopens."
             );
         }
         if *unknown_notes > 0 {
@@ -95,12 +100,14 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     value["unfinished"] = json!(report.map(|report| report.unfinished));
     value["waiting_notes"] = json!(report.map(|report| report.waiting_notes));
     value["unknown_notes"] = json!(report.map(|report| report.unknown_notes));
+    value["stalled_notes"] = json!(report.map(|report| report.stalled_notes));
     format.print(&value, text)?;
     ensure!(
         synced?.unfinished == 0,
         "part of the network did not answer, so some coins or payments are unfinished. \
          Nothing is lost, and the rest can be spent; run `sync` again later"
     );
+    ensure!(!balance.has_stalled_records, report::STALLED_RECORDS);
     ensure!(
         balance.complete,
         "another copy of this wallet is paying faster than this one can follow; run `sync` again"

@@ -18,6 +18,7 @@ const ENTRIES_PER_READ: usize = 1024;
 const INCOMPLETE: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
 const NOT_UP_TO_DATE: &str =
     "NOT UP TO DATE: these amounts may be too high or too low. Run `sync`.";
+pub const STALLED_RECORDS: &str = "a stalled cell holds some of this wallet's records, so payments from before it stalled may be missing until it reopens. New payments arrive, and what is spendable can be spent";
 
 #[derive(clap::Args)]
 pub struct BalanceArgs {
@@ -37,13 +38,26 @@ pub struct HistoryArgs {
 }
 
 pub fn balance_json(balance: Balance) -> Value {
-    json!({ "spendable": balance.spendable, "pending": balance.pending, "complete": balance.complete })
+    json!({
+        "spendable": balance.spendable, "pending": balance.pending, "frozen": balance.frozen,
+        "complete": balance.complete, "has_stalled_records": balance.has_stalled_records,
+    })
 }
 
 pub fn describe(balance: Balance) -> String {
-    let text =
+    let mut text =
         format!("Spendable: {} tokens\nPending: {} tokens", balance.spendable, balance.pending);
-    if balance.complete { text } else { format!("{text}\n{NOT_UP_TO_DATE}") }
+    if balance.frozen > Amount::ZERO {
+        text += &format!(
+            "\nFrozen: {} tokens, until a stalled cell of the network reopens",
+            balance.frozen
+        );
+    }
+    match (balance.complete, balance.has_stalled_records) {
+        (true, _) => text,
+        (false, true) => format!("{text}\nNOT UP TO DATE: {STALLED_RECORDS}."),
+        (false, false) => format!("{text}\n{NOT_UP_TO_DATE}"),
+    }
 }
 
 pub fn balance(session: &mut Session, args: &BalanceArgs, format: Format) -> Result<()> {

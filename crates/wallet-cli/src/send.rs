@@ -76,7 +76,7 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     };
     let (payee, memo) = (Payee::Address(request.address), request.memo.clone());
     let mut payment = Payment { id: None, recipients: vec![Recipient { payee, amount, memo }] };
-    let id = match &naming {
+    let mut id = match &naming {
         Naming::Given(id) | Naming::Request(id) => id.clone(),
         Naming::Minted => wallet.mint_id(&payment)?,
     };
@@ -88,7 +88,14 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
-    let outcome = send(&mut session, &payment, patience)?;
+    let mut outcome = send(&mut session, &payment, patience)?;
+    if let (Naming::Minted, Err(SendError::Stalled)) = (&naming, &outcome) {
+        // The id was drawn before the network had said which cells to avoid.
+        wallet.release_id(&payment)?;
+        id = wallet.mint_id(&payment)?;
+        payment.id = Some(id.clone());
+        outcome = send(&mut session, &payment, patience)?;
+    }
     let told = match outcome {
         Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
             Err(already_paid(&naming, &receipt))

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
-use thistle_client::{Decision, NoteId, Peeked};
+use thistle_client::{NoteId, Peeked};
 use thistle_crypto::Hash;
 use thistle_money::{Coin, Input, Note, NoteVersion, Received, TxId};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
@@ -23,14 +23,17 @@ use crate::history::{Cause, Posting};
 use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::Letter;
+use crate::pages::{MAX_SKIPPED, Until};
 use crate::{MAX_ADDRESSES, Wallet, WalletError};
 
 /// A page costs three round trips however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
 const MAX_CHORES_PER_PAGE: u64 = 2048;
-const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES - SEAL_BYTES - size_of::<u32>();
-const MAX_PAGES_READ_AHEAD: u64 = 64;
+const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES
+    - SEAL_BYTES
+    - size_of::<u32>()
+    - MAX_SKIPPED as usize * (1 + size_of::<u64>());
 
 /// What a page is a list of. Pages stay for ever: add variants at the end, and change nothing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -64,6 +67,8 @@ pub(crate) enum Record {
     },
     /// Tells two copies' pages apart, when they are otherwise the same and only one may succeed.
     Nonce(Hash),
+    /// This place was in a stalled cell, and the copy that passed over it knew of no page there.
+    Skipped(u64),
 }
 
 impl Record {
@@ -248,34 +253,15 @@ impl Wallet {
             })?;
             drop(turn);
             self.0.progress.notify_all();
-            let (client, keys) = (self.client(), &self.0.keys);
             // A note that stays is listed again one day, and comes back here.
-            join_all(draft.notes.iter().map(async |(number, notes)| {
-                client.clear(&keys.view.receiver(*number).inbox_secret(keys.network), notes).await
-            }))
-            .await;
+            join_all(draft.notes.iter().map(|(number, notes)| self.clear_notes(*number, notes)))
+                .await;
         }
     }
 
     async fn append_page(&self, records: &[Record]) -> Result<(), WalletError> {
         while !self.try_page(records).await? {}
         Ok(())
-    }
-
-    /// Offers the records as the next page. If another copy's came first, catches up instead.
-    async fn try_page(&self, records: &[Record]) -> Result<bool, WalletError> {
-        let number = self.read(|books| Ok(books.totals.next_page))?;
-        let page = self.0.keys.seal(&self.0.keys.public_owner(&Lasting::Page(number)), &records);
-        let decided = self.decide_page(number, &page).await?;
-        if decided != page {
-            self.take_in(number, &decided)?;
-            self.turn_page()?;
-            return self.read_pages().await.map(|()| false);
-        }
-        self.index_page(number, records)?;
-        let attachments = records.iter().filter(|it| matches!(it, Record::Attachment(..)));
-        attachments.cloned().try_for_each(|record| self.take_in_record(record))?;
-        self.turn_page().map(|()| true)
     }
 
     /// Takes the next address's number. Only one copy's page can follow the last, so only one gets it.
@@ -310,59 +296,20 @@ impl Wallet {
         }
     }
 
-    pub(crate) async fn has_unread_pages(&self) -> Result<bool, WalletError> {
-        let number = self.read(|books| Ok(books.totals.next_page))?;
-        let owner = self.0.keys.public_owner(&Lasting::Page(number));
-        Ok(matches!(self.client().peek(owner).await?, Peeked::Value { .. }))
-    }
-
-    async fn decide_page(&self, number: u64, page: &[u8]) -> Result<Vec<u8>, WalletError> {
-        let owner = self.0.keys.owner(&Lasting::Page(number))?;
-        match self.client().decide(&owner, 0, None, page).await? {
-            Decision::Decided(page) => Ok(page),
-            Decision::Moved { .. } | Decision::Spent(_) => Err(WalletError::NewerFormat),
-        }
-    }
-
-    fn turn_page(&self) -> Result<(), WalletError> {
-        self.write(|books| {
-            books.totals.next_page += 1;
-            Ok(())
-        })
-    }
-
     /// Takes in the pages that other copies have written.
-    pub(crate) async fn catch_up(&self) -> Result<(), WalletError> {
+    pub(crate) async fn catch_up(&self, until: Until) -> Result<(), WalletError> {
         let _turn = self.0.archive.turn.acquire().await;
-        self.read_pages().await
+        self.read_pages(until).await
     }
 
-    async fn read_pages(&self) -> Result<(), WalletError> {
-        let (client, keys) = (self.client(), &self.0.keys);
-        let mut number = self.read(|books| Ok(books.totals.next_page))?;
-        // A watch-only wallet cannot decide a page. It reads on, and comes back to that page next time.
-        let mut all_decided = true;
-        let mut ahead = 1;
-        loop {
-            let peek = |number| client.peek(keys.public_owner(&Lasting::Page(number)));
-            for peeked in join_all((number..number + ahead).map(peek)).await {
-                let Peeked::Value { mut value, decided, .. } = peeked? else { return Ok(()) };
-                if !decided && keys.is_watch_only() {
-                    all_decided = false;
-                } else if !decided {
-                    value = self.decide_page(number, &value).await?;
-                }
-                self.take_in(number, &value)?;
-                if all_decided {
-                    self.turn_page()?;
-                }
-                number += 1;
-            }
-            ahead = (ahead * 4).min(MAX_PAGES_READ_AHEAD);
-        }
+    /// The books have most of what this copy has just written.
+    pub(crate) fn take_in_own(&self, number: u64, records: Vec<Record>) -> Result<(), WalletError> {
+        self.index_page(number, &records)?;
+        let is_news = |it: &Record| matches!(it, Record::Attachment(..) | Record::Skipped(_));
+        records.into_iter().filter(is_news).try_for_each(|record| self.take_in_record(record))
     }
 
-    fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
+    pub(crate) fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
         let owner = self.0.keys.public_owner(&Lasting::Page(number));
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
         self.index_page(number, &records)?;
@@ -371,7 +318,7 @@ impl Wallet {
         Ok(())
     }
 
-    fn take_in_record(&self, record: Record) -> Result<(), WalletError> {
+    pub(crate) fn take_in_record(&self, record: Record) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let credit = |arrival: &Arrival, coin: &Coin| {
             self.write(|books| books.record_received(arrival.posting(), coin, true)).map(drop)
@@ -399,6 +346,12 @@ impl Wallet {
                 Collector(self).adopt(claim, since_unix_ms)
             }
             Record::Nonce(_) => Ok(()),
+            Record::Skipped(number) => self.write(|books| {
+                if books.frost.skipped_pages.contains_key(&number) {
+                    books.skip_page(number, true);
+                }
+                Ok(())
+            }),
             Record::Unposted(_) if keys.is_watch_only() => Ok(()),
             Record::Unposted(letter) => self.write(|books| {
                 books.keep_letter(&letter);

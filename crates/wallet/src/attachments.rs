@@ -92,7 +92,7 @@ impl Wallet {
 
     /// Takes in what other copies, and earlier lives of this one, have archived.
     pub async fn read_archive(&self) -> Result<(), WalletError> {
-        self.run(async |wallet| wallet.catch_up().await).await
+        self.run(async |wallet| wallet.catch_up(crate::pages::Until::FirstEmptyPlace).await).await
     }
 
     /// How often a name has got a value in this store.

@@ -10,7 +10,13 @@ pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
     pub spendable: Amount,
     /// Change on its way back. In a watch-only wallet, also payments that have yet to be settled.
+    /// In any, payments that cannot be settled outside a stalled cell.
     pub pending: Amount,
+    /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
+    pub frozen: Amount,
+    /// A stalled cell holds an inbox or a page of the archive, and may hide payments from before it
+    /// stalled. No sync makes the balance `complete` until it reopens.
+    pub has_stalled_records: bool,
     /// Whether this copy is up to date. If not, the amounts may be too high or too low.
     pub complete: bool,
 }
@@ -19,11 +25,17 @@ impl Wallet {
     /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
         let complete = self.is_up_to_date();
-        let totals = &self.0.books.borrow().totals;
-        let (unavailable, returning) = self.0.pool.borrow().units_in_flight();
+        let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
+        let (totals, (unavailable, returning)) = (&books.totals, pool.units_in_flight());
+        let idle = books.frost.coins.iter().filter(|(key, _)| !pool.is_in_flight(key));
+        let frozen = idle.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
         Balance {
-            spendable: Amount(totals.unspent_units.saturating_sub(unavailable)),
+            spendable: Amount(
+                totals.unspent_units.saturating_sub(unavailable).saturating_sub(frozen),
+            ),
             pending: Amount(returning.saturating_add(totals.unsettled_units)),
+            frozen: Amount(frozen),
+            has_stalled_records: books.frost.hides_records(),
             complete,
         }
     }

@@ -12,6 +12,7 @@ use thistle_money::{Amount, Coin};
 use thistle_protocol::Time;
 
 use crate::intent::{Intent, MAX_ORDERS_BYTES, Plan, indices_of};
+use crate::keyring::Lasting;
 use crate::order::Refusal;
 use crate::payment::Order;
 use crate::pool::{Candidate, Opening, STUCK_AFTER};
@@ -137,6 +138,7 @@ impl Wallet {
     }
 
     fn dispatch(&self, place: Place) -> Result<(), WalletError> {
+        self.heed_holes()?;
         let candidates = self.0.pool.borrow().candidates(self.now());
         let mut batch = self.take_batch(choose::budget(&candidates));
         let waiting = std::mem::take(&mut batch.waiting);
@@ -158,7 +160,9 @@ impl Wallet {
         let balance = self.balance();
         let funds = balance.spendable.0.saturating_add(balance.pending.0);
         // An undecided intent may die and give its money back, so a refusal must not count on it.
-        let at_best = self.read(|books| Ok(books.totals.unspent_units)).unwrap_or(funds);
+        let at_best = self
+            .read(|books| Ok(books.totals.unspent_units.saturating_sub(books.frost.units())))
+            .unwrap_or(funds);
         let requests = &mut self.0.queue.borrow_mut().requests;
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();
@@ -166,8 +170,15 @@ impl Wallet {
             && let Some(request) = requests.pop_front_if(|request| batch.has_room_for(request))
         {
             let available = funds.saturating_sub(batch.units);
-            if request.units <= budget - batch.units {
-                batch.add(request);
+            if request.order.id.as_ref().is_some_and(|id| self.is_slot_stalled(&Lasting::Id(id))) {
+                // Its intent could never be decided, and would hold its coins for ever.
+                let _ = request.reply.send(Ok(None));
+            } else if request.units <= budget - batch.units {
+                if self.can_reach_recipients(&request.order) {
+                    batch.add(request);
+                } else {
+                    let _ = request.reply.send(Err(Refusal::Stalled));
+                }
             } else if request.units <= available {
                 batch.waiting.push(request.units);
                 overtaken.push(request);
@@ -177,7 +188,11 @@ impl Wallet {
                 overtaken.push(request);
             } else {
                 let (needed, available) = (Amount(request.units), Amount(available));
-                let _ = request.reply.send(Err(Refusal::Insufficient { needed, available }));
+                let frozen = balance.frozen;
+                let _ = request.reply.send(Err(match frozen {
+                    Amount::ZERO => Refusal::Insufficient { needed, available },
+                    _ => Refusal::Frozen { needed, available, frozen },
+                }));
             }
         }
         overtaken.into_iter().rev().for_each(|request| requests.push_front(request));
@@ -216,7 +231,10 @@ impl Wallet {
         let (orders, replies): (Vec<_>, Vec<_>) = (batch.requests.into_iter())
             .map(|request| ((request.order, request.opening), request.reply))
             .unzip();
-        let (intent, ballots) = self.draft(coins, orders, change)?;
+        let Some((intent, ballots)) = self.draft(coins, orders, change)? else {
+            replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
+            return Ok(());
+        };
         let pay = async move |wallet: Wallet| {
             let Some(built) = wallet.conduct(intent, ballots).await? else {
                 replies.into_iter().for_each(|reply| drop(reply.send(Ok(None))));
@@ -234,15 +252,16 @@ impl Wallet {
     }
 
     /// Makes an intent of coins (largest first) and orders, holds its coins, and lists its ballots.
+    /// `None` if some output cannot be kept out of stalled cells.
     pub(crate) fn draft(
         &self,
         coins: Vec<(Coin, Opening)>,
         orders: Vec<(Order, Option<Opening>)>,
         change: Vec<Amount>,
-    ) -> Result<(Intent, Vec<Ballot>), WalletError> {
+    ) -> Result<Option<(Intent, Vec<Ballot>)>, WalletError> {
         let (coins, mut openings): (Vec<_>, Vec<_>) = coins.into_iter().unzip();
         openings.extend(orders.iter().filter_map(|(_, opening)| *opening));
-        let plan = Plan {
+        let mut plan = Plan {
             entropy: Hash(self.client().random_bytes()),
             unix_ms: self.unix_ms(),
             inputs: coins.iter().map(|coin| coin.input).collect(),
@@ -250,10 +269,12 @@ impl Wallet {
             change,
             steering: thistle_money::Steering::default(),
         };
+        let Some(steering) = self.steer(&plan) else { return Ok(None) };
+        plan.steering = steering;
         let (generations, ballots) =
             openings.iter().map(|opening| (opening.generation, opening.ballot)).unzip();
         let intent = Intent { plan, coins, generations };
         self.hold_coins(&intent)?;
-        Ok((intent, ballots))
+        Ok(Some((intent, ballots)))
     }
 }

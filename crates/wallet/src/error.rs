@@ -83,6 +83,31 @@ pub enum SendError {
         /// What is spendable, or soon will be.
         available: Amount,
     },
+    /// The balance is too small, and part of the wallet's money is in stalled cells.
+    #[error(
+        "the payment needs {needed} tokens, but the wallet can use {available}. Another {frozen} are \
+         frozen in a stalled cell of the network, until that reopens. Nothing was paid"
+    )]
+    Frozen {
+        /// The payment's total.
+        needed: Amount,
+        /// What is spendable, or soon will be.
+        available: Amount,
+        /// As in [`Balance::frozen`](crate::Balance::frozen).
+        frozen: Amount,
+    },
+    /// The money or its note would have gone into a stalled cell.
+    #[error(
+        "the payment cannot be kept out of the network's stalled cells, where it would be lost. \
+         Nothing was paid; try again later, or ask the recipient for another address"
+    )]
+    Stalled,
+    /// The id's slot is in a stalled cell.
+    #[error(
+        "this id is recorded in a stalled cell of the network, so whether it has paid is unknown. It \
+         holds no coin, and is paid if that cell reopens"
+    )]
+    IdStalled,
     /// The idempotency key belongs to a payment with other recipients, amounts or memos.
     #[error("this id already paid a different payment. Nothing more was paid; choose another id")]
     IdReused,
@@ -119,7 +144,7 @@ impl SendError {
     /// Whether no copy of the wallet will pay this payment unless it is asked for again. If not, the
     /// outcome is unknown, and a repeat with the same id finds it out.
     pub fn is_refusal(&self) -> bool {
-        !matches!(self, Self::Busy | Self::WatchOnly | Self::Wallet(_))
+        !matches!(self, Self::Busy | Self::IdStalled | Self::WatchOnly | Self::Wallet(_))
     }
 }
 

@@ -4,8 +4,9 @@
 //!
 //! 1. it knows the past: its keys were made in this run, or in this run it has read every inbox and
 //!    the archive, and has looked at every coin since it last learnt of one that it had missed;
-//! 2. no coin is in doubt; and
-//! 3. every note has had an answer.
+//! 2. no coin is in doubt, unless it is shown as frozen;
+//! 3. every note has had an answer, or is known to wait for a stalled cell; and
+//! 4. no stalled cell may hide a note or a page from it.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
@@ -16,6 +17,7 @@ use std::time::Duration;
 use thistle_protocol::Time;
 
 use crate::books::Books;
+use crate::pages::Until;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
@@ -135,6 +137,7 @@ impl Wallet {
     fn knows(&self, scope: Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
+            && !self.0.books.borrow().frost.hides_records()
             && self.0.claims.are_all_answered()
             && (scope == Scope::Receipts || are_coins_checked() == Ok(true))
     }
@@ -168,8 +171,11 @@ impl Wallet {
             self.spawn(async move |wallet| wallet.keep_looking(scope).await);
         }
         let is_confirmed =
-            || Ok(looks.ended.get() >= number && self.knows(scope, freshness.knows_the_past()));
-        client.timeout(patience, self.until(is_confirmed)).await == Some(Ok(()))
+            || looks.ended.get() >= number && self.knows(scope, freshness.knows_the_past());
+        let is_hopeless =
+            || looks.ended.get() >= number && self.0.books.borrow().frost.hides_records();
+        let has_ended = self.until(|| Ok(is_confirmed() || is_hopeless()));
+        client.timeout(patience, has_ended).await == Some(Ok(())) && is_confirmed()
     }
 
     async fn keep_looking(&self, scope: Scope) -> Result<(), WalletError> {
@@ -179,7 +185,7 @@ impl Wallet {
             looks.begun.update(|count| count + 1);
             let mut gap = LOOK_GAP;
             let looked = match scope {
-                Scope::Receipts => self.catch_up().await,
+                Scope::Receipts => self.catch_up(Until::FirstEmptyPlace).await,
                 Scope::Coins => {
                     let coins = self.read(|books| Ok(books.totals.unspent_coins))?;
                     let excess = coins.saturating_sub(COINS_LOOKED_AT_FREELY);

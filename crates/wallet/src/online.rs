@@ -5,11 +5,14 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_money::WalletAddress;
+use futures_util::future::{try_join, try_join_all};
+use thistle_client::Watch;
+use thistle_money::{Address, Note, WalletAddress};
 use thistle_protocol::Time;
 
 use crate::books::Totals;
 use crate::claim::{Claim, Collector, Cue};
+use crate::inboxes::spare_of;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
@@ -52,7 +55,9 @@ impl Wallet {
             return;
         }
         self.wake();
-        self.0.online.rounds.set(Some(self.spawn(async |wallet| wallet.stay_up_to_date().await)));
+        self.0.online.rounds.set(Some(self.spawn(async |wallet| {
+            try_join(wallet.stay_up_to_date(), wallet.follow_holes()).await.map(drop)
+        })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();
         self.archive_soon();
@@ -133,6 +138,12 @@ impl Wallet {
         // A note that is cleared before the watch stands is in the archive by then.
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         search.look().await.inspect_err(|_| self.0.freshness.doubt())?;
+        // A payer may have taken an inbox for stalled while this wallet did not.
+        let list = async |number| self.list_spare(&self.inbox(number)).await;
+        let spares = try_join_all(self.address_numbers()?.map(list)).await;
+        if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
+            self.0.freshness.doubt();
+        }
         self.keep_posting();
         Collector(self).wake_dormant().await
     }
@@ -154,13 +165,32 @@ impl Wallet {
     }
 
     async fn watch_inbox(&self, number: u32) -> Result<(), WalletError> {
+        let inbox = self.inbox(number);
+        let (watch, address) = (self.client().watch(&inbox), Address::of(&inbox.public()));
+        let spare = async {
+            self.until_stalled(|| address).await;
+            let watch = self.client().watch(&spare_of(&inbox));
+            self.claim_pushes(number, watch, |note| self.0.spare_notes.add(note)).await
+        };
+        let first = async {
+            self.unless_stalled(|| address, watch.ready()).await;
+            self.0.online.standing.update(|count| count + 1);
+            self.0.progress.notify_all();
+            self.claim_pushes(number, watch, |_| {}).await
+        };
+        try_join(first, spare).await.map(drop)
+    }
+
+    async fn claim_pushes(
+        &self,
+        number: u32,
+        mut watch: Watch,
+        seen: impl Fn(&Note),
+    ) -> Result<(), WalletError> {
         let receiver = Rc::new(self.0.keys.view.receiver(number));
-        let mut watch = self.client().watch(&receiver.inbox_secret(self.0.keys.network));
-        watch.ready().await;
-        self.0.online.standing.update(|count| count + 1);
-        self.0.progress.notify_all();
         loop {
             let (note, pushed_at) = watch.next_dated().await;
+            seen(&note);
             let claim = Claim::new(number, note);
             let (permit, receiver) = (Collector(self).permit().await, Rc::clone(&receiver));
             self.spawn(async move |wallet| {

@@ -84,6 +84,12 @@ impl Pool {
         (change + paying, change + self.expected_units - self.expected_of_merges)
     }
 
+    /// Whether [`Pool::units_in_flight`] counts the coin as not spendable.
+    pub fn is_in_flight(&self, key: &OneTimeKey) -> bool {
+        (self.proposed.contains_key(key) && !self.merging.contains(key))
+            || self.unsaved.get(key).is_some_and(|(.., is_merged)| !is_merged)
+    }
+
     /// The ready coins, largest first.
     pub fn candidates(&self, now: Time) -> Vec<Candidate> {
         let mut candidates: Vec<_> = (self.ready.iter())

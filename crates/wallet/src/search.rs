@@ -18,6 +18,7 @@ use thistle_money::{Note, OneTimeKey, Receiver};
 
 use crate::books::{End, UNCHECKED};
 use crate::claim::{Claim, Collector, Cue};
+use crate::pages::Until;
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
@@ -28,7 +29,7 @@ const COINS_FENCED: usize = 256;
 /// Another copy that never stops paying can outrun any number of surveys.
 const MAX_SURVEYS: usize = 4;
 
-type Listing = (u32, Rc<Receiver>, Result<Vec<Note>, WalletError>);
+type Listing = (u32, Rc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
@@ -48,6 +49,7 @@ impl<'a> Search<'a> {
         let start = freshness.start();
         let (found, surveyed) = join(self.collect(), self.survey()).await;
         surveyed?;
+        wallet.heed_holes()?;
         if found.is_ok() {
             // The network is there now, whatever it was during the survey.
             self.silent.take();
@@ -90,7 +92,9 @@ impl<'a> Search<'a> {
 
     /// Learns what other copies have done, for a wallet that watches its inboxes.
     pub async fn look(&self) -> Result<(), WalletError> {
-        let (caught_up, surveyed) = join(self.wallet.catch_up(), self.survey()).await;
+        let (caught_up, surveyed) =
+            join(self.wallet.catch_up(Until::FirstEmptyPlace), self.survey()).await;
+        self.wallet.heed_holes()?;
         surveyed.and(self.check_coins(false).await).and(caught_up)
     }
 
@@ -100,8 +104,10 @@ impl<'a> Search<'a> {
         let (listings, has_pages, surveyed) =
             join3(self.list(0), wallet.has_unread_pages(), self.survey()).await;
         surveyed?;
-        for (_, receiver, notes) in listings? {
-            for note in notes? {
+        wallet.heed_holes()?;
+        for (_, receiver, (notes, listed)) in listings? {
+            listed?;
+            for note in notes {
                 if Collector(wallet).is_news(&receiver, &note)? {
                     return Ok(false);
                 }
@@ -112,11 +118,10 @@ impl<'a> Search<'a> {
 
     /// Lists the inboxes of the addresses from number `first` on.
     async fn list(&self, first: u32) -> Result<Vec<Listing>, WalletError> {
-        let (client, keys) = (self.wallet.client(), &self.wallet.0.keys);
+        let keys = &self.wallet.0.keys;
         let list = async |number| {
             let receiver = Rc::new(keys.view.receiver(number));
-            let notes = client.list(&receiver.inbox_secret(keys.network)).await;
-            (number, receiver, notes.map_err(WalletError::from))
+            (number, receiver, self.wallet.list_notes(number).await)
         };
         Ok(join_all((first..=*self.wallet.address_numbers()?.end()).map(list)).await)
     }
@@ -125,7 +130,8 @@ impl<'a> Search<'a> {
     async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         // The archive comes before any claim, so that the history keeps its order and dates.
-        let (mut listings, mut result) = join(self.list(0), wallet.catch_up()).await;
+        let (mut listings, mut result) =
+            join(self.list(0), wallet.catch_up(Until::NoPageCanFollow)).await;
         if result.is_ok() {
             collector.find_treasury()?;
         }
@@ -134,10 +140,9 @@ impl<'a> Search<'a> {
         while let Some((last, ..)) = listings.as_ref().map_err(Clone::clone)?.last() {
             let next = last + 1;
             let mut claims = Vec::new();
-            for (number, receiver, notes) in listings? {
-                for note in
-                    notes.inspect_err(|error| result = Err(error.clone())).unwrap_or_default()
-                {
+            for (number, receiver, (notes, listed)) in listings? {
+                result = result.and(listed);
+                for note in notes {
                     tried.insert(note.id());
                     let (receiver, claim) = (Rc::clone(&receiver), Claim::new(number, note));
                     claims.push(wallet.run(async move |wallet| {
@@ -148,7 +153,9 @@ impl<'a> Search<'a> {
             }
             // A note is archived before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
-            let reread = async { if result.is_ok() { wallet.catch_up().await } else { Ok(()) } };
+            let reread = async {
+                if result.is_ok() { wallet.catch_up(Until::FirstEmptyPlace).await } else { Ok(()) }
+            };
             let (claimed, reread) = join(try_join_all(claims), reread).await;
             claimed?;
             result = result.and(reread);
@@ -187,11 +194,12 @@ impl<'a> Search<'a> {
             if self.silent.borrow().contains(&key) {
                 return Ok(());
             }
-            let peeked = client.peek(key.0).await;
-            if peeked.is_err() {
+            let peeked = wallet.unless_stalled(|| key.address(), client.peek(key.0)).await;
+            let peeked = peeked.and_then(Result::ok);
+            if peeked.is_none() {
                 self.silent.borrow_mut().insert(key);
             }
-            let is_unused = peeked.is_ok_and(|peeked| self.shows_unused(&peeked));
+            let is_unused = peeked.is_some_and(|peeked| self.shows_unused(&peeked));
             if wallet.read(|books| {
                 Ok(books.is_doubted(&key)? == is_unused && books.unspent(&key)?.is_some())
             })? {
@@ -249,6 +257,9 @@ impl<'a> Search<'a> {
         let freed = async || {
             client.timeout(STALL, wallet.until(is_free)).await.ok_or(WalletError::Unavailable)?
         };
+        if wallet.is_stalled(&key.address()) {
+            return Err(WalletError::Unavailable);
+        }
         freed().await?;
         if let Some(coin) = wallet.read(|books| books.unspent(&key))? {
             let peeked = client.peek(key.0).await?;
@@ -265,7 +276,7 @@ impl<'a> Search<'a> {
             wallet.follow(key).await?;
         }
         let is_open = wallet.write(|books| {
-            if books.unspent(&key)?.is_some() {
+            if books.unspent(&key)?.is_some() && !books.frost.hides(&key) {
                 books.trust(&key)?;
             }
             books.is_doubted(&key)

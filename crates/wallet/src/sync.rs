@@ -24,6 +24,8 @@ pub struct SyncReport {
     pub waiting_notes: u64,
     /// Notes whose groups did not answer, so that they may well be paid.
     pub unknown_notes: u64,
+    /// Notes whose payments cannot be settled, or not into spendable money, until a stalled cell reopens.
+    pub stalled_notes: u64,
 }
 
 impl Wallet {
@@ -32,10 +34,10 @@ impl Wallet {
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
             let mut report = wallet.sync_now().await?;
-            if wallet.0.orders.count() > 0 {
-                wallet.wait_while_progressing(|| Ok(wallet.0.orders.count())).await?;
+            if wallet.count_orders() > 0 {
+                wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
                 report = SyncReport { received: report.received, ..wallet.sync_now().await? };
-                report.unfinished += wallet.0.orders.count();
+                report.unfinished += wallet.count_orders();
             }
             Ok(report)
         })
@@ -63,6 +65,7 @@ impl Wallet {
             unfinished: unknown + letters()? + self.transfers_in_flight() as u64,
             waiting_notes: Collector(self).count_waiting()?,
             unknown_notes,
+            stalled_notes: self.0.claims.count_stalled(),
         })
     }
 

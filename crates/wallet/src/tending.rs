@@ -25,11 +25,12 @@ impl Wallet {
     /// An online wallet's housekeeping, for when no payment is waiting.
     pub(crate) fn tend_coins(&self) -> Result<(), WalletError> {
         if self.is_online() && !self.0.keys.is_watch_only() {
+            self.heed_holes()?;
             self.keep_coins_ready()?;
             let last_payment_at = self.0.pool.borrow().last_payment_at;
             if last_payment_at.is_none_or(|time| self.since(time) >= QUIET) {
                 self.merge_dust(1)?;
-            } else if self.read(|books| Ok(books.totals.unspent_coins > MAX_COINS_AT_REST))? {
+            } else if self.read(|books| Ok(books.usable_coins() > MAX_COINS_AT_REST))? {
                 self.recheck_later();
             }
         }
@@ -44,7 +45,9 @@ impl Wallet {
 
     pub(crate) fn keep_coins_ready(&self) -> Result<(), WalletError> {
         let count = if self.is_online() { COINS_PREPARED_AHEAD } else { 1 };
-        for (units, key) in self.read(|books| books.coins_from(End::Largest, count, |_| true))? {
+        for (units, key) in
+            self.read(|books| books.usable_coins_from(End::Largest, count, |_| true))?
+        {
             if self.is_worth_preparing(units) {
                 self.make_ready(key)?;
             }
@@ -71,8 +74,10 @@ impl Wallet {
         self.0.pool.borrow_mut().take_opening(&key);
         self.spawn(async move |wallet| {
             // After an error the coin stays reserved, and so counts as stuck.
-            let opening = wallet.open_coin(&coin, fence).await?;
+            let opening = wallet.unless_stalled(|| key.address(), wallet.open_coin(&coin, fence));
+            let opening = opening.await.transpose()?.flatten();
             wallet.0.pool.borrow_mut().release(&key);
+            wallet.heed_holes()?;
             if let Some(opening) = opening {
                 wallet.offer(&coin, opening)?;
             }
@@ -105,10 +110,10 @@ impl Wallet {
         opening.map_or(Ok(()), |opening| self.offer(coin, opening))
     }
 
-    /// Puts a prepared coin in the pool, unless it has been spent meanwhile.
+    /// Puts a prepared coin in the pool, unless it has been spent or frozen meanwhile.
     fn offer(&self, coin: &Coin, opening: Opening) -> Result<(), WalletError> {
         let key = coin.input.key;
-        if self.read(|books| books.unspent(&key))?.is_some() {
+        if self.read(|books| Ok(books.unspent(&key)?.is_some() && !books.is_frozen(&key)))? {
             self.0.pool.borrow_mut().make_ready(&coin.input, opening);
         }
         Ok(())
@@ -145,12 +150,12 @@ impl Wallet {
         let is_wanted = |key: &OneTimeKey| {
             pool.is_usable(key, now) && !(idle_only && (pool.is_taken(key) || !pool.is_saved(key)))
         };
-        self.read(|books| books.coins_from(end, limit, is_wanted))
+        self.read(|books| books.usable_coins_from(end, limit, is_wanted))
     }
 
     /// Starts up to `merges` merges of the smallest coins, if there are too many and none is running.
     pub(crate) fn merge_dust(&self, merges: usize) -> Result<(), WalletError> {
-        let coins = self.read(|books| Ok(books.totals.unspent_coins))?;
+        let coins = self.read(|books| Ok(books.usable_coins()))?;
         let excess = usize::try_from(coins.saturating_sub(MAX_COINS_AT_REST)).unwrap_or(usize::MAX);
         if excess > 0 && self.0.pool.borrow().merges == 0 {
             let limit = excess.div_ceil(MAX_INPUTS - 1).min(merges) * MAX_INPUTS;
@@ -181,6 +186,7 @@ impl Wallet {
         keys.iter().try_for_each(|key| self.make_ready(*key))?;
         let prepared = self.until(|| Ok(!keys.iter().any(|key| self.0.pool.borrow().is_busy(key))));
         client.timeout(MERGE_PATIENCE, prepared).await.transpose()?;
+        self.heed_holes()?;
         let mut coins = Vec::new();
         for key in &keys {
             let opening = self.0.pool.borrow_mut().take_opening(key);
@@ -190,7 +196,9 @@ impl Wallet {
         let Some(total) = total.filter(|_| coins.len() > 1) else {
             return coins.into_iter().try_for_each(|(coin, opening)| self.offer(&coin, opening));
         };
-        let (intent, ballots) = self.draft(coins, Vec::new(), vec![total])?;
+        let Some((intent, ballots)) = self.draft(coins, Vec::new(), vec![total])? else {
+            return Ok(());
+        };
         let decided = self.run(async |wallet| wallet.conduct(intent, ballots).await.map(drop));
         client.timeout(MERGE_PATIENCE, decided).await.unwrap_or(Ok(()))
     }

@@ -122,7 +122,8 @@ impl Wallet {
             // One intent is ever decided for these inputs, and one run made it. So nobody else can
             // use round 0 of the change's slots, and we may skip Prepare.
             for coin in &built.change {
-                if self.read(|books| books.unspent(&coin.input.key))?.is_some() {
+                let key = &coin.input.key;
+                if self.read(|books| Ok(books.unspent(key)?.is_some() && !books.is_frozen(key)))? {
                     let opening = Opening { generation: 0, ballot: self.client().author_ballot() };
                     self.0.pool.borrow_mut().make_ready(&coin.input, opening);
                 }

@@ -17,6 +17,7 @@ use crate::books::{Books, End};
 use crate::claim::Claims;
 use crate::dispatch::Queue;
 use crate::freshness::Freshness;
+use crate::inboxes::SpareNotes;
 use crate::keyring::Keyring;
 use crate::online::Online;
 use crate::order::Orders;
@@ -56,6 +57,7 @@ pub(crate) struct Shared {
     pub freshness: Freshness,
     pub archive: Archive,
     pub outbox: Outbox,
+    pub spare_notes: SpareNotes,
     pub online: Online,
     /// Notified when background work ends, or the wallet stops.
     pub progress: Notify,
@@ -114,6 +116,7 @@ impl Wallet {
             freshness: Freshness::new(&books),
             archive: Archive::new(),
             outbox: Outbox::new(),
+            spare_notes: SpareNotes::default(),
             online: Online::new(&books.totals, client.now()),
             progress: Notify::new(),
             opened_at: client.now(),

@@ -75,6 +75,7 @@ impl Books {
         for end in [End::Smallest, End::Largest] {
             self.store.save(end.table(), &end.key(input), &(input.amount.0, input.key));
         }
+        self.frost.take_in(coin);
         if unchecked {
             self.doubt(&input.key)?;
         }
@@ -91,15 +92,15 @@ impl Books {
     pub fn doubt(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         if !self.is_doubted(key)? {
             self.store.save(UNCHECKED, &key.0.0, key);
-            self.doubted_coins += 1;
+            self.doubted_coins += u64::from(!self.frost.hides(key));
         }
         Ok(())
     }
 
     pub fn trust(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
-        if self.doubted_coins > 0 && self.is_doubted(key)? {
+        if (self.doubted_coins > 0 || !self.frost.holes.is_empty()) && self.is_doubted(key)? {
             self.store.delete(UNCHECKED, &key.0.0);
-            self.doubted_coins -= 1;
+            self.doubted_coins -= u64::from(!self.frost.hides(key));
         }
         Ok(())
     }
@@ -117,6 +118,7 @@ impl Books {
                     self.store.delete(end.table(), &end.key(&coin.input));
                 }
 
+                self.frost.coins.remove(key);
                 let units = coin.input.amount.0;
                 self.totals.unspent_units = self.totals.unspent_units.wrapping_sub(units);
                 self.totals.unspent_coins -= 1;
@@ -151,6 +153,25 @@ impl Books {
             if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         found.into_iter().collect()
+    }
+
+    /// Like [`Books::coins_from`], but for frozen coins.
+    pub fn usable_coins_from(
+        &self,
+        end: End,
+        limit: usize,
+        wanted: impl Fn(&OneTimeKey) -> bool,
+    ) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
+        self.coins_from(end, limit, |key| !self.is_frozen(key) && wanted(key))
+    }
+
+    pub fn is_frozen(&self, key: &OneTimeKey) -> bool {
+        self.frost.coins.contains_key(key)
+    }
+
+    /// How many unspent coins are not frozen.
+    pub fn usable_coins(&self) -> u64 {
+        self.totals.unspent_coins - self.frost.coins.len() as u64
     }
 
     /// Counts a payment as pending, or stops doing so.

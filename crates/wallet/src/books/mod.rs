@@ -2,6 +2,7 @@
 //! news of the same event can come from an inbox, a slot, a spend and the archive in any order.
 
 mod coins;
+mod frost;
 mod orders;
 mod postings;
 
@@ -62,6 +63,10 @@ const MINTED: Table = Table(17);
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.
 pub(crate) const WAITING_PAGES: Table = Table(21);
+/// The stalled cells as last heard, and whether an inbox is in one.
+const HOLES: Table = Table(25);
+/// Page number to itself and whether it is blank, for archive pages that were passed over.
+const SKIPPED_PAGES: Table = Table(26);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -98,7 +103,8 @@ pub(crate) struct Books {
     pub unreported: Vec<(u64, Posting)>,
     /// The store was empty when this run began.
     pub is_new: bool,
-    /// How many rows [`UNCHECKED`] has.
+    pub frost: frost::Frost,
+    /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
     /// How often this run has learnt of a coin's spend before it knew the coin.
     pub strays: u64,
@@ -132,10 +138,11 @@ impl Books {
             totals,
             unreported: Vec::new(),
             is_new: format.is_none(),
+            frost: frost::Frost::default(),
             doubted_coins: 0,
             strays: 0,
         };
-        books.doubted_coins = books.count(UNCHECKED, u64::MAX)?;
+        books.load_frost()?;
         Ok(books)
     }
 

@@ -39,6 +39,7 @@ pub(super) async fn attempt(
     // Most notes are honest, so the first attempt writes at once.
     let finding = match cue {
         _ if received.parents.is_none() => Finding::Credited,
+        _ if attempt.is_stalled() => Finding::Unknown,
         _ if claim.answers > 0 || keys.is_watch_only() => attempt.investigate().await?,
         Cue::Watch { .. } => {
             wallet.prepare_early(&attempt.settle.coin);
@@ -46,6 +47,11 @@ pub(super) async fn attempt(
             wallet.0.claims.waiting.attempt(&client, attempt.write(true), read).await?
         }
         Cue::Listing | Cue::Turn => attempt.write(false).await?,
+    };
+    let finding = if finding == Finding::Unknown && attempt.is_stalled() {
+        attempt.hold().await?
+    } else {
+        finding
     };
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited {
@@ -64,6 +70,27 @@ pub(super) async fn attempt(
 }
 
 impl Attempt<'_> {
+    fn is_stalled(&self) -> bool {
+        let holes = self.wallet.client().holes();
+        let parents = self.received.parents.iter().flat_map(|(_, keys)| keys);
+        let mut keys = parents.chain([&self.received.coin.input.key, &self.settle.coin.input.key]);
+        !holes.is_empty() && keys.any(|key| holes.contains(&key.address()))
+    }
+
+    /// A payer can aim the settle at a stalled cell. That money could never be spent, so it is not
+    /// credited, and shows as pending if the payer has really paid.
+    async fn hold(&self) -> Result<Finding, WalletError> {
+        let (client, network) = (self.wallet.client(), self.wallet.0.keys.network);
+        let (transaction, parents) =
+            self.received.parents.as_ref().expect("genesis needs no settle");
+        let readings = join_all(parents.iter().map(|key| client.read(*key))).await;
+        let is_paid = readings.iter().all(
+            |it| matches!(it, Ok(Reading::Valid(spend)) if spend.signed(network).tx == *transaction),
+        );
+        self.wallet.write(|books| books.set_unsettled(&self.received.coin.input, is_paid))?;
+        Ok(if readings[0] == Ok(Reading::Absent) { Finding::Unpaid } else { Finding::Stalled })
+    }
+
     async fn write(&self, payer_may_be_writing: bool) -> Result<Finding, WalletError> {
         let spend =
             self.wallet.0.keys.spending()?.sign(&self.settle.assembled, &self.received.coin);

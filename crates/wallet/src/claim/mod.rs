@@ -10,7 +10,7 @@ mod state;
 mod waiting;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
@@ -62,6 +62,8 @@ pub(crate) struct Claims {
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
     unanswered: RefCell<BTreeMap<Hash, Time>>,
+    /// Parked claims that wait for a stalled cell.
+    stalled: RefCell<BTreeSet<Hash>>,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
     filter: RefCell<Option<Filter>>,
@@ -76,6 +78,7 @@ impl Claims {
             waiting: Waiting::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
+            stalled: RefCell::default(),
             alarms: RefCell::default(),
             filter: RefCell::default(),
             held: RefCell::default(),
@@ -84,6 +87,10 @@ impl Claims {
 
     pub fn unanswered(&self) -> Vec<Hash> {
         self.unanswered.borrow().keys().copied().collect()
+    }
+
+    pub fn count_stalled(&self) -> u64 {
+        self.stalled.borrow().len() as u64
     }
 
     pub fn are_all_answered(&self) -> bool {
@@ -178,7 +185,9 @@ impl Collector<'_> {
         let unanswered = self.claims().unanswered.borrow();
         self.0.read(|books| {
             let mut count = 0;
-            for id in books.parked_ids()?.iter().filter(|id| !unanswered.contains_key(id)) {
+            for id in books.parked_ids()?.iter().filter(|id| {
+                !unanswered.contains_key(id) && !self.claims().stalled.borrow().contains(id)
+            }) {
                 count += u64::from(books.parked(id)?.is_some_and(|claim| !claim.is_burnt));
             }
             Ok(count)
@@ -248,6 +257,8 @@ impl Collector<'_> {
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
         let silent_since = claims.unanswered.borrow_mut().remove(&id).unwrap_or(wallet.now());
+        claims.stalled.borrow_mut().remove(&id);
+        claims.stalled.borrow_mut().extend(age.filter(|_| finding == Finding::Stalled).map(|_| id));
         match (finding, age) {
             (_, None) => {
                 claims.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| wallet.abort(it))

@@ -56,6 +56,8 @@ pub(crate) enum Finding {
     /// A parent has signed something else, and the settle is not final. It still may become so: one
     /// honest mark, which no reading need show, and `f` liars can spread it to the others.
     Burnt,
+    /// The paid key, a parent or the key that the settle would pay is in a stalled cell.
+    Stalled,
     /// A later release may find money in it.
     Unreadable,
 }
@@ -83,7 +85,7 @@ impl Claim {
         let is_worth_waiting_for = match finding {
             Finding::Credited | Finding::Dead => return Next::End,
             Finding::Unknown => return Next::Wait,
-            Finding::Unpaid | Finding::Begun => true,
+            Finding::Unpaid | Finding::Begun | Finding::Stalled => true,
             Finding::Burnt | Finding::Unreadable => false,
         };
         self.answers = self.answers.saturating_add(1);

@@ -29,6 +29,7 @@ use super::fate::{Generation, IdSlot, Standing};
 use super::{Refusal, Waiting, rivals};
 use crate::books::{Fate, Placed};
 use crate::intent::Pointer;
+use crate::keyring::Lasting;
 use crate::payment::Order;
 use crate::pool::Opening;
 use crate::{Receipt, SendError, Wallet, WalletError};
@@ -182,7 +183,15 @@ impl Machine {
         let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
         // The order reaches the disk while the Prepare is on its way.
         let slot = IdSlot::new(wallet, id)?;
-        let opening = match try_join(slot.open(self.placed.generation), wallet.durable()).await?.0 {
+        let open = try_join(slot.open(self.placed.generation), wallet.durable());
+        let opened = if wallet.0.orders.untried.borrow_mut().remove(id) {
+            wallet.unless_stalled(|| wallet.address_of(&Lasting::Id(id)), open).await
+        } else {
+            Some(open.await)
+        };
+        // No other copy has heard of this id, so its refusal needs no record.
+        let Some(opened) = opened else { return Ok(Stage::Ended(Err(Refusal::Stalled))) };
+        let opening = match opened?.0 {
             Standing::Open(opening) => opening,
             Standing::Used(pointer) => {
                 rivals::found(wallet);
@@ -219,13 +228,17 @@ impl Machine {
                 Stage::Opening
             }
             // With no watch on its inboxes, the wallet may have been paid since its last sync.
-            Err(Refusal::Insufficient { .. }) if !wallet.is_online() && !self.has_looked => {
+            Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
+                if !wallet.is_online() && !self.has_looked =>
+            {
                 self.has_looked = true;
                 self.look_for_funds().await?
             }
             // Its intent was decided, so the id is used.
             Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
-            Err(Refusal::Insufficient { .. }) if !wallet.0.freshness.has_searched() => {
+            Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
+                if !wallet.0.freshness.has_searched() =>
+            {
                 self.look_for_funds().await?
             }
             // It never left the queue, so the ballot is unused.

@@ -14,7 +14,7 @@ mod rivals;
 mod state;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use thistle_crypto::Hash;
@@ -24,6 +24,7 @@ pub(crate) use state::Refusal;
 pub use state::{OpenOrder, OrderState, Waiting};
 
 use crate::books::Placed;
+use crate::keyring::Lasting;
 use crate::payment::Order;
 use crate::{Payment, Receipt, SendError, Wallet, WalletError};
 use fate::{IdSlot, Standing};
@@ -32,26 +33,32 @@ use machine::{Handle, Machine};
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
 const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 
+/// Of a random id outside the stalled cells.
+const MAX_DRAWS: usize = 64;
+
 /// The orders that this run is working on.
 #[derive(Default)]
 pub(crate) struct Orders {
     recipients: Cell<usize>,
     rivals: rivals::Rivals,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+    /// Ids that this run has minted, and whose slots it has yet to open. Nothing can have been proposed there.
+    untried: RefCell<BTreeSet<String>>,
 }
 
 impl Orders {
     fn find(&self, id: &str) -> Option<Rc<Handle>> {
         self.by_id.borrow().get(id).cloned()
     }
-
-    /// How many orders with ids are under way.
-    pub fn count(&self) -> u64 {
-        self.by_id.borrow().len() as u64
-    }
 }
 
 impl Wallet {
+    /// How many orders with ids are under way, but for those that wait for a stalled cell.
+    pub(crate) fn count_orders(&self) -> u64 {
+        let orders = self.0.orders.by_id.borrow();
+        orders.keys().filter(|id| !self.is_slot_stalled(&Lasting::Id(id))).count() as u64
+    }
+
     /// Pays, and returns once the spends are saved. Any number of calls may run at once.
     ///
     /// It keeps trying for as long as the network is unavailable, and dropping the future does not
@@ -62,6 +69,25 @@ impl Wallet {
         if self.0.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
+        let Some(id) = order.id.clone().filter(|id| !self.0.orders.untried.borrow().contains(id))
+        else {
+            return self.request(order).await;
+        };
+        // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
+        let is_paid = self.receipt(&id)?.is_some();
+        let request = self.request(order);
+        if is_paid {
+            return request.await;
+        }
+        let answer = self.unless_stalled(|| self.address_of(&Lasting::Id(&id)), request).await;
+        let Some(answer) = answer else {
+            self.durable().await?;
+            return Err(SendError::IdStalled);
+        };
+        answer
+    }
+
+    async fn request(&self, order: Order) -> Result<Receipt, SendError> {
         self.wake();
         // A request belongs to its id's life as known when it was made, however long it waits here.
         let asked_at = self.now();
@@ -146,10 +172,18 @@ impl Wallet {
 
     /// An id for a payment whose caller has none. The same recipients, amounts and memos get the same
     /// id, also after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
+    ///
+    /// If a new id turns out to be in a stalled cell, its order ends as [`SendError::Stalled`]. The next is not.
     pub fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
         let digest = self.digest_of(payment)?;
-        let fresh = format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
-        Ok(self.write(|books| books.minted_id(&digest, fresh))?)
+        let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
+        let clear = std::iter::repeat_with(draw)
+            .take(MAX_DRAWS)
+            .find(|id| !self.is_slot_stalled(&Lasting::Id(id)));
+        let fresh = clear.ok_or(SendError::Stalled)?;
+        let id = self.write(|books| books.minted_id(&digest, fresh.clone()))?;
+        self.0.orders.untried.borrow_mut().extend((id == fresh).then_some(fresh));
+        Ok(id)
     }
 
     /// Has [`Wallet::mint_id`] take the next such payment for a new one.
@@ -169,6 +203,8 @@ impl Wallet {
     fn describe(&self, placed: Placed) -> OpenOrder {
         let id = placed.order.id.expect("only orders with ids are stored");
         let waiting = self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get());
+        let waiting =
+            if self.is_slot_stalled(&Lasting::Id(&id)) { Waiting::Stalled } else { waiting };
         let lines = placed.order.lines.iter();
         let recipients = lines.map(|line| line.recipient(self.0.keys.network)).collect();
         OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting }

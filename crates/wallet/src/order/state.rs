@@ -46,6 +46,8 @@ pub enum Waiting {
     Saving,
     /// The nodes' record of its refusal. Until then another copy may pay it.
     Refusal,
+    /// The stalled cell that holds its id.
+    Stalled,
 }
 
 impl Waiting {
@@ -57,6 +59,7 @@ impl Waiting {
             Self::Funds => "funds",
             Self::Saving => "saving",
             Self::Refusal => "refusal",
+            Self::Stalled => "stalled",
         }
     }
 }
@@ -69,6 +72,7 @@ impl fmt::Display for Waiting {
             Self::Funds => "looking for enough money",
             Self::Saving => "waiting for the network to save it",
             Self::Refusal => "waiting for the network to record that it is refused",
+            Self::Stalled => "waiting for the stalled cell that holds its id",
         })
     }
 }
@@ -80,12 +84,18 @@ pub(crate) enum Refusal {
     Withdrawn,
     IdReused,
     Burnt,
+    Frozen { needed: Amount, available: Amount, frozen: Amount },
+    Stalled,
 }
 
 impl From<Refusal> for SendError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::Insufficient { needed, available } => Self::Insufficient { needed, available },
+            Refusal::Frozen { needed, available, frozen } => {
+                Self::Frozen { needed, available, frozen }
+            }
+            Refusal::Stalled => Self::Stalled,
             Refusal::Withdrawn => Self::Withdrawn,
             Refusal::IdReused => Self::IdReused,
             Refusal::Burnt => Self::Burnt,

@@ -261,8 +261,8 @@ fn an_idle_sync_takes_two_round_trips_and_one_peek_for_each_coin() {
         Verdict::Pass
     });
     town.sync(&shop);
-    // A listing, and the archive's next page twice.
-    assert_eq!(requests.get(), 7 * (20 + 3));
+    // Two inboxes, the archive's next eight places, and the first of those again.
+    assert_eq!(requests.get(), 7 * (20 + 2 + 8 + 1));
     assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
     town.send(&payer, plain(&shop, 1)).unwrap();
     let start = town.world.now();

@@ -17,7 +17,7 @@ use crate::town::{Holder, Town, plain, request, seed, settled};
 /// A saved coin that no wallet guards.
 pub struct Loose {
     secret: SecretKey,
-    coin: Coin,
+    pub coin: Coin,
 }
 
 pub fn loosen(town: &mut Town, from: &Holder, units: u64) -> Loose {

@@ -5,6 +5,7 @@ mod copies;
 mod finality;
 mod freshness;
 mod handovers;
+mod holes;
 mod hostile;
 mod junk;
 mod memos;

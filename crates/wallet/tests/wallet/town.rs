@@ -176,7 +176,13 @@ impl Town {
 }
 
 pub fn settled(units: u64) -> Balance {
-    Balance { spendable: Amount(units), pending: Amount::ZERO, complete: true }
+    Balance {
+        spendable: Amount(units),
+        pending: Amount::ZERO,
+        frozen: Amount::ZERO,
+        has_stalled_records: false,
+        complete: true,
+    }
 }
 
 impl Holder {

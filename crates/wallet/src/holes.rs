@@ -1,0 +1,110 @@
+//! What a wallet does about stalled cells.
+//!
+//! The client's list is a hint that can be taken back, and two copies may hold different ones. So it
+//! only decides which coins to use, what to wait for, and choices that are then written down: a plan's
+//! counters, and the place of a page or a note. Whoever reads those looks in every place allowed.
+
+use std::future::Future;
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
+use thistle_client::{Holes, spare_inbox};
+use thistle_money::{Address, Source, Steering};
+
+use crate::intent::Plan;
+use crate::keyring::Lasting;
+use crate::payment::{Destination, Order};
+use crate::{Wallet, WalletError};
+
+impl Wallet {
+    pub(crate) fn is_stalled(&self, address: &Address) -> bool {
+        self.client().holes().contains(address)
+    }
+
+    pub(crate) fn address_of(&self, slot: &Lasting) -> Address {
+        Address::of(&self.0.keys.public_owner(slot))
+    }
+
+    pub(crate) fn is_slot_stalled(&self, slot: &Lasting) -> bool {
+        !self.client().holes().is_empty() && self.is_stalled(&self.address_of(slot))
+    }
+
+    /// Waits until an address is listed. It is derived only if some cell is.
+    pub(crate) async fn until_stalled(&self, address: impl Fn() -> Address) {
+        let client = self.client();
+        while client.holes().is_empty() || !self.is_stalled(&address()) {
+            client.holes_changed().await;
+        }
+    }
+
+    /// The result of `work`, or `None` once the address that it needs is listed, which drops it.
+    pub(crate) async fn unless_stalled<T>(
+        &self,
+        address: impl Fn() -> Address,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        match select(pin!(work), pin!(self.until_stalled(address))).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Freezes and thaws coins by the client's list. Until the client has heard any group, the list of
+    /// the last run stands.
+    pub(crate) fn heed_holes(&self) -> Result<(), WalletError> {
+        let (client, keys) = (self.client(), &self.0.keys);
+        let holes = client.holes();
+        let is_known = self.read(|books| Ok(books.frost.holes == *holes))?;
+        if is_known || (holes.is_empty() && !client.has_had_quorum()) {
+            return Ok(());
+        }
+        let inbox = |number| keys.view.receiver(number).address(keys.network).inbox_key();
+        let hides_inbox =
+            self.address_numbers()?.any(|it| holes.contains(&Address::of(&inbox(it))));
+        let before = self.write(|books| books.set_holes(Holes::clone(&holes), hides_inbox))?;
+        if before.cells().iter().any(|cell| !holes.lists(cell)) {
+            // What was out of reach may hold notes and pages.
+            self.0.freshness.doubt();
+        }
+        let books = self.0.books.borrow();
+        for key in books.frost.coins.keys() {
+            self.0.pool.borrow_mut().take_opening(key);
+        }
+        drop(books);
+        self.coins_changed();
+        Ok(())
+    }
+
+    /// Keeps an online wallet's balance in step with the list.
+    pub(crate) async fn follow_holes(&self) -> Result<(), WalletError> {
+        loop {
+            self.heed_holes()?;
+            self.client().holes_changed().await;
+        }
+    }
+
+    /// Whether each recipient could be told of its coin, and could spend it.
+    pub(crate) fn can_reach_recipients(&self, order: &Order) -> bool {
+        let holes = self.client().holes();
+        let can_reach = |to: &Destination| match to {
+            Destination::Key(key) => !holes.contains(&key.address()),
+            Destination::Wallet(keys) => {
+                let inbox = keys.address(self.0.keys.network).inbox_key();
+                !holes.contains(&Address::of(&inbox))
+                    || !holes.contains(&Address::of(&spare_inbox(&inbox).1))
+            }
+        };
+        holes.is_empty() || order.lines.iter().all(|line| can_reach(&line.to))
+    }
+
+    /// Counters that keep the plan's outputs, and its recipients' settles, out of every listed cell.
+    pub(crate) fn steer(&self, plan: &Plan) -> Option<Steering> {
+        let (holes, keys) = (self.client().holes(), &self.0.keys);
+        if holes.is_empty() {
+            return Some(Steering::default());
+        }
+        let (source, payees) = (Source::Lead(plan.inputs[0].key), plan.payees(keys.network));
+        let holes = &*holes;
+        keys.view.steer(keys.network, source, &payees, &plan.entropy, |it| holes.contains(&it)).ok()
+    }
+}

@@ -1,0 +1,64 @@
+//! Each address has an inbox, and a spare that payers use while the first is in a stalled cell.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
+use futures_util::future::join;
+use thistle_client::{NoteId, spare_inbox};
+use thistle_crypto::SecretKey;
+use thistle_money::{Address, Note};
+
+use crate::{Wallet, WalletError};
+
+/// The notes that this run has found in spares, and has yet to clear.
+#[derive(Default)]
+pub(crate) struct SpareNotes(RefCell<BTreeSet<NoteId>>);
+
+impl SpareNotes {
+    pub fn add(&self, note: &Note) {
+        self.0.borrow_mut().insert(NoteId::of(note));
+    }
+}
+
+pub(crate) fn spare_of(inbox: &SecretKey) -> SecretKey {
+    inbox.tweaked(&spare_inbox(&inbox.public()).0)
+}
+
+impl Wallet {
+    pub(crate) fn inbox(&self, address_number: u32) -> SecretKey {
+        self.0.keys.view.receiver(address_number).inbox_secret(self.0.keys.network)
+    }
+
+    /// The notes in both of an address's inboxes, but for one in a stalled cell. The error says
+    /// that some other did not answer.
+    pub(crate) async fn list_notes(
+        &self,
+        address_number: u32,
+    ) -> (Vec<Note>, Result<(), WalletError>) {
+        let inbox = self.inbox(address_number);
+        let (first, spare) = join(self.list_inbox(&inbox), self.list_spare(&inbox)).await;
+        let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
+        (first.into_iter().chain(spare).flatten().collect(), result)
+    }
+
+    pub(crate) async fn list_spare(&self, inbox: &SecretKey) -> Result<Vec<Note>, WalletError> {
+        let notes = self.list_inbox(&spare_of(inbox)).await?;
+        notes.iter().for_each(|note| self.0.spare_notes.add(note));
+        Ok(notes)
+    }
+
+    async fn list_inbox(&self, inbox: &SecretKey) -> Result<Vec<Note>, WalletError> {
+        let (client, address) = (self.client(), Address::of(&inbox.public()));
+        match self.unless_stalled(|| address, client.list(inbox)).await {
+            Some(listed) if !self.is_stalled(&address) => Ok(listed?),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    pub(crate) async fn clear_notes(&self, address_number: u32, notes: &[NoteId]) {
+        let (client, inbox) = (self.client(), self.inbox(address_number));
+        let is_spare = |id: &NoteId| self.0.spare_notes.0.borrow_mut().remove(id);
+        let (spare, first): (Vec<NoteId>, Vec<NoteId>) = notes.iter().copied().partition(is_spare);
+        let _ = join(client.clear(&inbox, &first), client.clear(&spare_of(&inbox), &spare)).await;
+    }
+}

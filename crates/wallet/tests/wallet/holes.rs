@@ -1,0 +1,304 @@
+//! Three members of one group are gone, and the network has known for two minutes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use thistle_client::Holes;
+use thistle_crypto::hash;
+use thistle_money::{Address, Amount, OneTimeKey, Source, WalletKeys};
+use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError, Waiting};
+use thistle_world::{Id, Purse};
+
+use crate::hostile::{loosen, post, write};
+use crate::town::{Holder, Town, named, plain, seed, settled};
+
+const KNOWN_FOR: Duration = Duration::from_secs(120);
+
+impl Town {
+    /// Returns who is gone, and the cells that have stalled.
+    fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
+        let lost = self.world.group(address)[..3].to_vec();
+        lost.iter().for_each(|node| self.world.crash(*node));
+        self.world.run_for(KNOWN_FOR);
+        let holes = self.world.honest_nodes().next().unwrap().1.holes().clone();
+        assert!(holes.contains(&address));
+        (lost, holes)
+    }
+
+    fn reopen(&mut self, lost: &[Id]) {
+        lost.iter().for_each(|node| self.world.restart(*node));
+        self.world.settle();
+        self.world.run_for(Duration::from_secs(60));
+    }
+
+    /// The same folder in a new process, as for each command.
+    fn run_again(&mut self, holder: &Holder) -> Holder {
+        holder.wallet.flush().unwrap();
+        self.crash(holder);
+        self.open(holder.name, holder.disk.clone())
+    }
+}
+
+fn inbox_of(holder: &Holder) -> Address {
+    Address::of(&holder.wallet.address().inbox_key())
+}
+
+/// One of the wallet's slots that outlive its coins, in the encoding that `formats.rs` pins.
+fn lasting(town: &Town, name: u32, slot: impl borsh::BorshSerialize) -> Address {
+    let keys = WalletKeys::from_seed(&seed(name).0);
+    let tweak = keys.view().derive("thistle/lasting-slot", &(town.world.network().id(), slot));
+    Address::of(&keys.secret_of(0, &tweak).public())
+}
+
+fn keys_of(holder: &Holder) -> Vec<OneTimeKey> {
+    holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
+}
+
+#[test]
+fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin() {
+    const WALLETS: u32 = 100;
+    const GRANT: u64 = 200_000;
+    let grants = Vec::from_iter((0..WALLETS).map(|name| (name, GRANT)));
+    let mut town = Town::new(1, 100, &grants);
+    let mut holders: Vec<Holder> = (0..WALLETS).map(|name| town.create(name)).collect();
+    holders.iter().step_by(2).for_each(|holder| town.go_online(holder));
+    let (_, holes) = town.make_hole(keys_of(&holders[0])[0].address());
+    let is_lost = |holder: &Holder| holes.contains(&keys_of(holder)[0].address());
+    let frozen: Vec<u64> = holders.iter().map(|it| if is_lost(it) { GRANT } else { 0 }).collect();
+
+    let mut owned: Vec<u64> = frozen.iter().map(|units| GRANT - units).collect();
+    let (mut paid, mut unpaid) = (BTreeMap::new(), Vec::new());
+    for round in 0..15u32 {
+        for holder in holders.iter_mut().skip(1).step_by(2) {
+            *holder = town.run_again(holder);
+        }
+        let mut orders = Vec::new();
+        for from in 0..WALLETS as usize {
+            let [step, units, ..] = hash("order", &(round, from as u32)).0;
+            let (to, units) = ((from + 1 + usize::from(step) % 99) % 100, 1 + u64::from(units));
+            let mut payment = named(&format!("{round}-{from}"), &holders[to], units);
+            payment.id.take_if(|_| round % 2 == 0);
+            orders.push((from, to, units, town.start(&holders[from], payment)));
+        }
+        let start = town.world.now();
+        for (from, to, units, order) in orders {
+            match town.world.finish(order) {
+                Ok(receipt) => {
+                    paid.insert(receipt.outputs[0].key, to);
+                    (owned[from], owned[to]) =
+                        (owned[from].wrapping_sub(units), owned[to].wrapping_add(units));
+                }
+                Err(SendError::Frozen { .. }) if frozen[from] > 0 => unpaid.push("frozen"),
+                Err(SendError::IdStalled) => unpaid.push("id"),
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert!(town.world.now() - start < Duration::from_secs(10), "an order was kept waiting");
+    }
+    let share: f64 = holes.cells().iter().map(|cell| cell.share()).sum();
+    println!("{share:.3} of the space is stalled; {} paid, and not {unpaid:?}", paid.len());
+    assert!(paid.len() * 100 >= 1500 * 85, "{} were paid", paid.len());
+
+    town.world.run_for(Duration::from_secs(5));
+    for (number, holder) in holders.iter().enumerate() {
+        town.sync(holder);
+        let history = holder.history();
+        let received = history.iter().filter(|it| matches!(it.kind, Kind::Received { .. }));
+        received.for_each(|entry| assert!(paid.remove(&entry.key).is_none_or(|to| to == number)));
+        let Balance { spendable, pending, frozen: shown, .. } = holder.wallet.balance();
+        assert_eq!((spendable.0, pending.0, shown.0), (owned[number], 0, frozen[number]));
+    }
+    assert_eq!(paid, BTreeMap::new(), "these were paid, and never credited");
+    // All that is called spendable can be spent, and the seed alone leads to it.
+    for (number, holder) in holders.iter().enumerate().step_by(5) {
+        town.crash(holder);
+        let restored = town.restore(holder.name);
+        let balance = restored.wallet.balance();
+        assert!(balance.spendable.0 == owned[number] || balance.has_stalled_records, "{balance:?}");
+        town.send(&restored, plain(&holders[1], balance.spendable.0)).unwrap();
+    }
+}
+
+#[test]
+fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
+    let mut town = Town::new(1, 60, &[(1, 1000), (2, 900)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let healthy = keys_of(&shop)[0];
+    let apart = |town: &Town, parent: OneTimeKey, others: &[OneTimeKey]| {
+        let lost = town.world.group(parent.address())[..3].to_vec();
+        let loses =
+            |key: &OneTimeKey| lost.iter().all(|it| town.world.group(key.address()).contains(it));
+        !others.iter().any(loses)
+    };
+    let parent = town.send(&payer, plain(&shop, 100)).unwrap().outputs[0].key;
+    town.sync(&shop);
+    assert!(apart(&town, parent, &keys_of(&shop)), "the scene needs both keys outside the hole");
+    let (lost, _) = town.make_hole(parent.address());
+
+    let shop = town.run_again(&shop);
+    let [needed, available, frozen] = [950, 900, 100].map(Amount);
+    assert_eq!(
+        town.send(&shop, plain(&payer, 950)),
+        Err(SendError::Frozen { needed, available, frozen })
+    );
+    let shop = town.run_again(&shop);
+    assert_eq!(
+        (shop.wallet.balance().spendable, shop.wallet.balance().frozen),
+        (available, frozen)
+    );
+    assert_eq!(
+        town.send(&shop, plain(&payer, 50)).unwrap().outputs[0].source,
+        Source::Lead(healthy)
+    );
+
+    town.reopen(&lost);
+    let shop = town.run_again(&shop);
+    town.send(&shop, plain(&payer, 950)).unwrap();
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(0));
+}
+
+#[test]
+fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    let far = |town: &Town, address: Address| {
+        let used = [loose.coin.input.key.address(), keys_of(&payer)[0].address(), inbox_of(&shop)];
+        let parent = loose.coin.origin.summary.as_ref().unwrap().keys[0].address();
+        let lost = town.world.group(address)[..3].to_vec();
+        used.into_iter().chain([parent]).all(|it| !town.world.group(it).contains(&lost[0]))
+    };
+    let aimed =
+        (0..).map(|variant| loose.promise(&town, &shop, variant)).find_map(|(spend, note)| {
+            let (view, network) = (shop.wallet.view_keys(), town.world.network());
+            let received = view.open(&note, network.genesis()).unwrap();
+            let settled = view.settle(network.id(), &received.coin, received.version).unwrap().coin;
+            let target = settled.input.key.address();
+            let is_apart = !town
+                .world
+                .group(received.coin.input.key.address())
+                .contains(&town.world.group(target)[0]);
+            (far(&town, target) && is_apart).then_some((spend, note, target))
+        });
+    let (spend, note, target) = aimed.unwrap();
+    let (lost, _) = town.make_hole(target);
+    town.go_online(&shop);
+    assert!(write(&mut town, spend));
+    post(&mut town, &shop, vec![note]);
+    assert_eq!(town.sync(&shop).stalled_notes, 1);
+    assert_eq!(shop.wallet.balance(), Balance { pending: Amount(100), ..settled(0) });
+    assert_eq!(shop.received(), [""; 0]);
+
+    town.reopen(&lost);
+    town.wait_for(&shop, 100);
+}
+
+#[test]
+fn an_address_whose_inbox_is_in_a_hole_is_still_paid_and_says_what_it_cannot_know() {
+    let mut town = Town::new(1, 60, &[(1, 1000), (1, 1000), (1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 7)).unwrap();
+    let (lost, _) = town.make_hole(inbox_of(&shop));
+    town.send(&payer, plain(&shop, 20)).unwrap();
+    assert_eq!(payer.wallet.unposted_notes(), Ok(0));
+    town.sync(&shop);
+    let partial = |units| Balance { has_stalled_records: true, complete: false, ..settled(units) };
+    assert_eq!(shop.wallet.balance(), partial(20));
+
+    town.go_online(&shop);
+    town.send(&payer, plain(&shop, 300)).unwrap();
+    assert!(
+        town.world.run_until(Duration::from_secs(1), |_| shop.wallet.balance() == partial(320))
+    );
+    town.reopen(&lost);
+    town.wait_for(&shop, 327);
+}
+
+#[test]
+fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let coin = town.world.group(keys_of(&payer)[0].address());
+    let slot = |town: &Town, id: &str| lasting(town, 1, (0u8, id));
+    let is_apart = |id: &String| !coin.contains(&town.world.group(slot(&town, id))[0]);
+    let id = (0..).map(|number| format!("order-{number}")).find(is_apart).unwrap();
+    let (lost, holes) = town.make_hole(slot(&town, &id));
+    for _ in 0..2 {
+        let error = town.send(&payer, named(&id, &shop, 10)).unwrap_err();
+        assert!(error == SendError::IdStalled && !error.is_refusal());
+    }
+    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Stalled);
+    town.sync(&payer);
+    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
+
+    // A command mints its id before it has heard of the hole, and may then draw again.
+    let (mut payer, mut payment) = (town.run_again(&payer), plain(&shop, 1));
+    while !holes.contains(&slot(&town, payment.id.insert(payer.wallet.mint_id(&payment).unwrap())))
+    {
+        payer.wallet.release_id(&payment).unwrap();
+    }
+    assert_eq!(town.send(&payer, payment.clone()), Err(SendError::Stalled));
+    payer.wallet.release_id(&payment).unwrap();
+    payment.id = Some(payer.wallet.mint_id(&payment).unwrap());
+    town.send(&payer, payment).unwrap();
+
+    town.reopen(&lost);
+    payer = town.run_again(&payer);
+    town.sync(&payer);
+    town.sync(&shop);
+    assert_eq!((payer.wallet.balance(), shop.wallet.balance()), (settled(989), settled(11)));
+}
+
+#[test]
+fn a_bare_key_in_a_hole_is_refused() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let payer = town.create(1);
+    let coin = town.world.group(keys_of(&payer)[0].address());
+    let mut keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public()));
+    let key = keys.find(|key| !coin.contains(&town.world.group(key.address())[0])).unwrap();
+    town.make_hole(key.address());
+    let recipients =
+        vec![Recipient { payee: Payee::Key(key), amount: Amount(5), memo: String::new() }];
+    assert_eq!(town.send(&payer, Payment { id: None, recipients }), Err(SendError::Stalled));
+    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
+}
+
+#[test]
+fn the_archive_passes_over_a_hole_and_is_read_whole_before_and_after_that_reopens() {
+    let mut town = Town::new(1, 60, &[(1, 1000), (1, 1000), (1, 1000)]);
+    let payer = town.create(1);
+    let page = |town: &Town, name, number: u64| lasting(town, name, (1u8, number));
+    let is_apart = |name: &u32| {
+        let inbox = thistle_wallet::address_of(&seed(*name), town.world.network().id()).inbox_key();
+        !town.world.group(Address::of(&inbox)).contains(&town.world.group(page(&town, *name, 0))[0])
+    };
+    let name = (2..).find(is_apart).unwrap();
+    let shop = town.create(name);
+    let (lost, _) = town.make_hole(page(&town, name, 0));
+    for units in [1, 20] {
+        town.send(&payer, plain(&shop, units)).unwrap();
+        town.sync(&shop);
+    }
+    assert_eq!(crate::restoring::inbox(&mut town, &shop), []);
+    assert_eq!(town.restore(name).wallet.balance(), settled(21));
+
+    town.reopen(&lost);
+    assert_eq!(town.restore(name).wallet.balance(), settled(21));
+    town.drain(&shop, 21);
+}
+
+#[test]
+fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 30)).unwrap();
+    town.sync(&shop);
+    let (lost, _) = town.make_hole(lasting(&town, 2, (1u8, 0u64)));
+    let restored = town.restore(2);
+    let balance = restored.wallet.balance();
+    assert!(balance.has_stalled_records && !balance.complete && balance.spendable == Amount::ZERO);
+    town.go_online(&restored);
+    town.reopen(&lost);
+    town.wait_for(&restored, 30);
+}
