@@ -18,6 +18,7 @@ from user.till import Till
 from user.wires import between
 
 CLERKS_PER_SHOP = 6
+STRANDED_ORDERS = 80
 
 
 def order(till: Till, row: Row, **about: object) -> Entry:
@@ -199,15 +200,23 @@ class Market:
         """A cut-off copy takes orders, which the other refuses or cancels. It returns to a full wallet."""
         assert self._program.wires
         (stray, other), payee = self._quiet, self.tills[-1].holder.owner
-        amounts = [STAKE - 100, 2 * STAKE, 1, 2, 3]
-        rows = [(f"stranded-{number}", payee, amount) for number, amount in enumerate(amounts)]
+        rows = [(f"stranded-{number}", payee, STAKE // 100) for number in range(STRANDED_ORDERS)]
+
+        def place(number: int) -> None:
+            time.sleep(number * 0.002)
+            order(stray, rows[number])
+
         start_s = time.monotonic()
-        with self._program.wires.cut(between(nodes, [stray.holder.folder])):
-            with ThreadPoolExecutor(len(rows)) as pool:
-                list(pool.map(partial(order, stray), rows))
-            for row in [("drain", payee, STAKE // 2), *rows[:3]]:
-                until_answered(partial(order, other, row))
-            until_answered(partial(cancel, other, rows[3]))
+        pool = ThreadPoolExecutor(len(rows))
+        placed = pool.map(place, range(len(rows)))
+        # The cut falls among the orders, and so catches them at every step.
+        with pool, self._program.wires.cut(between(nodes, [stray.holder.folder])):
+            list(placed)
+            for halvings in range(1, 9):
+                until_answered(partial(order, other, (f"drain-{halvings}", payee, STAKE >> halvings)))
+            # The last quarter is left to the stray copy.
+            for row, ask in zip(rows[: len(rows) * 3 // 4], itertools.cycle([order, order, cancel])):
+                until_answered(partial(ask, other, row))
             treasury.send("windfall", stray.holder.owner, 4 * STAKE)
             self._await_payments(other, {"windfall"})
         self._program.note("fault", {"fault": "stray", "no_quorum": False}, start_s)
