@@ -26,6 +26,7 @@ mod interface;
 mod jury;
 mod knocks;
 mod life;
+mod lost_machine;
 mod membership;
 mod message;
 mod petitions;

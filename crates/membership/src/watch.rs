@@ -14,6 +14,7 @@ use thistle_protocol::Time;
 
 use crate::context::Context;
 use crate::knocks;
+use crate::lost_machine::LostMachine;
 use crate::message::Message;
 use crate::votes::Votes;
 
@@ -21,6 +22,8 @@ use crate::votes::Votes;
 pub const GRACE_TICKS: u32 = 9;
 /// While facts crowd, evictions are spread over this many ticks, since each costs its cells a hearing.
 const CROWD_TICKS: u32 = 3;
+/// The node of a lost machine waits its turn until this tick at most.
+const LAST_TURN_TICKS: u32 = 3 * GRACE_TICKS;
 /// A neighbour that has said nothing in this many whole ticks is pinged at each further one.
 const PING_AFTER_TICKS: u32 = 2;
 /// A juror pings even a neighbour that talks all the time this often.
@@ -44,6 +47,7 @@ struct Watched {
     first_unanswered_ping: Option<Time>,
     /// What the pings since the last answer ask for. Only their recipient can know it.
     nonce: Option<u64>,
+    machine: LostMachine,
 }
 
 impl Watched {
@@ -55,6 +59,7 @@ impl Watched {
             ticks_since_echo: 0,
             first_unanswered_ping: None,
             nonce: None,
+            machine: LostMachine::default(),
         }
     }
 
@@ -145,8 +150,10 @@ impl Watch {
         let is_awaited = |it: &&mut Watched| (it.seat.key, it.nonce) == (*from, Some(nonce));
         if let Some(watched) = self.watched.iter_mut().find(is_awaited) {
             (watched.ticks_since_echo, watched.nonce) = (0, None);
+            watched.machine = LostMachine::default();
             watched.heard();
         }
+        self.watched.iter_mut().for_each(|watched| watched.machine.echoed(nonce));
         if let Some(census) = self.census.as_mut().filter(|census| census.nonce == nonce) {
             census.unanswered.retain(|key| key != from);
         }
@@ -194,13 +201,15 @@ impl Watch {
                 continue;
             }
             let grace = GRACE_TICKS + if is_crowded { position.0 as u32 % CROWD_TICKS } else { 0 };
+            let must_wait = watched.ticks < LAST_TURN_TICKS
+                && watched.machine.holds_back(context, &watched.seat);
             match &census {
                 // It is this node that is cut off, so the silence says nothing about the other.
                 Some(census) if !census.reached(1, 2) => {
                     (watched.ticks, watched.ticks_since_echo) = (GRACE_TICKS / 2 + 1, 0);
                 }
                 // Two sides of a partition cannot both reach two thirds.
-                Some(census) if census.reached(2, 3) && watched.ticks > grace => {
+                Some(census) if census.reached(2, 3) && watched.ticks > grace && !must_wait => {
                     if let Some(fact) = context.book.at(position) {
                         votes.endorse(context, fact.left());
                     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Position, cells};
+use thistle_overlay::{Peer, Position, cells, crowding_machines};
 use thistle_protocol::{Message, Notice, Time};
 
 use crate::shared::Shared;
@@ -46,16 +46,18 @@ pub(crate) struct Standbys {
     due: Time,
     /// The groups that its going would make, each with the node that would enter it.
     successions: Vec<(Peer, Vec<Peer>)>,
+    /// More than `f` members of one machine, so near that other leavers could bring them together.
+    clusters: Vec<Vec<Peer>>,
     /// Until when each standby is waited for, unless it speaks again.
     awaited: BTreeMap<PublicKey, Time>,
-    /// Until when each member of those groups counts as running.
+    /// Until when each member of those counts as running.
     heard: BTreeMap<PublicKey, Time>,
 }
 
 impl Standbys {
     pub fn new(now: Time) -> Self {
-        let (successions, awaited, heard) = Default::default();
-        Self { since: now, due: now, successions, awaited, heard }
+        let (successions, clusters, awaited, heard) = Default::default();
+        Self { since: now, due: now, successions, clusters, awaited, heard }
     }
 
     pub fn hear(&mut self, now: Time, from: &PublicKey, is_ready: bool) {
@@ -73,7 +75,8 @@ impl Standbys {
         if self.due <= now {
             self.due = now + NOTICE_INTERVAL;
             self.successions = successions(shared, leaver);
-            let mut told = BTreeSet::new();
+            self.clusters = clusters(shared, leaver);
+            let mut told = BTreeSet::from_iter(self.clusters.concat());
             for (standby, group) in &self.successions {
                 self.awaited.entry(standby.key).or_insert(now + WORD_LASTS);
                 told.extend(group.iter().copied());
@@ -90,13 +93,13 @@ impl Standbys {
             && (is_overdue || !self.would_stall(now, shared.network.quorum().faults()))
     }
 
-    /// Whether its going would draw a silent node into a group that has `f` already. That happens
+    /// Whether its going could draw a silent node into a group that has `f` already. That happens
     /// between the loss of a machine and its eviction, and the group would never seal again.
     fn would_stall(&self, now: Time, faults: usize) -> bool {
         let is_silent = |peer: &&Peer| self.heard[&peer.key] <= now;
-        self.successions.iter().any(|(standby, group)| {
-            is_silent(&standby) && group.iter().filter(is_silent).count() > faults
-        })
+        let is_short = |members: &Vec<Peer>| members.iter().filter(is_silent).count() > faults;
+        self.successions.iter().any(|(standby, group)| is_silent(&standby) && is_short(group))
+            || self.clusters.iter().any(is_short)
     }
 
     pub fn next_deadline(&self) -> Time {
@@ -122,4 +125,26 @@ fn successions(shared: &Shared, leaver: Position) -> Vec<(Peer, Vec<Peer>)> {
         }
     }
     found
+}
+
+/// The members of each machine that has over `f` within two groups' worth of some cell of `leaver`.
+fn clusters(shared: &Shared, leaver: Position) -> Vec<Vec<Peer>> {
+    let (roster, quorum) = (shared.roster(), shared.network.quorum());
+    let mut found = BTreeSet::new();
+    for zone in shared.handover.iter().flat_map(|handover| handover.zones()) {
+        let around =
+            Vec::from_iter(roster.live_under(zone.widened(3)).iter().map(|it| it.position));
+        let near = cells(&around, 2 * quorum.size(), zone.cell()).into_iter();
+        for (_, members) in near.filter(|(_, members)| members.contains(&leaver)) {
+            let others = members.iter().filter(|position| **position != leaver);
+            let peers = Vec::from_iter(others.filter_map(|it| Some(roster.at(*it)?.peer())));
+            // The leaver's own machine runs, and a whole devnet is on it.
+            let is_own = |machine| roster.at(leaver).is_some_and(|own| own.machine() == machine);
+            for machine in crowding_machines(peers.iter().copied(), quorum) {
+                let cluster = peers.iter().copied().filter(|peer| peer.machine() == machine);
+                found.extend((!is_own(machine)).then(|| Vec::from_iter(cluster)));
+            }
+        }
+    }
+    Vec::from_iter(found)
 }

@@ -151,3 +151,36 @@ fn a_leaver_waits_while_its_going_would_draw_in_a_third_node_of_a_lost_machine()
     world.settle();
     write_all(&mut scene);
 }
+
+/// When each of `nodes` is evicted, in seconds from their crash.
+fn evictions(world: &mut World, nodes: &[Id]) -> Vec<u64> {
+    nodes.iter().for_each(|node| world.crash(*node));
+    let (start, mut left, mut times) = (world.now(), nodes.to_vec(), Vec::new());
+    while !left.is_empty() && world.now() - start < 30 * SOON {
+        world.run_for(Duration::from_secs(1));
+        let roster = world.roster();
+        left.retain(|node| roster.get(&world.peer(*node).key).unwrap().stage.is_live());
+        times.resize(nodes.len() - left.len(), (world.now() - start).as_secs());
+    }
+    assert!(left.is_empty());
+    times
+}
+
+#[test]
+fn a_lost_machine_is_evicted_in_turns_and_a_lone_node_at_once() {
+    let mut world = Scene::of(Plan { nodes: 72, machines: 12, ..Plan::default() }).world;
+    let members_on = |world: &World, machine: usize| {
+        let own = world.nodes().into_iter().skip(machine).step_by(12);
+        Vec::from_iter(own.filter(|node| status(world, *node).is_serving()))
+    };
+    let position = |node: &Id| status(&world, *node).position;
+    let last = members_on(&world, 1).into_iter().max_by_key(position).unwrap();
+    assert!(evictions(&mut world, &[last])[0] <= 51);
+    world.settle();
+
+    let lost = members_on(&world, 0);
+    let times = evictions(&mut world, &lost);
+    assert!(times[0] <= 51 && times[lost.len() - 1] >= times[0] + 10, "{times:?}");
+    assert!(times[lost.len() - 1] <= 51 + 5 * lost.len() as u64, "{times:?}");
+    world.settle();
+}
