@@ -36,13 +36,14 @@ impl LostMachine {
         let (live, quorum) = (context.book.roster().live(), context.quorum());
         let is_sibling = |seat: &&Seat| seat.machine() == ward.machine() && seat.key != ward.key;
         let siblings = Vec::from_iter(live.iter().filter(is_sibling).copied());
-        // Groups that have lost most members can least afford to wait.
+        // Groups that have lost most members can least afford to wait. By position, one eviction
+        // would land in the pause of the last.
         let rank = |seat: &Seat| {
             let groups = seat.groups_around(live, quorum).into_iter().map(|(_, members)| members);
             let lost =
                 |all: Vec<Seat>| all.iter().filter(|it| it.machine() == ward.machine()).count();
             let most = groups.filter(|members| members.contains(seat)).map(lost).max();
-            (std::cmp::Reverse(most), seat.position)
+            (std::cmp::Reverse(most), seat.key)
         };
         let (own, at_once) = (rank(ward), (live.len() / MEMBERS_PER_EVICTION).max(1));
         let must_wait = siblings.iter().filter(|seat| rank(seat) < own).nth(at_once - 1).is_some();

@@ -347,3 +347,20 @@ fn groups_that_lose_a_machine_only_stall_and_the_backlog_cuts_the_trace_short() 
     assert!(played["per_payment"]["messages"].as_f64().unwrap() > 28.0, "{played}");
     assert_eq!(report(&lab(&format!("check {history}"), b""))["events"], played["events"]);
 }
+
+#[test]
+fn a_machine_that_is_destroyed_after_churn_stops_no_payment() {
+    let pay =
+        |id: u64| json!({"op": "pay", "id": id, "at_ms": 100 * id, "from": id, "to": [[0, 1]]});
+    let mut lines = vec![json!({"op": "setup", "wallets": 400, "balance": 10})];
+    for kind in ["join", "retire"] {
+        lines.push(json!({"op": "fault", "at_ms": 0, "kind": kind, "fraction": 0.2}));
+    }
+    lines.extend((1..=300).map(pay));
+    lines.push(json!({"op": "fault", "at_ms": 30_000, "kind": "leave", "machines": 1}));
+    lines.extend((301..400).map(pay));
+    let trace: String = lines.iter().map(|line| format!("{line}\n")).collect();
+    let played = run(trace.as_bytes(), "--nodes 32 --machines 8");
+    assert_eq!([&played["payments_offered"], &played["payments_final"]], [399, 399], "{played}");
+    assert_eq!(played["stalls"][0]["groups_beyond_premise"], 0, "{played}");
+}

@@ -82,7 +82,9 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     }
     let away = |Seat { key, address, stage, .. }| {
         let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
-        notice!("left out: {key} at {address} is {state}, and may be a member at any moment");
+        notice!(
+            "left out: {key} at {address} is {state} or stands aside, and may be a member at any moment"
+        );
         Away { key, address, state }
     };
     let away: Vec<_> = listing.away.into_iter().map(away).collect();

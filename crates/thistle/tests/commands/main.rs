@@ -8,6 +8,8 @@ mod disk_faults;
 mod folders;
 mod holder;
 mod joining;
+#[cfg(target_os = "linux")]
+mod machines;
 mod old_files;
 mod operator;
 mod orders;

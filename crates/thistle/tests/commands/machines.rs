@@ -1,0 +1,65 @@
+//! Several nodes on one machine. Loopback addresses stand for machines.
+
+use std::net::UdpSocket;
+
+use thistle_daemon::{Config, Founders, NodeDirectory, control};
+use thistle_node::Phase;
+
+use crate::operator::{NETWORK, configure, http, start};
+use crate::support::{Folder, Process, TOKEN, wait_until};
+
+/// Founds and starts a node on each of `machines`. The keys, and so the positions, are fixed.
+fn launch(folder: &Folder, machines: &[u8]) -> Vec<Process> {
+    let init = |(index, machine): (usize, &u8)| {
+        let address = UdpSocket::bind(format!("127.0.13.{machine}:0")).unwrap().local_addr();
+        let (path, config) = (folder.path(format!("n{index}")), Config::new(address.unwrap()));
+        NodeDirectory::create_with_seed(path, &config, &[index as u8; 32]).unwrap().peer()
+    };
+    let founders = Founders::new(machines.iter().enumerate().map(init).collect());
+    folder.write("all.toml", &founders.to_string());
+    folder.run("genesis --founders all.toml --supply 5000 --ticket-price 100 --dir launch");
+    let launch = |index| {
+        folder.run(&format!("node found --dir n{index} --network {NETWORK}"));
+        configure(folder, &format!("n{index}"), "metrics = \"127.0.0.1:0\"");
+        start(folder, &format!("n{index}"))
+    };
+    (0..machines.len()).map(launch).collect()
+}
+
+fn metrics(node: &Process) -> String {
+    let mut events =
+        node.log().lines().map(|it| it.parse().unwrap()).collect::<Vec<serde_json::Value>>();
+    events.retain(|event| event["message"] == "serving metrics");
+    http(events[0]["address"].as_str().unwrap(), b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n")
+}
+
+#[test]
+fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_that_machine() {
+    let folder = Folder::new();
+    let mut nodes = launch(&folder, &[1, 1, 1, 2, 3, 4, 5, 6, 7]);
+    let status = |index| control::status(&folder.path(format!("n{index}"))).map(|it| it.node);
+    wait_until("eight members serve", || {
+        (0..9).all(|index| status(index).is_ok_and(|it| it.members == 8 && it.is_at_rest()))
+    });
+    let third = (0..3).find(|index| status(*index).unwrap().phase == Phase::Aside).unwrap();
+    let text = folder.run(&format!("node status --dir n{third}"));
+    assert!(text.contains("stands aside") && text.contains("comes back by itself"), "{text}");
+    assert!(metrics(&nodes[third]).contains("\nthistle_standing_aside 1\n"));
+    assert!(metrics(&nodes[8]).contains("\nthistle_cells_crowded 0\n"));
+
+    nodes[..3].iter_mut().for_each(Process::kill);
+    let alice = folder.create_wallet("alice", NETWORK);
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 1"));
+    assert_eq!(folder.synced_balance("alice"), TOKEN);
+}
+
+#[test]
+fn a_network_on_too_few_machines_keeps_its_members_and_names_the_risk() {
+    let folder = Folder::new();
+    let nodes = launch(&folder, &[11, 11, 11, 11, 11, 11, 11, 12, 13]);
+    (0..9).for_each(|index| folder.wait_until_sealed(&format!("n{index}")));
+    let status = folder.json("node status --dir n8");
+    assert_eq!(status["crowded"][0]["machine"], "127.0.13.11", "{status}");
+    assert!(status["advice"].to_string().contains("7 of the network's 9 members"), "{status}");
+    assert!(!metrics(&nodes[8]).contains("\nthistle_cells_crowded 0\n"));
+}
