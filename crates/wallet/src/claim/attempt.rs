@@ -5,7 +5,7 @@ use thistle_client::{Error, Reading};
 use thistle_money::{NoteError, Received, Settle};
 
 use super::Cue;
-use super::state::{Claim, Finding};
+use super::state::Finding;
 use crate::finality::{Finality, finality, make_final};
 use crate::{Wallet, WalletError};
 
@@ -18,7 +18,7 @@ struct Attempt<'a> {
 /// Credits the payment if it is final or can be made so.
 pub(super) async fn attempt(
     wallet: &Wallet,
-    claim: &Claim,
+    is_parked: bool,
     opened: &Result<Received, NoteError>,
     cue: Cue,
 ) -> Result<Finding, WalletError> {
@@ -36,11 +36,12 @@ pub(super) async fn attempt(
         return Ok(Finding::Dead);
     };
     let attempt = Attempt { wallet, received, settle };
-    // Most notes are honest, so the first attempt writes at once.
+    // Most notes are honest, so the first attempt writes at once. No later one does: under a burnt
+    // parent the members can disagree for ever, and only reads then give an answer.
     let finding = match cue {
         _ if received.parents.is_none() => Finding::Credited,
         _ if attempt.is_stalled() => Finding::Unknown,
-        _ if claim.answers > 0 || keys.is_watch_only() => attempt.investigate().await?,
+        _ if is_parked || keys.is_watch_only() => attempt.investigate().await?,
         Cue::Watch { .. } => {
             wallet.prepare_early(&attempt.settle.coin);
             let (client, read) = (wallet.client(), async || Box::pin(attempt.investigate()).await);

@@ -244,7 +244,9 @@ impl Collector<'_> {
     ) -> Result<(), WalletError> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
-        let Some(claim) = wallet.read(|books| books.parked(&id))?.or(listed) else { return Ok(()) };
+        let parked = wallet.read(|books| books.parked(&id))?;
+        let is_parked = parked.is_some();
+        let Some(claim) = parked.or(listed) else { return Ok(()) };
         let opened = self.open(&claim, receiver);
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
@@ -252,7 +254,7 @@ impl Collector<'_> {
             claims.held.borrow_mut().push(claim);
             return Ok(());
         }
-        let finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
+        let finding = Box::pin(attempt::attempt(wallet, is_parked, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;

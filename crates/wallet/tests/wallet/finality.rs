@@ -131,3 +131,13 @@ fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
     assert_eq!(town.restore(2).wallet.balance(), settled(100));
     town.drain(&shop, 100);
 }
+
+#[test]
+fn a_settle_whose_write_is_never_answered_is_judged_by_reading() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    // No member ever marks it, so its write gets neither confirmations nor refusals.
+    let (shop, ..) = burn_under_a_settle(&mut town, 0);
+    assert!(!shop.wallet.balance().complete);
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(0));
+}
