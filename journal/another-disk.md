@@ -1,7 +1,7 @@
 # A seat that runs on another disk
 
 **Problem.** Three of 7 nodes were started once on empty stores, and then on their real ones. The group never reopened, and
-`status` named no stall. Release 0.2.0 does this every time on real processes.
+`status` named no stall.
 
 An empty disk waited 8 s for a base, and then took a new incarnation regardless. That did two kinds of harm:
 
@@ -40,11 +40,11 @@ meanwhile, and the real disks are old backups indeed. The stand-ins' disks then 
 | Guess | What happened | Change |
 |---|---|---|
 | A base shows that the group works. | With starts 120 ms apart, the first stand-in had its base before the others began, and took over in a group that was shut by then. | It also counts the members that are missing now. Stand-ins tell each other at once. |
-| That count is enough. | It falls again when stand-ins step out and are replaced, though the cell stays shut. | The release must be in the present view. |
+| That count is enough. | Found on paper: it falls again when stand-ins step out and are replaced, though the cell stays shut. | The release must be in the present view. |
 | Waiting harms nobody. | Found on paper: the three also sit in healthy cells, which would run on 5 or 6 members for good. | A stand-in steps out. |
-| The jury keeps a fleet from falling below 7. | Three of 9 stepped out in the same instant. Each juror backed two, a different two, and all three passed. The short fleet then called a stand-in in. | They go in order of position, and count those before them. |
+| The jury keeps a fleet from falling below 7. | Three of 9 stepped out in the same instant, and a stand-in became a member. Each juror backs only two, but not the same two, so all three can pass. The short fleet then calls a stand-in in. | They go in order of position, and count those before them. |
 | Its own cells are all that matter. | Found on paper: a newcomer can displace the seat from the stalled group. | It also waits where a reported view names it. |
-| A pong shows that an absent node is back. | A pong overtook the word that was sent with it, and `status` said that all was well. | A pong cancels only a word that is over 0.5 s old. |
+| A pong shows that an absent node is back. | `status` once said that all was well. The likely cause is a pong that overtook the word sent with it. | A pong cancels only a word that is over 0.5 s old. |
 
 Each rule has a mutant, from `impatient-empty-disk` to `unspoken-absence`.
 
