@@ -46,7 +46,8 @@ meanwhile, and the real disks are old backups indeed. The stand-ins' disks then 
 | Its own cells are all that matter. | Found on paper: a newcomer can displace the seat from the stalled group. | It also waits where a reported view names it. |
 | A pong shows that an absent node is back. | `status` once said that all was well. The likely cause is a pong that overtook the word sent with it. | A pong cancels only a word that is over 0.5 s old. |
 
-Each rule has a mutant, from `impatient-empty-disk` to `unspoken-absence`.
+Each rule has a mutant, from `impatient-empty-disk` to `unspoken-absence`. The handover search passed 2,600 schedules with this fault.
+With the wait taken out, 45 of its first 200 got stuck.
 
 ## The price
 
