@@ -1,0 +1,42 @@
+# Checking wallets from the outside
+
+## The problem
+
+`checks/user` passed on release 0.2.0, which refused orders and then paid them, showed balances that were too high,
+and posted one event under two ids. It drove only the command line, had no partitions, and held only `spendable` after a
+`sync` to an upper bound. So it gained the runs `partitions` and `shops`, and the rules in `answers.py` and `events.py`.
+The rules come from the user docs, and the older runs keep their workload.
+
+## Cutting links
+
+| Option | Result |
+|---|---|
+| Pausing nodes | No partition: nothing is lost, and no two wallets see different networks. |
+| UDP relays in Python | Not built. A wallet's ports are random, so a relay cannot tell whose datagram it has. |
+| A namespace for each host | Not built. The driver must then reach each server and be reached by each webhook. |
+| One namespace for a run, a group id for each folder, and `nft` | Chosen. Any link can be cut, in one direction too, and TCP stays. It needs root. |
+
+## What a record can prove
+
+The checker sees no network state, so the truth is what the recipients' last histories show. An order that nobody ever saw
+paid counts as never paid, which keeps the bounds on a balance narrow although many orders end unknown. A refusal is
+broken only if every request that might have paid had ended before it began. So no client gives up on a request: one
+that lay unread in a socket would count as asking again.
+
+## Wrong guesses
+
+- **That any order at a cut-off copy would show 0.2.0 paying after a refusal.** In two runs none did. Orders placed after
+  the cut never passed their first step. With 80 orders 2 ms apart and the cut among them, 4 were refused and then paid.
+- **That waiting 180 s for a verdict checks progress.** The first run passed with one copy unable to pay for 75 s on a whole
+  network, because the clerk in the end asked the other copy. The rule `stall` now fails any 504 after 20 s of calm.
+
+## What the runs found
+
+On 0.2.0, `shops` with seed 3 broke `refused_but_paid`, `balance_above`, `balance_below`, `paid_twice`, `invoice` and
+`event_id`. Its 404s and its missing `cancel` count as violations too, though it promised neither. In the new wallet they
+found two faults that its own tests had missed, both between served copies:
+
+| Fault | Seen | Smallest case |
+|---|---|---|
+| One copy cannot pay for a minute | 3 of the first 7 runs of `shops` | Four payments at one copy, a restart of the other, and one more payment. No node fails. |
+| An invoice or a complete balance lacks a payment that the other copy has just made final | 2 of the first 9 runs with shops | Not reduced. The window was up to 1 s. |
