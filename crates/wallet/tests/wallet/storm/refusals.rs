@@ -141,12 +141,26 @@ impl Refusals {
         self.storm.town.world.run_for(pause);
     }
 
+    /// In some storms every order happens to be affordable, so each also ends with one that is not.
+    fn refuse_behind_a_copys_back(&mut self, patience: Duration) {
+        let all_the_money = named("last", &self.storm.copies[1].holder, 2 * START_UNITS);
+        self.orders.insert("last".into(), all_the_money);
+        let machine = self.storm.copies[2].holder.id;
+        self.storm.town.world.isolate(machine);
+        for (copy, patience) in [(2, Duration::from_secs(1)), (0, patience)] {
+            self.call_for(patience, copy, "last", true);
+            self.storm.town.world.run_for(patience * 2);
+        }
+        self.storm.disturb(2, 0);
+        self.storm.town.world.reconnect(machine);
+    }
+
     fn finish(mut self) {
         let minute = Duration::from_secs(60);
         self.storm.town.world.heal();
         self.storm.town.world.run_for(minute);
-        // Most callers have given up, so in some storms no refusal has been heard yet.
         self.orders.keys().step_by(2).for_each(|id| self.call_for(minute, 0, id, false));
+        self.refuse_behind_a_copys_back(minute);
         let Storm { mut town, seed, copies, .. } = self.storm;
         town.world.run_for(minute);
         let shop = &copies[1].holder;
