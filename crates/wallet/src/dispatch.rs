@@ -93,6 +93,10 @@ impl Wallet {
         outcome.await.unwrap_or(Ok(None))
     }
 
+    pub(crate) fn queue_length(&self) -> usize {
+        self.0.queue.borrow().requests.len()
+    }
+
     pub(crate) fn queued_ids(&self) -> Vec<String> {
         self.0.queue.borrow().requests.iter().filter_map(|it| it.order.id.clone()).collect()
     }
@@ -118,6 +122,7 @@ impl Wallet {
         let since = queue.dispatched_at.map_or(TRANSACTION_GAP, |time| self.since(time));
         self.spawn(async move |wallet| {
             wallet.client().sleep(TRANSACTION_GAP.saturating_sub(since)).await;
+            wallet.until(|| Ok(!wallet.0.orders.rivals.is_giving_way())).await?;
             let is_idle = wallet.0.queue.borrow().requests.is_empty();
             let place = if is_idle { None } else { Some(wallet.client().await_place().await) };
             wallet.0.queue.borrow_mut().dispatch_is_due = false;

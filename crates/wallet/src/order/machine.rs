@@ -177,9 +177,12 @@ impl Machine {
         let (wallet, order) = (&self.wallet, &self.placed.order);
         self.handle.waiting.set(Waiting::Network);
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
+            rivals::found(wallet);
             return Ok(Stage::Ended(ending));
         }
-        wallet.keep_coins_ready()?;
+        if !wallet.0.orders.rivals.is_giving_way() {
+            wallet.keep_coins_ready()?;
+        }
         let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
         // The order reaches the disk while the Prepare is on its way.
         let slot = IdSlot::new(wallet, id)?;
@@ -221,7 +224,10 @@ impl Machine {
         assert_eq!(opening.is_some(), order.id.is_some(), "an id is paid only through its slot");
         self.handle.waiting.set(Waiting::Coins);
         Ok(match wallet.enqueue(order.clone(), opening, self.handle.waiting.clone()).await {
-            Ok(Some(receipt)) => Stage::Ended(Ok(receipt)),
+            Ok(Some(receipt)) => {
+                wallet.0.orders.rivals.count_own_payment();
+                Stage::Ended(Ok(receipt))
+            }
             // Another copy took one of the slots. The jitter keeps us from meeting it again.
             Ok(None) => {
                 self.backoff.wait().await;
@@ -317,6 +323,9 @@ impl Drop for Machine {
         if let Some(id) = &order.id {
             orders.by_id.borrow_mut().remove(id);
             self.wallet.0.progress.notify_all();
+        }
+        if orders.count() == 0 {
+            orders.rivals.forget();
         }
         self.handle.callers.take();
         self.handle.ended.notify_all();

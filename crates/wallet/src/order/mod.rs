@@ -40,7 +40,7 @@ const MAX_DRAWS: usize = 64;
 #[derive(Default)]
 pub(crate) struct Orders {
     recipients: Cell<usize>,
-    rivals: rivals::Rivals,
+    pub rivals: rivals::Rivals,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
     /// Ids that this run has minted, and whose slots it has yet to open. Nothing can have been proposed there.
     untried: RefCell<BTreeSet<String>>,
