@@ -5,7 +5,9 @@ use jiff::Timestamp;
 use serde_json::json;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::Format;
-use thistle_wallet::{OrderState, Payee, Payment, PaymentUri, Receipt, Recipient, SendError};
+use thistle_wallet::{
+    OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet,
+};
 
 use crate::Session;
 use crate::directory::Directory;
@@ -76,6 +78,7 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     };
     let (payee, memo) = (Payee::Address(request.address), request.memo.clone());
     let mut payment = Payment { id: None, recipients: vec![Recipient { payee, amount, memo }] };
+    refuse_second_attempt(&wallet, &payment, &naming)?;
     let mut id = match &naming {
         Naming::Given(id) | Naming::Request(id) => id.clone(),
         Naming::Minted => wallet.mint_id(&payment)?,
@@ -104,10 +107,42 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
         Err(refusal) if refusal.is_refusal() => Err(refusal.into()),
         Err(unknown) => return Err(unknown.into()),
     };
-    if let Naming::Minted = naming {
+    if wallet.minted_id(&payment).is_ok_and(|minted| minted == Some(id)) {
         wallet.release_id(&payment)?;
     }
     told.and_then(|()| session.archive_payments())
+}
+
+/// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
+/// two ids of the user's own show that the same amount to the same address is meant twice.
+fn refuse_second_attempt(wallet: &Wallet, payment: &Payment, naming: &Naming) -> Result<()> {
+    let minted = wallet.minted_id(payment)?;
+    let own_id = match naming {
+        Naming::Given(id) | Naming::Request(id) => Some(id),
+        Naming::Minted => minted.as_ref(),
+    };
+    let is_given = matches!(naming, Naming::Given(_));
+    if let Some(id) = minted.as_ref().filter(|id| !is_given || own_id != Some(id))
+        && let OrderState::Paid(receipt) = wallet.order(id)?
+    {
+        wallet.release_id(payment)?;
+        return Err(already_paid(&Naming::Minted, &receipt));
+    }
+    let Recipient { payee, amount, .. } = payment.recipients[0];
+    let is_twin = |order: &OpenOrder| {
+        let is_alike =
+            matches!(&order.recipients[..], [it] if (it.payee, it.amount) == (payee, amount));
+        let is_this = Some(&order.id) == own_id && order.recipients == payment.recipients;
+        let has_no_id = matches!(naming, Naming::Minted) || Some(&order.id) == minted.as_ref();
+        is_alike && has_no_id && !is_this
+    };
+    if let Some(OpenOrder { id, .. }) = wallet.orders()?.into_iter().find(is_twin) {
+        bail!(
+            "an earlier payment of this amount to this address is still under way, so this command \
+             began no other. Finish that one with `sync`, or `cancel` its id, {id:?}"
+        );
+    }
+    Ok(())
 }
 
 /// With no id from the user, a repeat may also be meant as a second payment. Success would hide

@@ -48,6 +48,8 @@ pub(crate) struct Pool {
     pub expected_units: u64,
     /// The part of that which merges will bring.
     expected_of_merges: u64,
+    /// How often [`Pool::drop_openings`] has done so.
+    pub openings_dropped: u64,
     /// Merges that have started, and are neither decided nor stuck.
     pub merges: usize,
     /// When money last came in.
@@ -135,6 +137,15 @@ impl Pool {
     pub fn make_ready(&mut self, input: &Input, opening: Opening) {
         if !self.is_taken(&input.key) {
             self.ready.insert(input.key, (input.amount.0, opening));
+        }
+    }
+
+    /// Another copy has been at one coin, and so may have been at all. Finding that out coin by coin
+    /// would take a dead intent for each. Intents made before the last drop say nothing new.
+    pub fn drop_openings(&mut self, drops_before_intent: u64) {
+        if drops_before_intent == self.openings_dropped {
+            self.ready.clear();
+            self.openings_dropped += 1;
         }
     }
 

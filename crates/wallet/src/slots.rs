@@ -37,6 +37,14 @@ pub(crate) enum Verdict {
     /// Some input has signed its transaction, so it was decided.
     Signed,
     Dead,
+    /// Dead, since one of its coins' slots went to another value or has moved on.
+    CoinTaken,
+}
+
+impl Verdict {
+    pub fn is_dead(self) -> bool {
+        matches!(self, Self::Dead | Self::CoinTaken)
+    }
 }
 
 impl Wallet {
@@ -65,7 +73,7 @@ impl Wallet {
                         SlotValue::Refused { .. } => (None, Generation(generation).next_life().0),
                         SlotValue::Void | SlotValue::Intent(_) => (None, generation + 1),
                     };
-                    if self.pursue(value).await? != Verdict::Dead {
+                    if !self.pursue(value).await?.is_dead() {
                         return Ok(Found::Used(pointer));
                     }
                     generation = next;
@@ -110,7 +118,7 @@ impl Wallet {
         asked.await?;
         // Only we can have sealed a value, and pursuing one of ours is always safe.
         for value in values.iter().filter_map(|value| self.0.keys.unseal(&key.0, value).ok()) {
-            if self.pursue(value).await? != Verdict::Dead {
+            if !self.pursue(value).await?.is_dead() {
                 return Ok(true);
             }
         }
@@ -170,7 +178,7 @@ impl Wallet {
     async fn finish(&self, intent: &Intent) -> Result<Finding, WalletError> {
         let transfer = Transfer::Planned(intent.plan.clone());
         let built = Rc::new(Built::new(transfer, &intent.coins, &self.0.keys)?);
-        if self.decide_all(intent, &built, &[]).await? == Verdict::Dead {
+        if self.decide_all(intent, &built, &[]).await?.is_dead() {
             return Ok(Finding::Dead);
         }
         self.commit(&built, &intent.coins, None)?;
@@ -194,6 +202,7 @@ impl Wallet {
             Ok::<_, WalletError>(match self.decide(owner, *generation, ballot, value).await? {
                 Decision::Decided(decided) if decided == *value => Verdict::Decided,
                 Decision::Spent(signed) if signed.tx == built.id() => Verdict::Signed,
+                _ if position < intent.coins.len() => Verdict::CoinTaken,
                 _ => Verdict::Dead,
             })
         })

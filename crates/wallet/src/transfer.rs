@@ -84,6 +84,7 @@ impl Wallet {
         ballots: Vec<Ballot>,
     ) -> Result<Option<Rc<Built>>, WalletError> {
         let plan = &intent.plan;
+        let openings_dropped = self.0.pool.borrow().openings_dropped;
         let pursuit = self.0.transfers.pursuits.begin(plan.entropy).await;
         let built =
             Rc::new(Built::new(Transfer::Planned(plan.clone()), &intent.coins, &self.0.keys)?);
@@ -110,14 +111,16 @@ impl Wallet {
                 }
             }
         };
+        if verdict == Verdict::CoinTaken && !ballots.is_empty() {
+            self.0.pool.borrow_mut().drop_openings(openings_dropped);
+        }
         self.0.pool.borrow_mut().conclude(plan);
         self.write(|books| {
             books.store.delete(PROPOSED, &plan.entropy.0);
             Ok(())
         })?;
-        let is_new =
-            verdict != Verdict::Dead && self.commit(&built, &intent.coins, Some(posting))?;
-        pursuit.end(if verdict == Verdict::Dead { Finding::Dead } else { Finding::Committed });
+        let is_new = !verdict.is_dead() && self.commit(&built, &intent.coins, Some(posting))?;
+        pursuit.end(if verdict.is_dead() { Finding::Dead } else { Finding::Committed });
         if is_new && verdict == Verdict::Decided && !ballots.is_empty() {
             // One intent is ever decided for these inputs, and one run made it. So nobody else can
             // use round 0 of the change's slots, and we may skip Prepare.
@@ -130,7 +133,7 @@ impl Wallet {
             }
         }
         self.coins_changed();
-        Ok((verdict != Verdict::Dead).then(|| Rc::clone(&built)))
+        Ok((!verdict.is_dead()).then(|| Rc::clone(&built)))
     }
 
     /// Looks up the change's groups now, so that the payments that use it need not.

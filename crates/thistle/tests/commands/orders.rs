@@ -23,11 +23,15 @@ fn sends_that_timed_out_are_listed_and_pay_once_unless_they_are_cancelled() {
     assert_eq!(amounts, [1, 2, 4]);
 
     let _devnet = folder.devnet("net");
+    for retyped in ["1 --id rent", "1 --memo rent", "4"] {
+        folder.refuses(&send(retyped), "still under way");
+    }
     folder.run("wallet --dir alice cancel unwanted");
     folder.run("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 3 * TOKEN);
     // Its caller has yet to hear that it was paid. After that, the same command is a new payment.
     folder.refuses(&send("2"), "has already been paid");
+    folder.refuses(&send("1 --id rent"), "has already been paid");
     assert_eq!(folder.synced_balance("bob"), 3 * TOKEN);
     folder.run(&send("2"));
     folder.run(&send("2"));

@@ -57,7 +57,7 @@ const UNSETTLED: Table = Table(14);
 const ORDERS: Table = Table(15);
 /// Idempotency key to why it was last refused, and where its slot goes on.
 const REFUSED: Table = Table(16);
-/// Order digest to the id minted for it, while its caller does not know the outcome.
+/// A digest of payees and amounts to the id minted for them, while its caller does not know the outcome.
 const MINTED: Table = Table(17);
 /// Note id to when it was first found unpaid, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);

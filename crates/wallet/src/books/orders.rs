@@ -98,14 +98,14 @@ impl Books {
         }))
     }
 
-    /// The id that was minted for the order with this digest, which is `fresh` if none was.
-    pub fn minted_id(&mut self, digest: &Hash, fresh: String) -> Result<String, StoreError> {
-        let id = self.store.load(MINTED, &digest.0)?.unwrap_or(fresh);
-        self.store.save(MINTED, &digest.0, &id);
-        Ok(id)
+    pub fn minted_id(&self, terms: &Hash) -> Result<Option<String>, StoreError> {
+        self.store.load(MINTED, &terms.0)
     }
 
-    pub fn release_minted_id(&mut self, digest: &Hash) {
-        self.store.delete(MINTED, &digest.0);
+    pub fn set_minted_id(&mut self, terms: &Hash, id: Option<&String>) {
+        match id {
+            Some(id) => self.store.save(MINTED, &terms.0, id),
+            None => self.store.delete(MINTED, &terms.0),
+        }
     }
 }

@@ -324,7 +324,7 @@ impl Drop for Machine {
             orders.by_id.borrow_mut().remove(id);
             self.wallet.0.progress.notify_all();
         }
-        if orders.count() == 0 {
+        if orders.by_id.borrow().is_empty() {
             orders.rivals.forget();
         }
         self.handle.callers.take();

@@ -17,7 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use thistle_crypto::Hash;
+use thistle_crypto::{Hash, hash};
 
 pub(crate) use fate::Generation;
 pub(crate) use state::Refusal;
@@ -170,34 +170,48 @@ impl Wallet {
         Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
     }
 
-    /// An id for a payment whose caller has none. The same recipients, amounts and memos get the same
-    /// id, also after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
+    /// An id for a payment whose caller has none. The same payees and amounts get the same id, also
+    /// after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
     ///
     /// If a new id turns out to be in a stalled cell, its order ends as [`SendError::Stalled`]. The next is not.
     pub fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
-        let digest = self.digest_of(payment)?;
+        if let Some(id) = self.minted_id(payment)? {
+            return Ok(id);
+        }
         let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
         let clear = std::iter::repeat_with(draw)
             .take(MAX_DRAWS)
             .find(|id| !self.is_slot_stalled(&Lasting::Id(id)));
-        let fresh = clear.ok_or(SendError::Stalled)?;
-        let id = self.write(|books| books.minted_id(&digest, fresh.clone()))?;
-        self.0.orders.untried.borrow_mut().extend((id == fresh).then_some(fresh));
+        let (id, terms) = (clear.ok_or(SendError::Stalled)?, self.terms_of(payment)?);
+        self.write(|books| {
+            books.set_minted_id(&terms, Some(&id));
+            Ok(())
+        })?;
+        self.0.orders.untried.borrow_mut().insert(id.clone());
         Ok(id)
+    }
+
+    /// The id that was minted for these payees and amounts, if it has not been released.
+    pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
+        let terms = self.terms_of(payment)?;
+        Ok(self.read(|books| books.minted_id(&terms))?)
     }
 
     /// Has [`Wallet::mint_id`] take the next such payment for a new one.
     pub fn release_id(&self, payment: &Payment) -> Result<(), SendError> {
-        let digest = self.digest_of(payment)?;
+        let terms = self.terms_of(payment)?;
         self.write(|books| {
-            books.release_minted_id(&digest);
+            books.set_minted_id(&terms, None);
             Ok(())
         })?;
         Ok(self.flush()?)
     }
 
-    fn digest_of(&self, payment: &Payment) -> Result<Hash, SendError> {
-        Ok(Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?.digest())
+    /// Memos are left out, since someone who types a payment again may word it anew.
+    fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
+        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        let terms: Vec<_> = order.lines.iter().map(|line| (line.to, line.amount)).collect();
+        Ok(hash("thistle/order-terms", &terms))
     }
 
     fn describe(&self, placed: Placed) -> OpenOrder {

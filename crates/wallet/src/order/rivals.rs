@@ -90,7 +90,9 @@ async fn give_way(wallet: &Wallet) {
     for _ in 0..MAX_PAUSES {
         wallet.client().sleep(PAUSE).await;
         // A stalled id must not keep the pause from ending.
-        if wallet.client().timeout(PAUSE * 2, check_queue(wallet)).await != Some(true) {
+        let is_going_on =
+            wallet.client().timeout(PAUSE * 2, check_queue(wallet)).await == Some(true);
+        if !is_going_on || wallet.queue_length() < MIN_BACKLOG {
             break;
         }
     }
