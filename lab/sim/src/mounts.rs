@@ -60,6 +60,8 @@ impl Trial {
     /// Puts the real disks of the shut group back.
     pub fn remount(&mut self) -> Option<()> {
         self.mounts.shut.take()?;
+        // A machine that was lost meanwhile took the real disk with it.
+        self.mounts.away.retain(|id, _| !self.churn.gone.contains(id));
         for (id, (disk, _)) in std::mem::take(&mut self.mounts.away) {
             self.start_on(id, disk);
         }
