@@ -189,6 +189,7 @@ fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens(
     assert_eq!(town.sync(&shop).stalled_notes, 1);
     assert_eq!(shop.wallet.balance(), Balance { pending: Amount(100), ..settled(0) });
     assert_eq!(shop.received(), [""; 0]);
+    assert!(matches!(town.send(&shop, plain(&payer, 1)), Err(SendError::Insufficient { .. })));
 
     town.reopen(&lost);
     town.wait_for(&shop, 100);
