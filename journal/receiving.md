@@ -38,6 +38,12 @@ copy had settled and spent, wrote them again, and counted them. My first version
 *pushes* a note only when it is first posted. So a coin is trusted if its note was pushed after the last survey began, and checked if it was listed.
 A liar can push an old note, which is then wrong until the next look.
 
+**Too low is wrong too.** At first a look only read the archive and the coins. With two served copies under faults, `checks/run --only shops` then saw an invoice
+shown as underpaid, with a request for the rest, after the other copy had settled its payment. The note's push can be lost, its attempt can be under way, or it was unpaid
+when last tried. So a look now lists the inboxes and tries every open claim. The price: over about 1,250 waiting junk notes make unpaid invoices mostly "unknown".
+
+**Writing again is no way to an answer.** Under a burnt parent one member confirmed a settle and two refused it, for ever (simulator seed 936 of that day). Only a first attempt now writes without reading.
+
 **`balance` only looks.** Following a coin can finish an interrupted payment, which nobody expects of `balance`. It exits 0 when it cannot confirm,
 because 0.2.0's scripts call it offline; `complete` carries the answer.
 

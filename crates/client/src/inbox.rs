@@ -42,9 +42,18 @@ impl Client {
     /// Every note that was acknowledged before this call and is not cleared, in order of id. There
     /// may be others too: anyone can post junk, and a member that lags can show a cleared note.
     pub async fn list(&self, inbox: &SecretKey) -> Result<Vec<Note>, Error> {
-        let mut notes = std::collections::BTreeMap::new();
-        listing::run(self, self.pass(inbox), &mut notes).await?;
-        Ok(notes.into_values().collect())
+        self.list_except(inbox, |_| false).await
+    }
+
+    /// The same, without fetching the notes that the caller has already.
+    pub async fn list_except(
+        &self,
+        inbox: &SecretKey,
+        is_known: impl Fn(NoteId) -> bool,
+    ) -> Result<Vec<Note>, Error> {
+        let mut unknown = listing::Unknown { notes: std::collections::BTreeMap::new(), is_known };
+        listing::run(self, self.pass(inbox), &mut unknown).await?;
+        Ok(unknown.notes.into_values().collect())
     }
 
     /// Drops any number of notes from the inbox.

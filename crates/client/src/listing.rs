@@ -28,13 +28,19 @@ pub(crate) trait Sink {
     fn put(&mut self, id: NoteId, note: Note);
 }
 
-impl Sink for BTreeMap<NoteId, Note> {
+/// Gathers the notes that are not known.
+pub(crate) struct Unknown<F> {
+    pub notes: BTreeMap<NoteId, Note>,
+    pub is_known: F,
+}
+
+impl<F: Fn(NoteId) -> bool> Sink for Unknown<F> {
     fn wants(&mut self, id: NoteId) -> bool {
-        !self.contains_key(&id)
+        !self.notes.contains_key(&id) && !(self.is_known)(id)
     }
 
     fn put(&mut self, id: NoteId, note: Note) {
-        self.insert(id, note);
+        self.notes.insert(id, note);
     }
 }
 

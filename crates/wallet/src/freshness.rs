@@ -14,18 +14,18 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures_util::future::join;
 use thistle_protocol::Time;
 
-use crate::books::Books;
-use crate::pages::Until;
+use crate::books::{Books, PARKED};
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
-/// The pause after a look, for each look and for each coin: callers can cost 500 peeks a second.
+/// The pause after a look, and what each coin, inbox and parked note adds: callers can cost 500 reads a second.
 const LOOK_GAP: Duration = Duration::from_millis(20);
-const LOOK_GAP_PER_COIN: Duration = Duration::from_millis(2);
-/// A wallet that keeps its coins merged never waits for the coins' share of the pause.
-const COINS_LOOKED_AT_FREELY: u64 = 256;
+const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
+/// A wallet that keeps its coins merged never waits for their share of the pause.
+const FREE_ITEMS: u64 = 256;
 
 pub(crate) struct Freshness {
     is_newborn: Cell<bool>,
@@ -150,8 +150,8 @@ impl Wallet {
         Balance { complete, ..self.balance() }
     }
 
-    /// Whether the history holds every incoming payment, and the network can be reached now. An online
-    /// wallet needs one request to one group for this, however many coins it has.
+    /// Whether the history holds every incoming payment, and the network can be reached now. For an online
+    /// wallet, the cost does not depend on how many coins it has.
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
         self.confirm(Scope::Receipts, patience).await
     }
@@ -183,16 +183,21 @@ impl Wallet {
         while looks.ended.get() < looks.wanted.get() {
             self.client().sleep_until(looks.rest_until.get().unwrap_or(self.now())).await;
             looks.begun.update(|count| count + 1);
-            let mut gap = LOOK_GAP;
+            let (search, coins) =
+                (Search::new(self), self.read(|books| Ok(books.totals.unspent_coins))?);
+            let mut items = self.read(|books| {
+                Ok(books.count(PARKED, u64::MAX)? + u64::from(books.totals.fresh_addresses))
+            })?;
             let looked = match scope {
-                Scope::Receipts => self.catch_up(Until::FirstEmptyPlace).await,
+                Scope::Receipts => search.find_receipts().await,
                 Scope::Coins => {
-                    let coins = self.read(|books| Ok(books.totals.unspent_coins))?;
-                    let excess = coins.saturating_sub(COINS_LOOKED_AT_FREELY);
-                    gap += LOOK_GAP_PER_COIN * u32::try_from(excess).unwrap_or(u32::MAX);
-                    Search::new(self).look().await
+                    items += coins;
+                    let (found, looked) = join(search.find_receipts(), search.look()).await;
+                    found.and(looked)
                 }
             };
+            let excess = u32::try_from(items.saturating_sub(FREE_ITEMS)).unwrap_or(u32::MAX);
+            let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * excess;
             if looked.is_err() {
                 self.0.freshness.doubt();
             }

@@ -14,7 +14,7 @@ use futures_util::future::{join, join_all, join3, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::Peeked;
 use thistle_crypto::Hash;
-use thistle_money::{Note, OneTimeKey, Receiver};
+use thistle_money::{Address, Note, OneTimeKey, Receiver};
 
 use crate::books::{End, UNCHECKED};
 use crate::claim::{Claim, Collector, Cue};
@@ -35,6 +35,19 @@ pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
     /// Coins whose groups have kept this search waiting once already.
     silent: RefCell<BTreeSet<OneTimeKey>>,
+}
+
+async fn take_listed(
+    wallet: &Wallet,
+    receiver: Rc<Receiver>,
+    claim: Claim,
+) -> Result<(), WalletError> {
+    wallet
+        .run(async move |wallet| {
+            let _permit = Collector(&wallet).permit().await;
+            Collector(&wallet).take(&receiver, claim, Cue::Listing).await
+        })
+        .await
 }
 
 impl<'a> Search<'a> {
@@ -98,6 +111,50 @@ impl<'a> Search<'a> {
         surveyed.and(self.check_coins(false).await).and(caught_up)
     }
 
+    /// Credits every payment that was final when this began, for a wallet that watches its inboxes.
+    ///
+    /// Another copy may have settled a note whose push was lost, whose attempt here is still under way,
+    /// or that was unpaid when last tried.
+    pub async fn find_receipts(&self) -> Result<(), WalletError> {
+        let (wallet, collector, client) =
+            (self.wallet, Collector(self.wallet), self.wallet.client());
+        let open = collector.open_claims()?;
+        let list = async |number| {
+            let inbox = wallet.inbox(number);
+            let notes = if client.holes().contains(&Address::of(&inbox.public())) {
+                let (notes, listed) = wallet.list_notes(number).await;
+                listed.map(|()| notes)?
+            } else {
+                client.list_except(&inbox, |note| wallet.0.claims.has_met(note)).await?
+            };
+            Ok::<_, WalletError>((number, notes))
+        };
+        let listed = async {
+            let listings = try_join_all(wallet.address_numbers()?.map(list)).await?;
+            // A note that the watch met during the listing was left out of it.
+            let mut met = collector.open_claims()?;
+            met.retain(|id| open.binary_search(id).is_err());
+            let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
+                |(number, notes)| {
+                    let receiver = Rc::new(wallet.0.keys.view.receiver(number));
+                    notes.into_iter().map(move |note| {
+                        take_listed(wallet, Rc::clone(&receiver), Claim::new(number, note))
+                    })
+                },
+            );
+            let (claimed, retried, caught_up) = join3(
+                try_join_all(claims),
+                collector.retry(met),
+                wallet.catch_up(Until::FirstEmptyPlace),
+            )
+            .await;
+            claimed.and(retried).and(caught_up)
+        };
+        let (listed, retried) = join(listed, collector.retry(open.clone())).await;
+        // The history shows an entry only once it is on disk.
+        listed.and(retried).and(wallet.durable().await)
+    }
+
     /// Whether a search would find nothing new. It changes nothing on the network.
     pub async fn glance(&self) -> Result<bool, WalletError> {
         let wallet = self.wallet;
@@ -144,11 +201,11 @@ impl<'a> Search<'a> {
                 result = result.and(listed);
                 for note in notes {
                     tried.insert(note.id());
-                    let (receiver, claim) = (Rc::clone(&receiver), Claim::new(number, note));
-                    claims.push(wallet.run(async move |wallet| {
-                        let _permit = Collector(&wallet).permit().await;
-                        Collector(&wallet).take(&receiver, claim, Cue::Listing).await
-                    }));
+                    claims.push(take_listed(
+                        wallet,
+                        Rc::clone(&receiver),
+                        Claim::new(number, note),
+                    ));
                 }
             }
             // A note is archived before it is cleared, so a reading that follows the listing finds

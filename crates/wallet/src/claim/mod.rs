@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
+use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
 use thistle_crypto::Hash;
 use thistle_money::{Note, NoteError, Received, Receiver};
@@ -39,6 +40,8 @@ const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
 const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
 const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
+/// Notes stay in their inboxes until they are archived. Between this many and twice as many are remembered.
+const RECENT_NOTES: usize = 8192;
 
 type Filter = Box<dyn Fn(&str) -> bool>;
 
@@ -66,6 +69,8 @@ pub(crate) struct Claims {
     stalled: RefCell<BTreeSet<Hash>>,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
+    /// The latest notes that have had an attempt, and those before them.
+    recent: RefCell<[BTreeSet<NoteId>; 2]>,
     filter: RefCell<Option<Filter>>,
     held: RefCell<Vec<Claim>>,
 }
@@ -80,6 +85,7 @@ impl Claims {
             unanswered: RefCell::default(),
             stalled: RefCell::default(),
             alarms: RefCell::default(),
+            recent: RefCell::default(),
             filter: RefCell::default(),
             held: RefCell::default(),
         }
@@ -91,6 +97,19 @@ impl Claims {
 
     pub fn count_stalled(&self) -> u64 {
         self.stalled.borrow().len() as u64
+    }
+
+    /// Whether the note's claim is sure to be active, parked or over.
+    pub fn has_met(&self, note: NoteId) -> bool {
+        self.recent.borrow().iter().any(|notes| notes.contains(&note))
+    }
+
+    fn meet(&self, note: &Note) {
+        let [newer, older] = &mut *self.recent.borrow_mut();
+        if newer.len() == RECENT_NOTES {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(NoteId::of(note));
     }
 
     pub fn are_all_answered(&self) -> bool {
@@ -119,6 +138,7 @@ impl Collector<'_> {
         claim: Claim,
         cue: Cue,
     ) -> Result<(), WalletError> {
+        self.claims().meet(&claim.note);
         self.step(claim.note.id(), Some((receiver, claim)), cue).await
     }
 
@@ -126,11 +146,20 @@ impl Collector<'_> {
     pub async fn retry(self, ids: Vec<Hash>) -> Result<(), WalletError> {
         let retry = |id| {
             self.0.run(async move |wallet| {
+                // No place is held while another attempt is under way.
+                Collector(&wallet).until_idle(&id).await;
                 let _permit = Collector(&wallet).queue_of(&id).acquire().await;
                 Collector(&wallet).step(id, None, Cue::Turn).await
             })
         };
         try_join_all(ids.into_iter().map(retry)).await.map(drop)
+    }
+
+    /// The claims that are parked, or have an attempt under way.
+    pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
+        let mut ids = BTreeSet::from_iter(self.0.read(|books| books.parked_ids())?);
+        ids.extend(self.claims().active.borrow().keys());
+        Ok(ids.into_iter().collect())
     }
 
     /// Whether a sync would do anything about this note.
@@ -217,6 +246,12 @@ impl Collector<'_> {
         }
     }
 
+    async fn until_idle(self, id: &Hash) {
+        while let Some(ended) = { self.claims().active.borrow().get(id).map(Notify::notified) } {
+            ended.await;
+        }
+    }
+
     /// The only way in which a claim moves. `listed` is its note, if an inbox has just shown it.
     async fn step(
         self,
@@ -226,9 +261,7 @@ impl Collector<'_> {
     ) -> Result<(), WalletError> {
         let active = &self.claims().active;
         // An attempt that began before the caller did may be out of date, so it is no substitute.
-        while let Some(ended) = { active.borrow().get(&id).map(Notify::notified) } {
-            ended.await;
-        }
+        self.until_idle(&id).await;
         active.borrow_mut().insert(id, Notify::new());
         let result = self.step_alone(id, listed, cue).await;
         active.borrow_mut().remove(&id).inspect(Notify::notify_all);

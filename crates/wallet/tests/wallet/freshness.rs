@@ -300,3 +300,29 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     assert!(stuck_merges[0] <= 64 && stuck_merges[1] > 64, "{stuck_merges:?}");
     assert_eq!(shop.wallet.balance(), settled(3600));
 }
+
+#[test]
+fn a_check_finds_what_another_copy_has_just_settled() {
+    for is_push_lost in [true, false] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, served, other) = (town.create(1), town.create(2), town.restore(2));
+        town.go_online(&served);
+        let (spend, note) =
+            crate::hostile::loosen(&mut town, &payer, 100).promise(&town, &served, 0);
+        town.world.run_for(Duration::from_secs(60));
+        if is_push_lost {
+            town.world.cut(&town.world.nodes(), &[served.id]);
+        }
+        crate::hostile::post(&mut town, &served, vec![note]);
+        // Otherwise the note is parked as unpaid, and its next turn is seconds away.
+        town.world.run_for(Duration::from_secs(if is_push_lost { 0 } else { 50 }));
+        assert!(crate::hostile::write(&mut town, spend));
+        town.go_online(&other);
+        town.wait_for(&other, 100);
+        town.world.heal();
+        assert_eq!(served.wallet.balance(), settled(0), "the test needs a copy that is behind");
+        let wallet = served.wallet.clone();
+        assert!(town.world.block_on(served.id, async move { wallet.has_all_receipts(LOOK).await }));
+        assert_eq!(served.received(), ["cheat"]);
+    }
+}
