@@ -148,7 +148,7 @@ pub enum Wait {
     Neighbours,
     /// Its seat was given up, and this is a backup. It waits in vain.
     Retired,
-    /// The seat is at another address, where a copy of this node may be running.
+    /// A copy of this node may be running at the seat's address.
     Copy,
 }
 

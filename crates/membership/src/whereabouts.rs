@@ -4,12 +4,13 @@
 //! doubt it makes a *survey*: it asks its jurors where they see it, and to knock at each address
 //! that it may have. Everything is believed only from `f+1` members of one group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::RngExt;
 use thistle_crypto::{Hash, PublicKey};
-use thistle_overlay::Position;
+use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::Time;
 use thistle_protocol::reach::{Message, Reason};
 
@@ -51,6 +52,8 @@ pub struct Locator {
     seated_at: Option<Option<SocketAddr>>,
     position: Position,
     survey: Option<Survey>,
+    /// Other groups that the last survey asked, since too few jurors answered. They may have moved too.
+    panels: Vec<Vec<Peer>>,
     hold: Option<Hold>,
     has_started: bool,
     may_doubt: bool,
@@ -76,6 +79,7 @@ impl Locator {
             seated_at: None,
             position: Position(0),
             survey: None,
+            panels: Vec::new(),
             hold: None,
             has_started: false,
             may_doubt: true,
@@ -102,10 +106,9 @@ impl Locator {
         self.hold.is_none() && !self.is_displaced()
     }
 
-    /// Whether it may act for its seat. One that starts elsewhere may well be a copy.
+    /// Whether it may act for its seat. One that has just started may be a copy.
     pub fn may_serve(&self) -> bool {
-        let starts_elsewhere = !self.has_started && self.seated_at != Some(Some(self.configured));
-        !(self.is_displaced() || self.hold.is_some() && starts_elsewhere)
+        !self.is_displaced() && (self.has_started || self.hold.is_none())
     }
 
     /// Looks at the node's own seat, or at the position that its ticket drew.
@@ -118,6 +121,8 @@ impl Locator {
         if let Some(address) = address.filter(|_| self.configured.ip().is_unspecified()) {
             (self.configured, context.address) = (address, address);
         }
+        // A seat that is new has no other process to wait for.
+        self.has_started |= address.is_none();
         // Only a process with this key can have moved the seat.
         let is_moved = before != Some(address) && address.is_some_and(|it| it != context.address);
         if before.is_none() || is_moved {
@@ -173,6 +178,7 @@ impl Locator {
         self.survey =
             Some(Survey { retry, rounds: 1, seen: BTreeMap::new(), candidates: Vec::new() });
         self.knocks.clear();
+        self.panels.clear();
         let fallback = self.hold.as_ref().map(|hold| hold.fallback);
         let own =
             [Some(context.address), Some(self.configured), self.seated_at.flatten(), fallback];
@@ -190,19 +196,40 @@ impl Locator {
         }
     }
 
+    /// Everyone whose word may count.
+    fn asked(&self, context: &Context) -> BTreeSet<Peer> {
+        let jurors = self.seated_at.map(|_| context.book.neighbours(self.position));
+        let jurors = jurors.iter().flatten().map(Seat::peer);
+        jurors.chain(self.panels.iter().flatten().copied()).collect()
+    }
+
     fn ask(&self, context: &mut Context, address: SocketAddr) {
-        for juror in context.book.neighbours(self.position) {
-            context.send_aside(juror.peer(), Message::Ask { run: context.run, address });
+        for peer in self.asked(context) {
+            context.send_aside(peer, Message::Ask { run: context.run, address });
         }
     }
 
-    fn is_juror(&self, context: &Context, key: &PublicKey) -> bool {
-        self.seated_at.is_some()
-            && context.book.neighbours(self.position).iter().any(|seat| seat.key == *key)
+    fn is_asked(&self, context: &Context, key: &PublicKey) -> bool {
+        self.asked(context).iter().any(|peer| peer.key == *key)
     }
 
     fn is_witnessed(&self, context: &Context, says_so: impl Fn(&PublicKey) -> bool) -> bool {
+        let count = |panel: &Vec<Peer>| panel.iter().filter(|peer| says_so(&peer.key)).count();
         context.book.witnesses(self.position, |seat| says_so(&seat.key)).is_some()
+            || self.panels.iter().any(|panel| count(panel) >= context.quorum().witnesses())
+    }
+
+    fn is_answered(&self, context: &Context, survey: &Survey) -> bool {
+        self.is_witnessed(context, |key| survey.seen.contains_key(key))
+    }
+
+    /// Turns to one more group, and to the seeds.
+    fn widen(&mut self, context: &mut Context) {
+        if self.panels.is_empty() {
+            self.panels.push(context.contacts[0].clone());
+        }
+        let group = context.book.roster().group(Position(context.random.random()));
+        self.panels.push(group.members().iter().map(Seat::peer).collect());
     }
 
     fn is_knocked_at(&self, context: &Context, address: SocketAddr) -> bool {
@@ -211,7 +238,7 @@ impl Locator {
 
     /// Takes [`Message::Seen`]. A router may change the port, or forward the one that it had before.
     pub fn seen(&mut self, context: &mut Context, from: PublicKey, run: u64, at: SocketAddr) {
-        if run != context.run || !self.is_juror(context, &from) {
+        if run != context.run || !self.is_asked(context, &from) {
             return;
         }
         let Some(survey) = &mut self.survey else { return };
@@ -241,7 +268,7 @@ impl Locator {
             return false;
         }
         let is_candidate = self.survey.as_ref().is_some_and(|it| it.candidates.contains(&address));
-        if !(is_candidate || address == context.address) || !self.is_juror(context, &from) {
+        if !(is_candidate || address == context.address) || !self.is_asked(context, &from) {
             return false;
         }
         self.knocks.insert((address, from), 0);
@@ -263,7 +290,7 @@ impl Locator {
         let Some(juror) = juror.filter(|_| is_here && self.reach == Reach::Reached) else { return };
         let proof = occupancy_proof(context, run, address);
         context.send_aside(juror, Message::Occupied { asker, proof });
-        if self.is_juror(context, &from) {
+        if self.is_asked(context, &from) {
             self.copies.insert(from, (asker, 0));
             let agrees =
                 |key: &PublicKey| self.copies.get(key).is_some_and(|it| it.0.ip() == asker.ip());
@@ -331,6 +358,12 @@ impl Locator {
         if let Some(survey) = self.survey.take_if(|survey| survey.rounds > ROUNDS) {
             self.give_up(context, &survey);
         }
+        // One lost round is no cause yet.
+        let is_lonely =
+            |it: &Survey| it.rounds >= ROUNDS_BEFORE_MOVING && !self.is_answered(context, it);
+        if self.survey.as_ref().is_some_and(is_lonely) {
+            self.widen(context);
+        }
         let candidates = self.survey.iter().flat_map(|survey| &survey.candidates);
         for &address in candidates {
             if !self.is_knocked_at(context, address) {
@@ -344,7 +377,7 @@ impl Locator {
         if self.is_knocked_at(context, context.address) {
             return;
         }
-        let is_answered = self.is_witnessed(context, |key| survey.seen.contains_key(key));
+        let is_answered = self.is_answered(context, survey);
         let reach = if is_answered { Reach::Blocked } else { Reach::Unanswered };
         let address = context.address;
         match std::mem::replace(&mut self.reach, reach) {

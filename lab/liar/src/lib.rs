@@ -106,7 +106,7 @@ impl Machine for Liar {
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),
             (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,
-            (Message::Reach(_), _) => false,
+            (Message::Reach(message), _) => scene.reach(message),
             (Message::Membership(bytes), _) => scene.membership(bytes),
         };
         if !is_answered {

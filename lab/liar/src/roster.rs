@@ -3,6 +3,7 @@
 use thistle_crypto::{Hash, SecretKey};
 use thistle_membership::wire::{Fact, Message};
 use thistle_overlay::{Position, Seat, Stage};
+use thistle_protocol::reach;
 
 use crate::{Scene, Tactic};
 
@@ -32,6 +33,26 @@ impl Scene<'_> {
         };
         for lie in lies {
             self.answer(thistle_protocol::Message::Membership(lie.encode()));
+        }
+        true
+    }
+
+    /// Tells a node that asks that it is at another's address, can be reached there, and is a copy.
+    pub(crate) fn reach(&mut self, message: &reach::Message) -> bool {
+        let &reach::Message::Ask { run, .. } = message else { return false };
+        match (self.tactic, self.roster.live().first()) {
+            (Tactic::Stall, _) => return false,
+            (Tactic::Silent | Tactic::Refuse, _) | (_, None) => {}
+            (_, Some(&Seat { address, .. })) => {
+                let knock = |run| reach::Message::Knock {
+                    address,
+                    reason: reach::Reason::Asked { run, asker: address },
+                };
+                let taken = reach::Message::Taken { proof: Hash::default() };
+                for lie in [reach::Message::Seen { run, address }, knock(run), knock(!run), taken] {
+                    self.answer(thistle_protocol::Message::Reach(lie));
+                }
+            }
         }
         true
     }

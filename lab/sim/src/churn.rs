@@ -54,7 +54,7 @@ impl Trial {
         candidates.choose(&mut self.random).copied()
     }
 
-    fn running_victim(&mut self) -> Option<Id> {
+    pub fn running_victim(&mut self) -> Option<Id> {
         self.victim(|trial, id| trial.world.is_running(id))
     }
 
@@ -125,10 +125,14 @@ impl Trial {
         Some(())
     }
 
-    pub fn move_address(&mut self) -> Option<()> {
-        let id = self.victim(|trial, id| {
+    pub fn movable_victim(&mut self) -> Option<Id> {
+        self.victim(|trial, id| {
             !trial.churn.anchors.contains(&id) && !trial.churn.retiring.contains(&id)
-        })?;
+        })
+    }
+
+    pub fn move_address(&mut self) -> Option<()> {
+        let id = self.movable_victim()?;
         self.world.move_address(id);
         self.after_start(id);
         Some(())

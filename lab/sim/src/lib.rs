@@ -14,6 +14,7 @@ mod mounts;
 mod oracle;
 mod owners;
 mod premise;
+mod reach;
 mod recovery;
 mod report;
 pub mod scale;

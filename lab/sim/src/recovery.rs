@@ -33,6 +33,7 @@ fn has_mark(node: &Node, address: Address, tx: TxId) -> bool {
 impl Trial {
     pub fn recover(&mut self) -> Checked {
         self.heal();
+        self.remove_copies()?;
         self.raise_siege()?;
         if self.shape.has_recovery && self.premise.promises_progress() {
             // A return or an eviction may yet make a group with too many lost members.

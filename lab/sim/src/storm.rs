@@ -68,6 +68,9 @@ actions! {
     revive: [10, 5] essential,
     skew: [1, 0],
     move_address: [1, 0],
+    renumber: [2, 0],
+    wall: [2, 0],
+    copy_node: [2, 0],
 
     shun: [6, 0],
     wipe: [3, 0],

@@ -38,6 +38,8 @@ pub struct Trial {
     pub journal: Journal,
     pub churn: Churn,
     pub mounts: Mounts,
+    /// Nodes that were copied, each with its copy.
+    pub copies: Vec<(Id, Id)>,
     pub tickets: Tickets,
     pub siege: Siege,
     pub duels: Duels,
@@ -91,6 +93,7 @@ impl Trial {
             oracle: Oracle::new(&mut world, owners.public_keys()),
             churn: Churn::default(),
             mounts: Mounts::default(),
+            copies: Vec::new(),
             siege: Siege::default(),
             tickets: Tickets::new(purses.split_off(PURSES_PER_DUEL * shape.duels)),
             duels: Duels::new(&mut world, &journal, purses),
@@ -193,7 +196,8 @@ impl Trial {
 
     fn after_turn(&mut self, id: Id) -> Checked {
         self.note_takeover(id);
-        let node = self.world.node(id).filter(|_| !self.world.is_lying(id));
+        let node =
+            self.world.node(id).filter(|_| !self.world.is_lying(id) && !self.world.is_copy(id));
         let state = node.map(|node| (node.roster().version(), node.counters().seals));
         let before = match state {
             Some(state) => self.looked_at.insert(id, state),

@@ -38,6 +38,15 @@ fn the_first_seeds_break_no_promise_and_do_real_work() {
 }
 
 #[test]
+fn no_promise_breaks_when_addresses_change_or_are_walled_off_or_nodes_are_copied() {
+    let report = search(40..80, None);
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    for event in ["renumber", "wall", "copy_node"] {
+        assert!(report.events.0[event] > 0, "{event}");
+    }
+}
+
+#[test]
 fn no_promise_breaks_when_left_facts_go_straight_to_disk() {
     let report = run(Args { shelves: true, ..args(0..20, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);

@@ -19,7 +19,7 @@ impl World {
     /// Every node, running or not: the founders in order, and then the others.
     pub fn nodes(&self) -> Vec<Id> {
         let ids = (0..self.processes.len()).map(Id);
-        ids.filter(|id| self.processes[id.0].directory.is_some()).collect()
+        ids.filter(|id| self.processes[id.0].directory.is_some() && !self.is_copy(*id)).collect()
     }
 
     /// The node, if it is running.
@@ -29,7 +29,9 @@ impl World {
 
     /// Every node that is running and tells the truth.
     pub fn honest_nodes(&self) -> impl Iterator<Item = (Id, &Node)> {
-        let ids = (0..self.processes.len()).map(Id).filter(|id| !self.is_lying(*id));
+        let ids = (0..self.processes.len())
+            .map(Id)
+            .filter(|id| !self.is_lying(*id) && !self.is_copy(*id));
         ids.filter_map(|id| Some((id, self.node(id)?)))
     }
 
@@ -91,6 +93,8 @@ impl World {
             admission: None,
             plot: None,
             has_retired: false,
+            advertised: None,
+            is_copy: false,
         };
         self.processes.push(Process::new(peer, Some(directory)));
         id
@@ -148,7 +152,8 @@ impl World {
         self.trace(format_args!("start {id:?}"));
         let process = &mut self.processes[id.0];
         process.cut_power();
-        let Some(Directory { secret, disk, admission, plot, .. }) = &process.directory else {
+        let Some(Directory { secret, disk, admission, plot, advertised, .. }) = &process.directory
+        else {
             return self.start_client(id);
         };
         process.clock.reset(self.now);
@@ -159,7 +164,7 @@ impl World {
         let setup = Setup {
             network: self.network.clone(),
             secret: secret.clone(),
-            address: process.peer.address,
+            address: advertised.unwrap_or(process.peer.address),
             admission: admission.clone(),
             payout: None,
             config,
@@ -198,8 +203,35 @@ impl World {
     /// Restarts a node at another network address.
     pub fn move_address(&mut self, id: Id) {
         self.trace(format_args!("move {id:?}"));
+        self.directory_mut(id).advertised = None;
         self.processes[id.0].peer.address = self.new_node_socket(id);
         self.restart(id);
+    }
+
+    /// Gives a node another network address, and does not tell it.
+    pub fn renumber(&mut self, id: Id) {
+        self.trace(format_args!("renumber {id:?}"));
+        let address = self.new_socket(id);
+        let old = std::mem::replace(&mut self.processes[id.0].peer.address, address);
+        self.directory_mut(id).advertised.get_or_insert(old);
+    }
+
+    /// Starts a second process with a node's key and what it has synced, at another address. With
+    /// `keeps_settings` it takes itself to be at the original's.
+    pub fn start_copy(&mut self, original: Id, keeps_settings: bool) -> Id {
+        let id = self.add_node(self.secret(original).clone());
+        self.trace(format_args!("copy {original:?} as {id:?}, same settings: {keeps_settings}"));
+        let (disk, address) = (self.snapshot(original), self.peer(original).address);
+        let directory = self.directory_mut(id);
+        (directory.disk, directory.is_copy) = (disk, true);
+        directory.advertised = keeps_settings.then_some(address);
+        self.restart(id);
+        id
+    }
+
+    /// Whether the machine is from [`World::start_copy`].
+    pub fn is_copy(&self, id: Id) -> bool {
+        self.processes[id.0].directory.as_ref().is_some_and(|directory| directory.is_copy)
     }
 
     /// Freezes a machine. Its clock runs on, and messages wait for it.

@@ -1,5 +1,6 @@
 //! One machine: what it keeps across restarts, and the program that runs on it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use thistle_client::Host;
@@ -40,6 +41,10 @@ pub struct Directory {
     pub admission: Option<Admission>,
     pub plot: Option<Plot>,
     pub has_retired: bool,
+    /// The address in its settings, if that is not where it is.
+    pub advertised: Option<SocketAddr>,
+    /// It has another node's key, and is left out of every list of nodes.
+    pub is_copy: bool,
 }
 
 pub enum Program {

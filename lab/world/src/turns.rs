@@ -172,6 +172,10 @@ impl World {
             self.directory_mut(id).has_retired = true;
             return self.crash(id);
         }
+        if self.node(id).is_some_and(|node| node.whereabouts().displaced_by.is_some()) {
+            self.trace(format_args!("{id:?} gives way to another process with its key"));
+            return self.crash(id);
+        }
         self.plan_next_turn(id);
     }
 

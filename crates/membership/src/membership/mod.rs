@@ -185,8 +185,8 @@ impl Membership {
         match self.context.seat() {
             _ if self.bootstrap.is_some() => Some(Wait::Roster),
             Some(_) if self.life.is_revoked(&self.context) => Some(Wait::Retired),
-            Some(_) if !self.locator.may_serve() => Some(Wait::Copy),
-            Some(_) => (!self.stamper.is_confirmed()).then_some(Wait::Neighbours),
+            Some(_) if !self.stamper.is_confirmed() => Some(Wait::Neighbours),
+            Some(_) => (!self.locator.may_serve()).then_some(Wait::Copy),
             None if self.life.drawn().is_some() => Some(Wait::Seat),
             None => Some(if self.has_admission { Wait::ValidTicket } else { Wait::Ticket }),
         }

@@ -49,6 +49,19 @@ fn three_nodes_whose_addresses_change_move_by_themselves_and_stay_members() {
 }
 
 #[test]
+fn a_whole_group_whose_addresses_change_at_once_learns_them_from_other_groups() {
+    for seed in 0..5 {
+        let mut fleet = Fleet::found(40, seed);
+        let group = fleet.numbers_of(fleet.roster().group(fleet.seat(20).position).members());
+        group.iter().for_each(|&number| renumber(&mut fleet, number, address(500 + number)));
+        fleet.run_until(seconds(120), |fleet| {
+            group.iter().all(|&it| fleet.seat(it).address == address(500 + it))
+                && fleet.is_settled()
+        });
+    }
+}
+
+#[test]
 fn a_node_returns_to_its_operators_address_when_only_that_works() {
     let mut fleet = Fleet::found(12, 1);
     for to in [SocketAddr::new(address(500).ip(), 31_000), address(4)] {

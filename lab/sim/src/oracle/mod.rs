@@ -96,7 +96,8 @@ impl Oracle {
     /// Takes in what was said in the last turn.
     pub fn hear(&mut self, sight: Sight) -> Checked {
         let words = std::mem::take(&mut self.tap.borrow_mut().words);
-        for (id, word) in words.into_iter().filter(|(id, _)| !sight.world.is_lying(*id)) {
+        let is_honest = |id: Id| !sight.world.is_lying(id) && !sight.world.is_copy(id);
+        for (id, word) in words.into_iter().filter(|(id, _)| is_honest(*id)) {
             match word {
                 // A node on an old disk is held to nothing, but its vote may complete a quorum.
                 Word::Marks(..) if sight.premise.is_liar(id) => {}
