@@ -56,6 +56,23 @@ fn play(name: &str, options: &str) -> Value {
     report
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn crashes_break_no_promise_on_a_path_that_drops_long_datagrams() {
+    // In a network namespace of its own. Trains are split before the rule sees them, as on a wire.
+    let script = "ip link set lo up gso_max_segs 1
+        nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }
+            add rule ip t c udp length > 1240 drop'
+        \"$0\" trace crashes --seed 1 --rate 25 --seconds 8 --wallets 300 |
+            \"$0\" run - --threads 2 --audit --nodes 12";
+    let arguments = ["-rn", "sh", "-ec", script, env!("CARGO_BIN_EXE_thistle-lab")];
+    let output = Command::new("unshare").args(arguments).output().unwrap();
+    let report = report(&output);
+    assert!(output.status.success() && report["violations"] == 0, "{report}");
+    assert!(report["payments_offered"].as_u64().unwrap() > 150, "{report}");
+    assert_eq!(report["payments_final"], report["payments_offered"], "{report}");
+}
+
 fn assert_timed(report: &Value, field: &str) {
     assert!(report[field].is_f64(), "{field} is missing from {report}");
 }
