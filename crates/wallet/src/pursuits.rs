@@ -20,7 +20,7 @@ pub(crate) enum Finding {
     LeadSigned,
 }
 
-/// Intents go by their plans' entropy.
+/// Intents go by their plans' entropy, and once signed by their transactions' ids.
 #[derive(Default)]
 pub(crate) struct Pursuits {
     running: RefCell<BTreeMap<Hash, Notify>>,

@@ -145,11 +145,13 @@ impl Wallet {
                 }
             }
         };
-        if let (Finding::LeadSigned, SlotValue::Pointer(pointer)) = (finding, &value)
-            && !self.is_committed(&pointer.transaction)?
-        {
-            let lead = OneTimeKey(self.lead_of(pointer)?.public());
-            self.persist(async |_| self.follow(lead).await).await?;
+        if let (Finding::LeadSigned, SlotValue::Pointer(pointer)) = (finding, &value) {
+            // Following may lead back to the intent, so this turn goes by the transaction's id.
+            let _turn = pursuits.begin(pointer.transaction.0).await;
+            if !self.is_committed(&pointer.transaction)? {
+                let lead = OneTimeKey(self.lead_of(pointer)?.public());
+                self.persist(async |_| self.follow(lead).await).await?;
+            }
         }
         Ok(if finding == Finding::Dead { Verdict::Dead } else { Verdict::Signed })
     }

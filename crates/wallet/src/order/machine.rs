@@ -22,7 +22,7 @@ use futures_util::future::try_join;
 use thistle_client::sync::Notify;
 use thistle_client::{Backoff, Reading};
 use thistle_crypto::Hash;
-use thistle_money::OneTimeKey;
+use thistle_money::{Assembled, OneTimeKey, TxId};
 use thistle_protocol::Time;
 
 use super::fate::{Generation, IdSlot, Standing};
@@ -38,6 +38,9 @@ use crate::{Receipt, SendError, Wallet, WalletError};
 /// after, and so as asking again, only if its caller is still waiting when the refusal is found.
 /// A caller can give up unnoticed, so it counts as waiting for no longer than this.
 const REQUEST_IS_NEW_FOR: Duration = Duration::from_secs(3);
+
+/// Transactions that are kept for the next order that needs them.
+const MAX_RECALLED: usize = 64;
 
 type Answer = Result<Receipt, SendError>;
 
@@ -277,7 +280,7 @@ impl Machine {
 
     /// The slot and the order together hold all that the payment's history and proof need.
     async fn recall(&mut self, pointer: Pointer) -> Result<Stage, WalletError> {
-        let (wallet, order, keys) = (&self.wallet, &self.placed.order, &self.wallet.0.keys);
+        let (wallet, order) = (&self.wallet, &self.placed.order);
         let (digest, indices) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
         if digest != order.digest() {
             return Ok(Stage::Ended(Err(Refusal::IdReused)));
@@ -299,20 +302,38 @@ impl Machine {
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
             return Ok(Stage::Ended(ending));
         }
-        let assembled = wallet.persist(async |client| {
-            let (Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. }) =
-                client.read(lead).await?
-            else {
-                return Err(WalletError::Unavailable);
-            };
-            let assembled =
-                spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
-            assembled.filter(|it| it.id() == pointer.transaction).ok_or(WalletError::Unavailable)
-        });
-        let receipt = order.receipt(&assembled.await?, &indices);
+        let receipt =
+            order.receipt(&*read_transaction(wallet, lead, pointer.transaction).await?, &indices);
         wallet.write(|books| books.record_recalled(&self.placed, &receipt, &pointer.entropy))?;
         Ok(Stage::Ended(Ok(Receipt { repeated: true, ..receipt })))
     }
+}
+
+/// The orders of one transaction share one read of it.
+async fn read_transaction(
+    wallet: &Wallet,
+    lead: OneTimeKey,
+    id: TxId,
+) -> Result<Rc<Assembled>, WalletError> {
+    let (keys, recalled) = (&wallet.0.keys, &wallet.0.orders.recalled);
+    let _turn = wallet.0.transfers.pursuits.begin(id.0).await;
+    if let Some(known) = recalled.borrow().iter().find(|known| known.id() == id) {
+        return Ok(Rc::clone(known));
+    }
+    let assembled = wallet.persist(async |client| {
+        let (Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. }) =
+            client.read(lead).await?
+        else {
+            return Err(WalletError::Unavailable);
+        };
+        let assembled = spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
+        assembled.filter(|it| it.id() == id).ok_or(WalletError::Unavailable)
+    });
+    let assembled = Rc::new(assembled.await?);
+    let mut recalled = recalled.borrow_mut();
+    recalled.push_front(Rc::clone(&assembled));
+    recalled.truncate(MAX_RECALLED);
+    Ok(assembled)
 }
 
 /// Also when the wallet stops, so that nobody waits for an order that has no task.

@@ -14,7 +14,7 @@ mod rivals;
 mod state;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use thistle_crypto::{Hash, hash};
@@ -40,6 +40,7 @@ const MAX_DRAWS: usize = 64;
 #[derive(Default)]
 pub(crate) struct Orders {
     recipients: Cell<usize>,
+    recalled: RefCell<VecDeque<Rc<thistle_money::Assembled>>>,
     pub rivals: rivals::Rivals,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
     /// Ids that this run has minted, and whose slots it has yet to open. Nothing can have been proposed there.
