@@ -113,7 +113,11 @@ def measure(scene: Scene, seed: int) -> dict[str, Any]:
     received = scene.wallet("shop", "sync")["spendable"]
     assert received == ORDERS * UNITS, f"the shop has {received} units"
     held_up = sum(wait > 0 for wait in waits)
-    return {"held_up": held_up, "median_s": round(waits[ORDERS // 2], 1), "last_s": round(waits[-1], 1)}
+    return {
+        "held_up": held_up,
+        "median_s": round(waits[ORDERS // 2], 1),
+        "last_s": round(waits[-1], 1),
+    }
 
 
 def main() -> None:
