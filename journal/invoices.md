@@ -26,7 +26,8 @@ a request, and no payment waits for it. Invoices that come together share a page
 1,000 a second neither design kept pace on that machine (348 to 654 a second, in no consistent order), so those runs say nothing.
 
 The wait ends after 2 s with `"backed_up":false`. Refusing would be tidier, but the archive's next page is in one group, and a
-stall there would stop a shop from billing for as long as it lasted.
+stall there would stop a shop from billing for as long as it lasted. The price is that two cut-off copies can both answer 201
+to one reference with different amounts, and the loser's amount changes when they meet.
 
 The first version also asked, beside the page, whether the wallet had all its receipts. That reads the archive under the same lock
 as the write. A page that has just been decided answers the same question, so a new invoice now skips it. This was not timed alone.

@@ -3,11 +3,11 @@
 /**
  * What the page reads of the API's answers, by path.
  * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, last_event: number, complete: boolean }} Status
- * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean }} Balance
+ * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "lost", key: string, payment_id?: string | null }} WalletEvent
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Order
- * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
+ * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null, fresh_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt
  * @typedef {{
  *   status: Status,

@@ -27,6 +27,7 @@ function showBalance({ watch_only }, isCurrent) {
     balance && !isCurrent && `The last count was ${toTokens(spendable)} tokens, which may be too high or too low.`,
     pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back"}.`,
     frozen && `${toTokens(frozen)} more is frozen, until the nodes that hold it are back.`,
+    balance?.has_stalled_records && "A stalled part of the network may hide payments to you. What was counted can still be sent.",
     watch_only && "This wallet is watch-only: it cannot send.",
   ];
   element("balance-note").textContent = notes.filter(Boolean).join(" ");

@@ -92,7 +92,8 @@ async function newAttempt() {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   const same = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
-  const id = same?.id ?? request.payment_id ?? `page-${crypto.getRandomValues(new BigUint64Array(2)).join("-")}`;
+  const id = same?.id ?? request.payment_id ?? request.fresh_id;
+  if (!id) throw new Error("The network is stalled. Nothing was paid.");
   return { wallet, id, to, amount, memo, isRequest: id === request.payment_id && !same };
 }
 

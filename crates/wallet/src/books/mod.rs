@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
-use thistle_store::{Store, StoreError, StoreExt, Table, decode};
+use thistle_store::{Store, StoreError, StoreExt, Table};
 
 pub(crate) use coins::End;
 pub(crate) use orders::Placed;
@@ -166,15 +166,7 @@ impl Books {
         from: &[u8],
         limit: usize,
     ) -> Result<Vec<(Vec<u8>, T)>, StoreError> {
-        let mut found = Vec::new();
-        self.store.scan(table, from, &mut |key, value| {
-            if found.len() == limit {
-                return ControlFlow::Break(());
-            }
-            found.push(decode(table, value).map(|value| (key.to_vec(), value)));
-            ControlFlow::Continue(())
-        })?;
-        found.into_iter().collect()
+        self.store.range(table, from, limit)
     }
 
     /// Up to `limit` records, starting where the last turn ended and going round, and the next cursor.

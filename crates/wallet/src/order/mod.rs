@@ -171,6 +171,14 @@ impl Wallet {
         Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
     }
 
+    /// A random id whose slot is in no cell that is known to be stalled. `None` if nearly all are.
+    pub fn draw_id(&self) -> Option<String> {
+        let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
+        std::iter::repeat_with(draw)
+            .take(MAX_DRAWS)
+            .find(|id| !self.is_slot_stalled(&Lasting::Id(id)))
+    }
+
     /// An id for a payment whose caller has none. The same payees and amounts get the same id, also
     /// after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
     ///
@@ -179,11 +187,7 @@ impl Wallet {
         if let Some(id) = self.minted_id(payment)? {
             return Ok(id);
         }
-        let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
-        let clear = std::iter::repeat_with(draw)
-            .take(MAX_DRAWS)
-            .find(|id| !self.is_slot_stalled(&Lasting::Id(id)));
-        let (id, terms) = (clear.ok_or(SendError::Stalled)?, self.terms_of(payment)?);
+        let (id, terms) = (self.draw_id().ok_or(SendError::Stalled)?, self.terms_of(payment)?);
         self.write(|books| {
             books.set_minted_id(&terms, Some(&id));
             Ok(())

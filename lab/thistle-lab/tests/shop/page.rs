@@ -256,3 +256,19 @@ fn a_watch_only_wallet_calls_unsettled_money_incoming_and_offers_no_send() {
     browser.await_text("#balance-note", "3 more is on its way in, and not final yet");
     assert_eq!(browser.text("#send"), "");
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn frozen_money_is_shown_beside_the_spendable() {
+    let market = Market::open(None);
+    let browser = Browser::open(&market);
+    browser.unlock(&market.customer.full);
+    // Seven nodes are one cell, which cannot stall in part, so the answer is altered on its way.
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => {
+            const text = await (await real(url, options)).text();
+            return new Response(text.replace('\"frozen\":0', '\"frozen\":2500000'));
+        })(window.fetch.bind(window)))",
+    );
+    browser.await_text("#balance", "9007199254.740993 tokens 2.5 more is frozen");
+}
