@@ -24,8 +24,6 @@ let attempt = null;
 /** The wallet lists the attempt as under way, so the form is free for another. */
 let isHandedOver = false;
 let isBusy = false;
-/** @type {import("./api.js").Order[]} */
-let orders = [];
 /** Whether the amount and the memo belong to a request in `to`. */
 let isFilledFromRequest = false;
 
@@ -88,13 +86,14 @@ async function fillFromRequest() {
 async function newAttempt() {
   const [to, amount, memo] = FIELDS.map((field) => element(field).value);
   const units = toUnits(amount);
-  const request = await get("request", { text: to }).catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 })]);
+  const [request, { orders }] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   const same = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
   const id = same?.id ?? request.payment_id ?? request.fresh_id;
   if (!id) throw new Error("The network is stalled. Nothing was paid.");
-  return { wallet, id, to, amount, memo, isRequest: id === request.payment_id && !same };
+  return { wallet, id, to, amount, memo, wasWaiting: Boolean(same) };
 }
 
 async function send() {
@@ -104,7 +103,8 @@ async function send() {
   say("send-result", "Sending…", "hint");
   try {
     const { amount, repeated } = await pay(current, toUnits(current.amount));
-    if (repeated && fresh?.isRequest) conclude("This request was paid before. Nothing more was sent.", "hint");
+    if (fresh?.wasWaiting) conclude(`Sent ${toTokens(amount)} tokens, once: the same payment was already waiting.`, "done");
+    else if (fresh && repeated) conclude("This request was paid before. Nothing more was sent.", "hint");
     else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
   } catch (error) {
     const { code, message } = failure(error);
@@ -124,10 +124,9 @@ async function giveUp() {
 
 /**
  * Finds out what has become of the attempt.
- * @param {import("./api.js").Order[]} underWay
+ * @param {import("./api.js").Order[]} orders Those under way.
  */
-export async function followAttempt(underWay) {
-  orders = underWay;
+export async function followAttempt(orders) {
   const asked = attempt;
   if (!asked || isBusy) return;
   if (orders.some((order) => order.id === asked.id)) {

@@ -120,7 +120,7 @@ fn an_order_made_in_an_outage_is_shown_waiting_in_a_new_tab_and_is_paid_once() {
     send(&browser, &market.shop, "6");
     browser.await_text("#send-result", "Sending");
     market.strike_three(FaultKind::Resume);
-    browser.await_text("#send-result", "Sent 6 tokens");
+    browser.await_text("#send-result", "Sent 6 tokens, once");
     browser.await_text("#spendable", "9007199248.740993");
     market.wait_until("nothing waits", || browser.count(".order") == 0);
     market.await_balance(&market.shop, 6_000_000);
