@@ -26,11 +26,12 @@ impl Trial {
         fitting.choose(&mut self.random).copied()
     }
 
-    /// Whether a first contact and more than a group would remain without `machine`.
+    /// Whether a first contact and more than a group would remain without `machine`. A disk that is
+    /// away would come back, and start its node again.
     fn can_do_without(&self, machine: IpAddr) -> bool {
         let (lost, fleet) = (self.nodes_on(machine), self.fleet());
         let stays = |id: &&Id| !lost.contains(id) && !self.churn.retiring.contains(id);
-        lost.iter().all(|id| !self.churn.anchors.contains(id))
+        lost.iter().all(|id| !self.churn.anchors.contains(id) && !self.mounts.is_away(*id))
             && fleet.iter().filter(stays).count() > self.shape.quorum.size()
     }
 

@@ -1,0 +1,63 @@
+# One machine must not stop a group
+
+**Problem.** 300 nodes ran on 15 machines, and one machine was destroyed. Within 90 s all 48 paying loops had met a frozen
+cell, for good. Positions are random, so 11% of such a fleet's groups have 3 members on one machine, and 8 of the 15 machines
+are each fatal to some. Size does not cure it: at 80 × 500 only 0.5% of groups are crowded, but 46 machines are fatal. By computation, machines
+of 40 nodes that are lost at 3% an hour freeze about 366 cells a year, however quickly they are evicted.
+
+The group had to stay the 7 closest, nobody could gain a way to pick a seat or push a node out, and a devnet had to stay whole.
+
+## The options
+
+[`experiments/machines`](../experiments/machines) replaces random nodes of a roster, several times over. Each cell is the share of nodes
+aside, the share of groups crowded, and how many machines are fatal. There are 20 seeds up to 300 nodes (5 for 5 × 20), 5 at 600, and one above.
+
+| Machines × nodes | Only genesis spreads | Joiners also wait | Members also stand aside (built) |
+|---|---|---|---|
+| 5 × 20 | 0, 63%, 5 | | 0, 65%, 5 |
+| 6 × 20 | 0, 49%, 5.9 | | 20%, 18%, 1.4 |
+| 7 × 20 | 0, 40%, 6.7 | | 20%, 0, 0 |
+| 10 × 20 | 0, 24%, 8.4 | | 9.3%, 0, 0 |
+| 15 × 20 | 0, 11%, 8.4 | 3.3%, 1.5%, 2.4 | 4.3%, 0, 0 |
+| 30 × 20 | 0, 3.1%, 6.0 | 0.8%, 0.4%, 1.5 | 1.2%, 0, 0 |
+| 15 × 500 | | | 4.7%, 0, 0 |
+| 80 × 500 | 0, 0.49%, 46 | 0.16%, 0.08%, 19 | 0.21%, 0, 0 |
+| 216 × 185 | 0, 0.07%, 10 | 0.03%, 0.014%, 2.8 | 0.04%, 0, 0 |
+
+Genesis alone wears off. Making joiners wait leaves what departures bring together. At 15 × 20 the built rule adds 0.21 roster
+changes to a replacement's two, and at 80 × 500 it adds 0.012. With `f = 1` 19% of 15 × 20 stand aside, and with `f = 3` 0.9%.
+
+**Windows.** 5.7% of replacements crowd a group for a moment at 15 × 20, 0.4% at 80 × 500 and 0.1% at 216 × 185. With the product's
+nodes at 80 ms and no records (`--bin windows`, 10 × 15), 23 of 200 retirements did, for 1.1 to 5.4 s with a median of 1.7.
+Copying adds to that. At 3% churn an hour, 15 × 20 thus has a crowded group for about a second in each hour, where it had one always.
+
+Judged on paper:
+
+| Option | Why it lost |
+|---|---|
+| A group skips the third of a machine | No longer the 7 closest, and every client, view and certificate would depend on addresses. |
+| The jury evicts the third | A way to push a node out, on others' word. |
+| A crowded joiner draws again | Whoever controls addresses gets more draws for one ticket. At genesis the last founder can try keys anyway. |
+| The third goes as soon as a leaver gives notice | It closes the window, but a stranger's notice would then push a node out. |
+| The address alone as evidence | Two seats behind the victim's router or VPN exit would push it out. So it also takes the kernel's boot id, at the price of missing virtual machines on one host. |
+| An IPv6 /64 as a machine | Some providers give one /64 to many customers. |
+
+## What failed
+
+- **Standing aside wherever more than a group remains.** That spreads even 4 × 20, with 77% aside, and 5 × 20 with 45%. The few that stay
+  are cheap to capture. A count of machines is no guard either: 7 tickets on 7 addresses would shrink a one-machine fleet to 2 honest
+  members. So the bound is on a machine's share of the members, which a stranger can move only by buying a like share.
+- **One bound for going and coming back.** Each node that goes changes all shares, and at 5 × 5 nodes flapped until the model's
+  limit of 1,000 steps: 27 changes a replacement. With twice the bound for a node that is aside, it is 0.74.
+- **The last by position goes, and an outsider always waits.** A part of the space with few members then stays so, since whoever comes is
+  in every group of the next part too. Of 20 fleets grown to 15 × 20 with `f = 1`, two had 45% and 70% aside. Ranking by addresses served,
+  and letting a newcomer with twice as many in, gave at most 25%. With `f = 2` the two did not differ in 40 grown fleets. Holes that were made on purpose filled again under both.
+- **Seating founders one by one.** It made such holes, and took 31 s for 40,000. Moving only the crowded ones takes 0.3 s, spreads 5
+  machines fully, and leaves the busiest node's load as it was (1.9 times the mean against 1.8). Of 4 machines' groups 16% stay crowded.
+- **Checking only a leaver's own successors.** Between a loss and its eviction, any departure can draw in a third dead node, and that view
+  is owed for ever. The simulator found three leavers that were each harmless alone. A leaver now also waits while over `f` nodes
+  of one machine are silent within two groups' worth of it.
+
+## The evictions
+
+RUNS
