@@ -60,4 +60,28 @@ Judged on paper:
 
 ## The evictions
 
-RUNS
+With the groups spread, no cell stalled, but the goal was also a p99 within 1.25 times the calm one in every 5 s. These are runs on
+separate 2-core AMD EPYC VMs with 20 nodes each, at 300 payments a second and 80 ms. Without a fault, 15 machines gave 427 to 473 ms in
+each 5 s and 458 in all, so the limit is about 570. Every payment became final in every run, with no violation.
+
+| Evictions | The loss | Before the first eviction | Worst 5 s | Windows over the limit | Repaired after |
+|---|---|---|---|---|---|
+| All at once | 1 of 15, processes killed | 443–514 | 973 | 2 | 60 s |
+| In turns | The same machine | 451–514 | 649 | 2 | 110 s |
+| In turns | 1 of 15, VM destroyed | 470–507 | 590 | 2, until churn began | 100 s at most |
+| In turns | A second, after 99 joins and 99 retirements in 75 s (calm: 480) | 526–596, and once 1,135 | 1,095 | 9 | 100 s at most |
+| In turns, by key | 1 of 13, VM destroyed (calm: 480) | 479–558 | 997 | 9 | 103 s |
+
+**The goal is missed,** by less than at first in a fresh fleet of 15 machines. Two dead members cost little. Each eviction pauses the cells near it for 2 to 2.5 round trips, and 20 of
+them are near every cell. One or two in 5 s delay about one payment in a hundred, which is just the percentile. Three of the four windows near a second
+came as a node stood aside right after an eviction, and the other when standbys start to copy. Neither was traced. The rest needs a shorter
+pause, and not a slower pace.
+
+**The price of turns** is a longer time with 2 dead members in a group, in which one more silent loss freezes it. So nodes that share a
+group go first. By estimate that adds about 11 s to the 48, where an order that ignored it would add 20. At 40,000 nodes 156 go at once, so little changes. The
+order was by position at first. Going by key keeps successive evictions apart, but no run compares the two.
+
+The lab counted 20 groups beyond the premise at the second loss, because it expects a lost site's evicted nodes back. None of the 22 spends that it read there waited.
+
+**Wrong guesses.** That 15 machines would need about 15% aside: it is 4%. That the ranking by addresses was needed for holes in
+general: only growth with `f = 1` shows it.
