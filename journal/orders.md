@@ -71,9 +71,10 @@ These are release builds under `experiments/recovery/run.py`, on 32 cores with a
 | The three changes | 7.4, 11.5, 8.9 |
 | And the copy that is behind gives way | 7.0, 9.2, 6.6 |
 | And coins are prepared anew (below) | 7.8, 9.6, 15.7, 8.1, 9.1, 10.7 |
-| And a transaction is read once for all its orders | 9.2, 11.9, 10.3 |
+| And a transaction is read once for all its orders | 9.2, 11.9, 10.3; 5.7, 5.6, 4.5 |
 
-At that load the aim of 10 s is not reliably met, and the last four rows cannot be told apart.
+Runs went three at a time, and the last three were started 7 s apart. One build gave both 4.5 and 11.9, so the last four rows cannot be
+told apart, and the aim of 10 s needs a quiet machine to confirm. Not tried: keeping the ballots while a backlog tries them all anyway.
 
 A check of two served copies then found orders that hung for over a minute on a whole network. A copy that restarts moves
 every coin's slot on. The other held up to 128 ballots, all stale, and used them up one dead intent at a time, with pauses of up to
