@@ -69,12 +69,12 @@ each 5 s and 458 in all, so the limit is about 570. Every payment became final i
 | All at once | 1 of 15, processes killed | 443–514 | 973 | 2 | 60 s |
 | In turns | The same machine | 451–514 | 649 | 2 | 110 s |
 | In turns | 1 of 15, VM destroyed | 470–507 | 590 | 2, until churn began | 100 s at most |
-| In turns | A second, after 99 joins and 99 retirements in 75 s (calm: 480) | 526–596, and once 1,135 | 1,095 | 9 | 100 s at most |
+| In turns | A second, after 99 joins and 99 retirements in 75 s (calm: 480) | 526–596, and once 1,135 | 1,135 | 8 | 100 s at most |
 | In turns, by key | 1 of 13, VM destroyed (calm: 480) | 479–558 | 997 | 9 | 103 s |
 
 **The goal is missed,** by less than at first in a fresh fleet of 15 machines. Two dead members cost little. Each eviction pauses the cells near it for 2 to 2.5 round trips, and 20 of
 them are near every cell. One or two in 5 s delay about one payment in a hundred, which is just the percentile. Three of the four windows near a second
-came as a node stood aside right after an eviction, and the other when standbys start to copy. Neither was traced. The rest needs a shorter
+coincide with nodes standing aside right after an eviction, and the other with the time at which standbys start to copy. Neither was traced. The rest needs a shorter
 pause, and not a slower pace.
 
 **The price of turns** is a longer time with 2 dead members in a group, in which one more silent loss freezes it. So nodes that share a
