@@ -23,7 +23,7 @@ from typing import Any, TypeVar
 NODES, WALLETS, SERVED, ORDERS_EACH = 100, 100, 20, 15
 TOKEN = 10**6
 GRANT = 200 * TOKEN
-KNOWN_FOR_S, PATIENCE_S = 120, 10
+KNOWN_FOR_S, PATIENCE_S = 120, 5
 NETWORK = "--network=net/network.toml"
 PROGRAM = str(Path(sys.argv[1]).resolve())
 T = TypeVar("T")
@@ -64,7 +64,7 @@ def wait_for(condition: Callable[[], object]) -> None:
 
 
 def each(wallets: list[Wallet], work: Callable[[Wallet], T]) -> list[T]:
-    with ThreadPoolExecutor(34) as pool:
+    with ThreadPoolExecutor(WALLETS) as pool:
         return list(pool.map(work, wallets))
 
 
@@ -157,7 +157,7 @@ def play(running: list[subprocess.Popen[bytes]]) -> dict[str, Any]:
     for server in running[NODES:]:
         server.terminate()
         server.wait()
-    each(wallets, lambda it: it.run("sync", "--timeout=40"))
+    each(wallets, lambda it: it.run("sync", "--timeout=35"))
     balances = [answer for answer, _ in each(wallets, lambda it: it.run("balance"))]
     histories = each(wallets, lambda it: json.dumps(it.run("history")[0]))
     paid = [payment for wallet in wallets for payment in wallet.paid]
