@@ -34,7 +34,8 @@ const FLUSH_GAP: Duration = Duration::from_millis(10);
 pub struct Config {
     /// The wall clock now. It dates the history and unpaid notes. No money depends on it.
     pub unix_ms_at_open: u64,
-    /// A payment that the balance cannot cover waits for money, where it would be refused.
+    /// A payment that the balance cannot cover waits for money, where it would be refused, and one that
+    /// needs a stalled cell waits for that to reopen.
     pub wait_for_funds: bool,
     /// If the store is new, the seed is not: the balance is incomplete until a sync has finished.
     pub restoring: bool,

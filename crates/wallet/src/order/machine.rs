@@ -243,6 +243,10 @@ impl Machine {
                 self.has_looked = true;
                 self.look_for_funds().await?
             }
+            Err(Refusal::Stalled) if wallet.0.config.wait_for_funds => {
+                self.backoff.wait().await;
+                Stage::Opening
+            }
             // Its intent was decided, so the id is used.
             Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })

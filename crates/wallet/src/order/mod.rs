@@ -77,7 +77,7 @@ impl Wallet {
         // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
         let is_paid = self.receipt(&id)?.is_some();
         let request = self.request(order);
-        if is_paid {
+        if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
         let answer = self.unless_stalled(|| self.address_of(&Lasting::Id(&id)), request).await;
