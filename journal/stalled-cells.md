@@ -1,0 +1,72 @@
+# Keeping new money out of a hole
+
+**Problem.** A view that loses 3 disks freezes for ever. By computation that happens about 190 times a year at 40,000 nodes if
+every departure is silent. With 3 members of one group gone among 100 nodes, and known for two minutes, 0.2.0 reported 221 of 1,462 new
+payments as paid that were never credited. After 90 s, 9,204 of 20,000 tokens were stuck, and the audit gave no verdict. A hole
+spreads: every new key has a chance of falling in, and a stuck input takes the other inputs of its transaction with it.
+
+**Why not reopen the cell.** 3 unheard members and 2 liars are a quorum, so no rule inside the group is safe. Sealing on 4 after a
+delay lets 2 liars and a partition spend twice. A second record at the parent's group makes a 1-of-2 quorum. Reopening only for new coins
+needs an epoch on every mark, and does nothing for ids or inboxes.
+
+## How a wallet learns of it
+
+Only the cell's members know. These options were argued, and only the last of each was built.
+
+| From node to node | |
+|---|---|
+| Derive it from the roster | Three evictions do not show whether the cell sealed between them, or has reopened. |
+| Members tell every node, and renew | 667 messages a second for each member at 40,000 nodes, for ever. |
+| Copy the list from a neighbouring group | A stale copy cannot be told from a fresh one, so a cell never comes off. |
+| Gather it up the prefix tree | About 84 polls a period for each node, also when nothing is stalled. |
+| **A rumour says whom to ask, and the members answer** | Nothing is sent while all is well, nothing is signed, and taking a cell off is the same step. |
+
+| From node to wallet | |
+|---|---|
+| Probe each new key's group | A round trip on every payment. |
+| Put the list in zones | A command with saved routes looks nothing up. |
+| **A digest in each request** | 5 bytes a request, and no message while all agree. The first Prepare brings the list. |
+
+The first version counted words by the group id in the request, and only when an answer came. It failed to drop a reopened
+cell. I blamed the change of group, and counted by membership instead, but the cause was a list that arrived just after the last answer.
+A late list is now weighed against the last group that gave a quorum.
+
+## What each rule gains
+
+On the virtual network: 100 nodes, 6.2% of the space stalled, 100 wallets of one coin each, half of them online, and 1,500 orders, 700 with
+an id. `experiments/holes/without-one-rule.patch` takes out one rule at a time.
+
+| Wallet | Paid | Of those, never credited | Wallets with newly frozen coins |
+|---|---|---|---|
+| **All rules** | 1,426 | 0 | 0 |
+| No steering | 1,383 | 160 | 57 |
+| Steering, but not of the settle's key | 1,422 | 104 | 0 |
+| No spare inbox: such orders are refused | 1,356 | 0 | 0 |
+
+The third row first hung. A payment aimed at a hole counts as pending, and an order waited for that money. Any payer could have
+caused it, and the scenario with all rules never would have.
+
+## On real processes
+
+`experiments/holes/scenario.py`: a devnet of 100, 20 served wallets and 80 that run one command at a time, 200 tokens each, on one
+busy machine of 32 cores. Each devnet has other positions, so the hole's size varies. The first three runs had 34 wallets paying at once and a
+time-out of 10 s; the script now has 100 and 5 s.
+
+| Program | Stalled | Paid, of 1,500 | Never credited | Id unknown | Refused as frozen | Wrong balances | Tokens frozen |
+|---|---|---|---|---|---|---|---|
+| New | at most 12.5% | 1,331 | 0 | 82 | 87 | 0 | 3,600 |
+| New | 2.0% | 1,491 | 0 | 9 | 0 | 0 | 200 |
+| New | 2.3% | 1,447 | 0 | 17 | 36 | 0 | 1,200 |
+
+In each, the only frozen coins were first coins from before the loss, every spendable token was then spent, and the audit said `incomplete`
+with no fault. What is left grows with the hole: a caller's id cannot move, and a wallet whose only coin is frozen waits for new
+money. So a hole of much over an eighth of the space would take more than 15% of these orders.
+
+## Costs and judgements
+
+- An idle sync asks 11 groups beside its coins', and used to ask 3. A place that was passed over can reopen empty, and only reading on finds the pages
+  behind it. A second fixed place for each page would cost 2 reads, but two copies could then fill both and each miss the other's.
+- A wallet whose first inbox is in a hole is never `complete`, since notes from before may lie there. It still receives, pays and refuses.
+- A note that waits for a hole does not make a wallet incomplete, because anyone can make one for nothing.
+- A stall is listed after 30 s, and a stall of everything never. Otherwise a restart would turn waits into refusals.
+- `unverified_value` counts money from where it first passes through a hole. Counting what came out again would take the hole's word for it.
