@@ -42,7 +42,7 @@ A liar can push an old note, which is then wrong until the next look.
 shown as underpaid, with a request for the rest, after the other copy had settled its payment. The note's push can be lost, its attempt can be under way, or it was unpaid
 when last tried. So a look now lists the inboxes and tries every open claim. The price: over about 1,250 waiting junk notes make unpaid invoices mostly "unknown".
 
-**Writing again is no way to an answer.** Under a burnt parent one member confirmed a settle and two refused it, for ever (simulator seed 936 of that day). Only a first attempt now writes without reading.
+**Writing again is no way to an answer.** Under a burnt parent one member confirmed a settle and two refused it, for ever (simulator seed 936 of that day). Making every retry read first fixed that, but catching up after the outage below then took 22 to 33 s, against 10 to 15 s with no pause, on a starved machine. I suspect the payout's large spend, read once for each note. So a retry writes, and reads only if that goes unanswered while the group answers a check. A server then caught up in 4.4 s again, though under less load.
 
 **`balance` only looks.** Following a coin can finish an interrupted payment, which nobody expects of `balance`. It exits 0 when it cannot confirm,
 because 0.2.0's scripts call it offline; `complete` carries the answer.

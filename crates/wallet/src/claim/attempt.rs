@@ -1,5 +1,7 @@
 //! One attempt to make a note's payment final, and what it shows.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use thistle_client::{Error, Reading};
 use thistle_money::{NoteError, Received, Settle};
@@ -9,16 +11,19 @@ use super::state::Finding;
 use crate::finality::{Finality, finality, make_final};
 use crate::{Wallet, WalletError};
 
+/// How long a group has to show that it is there, after it has left a write unanswered.
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
 struct Attempt<'a> {
     wallet: &'a Wallet,
     received: &'a Received,
     settle: Settle,
 }
 
-/// Credits the payment if it is final or can be made so.
+/// Credits the payment if it is final or can be made so. `answers` is how many a parked claim has had.
 pub(super) async fn attempt(
     wallet: &Wallet,
-    is_parked: bool,
+    answers: Option<u32>,
     opened: &Result<Received, NoteError>,
     cue: Cue,
 ) -> Result<Finding, WalletError> {
@@ -36,12 +41,13 @@ pub(super) async fn attempt(
         return Ok(Finding::Dead);
     };
     let attempt = Attempt { wallet, received, settle };
-    // Most notes are honest, so the first attempt writes at once. No later one does: under a burnt
-    // parent the members can disagree for ever, and only reads then give an answer.
+    // Most notes are honest, and reading a large payout's spend costs more than the settle. So a
+    // claim is written at once until it has had an answer.
     let finding = match cue {
         _ if received.parents.is_none() => Finding::Credited,
         _ if attempt.is_stalled() => Finding::Unknown,
-        _ if is_parked || keys.is_watch_only() => attempt.investigate().await?,
+        _ if answers > Some(0) || keys.is_watch_only() => attempt.investigate().await?,
+        _ if answers.is_some() => attempt.write_again().await?,
         Cue::Watch { .. } => {
             wallet.prepare_early(&attempt.settle.coin);
             let (client, read) = (wallet.client(), async || Box::pin(attempt.investigate()).await);
@@ -102,6 +108,18 @@ impl Attempt<'_> {
             Err(Error::Refused(_)) => Finding::Unpaid,
             Err(_) => Finding::Unknown,
         })
+    }
+
+    /// Under a burnt parent the members can disagree on a write for ever. So if they answer anything
+    /// else, reading decides.
+    async fn write_again(&self) -> Result<Finding, WalletError> {
+        let finding = self.write(false).await?;
+        let client = self.wallet.client().with_patience(PROBE_PATIENCE);
+        let key = self.received.coin.input.key;
+        if finding == Finding::Unknown && finality(&client, key).await != Finality::Unknown {
+            return self.investigate().await;
+        }
+        Ok(finding)
     }
 
     /// Reads before it writes, so a note that leads nowhere costs one read.

@@ -278,7 +278,7 @@ impl Collector<'_> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
-        let is_parked = parked.is_some();
+        let answers = parked.as_ref().map(|claim| claim.answers);
         let Some(claim) = parked.or(listed) else { return Ok(()) };
         let opened = self.open(&claim, receiver);
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
@@ -287,7 +287,7 @@ impl Collector<'_> {
             claims.held.borrow_mut().push(claim);
             return Ok(());
         }
-        let finding = Box::pin(attempt::attempt(wallet, is_parked, &opened, cue)).await?;
+        let finding = Box::pin(attempt::attempt(wallet, answers, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
