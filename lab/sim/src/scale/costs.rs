@@ -52,7 +52,7 @@ pub fn count(world: &mut World) -> Rc<RefCell<Counts>> {
             | Message::Reply { body: Reply::Zone(_), .. } => 0,
             Message::Replication(_) => 2,
             Message::Handover(_) => 3,
-            Message::Membership(_) => 4,
+            Message::Membership(_) | Message::Reach(_) => 4,
             _ => 1,
         };
         let bytes = borsh::object_length(&envelope.message).unwrap_or_default();
