@@ -34,9 +34,10 @@ that lay unread in a socket would count as asking again.
 
 On 0.2.0, `shops` with seed 3 broke `refused_but_paid`, `balance_above`, `balance_below`, `paid_twice`, `invoice` and
 `event_id`. Its 404s and its missing `cancel` count as violations too, though it promised neither. In the new wallet they
-found two faults that its own tests had missed, both between served copies:
+found three faults that its own tests had missed, all with two served copies:
 
 | Fault | Seen | Smallest case |
 |---|---|---|
 | One copy cannot pay for a minute | 3 of the first 7 runs of `shops` | Four payments at one copy, a restart of the other, and one more payment. No node fails. |
 | An invoice or a complete balance lacks a payment that the other copy has just made final | 2 of the first 9 runs with shops | Not reduced. The window was up to 1 s. |
+| A complete balance counts a credited payment as `pending` too, for good | 1 of the first 2 runs of `shops-evictions` | Not reduced. The copy was restored during a partition, while the payer was killed again and again. |

@@ -192,7 +192,7 @@ class Market:
             status = till.request("status", "status")["answer"]
             return bool(status and status["webhook"]["delivered"] >= len(events))
 
-        wait_for(f"{till.holder.folder} to have a complete balance", is_complete)
+        wait_for(f"{till.holder.folder} to have a complete balance with nothing pending", is_complete)
         events = till.events(last=True) or []
         wait_for(f"{till.holder.folder} to post its events", has_posted)
 
