@@ -49,16 +49,19 @@ caused it, and the scenario with all rules never would have.
 ## On real processes
 
 `experiments/holes/scenario.py`: a devnet of 100, 20 served wallets and 80 that run one command at a time, 200 tokens each, on one
-busy machine of 32 cores. Each devnet has other positions, so the hole's size varies. The first three runs had 34 wallets paying at once and a
+busy machine of 32 cores. Each devnet has other positions, so the hole's size varies. The last three runs had 34 wallets paying at once and a
 time-out of 10 s; the script now has 100 and 5 s.
 
 | Program | Stalled | Paid, of 1,500 | Never credited | Id unknown | Refused as frozen | Wrong balances | Tokens frozen |
 |---|---|---|---|---|---|---|---|
+| 0.2.0 | 0.8% | 1,454 | 16 | 46 timed out | | 19 | none shown |
+| New | 0.8% | 1,481 | 0 | 16 | 3 | 0 | 600 |
 | New | at most 12.5% | 1,331 | 0 | 82 | 87 | 0 | 3,600 |
 | New | 2.0% | 1,491 | 0 | 9 | 0 | 0 | 200 |
 | New | 2.3% | 1,447 | 0 | 17 | 36 | 0 | 1,200 |
 
-In each, the only frozen coins were first coins from before the loss, every spendable token was then spent, and the audit said `incomplete`
+0.2.0 took 147 s over its orders against 10, could not spend 3,180 tokens that it called spendable, and gave no audit. In each new run,
+every frozen sum was one whole first grant, every spendable token was then spent, and the audit said `incomplete`
 with no fault. What is left grows with the hole: a caller's id cannot move, and a wallet whose only coin is frozen waits for new
 money. So a hole of much over an eighth of the space would take more than 15% of these orders.
 

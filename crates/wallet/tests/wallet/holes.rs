@@ -121,18 +121,20 @@ fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin(
 
 #[test]
 fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when_that_reopens() {
-    let mut town = Town::new(1, 60, &[(1, 1000), (2, 900)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    let healthy = keys_of(&shop)[0];
-    let apart = |town: &Town, parent: OneTimeKey, others: &[OneTimeKey]| {
+    // Keys fall at random, and the scene is a hole that has the parent and neither of the shop's coins.
+    let scene = |world_seed| {
+        let mut town = Town::new(world_seed, 60, &[(1, 1000), (2, 900)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let healthy = keys_of(&shop)[0];
+        let parent = town.send(&payer, plain(&shop, 100)).unwrap().outputs[0].key;
+        town.sync(&shop);
         let lost = town.world.group(parent.address())[..3].to_vec();
-        let loses =
+        let falls_in =
             |key: &OneTimeKey| lost.iter().all(|it| town.world.group(key.address()).contains(it));
-        !others.iter().any(loses)
+        let is_apart = !keys_of(&shop).iter().any(falls_in);
+        is_apart.then_some((town, payer, shop, healthy, parent))
     };
-    let parent = town.send(&payer, plain(&shop, 100)).unwrap().outputs[0].key;
-    town.sync(&shop);
-    assert!(apart(&town, parent, &keys_of(&shop)), "the scene needs both keys outside the hole");
+    let (mut town, payer, shop, healthy, parent) = (1..20).find_map(scene).unwrap();
     let (lost, _) = town.make_hole(parent.address());
 
     let shop = town.run_again(&shop);
