@@ -65,6 +65,7 @@ a running 0.2.0 network after 1.5 s. Nothing that a node could send makes a 0.2.
 
 - **That a node's jurors can tell it where it is.** The simulator renumbered 3 of 5 nodes with `f = 1`. No group of theirs had two members left to
   ask, and they stayed lost for good. Nodes on one line change address together, so a survey now turns to the seeds and other groups.
+  At first it did so only when too few jurors answered. A later seed had one honest juror and one liar answer, and the node stayed out.
 - **That only a copy at another address need wait before it serves.** One with the same settings gets no requests, but resumes the spends on its disk.
   Every start now waits for its knocks, during the round trip that checks its stamps.
 - **That every return can afford a knock.** It took a newcomer from three one-way trips to five, just after its address had been checked. A juror

@@ -52,7 +52,7 @@ pub struct Locator {
     seated_at: Option<Option<SocketAddr>>,
     position: Position,
     survey: Option<Survey>,
-    /// Other groups that the last survey asked, since too few jurors answered. They may have moved too.
+    /// Other groups that the last survey asked, since too few jurors got through. They may have moved too.
     panels: Vec<Vec<Peer>>,
     hold: Option<Hold>,
     has_started: bool,
@@ -219,10 +219,6 @@ impl Locator {
             || self.panels.iter().any(|panel| count(panel) >= context.quorum().witnesses())
     }
 
-    fn is_answered(&self, context: &Context, survey: &Survey) -> bool {
-        self.is_witnessed(context, |key| survey.seen.contains_key(key))
-    }
-
     /// Turns to one more group, and to the seeds.
     fn widen(&mut self, context: &mut Context) {
         if self.panels.is_empty() {
@@ -358,10 +354,12 @@ impl Locator {
         if let Some(survey) = self.survey.take_if(|survey| survey.rounds > ROUNDS) {
             self.give_up(context, &survey);
         }
-        // One lost round is no cause yet.
-        let is_lonely =
-            |it: &Survey| it.rounds >= ROUNDS_BEFORE_MOVING && !self.is_answered(context, it);
-        if self.survey.as_ref().is_some_and(is_lonely) {
+        // One lost round is no cause yet. Answers alone are no reason to stop, as some may be lies.
+        let is_fruitless = |survey: &Survey| {
+            survey.rounds >= ROUNDS_BEFORE_MOVING
+                && !survey.candidates.iter().any(|address| self.is_knocked_at(context, *address))
+        };
+        if self.survey.as_ref().is_some_and(is_fruitless) {
             self.widen(context);
         }
         let candidates = self.survey.iter().flat_map(|survey| &survey.candidates);
@@ -377,7 +375,7 @@ impl Locator {
         if self.is_knocked_at(context, context.address) {
             return;
         }
-        let is_answered = self.is_answered(context, survey);
+        let is_answered = self.is_witnessed(context, |key| survey.seen.contains_key(key));
         let reach = if is_answered { Reach::Blocked } else { Reach::Unanswered };
         let address = context.address;
         match std::mem::replace(&mut self.reach, reach) {

@@ -237,3 +237,15 @@ fn a_healthy_fleet_makes_no_survey_after_its_start() {
         assert_eq!((asked > 0, fleet.wire.asks), (true, asked));
     }
 }
+
+#[test]
+fn a_liars_answer_does_not_keep_a_node_from_asking_other_groups() {
+    let mut fleet = Fleet::found_with(30, 1, 10);
+    let jury = fleet.jury(20);
+    let (liar, out_of_reach) = (jury[0], [jury[0], jury[2], jury[3]]);
+    fleet.cut(move |from, to| from == 20 && out_of_reach.contains(&to));
+    renumber(&mut fleet, 20, address(500));
+    let run = restart_and_overhear(&mut fleet, 20);
+    forge(&mut fleet, liar, 20, Message::Seen { run, address: address(600) });
+    fleet.run_until(seconds(7), |fleet| fleet.node(20).whereabouts().address == address(500));
+}
