@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use thistle_money::{Effect, Input, OneTimeKey, Output, Source, Transaction};
+use thistle_protocol::ShortId;
 use thistle_store::StoreError;
 
 use crate::{
@@ -103,21 +104,26 @@ impl Walker {
                 Payer::Nobody(Cause::NotInGenesis)
             });
         };
-        let (tx, transaction) = match self.require(parent).await? {
-            Some(Saved { tx, transaction: Some(transaction) })
-                if pays(transaction.outputs(), input)
-                    || input.is_of_draw() && matches!(transaction.effect, Effect::Ticket(_)) =>
-            {
-                (tx, transaction)
-            }
-            Some(_) => return Ok(Payer::Nobody(Cause::NotPaid { parent })),
-            None => return Ok(Payer::Nobody(Cause::ParentUnsaved { parent })),
-        };
+        let (tx, transaction) =
+            match self.require(parent, async || self.parent_of(input.key).await).await? {
+                Some(Saved { tx, transaction: Some(transaction) })
+                    if pays(transaction.outputs(), input)
+                        || input.is_of_draw()
+                            && matches!(transaction.effect, Effect::Ticket(_)) =>
+                {
+                    (tx, transaction)
+                }
+                Some(_) => return Ok(Payer::Nobody(Cause::NotPaid { parent })),
+                None => return Ok(Payer::Nobody(Cause::ParentUnsaved { parent })),
+            };
         if let Some(verdict) = self.cache().verdict(parent)? {
             return Ok(Payer::Judged(verdict));
         }
         let others = &transaction.inputs[1..];
-        let spends = try_join_all(others.iter().map(|other| self.require(other.key))).await?;
+        let spends = try_join_all(
+            others.iter().map(|other| self.require(other.key, async || Ok(Some(ShortId::of(tx))))),
+        )
+        .await?;
         let unsaved = others
             .iter()
             .zip(spends)

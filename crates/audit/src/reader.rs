@@ -8,10 +8,12 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use rayon::prelude::*;
-use thistle_client::Reading;
+use thistle_client::{Marked, Reading};
 use thistle_crypto::verify_batch;
 use thistle_money::{Compact, NetworkId, OneTimeKey, Source, TxId};
 use thistle_overlay::Position;
+use thistle_protocol::ShortId;
+use thistle_ticket::Ticket;
 
 use crate::{Cause, Error, Walker, cache::Saved};
 
@@ -82,24 +84,56 @@ impl Walker {
         Ok(is_pending)
     }
 
-    /// The saved spend of a key that must have one, since a child of it is saved.
+    /// The saved spend of a key that must have one, since a child of it is saved. A burnt key may
+    /// have several marked spends, so `name` is then asked which one the child rests on.
     ///
     /// `None` rests only on reads that began after this call, so a busy network raises no false alarm.
-    pub(crate) async fn require(&self, key: OneTimeKey) -> Result<Option<Saved>, Error> {
+    pub(crate) async fn require(
+        &self,
+        key: OneTimeKey,
+        name: impl AsyncFn() -> Result<Option<ShortId>, Error>,
+    ) -> Result<Option<Saved>, Error> {
         while self.reading.borrow().contains(&key) && !self.cache().has_saved(key)? {
             self.read_ended.notified().await;
         }
-        if let Some(saved) = self.cache().saved(key)? {
-            return Ok(Some(saved));
-        }
         let mut backoff = self.client.backoff();
         for _ in 0..PENDING_RETRIES {
-            if !self.refresh(key).await? {
-                break;
+            let is_pending = !self.cache().has_saved(key)? && self.refresh(key).await?;
+            let is_burnt = self.cache().is_burnt(key)?;
+            let named = if is_burnt { name().await? } else { None };
+            if let Some(tx) = named.filter(|_| is_pending)
+                && let Some(marked) = self.marked(key, tx).await?
+                && !self.cache().has_saved(key)?
+            {
+                self.admit(vec![marked.spend])?;
+            }
+            let saved = self.cache().saved(key)?;
+            if saved.is_some() || !is_pending {
+                return Ok(saved.filter(|saved| named.is_none_or(|tx| tx == ShortId::of(saved.tx))));
             }
             backoff.wait().await;
         }
-        Ok(self.cache().saved(key)?)
+        Ok(None)
+    }
+
+    /// The transaction that paid `child`, by the mark of its cached spend.
+    pub(crate) async fn parent_of(&self, child: OneTimeKey) -> Result<Option<ShortId>, Error> {
+        let Some(Saved { tx, transaction }) = self.cache().saved(child)? else { return Ok(None) };
+        let network = self.client.network();
+        let (id, price) = (network.id(), network.rules().ticket_price);
+        // A draw names its ticket itself.
+        Ok(match transaction.and_then(|it| Ticket::of(&it, id, network.quorum(), price)) {
+            Some(draw) => {
+                draw.draw_origin().ok().and_then(|it| Some(ShortId::of(it.summary?.id(id))))
+            }
+            None => self.marked(child, ShortId::of(tx)).await?.and_then(|marked| marked.parent),
+        })
+    }
+
+    async fn marked(&self, key: OneTimeKey, tx: ShortId) -> Result<Option<Marked>, Error> {
+        self.count(|progress| progress.single_reads += 1);
+        let marked = self.client.marked(key, tx).await;
+        marked.map_err(|_| Error::Unavailable(Position::of(&key.address().0)))
     }
 
     /// Reads the keys that earlier spends hinted at, for as long as it is polled.

@@ -9,6 +9,7 @@ use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_money::{Address, Compact, OneTimeKey};
 use thistle_overlay::{Position, Prefix, Zone};
+use thistle_protocol::Mark;
 
 use crate::{
     Error, Walker,
@@ -34,7 +35,7 @@ const MIN_SAMPLE: usize = 16;
 const MAX_UNVERIFIED: usize = 2048;
 
 impl Walker {
-    /// On return the cache holds every spend that was committed before the call, and maybe later ones,
+    /// On return the cache holds every spend that was saved before the call, and maybe later ones,
     /// but for the zones that were given up on.
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
         let depth = zone(&self.client, Position(0)).await.map_or(0, |zone| zone.prefix.depth());
@@ -107,7 +108,7 @@ impl Walker {
         let mut news = Vec::new();
         for reports in passed {
             let key = reports[0].key;
-            if (reports.iter().any(|report| report.is_saved) && !cache.has_saved(key)?)
+            if (reports.iter().any(|report| report.mark != Mark::None) && !cache.has_saved(key)?)
                 || (reports.iter().any(|report| report.is_burnt) && !cache.is_burnt(key)?)
             {
                 news.push(reports);
@@ -116,26 +117,30 @@ impl Walker {
         Ok(news)
     }
 
-    /// Caches each spend that `f+1` members list alike. A quorum read settles all else.
+    /// Caches each spend that a majority lists alike, marked and unburnt. A quorum read settles all else.
     async fn absorb(
         &self,
         news: Vec<Reports>,
         unverified: &RefCell<Vec<Compact>>,
     ) -> Result<(), Error> {
-        let witnesses = self.client.network().quorum().witnesses();
+        let majority = self.client.network().quorum().majority();
         let mut doubtful: Vec<OneTimeKey> = Vec::new();
         for mut reports in news {
             let copies = |spend| {
                 reports
                     .iter()
-                    .filter(|other| other.is_saved && other.spend.as_ref() == Some(spend))
+                    .filter(|other| {
+                        other.mark != Mark::None
+                            && !other.is_burnt
+                            && other.spend.as_ref() == Some(spend)
+                    })
                     .count()
             };
             let chosen = reports.iter().position(|report| {
                 report
                     .spend
                     .as_ref()
-                    .is_some_and(|spend| spend.key() == report.key && copies(spend) >= witnesses)
+                    .is_some_and(|spend| spend.key() == report.key && copies(spend) >= majority)
             });
             let (key, is_burnt) = (reports[0].key, reports.iter().any(|report| report.is_burnt));
             match chosen.and_then(|index| reports.swap_remove(index).spend) {

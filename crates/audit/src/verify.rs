@@ -110,12 +110,12 @@ impl Walker {
     /// The coin and its direct parents are always read afresh, since they may have been burnt.
     async fn standing(&self, coin: &Input) -> Result<Standing, Error> {
         let (_, ancestry) = try_join(self.refresh(coin.key), self.ancestry(coin)).await?;
-        let Some((verdict, parents)) = ancestry else { return Ok(Standing::Unpaid) };
+        let (verdict, parents) = ancestry;
         let cache = self.cache();
-        if verdict == Verdict::Tainted {
+        if verdict == Some(Verdict::Tainted) {
             return Ok(Standing::Tainted);
         }
-        if cache.has_saved(coin.key)? {
+        if verdict.is_some() && cache.has_saved(coin.key)? {
             return Ok(Standing::Spent);
         }
         for key in parents.into_iter().chain([coin.key]) {
@@ -123,29 +123,29 @@ impl Walker {
                 return Ok(Standing::Burnt);
             }
         }
-        Ok(Standing::Sound)
+        Ok(if verdict.is_some() { Standing::Sound } else { Standing::Unpaid })
     }
 
-    /// The verdict on the transaction that paid `coin`, and its input keys. `None` if there is none.
-    async fn ancestry(&self, coin: &Input) -> Result<Option<(Verdict, Vec<OneTimeKey>)>, Error> {
+    /// The verdict on the transaction that paid `coin`, if there is one, and its known input keys.
+    async fn ancestry(&self, coin: &Input) -> Result<(Option<Verdict>, Vec<OneTimeKey>), Error> {
         let Source::Lead(lead) = coin.source else {
-            return Ok(pays(&self.genesis, coin).then_some((Verdict::Sound, Vec::new())));
+            return Ok((pays(&self.genesis, coin).then_some(Verdict::Sound), Vec::new()));
         };
         self.refresh(lead).await?;
-        let Some(saved) = self.cache().saved(lead)? else { return Ok(None) };
+        let Some(saved) = self.cache().saved(lead)? else { return Ok((None, vec![lead])) };
         let inputs = saved.transaction.iter().flat_map(|transaction| &transaction.inputs);
         let parents: Vec<OneTimeKey> = inputs.map(|input| input.key).collect();
         try_join_all(parents.iter().skip(1).map(|&key| self.refresh(key))).await?;
         let Some(transaction) =
             self.finished(saved)?.filter(|transaction| pays(transaction.outputs(), coin))
         else {
-            return Ok(None);
+            return Ok((None, parents));
         };
         let known = self.cache().verdict(lead)?;
         let verdict = match known {
             Some(verdict) => verdict,
             None => self.judge(transaction).await?,
         };
-        Ok(Some((verdict, parents)))
+        Ok((Some(verdict), parents))
     }
 }

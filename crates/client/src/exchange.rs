@@ -154,8 +154,9 @@ impl Exchange {
         }
     }
 
-    pub fn is_redirected(&self, key: &PublicKey) -> bool {
-        self.members.iter().any(|member| member.peer.key == *key && member.is_redirected)
+    /// Asks a member again after a pause, although its answer counts.
+    pub fn ask_again(&self, key: &PublicKey) {
+        self.members.iter().filter(|it| it.peer.key == *key).for_each(|it| it.call.repeat_later());
     }
 
     /// Replaces the request, for all who have not answered it yet.

@@ -33,7 +33,6 @@ pub(crate) struct Shared {
     pub entrance: Entrance,
     pub gates: RefCell<Gates>,
     pub watches: Cell<u32>,
-    pub late_commits: Cell<u32>,
     pub observers: RefCell<Vec<Observer>>,
 }
 
@@ -73,7 +72,6 @@ impl Host {
             entrance: Entrance::default(),
             gates: RefCell::default(),
             watches: Cell::new(0),
-            late_commits: Cell::new(0),
             observers: RefCell::default(),
         };
         Self { client: Client::new(Rc::new(shared)) }

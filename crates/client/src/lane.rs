@@ -27,8 +27,7 @@ impl Lane {
             Request::Locate(_) => Self::Lookup,
             Request::Write { wait_for_parents: true, .. } => Self::Wait,
             Request::Write { .. } => Self::Write,
-            Request::Commit(_)
-            | Request::Burn(_)
+            Request::Burn(_)
             | Request::Prepare { .. }
             | Request::Accept { .. }
             | Request::Post { .. }

@@ -1,26 +1,20 @@
 //! Reading a key's spend, and writing a burn back so that no later read forgets it.
 
 use std::rc::Rc;
-use std::time::Duration;
 
-use thistle_money::{BurnProof, Compact, OneTimeKey, Signed};
+use thistle_money::{BurnProof, Compact, OneTimeKey, Signed, TxId};
 use thistle_overlay::Group;
-use thistle_protocol::{Held, Record, Refusal, Reply, Request};
+use thistle_protocol::{Held, Mark, Record, Refusal, Reply, Request, ShortId, SpendState};
 
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Progress, Tally, commonest};
 use crate::{Client, Error, Operation, Report};
 
-/// Members beyond the majority get as long again as it took, within these bounds, when they could
-/// show a spend saved.
-const LEAST_STRAGGLER_WAIT: Duration = Duration::from_millis(50);
-const LONGEST_STRAGGLER_WAIT: Duration = Duration::from_millis(500);
-
 /// What a quorum says of a key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "a reading is matched once, and seldom stored")]
 pub enum Reading {
-    /// `f+1` members say that this spend is saved, and none shows a burn.
+    /// This spend is saved: a majority has marked it, and none shows a burn.
     Valid(Compact),
     /// The key signed this spend, but it is not known to be saved. See [`Client::finish`].
     Pending(Compact),
@@ -30,9 +24,19 @@ pub enum Reading {
     Burnt {
         /// Verified.
         proof: BurnProof,
-        /// The spend that `f+1` members say was saved first, if there is one.
+        /// The spend that is known to have been saved first. That is known only of tickets' draws, and
+        /// of spends from before release 0.3.0. For any other, a child's mark says: see [`Client::marked`].
         saved: Option<Compact>,
     },
+}
+
+/// A spend that an honest member has marked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Marked {
+    /// The spend.
+    pub spend: Compact,
+    /// The saved transaction that paid its key, if the mark names one.
+    pub parent: Option<ShortId>,
 }
 
 /// The well-formed records of a majority, one or none for each member.
@@ -45,6 +49,51 @@ impl Client {
     /// A quorum read. The only error is [`Error::Unavailable`].
     pub async fn read(&self, key: OneTimeKey) -> Result<Reading, Error> {
         self.read_records(key).await.map(|(reading, _)| reading)
+    }
+
+    /// [`Self::read`], with the parent that the mark of a valid spend names.
+    pub async fn read_with_parent(
+        &self,
+        key: OneTimeKey,
+    ) -> Result<(Reading, Option<ShortId>), Error> {
+        let (reading, records) = self.read_records(key).await?;
+        Ok((reading, self.seconded(&records.held).and_then(|marked| marked.parent)))
+    }
+
+    /// The spend of `key` in transaction `tx`, if `f+1` members have marked it, burnt or not. That
+    /// alone does not make it saved, but a marked child that names it does.
+    pub async fn marked(&self, key: OneTimeKey, tx: ShortId) -> Result<Option<Marked>, Error> {
+        let is_it = |record: &&Record| ShortId::of(record.tx) == tx;
+        let quorum = self.quorum();
+        let is_enough = |held: &[&Record], unheard: usize| {
+            let marks = held.iter().filter(|record| is_it(record) && record.is_marked()).count();
+            marks >= quorum.majority() || marks + unheard < quorum.majority()
+        };
+        let records = self.gather(key, Request::ReadSpend(key.address(), tx), is_enough).await?;
+        Ok(self.seconded(&Vec::from_iter(records.held.iter().filter(is_it).cloned())))
+    }
+
+    /// The transaction whose spend a majority of one group now speaks for, if there is one. It is a
+    /// short read, which finds no burn. The only error is [`Error::Unavailable`].
+    pub async fn saved(&self, key: OneTimeKey) -> Result<Option<TxId>, Error> {
+        let request = Request::Check { address: key.address(), wait: false };
+        let mut exchange = Exchange::start(self, request).await?;
+        let (quorum, mut marks) = (self.quorum(), Tally::new());
+        loop {
+            if let Some(Answer { from, group, reply: Reply::State(state) }) =
+                exchange.next().await?
+            {
+                let mark = if let SpendState::Marked(tx) = state { Some(tx) } else { None };
+                marks.insert(from.key, group, mark);
+            }
+            let (tx, count) = commonest(marks.of(exchange.group()).flatten()).unzip();
+            let count = count.unwrap_or(0);
+            if count >= quorum.majority() {
+                return Ok(tx.copied());
+            } else if marks.count(exchange.group()) - count >= quorum.witnesses() {
+                return Ok(None);
+            }
+        }
     }
 
     /// [`Self::read`], but a pending spend is first written to the end, if a member has it whole.
@@ -98,24 +147,49 @@ impl Client {
 
     async fn read_records(&self, key: OneTimeKey) -> Result<(Reading, Records), Error> {
         let start = self.now();
-        let (result, records) = match self.gather(key).await {
-            Ok(records) => (self.judge(key, &records).await, Some(records)),
-            Err(error) => (Err(error), None),
+        let majority = self.quorum().majority();
+        // Quick liars must not make a saved spend read as pending, so this waits for a majority's
+        // marks or for `f+1` denials.
+        let is_enough = |held: &[&Record], unheard: usize| {
+            let marks = held.iter().filter(|record| record.is_marked()).count();
+            let is_burnt =
+                held.iter().any(|record| record.rival.is_some() || record.tx != held[0].tx);
+            is_burnt || marks >= majority || marks + unheard < majority
         };
+        let (result, records) =
+            match self.gather(key, Request::Read(key.address()), is_enough).await {
+                Ok(records) => (self.judge(key, &records).await, Some(records)),
+                Err(error) => (Err(error), None),
+            };
         let group = records.as_ref().map(|records| &*records.group);
         let operation = Operation::Read { result: &result };
         self.report(&Report { label: self.label, key, start, end: self.now(), group, operation });
         Ok((result?, records.ok_or(Error::Unavailable)?))
     }
 
-    async fn gather(&self, key: OneTimeKey) -> Result<Records, Error> {
-        let (start, quorum) = (self.now(), self.quorum());
-        let mut exchange = Exchange::start(self, Request::Read(key.address())).await?;
+    /// The answers of a majority, and of more until `is_enough` holds of their records and of how
+    /// many members are unheard.
+    async fn gather(
+        &self,
+        key: OneTimeKey,
+        request: Request,
+        is_enough: impl Fn(&[&Record], usize) -> bool,
+    ) -> Result<Records, Error> {
+        let quorum = self.quorum();
+        let mut exchange = Exchange::start(self, request).await?;
         let mut answers: Tally<Option<Box<Record>>> = Tally::new();
-        let mut wait_until = None;
+        let mut so_far = None;
         loop {
-            match exchange.next().await? {
+            let answer = match exchange.next().await {
+                Ok(answer) => answer,
+                Err(error) => return so_far.ok_or(error),
+            };
+            match answer {
                 Some(Answer { from, group, reply: Reply::Record(record) }) => {
+                    // If the read goes on, this member may be one that the mark has yet to reach.
+                    if !record.as_ref().is_some_and(|record| record.is_marked()) {
+                        exchange.ask_again(&from.key);
+                    }
                     answers.insert(from.key, group, record)
                 }
                 Some(answer) => exchange.reject(&answer.from.key),
@@ -140,25 +214,31 @@ impl Client {
                 continue;
             }
             let held: Vec<&Record> = answers.of(&group).flatten().map(Box::as_ref).collect();
-            let saved = held.iter().filter(|record| record.is_saved()).count();
-            let could_be_valid = (1..quorum.witnesses()).contains(&saved)
-                && saved + group.members().len() - count >= quorum.witnesses();
-            let wait = (self.now() - start).clamp(LEAST_STRAGGLER_WAIT, LONGEST_STRAGGLER_WAIT);
-            let until = *wait_until.get_or_insert(self.now() + wait);
-            if !could_be_valid || self.now() >= until {
-                let held = held.into_iter().cloned().collect();
-                return Ok(Records { group, held });
+            let is_enough = is_enough(&held, group.members().len() - count);
+            let records = Records { held: held.into_iter().cloned().collect(), group };
+            if is_enough {
+                return Ok(records);
             }
-            exchange.extend();
-            exchange.set_alarm(until);
+            so_far = Some(records);
         }
+    }
+
+    /// The spend whose mark `f+1` of `held` share.
+    fn seconded(&self, held: &[Record]) -> Option<Marked> {
+        let marks = held.iter().filter(|it| it.is_marked()).map(|it| (it.tx, it.held.mark()));
+        let ((tx, mark), _) =
+            commonest(marks).filter(|(_, count)| *count >= self.quorum().witnesses())?;
+        let spend = best_form(held.iter().filter(|record| record.tx == tx && record.is_marked()))?;
+        Some(Marked { spend, parent: if let Mark::Passed(parent) = mark { parent } else { None } })
     }
 
     /// Whether `key` really signed all that the record says it did.
     fn is_sound(&self, key: OneTimeKey, record: &Record) -> bool {
         let signed = match &record.held {
             Held::Whole(spend) => spend.signed(),
-            Held::Bare(compact) | Held::Saved(compact) => compact.check(self.network().id()),
+            Held::Bare(compact) | Held::Saved(compact) | Held::Marked(compact, _) => {
+                compact.check(self.network().id())
+            }
         };
         record.held.key() == key
             && signed.is_ok_and(|signed| signed.tx == record.tx && self.has_signed(&key, &signed))
@@ -170,12 +250,10 @@ impl Client {
         key: OneTimeKey,
         Records { held, .. }: &Records,
     ) -> Result<Reading, Error> {
-        let saved =
-            commonest(held.iter().filter(|record| record.is_saved()).map(|record| record.tx))
-                .filter(|(_, count)| *count >= self.quorum().witnesses())
-                .and_then(|(tx, _)| {
-                    best_form(held.iter().filter(|record| record.tx == tx && record.is_saved()))
-                });
+        let agreed = |needed: usize, counts: fn(&&Record) -> bool| {
+            let (tx, count) = commonest(held.iter().filter(counts).map(|record| record.tx))?;
+            best_form(held.iter().filter(counts).filter(|it| it.tx == tx && count >= needed))
+        };
         let proof = held.iter().find_map(Record::burn_proof).or_else(|| {
             let first = held.first()?.signed();
             let second = held.iter().map(Record::signed).find(|second| second.tx != first.tx)?;
@@ -184,11 +262,12 @@ impl Client {
         if let Some(proof) = proof {
             let holders = held.iter().filter(|record| record.rival.is_some()).count();
             if holders >= self.quorum().majority() || self.write_back(&proof).await? {
+                let saved = agreed(self.quorum().witnesses(), |it| it.held.mark() == Mark::Saved);
                 return Ok(Reading::Burnt { proof, saved });
             }
         }
-        let present = commonest(held.iter().map(|record| record.tx))
-            .and_then(|(tx, _)| best_form(held.iter().filter(|record| record.tx == tx)));
+        let saved = agreed(self.quorum().majority(), |it| it.is_marked() && it.rival.is_none());
+        let present = agreed(1, |_| true);
         Ok(saved.map(Reading::Valid).or(present.map(Reading::Pending)).unwrap_or(Reading::Absent))
     }
 }

@@ -2,7 +2,7 @@
 
 use thistle_money::{OneTimeKey, Spend, TxId};
 use thistle_overlay::Group;
-use thistle_protocol::{Certificate, Time};
+use thistle_protocol::Time;
 
 use crate::{Error, Reading, Written};
 
@@ -32,8 +32,6 @@ pub enum Operation<'a> {
         spend: &'a Spend,
         /// Its transaction. All zeros if that is malformed, and so has no id.
         tx: TxId,
-        /// The certificate and when it was complete, even if the write failed afterwards.
-        saved: Option<(Time, &'a Certificate)>,
         /// What the caller was told.
         result: &'a Result<Written, Error>,
     },

@@ -5,7 +5,7 @@
 //! | `node` | Routes each message, and runs the parts in order |
 //! | `backlog` | Which requests go first under overload, and which are refused |
 //! | `requests` | Checks signatures in batches, and lets only a sealed member answer |
-//! | `spends` | Parent checks, votes, saved marks and burns |
+//! | `spends` | Parent checks, marks and burns, by the rules of `thistle-rules` |
 //! | `slots`, `inboxes`, `toll` | What wallets keep in the overlay, and its price |
 //! | `draws` | Checks and opens the draws of tickets |
 //! | `records` | What is on the disk, and the log of changes to it |

@@ -227,7 +227,7 @@ impl Node {
                 spends.hear_reply(shared, from, id, group, body)?
             }
             Message::Holes(message) => self.holes.hear(shared, from, message),
-            Message::Vote(vote) => spends.hear_vote(shared, from, vote)?,
+            Message::Vouch(vouch) => spends.parents.hear_vouch(shared, from, vouch),
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
@@ -311,7 +311,7 @@ impl Node {
                         Purpose::Ticket(token),
                         tx,
                         [address].into_iter(),
-                        false,
+                        None,
                     );
                 }
             }
@@ -340,7 +340,7 @@ impl Node {
             self.aged_at = now;
             self.shared.records.age_cache();
             self.shared.outbox.shrink();
-            self.spends.age_votes();
+            self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
         self.duties.tick(&mut self.shared)

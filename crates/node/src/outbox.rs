@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_overlay::{GroupId, Peer, Stage};
-use thistle_protocol::{Acknowledgement, Message, Reply, Statement};
+use thistle_overlay::{GroupId, Peer};
+use thistle_protocol::{Acknowledgement, Message, Reply};
+use thistle_rules::Pledge;
 
 /// Where the replies to one request go.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +33,7 @@ pub(crate) struct Outbox {
     /// To this node itself, as a member of a parent's group.
     looped: VecDeque<(Peer, Message)>,
     awaiting_sync: Vec<(Peer, Message)>,
-    unsigned: Vec<(Asker, Stage, Statement)>,
+    unsigned: Vec<(Asker, Pledge)>,
 }
 
 impl Outbox {
@@ -58,23 +59,25 @@ impl Outbox {
     }
 
     /// Sends a signed acknowledgement once this turn's writes are durable.
-    pub fn acknowledge(&mut self, asker: Asker, stage: Stage, statement: Statement) {
-        self.unsigned.push((asker, stage, statement));
+    pub fn acknowledge(&mut self, asker: Asker, pledge: Pledge) {
+        self.unsigned.push((asker, pledge));
     }
 
     /// Lets go of everything that waited for the sync.
     pub fn release(&mut self, network: NetworkId, secret: &SecretKey) {
-        for batch in std::mem::take(&mut self.unsigned).chunk_by(|one, next| one.1 == next.1) {
-            let statements: Vec<_> = batch.iter().map(|(_, _, statement)| *statement).collect();
-            let signed = Acknowledgement::sign_all(network, secret, batch[0].1, &statements);
-            for ((asker, _, statement), signed) in batch.iter().zip(signed) {
-                let body = Reply::Acknowledged(Box::new(signed));
-                self.send_now(asker.peer, asker.reply(statement.group, body));
-            }
-        }
         let mut released = std::mem::take(&mut self.awaiting_sync);
         released.drain(..).for_each(|(to, message)| self.send_now(to, message));
         self.awaiting_sync = released;
+        let unsigned = std::mem::take(&mut self.unsigned);
+        for batch in unsigned.chunk_by(|one, next| one.1.stage() == next.1.stage()) {
+            let statements: Vec<_> = batch.iter().map(|(_, pledge)| pledge.statement()).collect();
+            let signed =
+                Acknowledgement::sign_all(network, secret, batch[0].1.stage(), &statements);
+            for ((asker, _), signed) in batch.iter().zip(signed) {
+                let (group, body) = (signed.statement.group, Reply::Acknowledged(Box::new(signed)));
+                self.send_now(asker.peer, asker.reply(group, body));
+            }
+        }
     }
 
     /// Gives back the memory of a burst.

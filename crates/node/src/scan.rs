@@ -1,9 +1,9 @@
-//! Lists saved and burnt spends for an auditor.
+//! Lists marked and burnt spends for an auditor.
 
 use thistle_money::Address;
 use thistle_overlay::Prefix;
 use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_protocol::{Held, Reply, Scanned};
+use thistle_protocol::{Reply, Scanned};
 
 use crate::Result;
 use crate::shared::Shared;
@@ -21,19 +21,16 @@ pub(crate) fn page(
     let (mut records, mut bytes, mut read) = (Vec::new(), 0, 0);
     // A spend is the first item at its address, so going on above all the rest misses none.
     let after = after.map(|address| Key { address, kind: Kind::LAST });
-    let through = shared.records.walk(prefix.cell(), after, |_, item| {
+    let through = shared.records.walk(prefix.cell(), after, |key, item| {
         read += 1;
-        if let Item::Spend(record) = item
-            && (record.is_saved() || record.rival.is_some())
+        if let (Kind::Spend, Item::Spend(record)) = (key.kind, item)
+            && (record.is_marked() || record.rival.is_some())
         {
             let scanned = Scanned {
                 key: record.held.key(),
-                is_saved: record.is_saved(),
+                mark: record.held.mark(),
                 is_burnt: record.rival.is_some(),
-                spend: match record.held {
-                    Held::Saved(compact) if !is_brief => Some(compact),
-                    _ => None,
-                },
+                spend: (record.is_marked() && !is_brief).then(|| record.held.compact()),
             };
             bytes += borsh::object_length(&scanned).unwrap_or(0);
             records.push(scanned);

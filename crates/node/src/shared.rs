@@ -55,7 +55,7 @@ impl Shared {
         self.rng.random()
     }
 
-    /// The group at `address`, if this node may vote and answer there now.
+    /// The group at `address`, if this node may mark and answer there now.
     pub fn sealed_group(&self, address: &Address) -> Option<Arc<Group>> {
         self.handover.as_ref()?.sealed_group(position_of(address)).cloned()
     }
@@ -78,10 +78,15 @@ impl Shared {
 
     /// Replies to a read, without waiting for the sync if nothing at `address` needs it.
     pub fn answer(&mut self, asker: &Asker, address: &Address, group: GroupId, body: Reply) {
+        self.tell_of(address, asker.peer, asker.reply(group, body));
+    }
+
+    /// Sends a message about what lies at `address`, as soon as that is durable.
+    pub fn tell_of(&mut self, address: &Address, to: Peer, message: Message) {
         if self.records.is_unsynced(address) {
-            self.reply(asker, group, body);
+            self.outbox.send(to, message);
         } else {
-            self.outbox.send_now(asker.peer, asker.reply(group, body));
+            self.outbox.send_now(to, message);
         }
     }
 

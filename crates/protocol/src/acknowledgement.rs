@@ -7,7 +7,7 @@ use thistle_overlay::{Group, GroupId, Quorum, Stage};
 
 use crate::limits::MAX_ACKNOWLEDGEMENT_BATCH;
 
-/// What a member vouches for: in `group`, it chose `tx` at `address`.
+/// What a member vouches for: in `group`, it has marked `tx` at `address`, and knows no rival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Statement {
     /// The spent key's address.
@@ -112,7 +112,7 @@ pub struct Certificate {
 }
 
 /// Why a certificate shows nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
     /// The group that it names is not one that the verifier knows at the address.
     #[error("the certificate names a group that is not known at this address")]

@@ -20,18 +20,20 @@ mod refusal;
 pub mod replication;
 pub mod slot;
 mod subnet;
+mod tip;
 mod trimmed;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use founders::first_seeds;
 pub use machine::{Fatal, Machine, Time};
-pub use message::{DecodeError, Message, Notice, Reply, Request, Vote};
+pub use message::{DecodeError, Message, Notice, Reply, Request};
 pub use network::{Family, Network, NetworkError, Rules};
 pub use recent::Recent;
-pub use record::{Held, Record, Scanned, SpendState};
+pub use record::{Held, Mark, Record, Scanned, ShortId, SpendState};
 pub use refusal::Refusal;
 pub use subnet::Subnet;
 pub use thistle_overlay::Peer;
+pub use tip::{Tip, Vouch};
 
 /// Where an address lies in the overlay.
 pub fn position_of(address: &thistle_money::Address) -> thistle_overlay::Position {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, BurnProof, Note, Signed, Spend, TxId, WalletAddress};
+use thistle_money::{Address, BurnProof, Note, Signed, Spend, WalletAddress};
 use thistle_overlay::{GroupId, Prefix, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
@@ -10,8 +10,8 @@ use crate::inbox::{Clearance, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Certificate, Record, Refusal, Scanned, SpendState, handover, holes, reach,
-    replication, trimmed,
+    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, Tip, Vouch, handover, holes,
+    reach, replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -43,8 +43,8 @@ pub enum Message {
         /// The answer.
         body: Reply,
     },
-    /// From one member to another.
-    Vote(Vote),
+    /// From a member of a parent's group to one of its child's.
+    Vouch(Vouch),
     /// Copying of records between neighbours.
     Replication(replication::Message),
     /// Sealing and release.
@@ -78,42 +78,36 @@ pub enum Notice {
     },
 }
 
-/// Says that the sender, sealed in `group`, has durably acknowledged `tx` at `address`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Vote {
-    /// The spent key's address.
-    pub address: Address,
-    /// The transaction that it signed.
-    pub tx: TxId,
-    /// The sender's group.
-    pub group: GroupId,
-    /// The sender has waited too long for votes, and asks for the receiver's again.
-    pub is_reminder: bool,
-}
-
 /// What a member can be asked. Any request may also get [`Reply::Refused`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
     /// Any node answers with [`Reply::Zone`].
     Locate(Address),
-    /// Gets [`Reply::Acknowledged`] and then [`Reply::Confirmed`], or [`Reply::Burnt`].
+    /// Gets [`Reply::Acknowledged`] or [`Reply::Burnt`].
     Write {
         /// The spend, with its witness.
         spend: Box<Spend>,
         /// The parents may still be on their way: wait briefly for them before refusing.
         wait_for_parents: bool,
+        /// The parents' groups have been tipped, so they need asking only if their vouches are late.
+        is_tipped: bool,
     },
-    /// Marks a spend saved when the members' own votes have not. Gets [`Reply::Confirmed`].
-    Commit(Box<Certificate>),
+    /// Gets no reply. The member vouches once the parent is marked or burnt, if that is within
+    /// [`HOLD`](crate::limits::HOLD).
+    Tip(Tip),
+    /// Gets no reply. Any node passes it on to the parent's group, which so does not see the sender.
+    Relay(Tip),
     /// Writes a burn back. Gets [`Reply::Done`], or [`Refusal::NoRecord`].
     Burn(Box<BurnProof>),
     /// Gets [`Reply::Record`].
     Read(Address),
+    /// The same for one spend of a burnt key, of which a member may have marked several.
+    ReadSpend(Address, ShortId),
     /// The short read that a parent check makes. Gets [`Reply::State`].
     Check {
         /// The parent's address.
         address: Address,
-        /// If it is neither saved nor burnt, the member answers again should that change within
+        /// If it is neither marked nor burnt, the member answers again should that change within
         /// [`HOLD`](crate::limits::HOLD). With this set, it also keeps silent until then.
         wait: bool,
     },
@@ -169,7 +163,7 @@ pub enum Request {
     Payout,
     /// A step of a ticket's draw. Gets [`Reply::Draw`].
     Draw(Box<DrawRequest>),
-    /// Lists one node's saved and burnt spends, for an audit. Gets [`Reply::Scanned`].
+    /// Lists one node's marked and burnt spends, for an audit. Gets [`Reply::Scanned`].
     Scan {
         /// Only addresses under this prefix.
         prefix: Prefix,
@@ -184,15 +178,21 @@ pub enum Request {
 }
 
 impl Request {
+    /// A write whose parents are saved, and are to be asked.
+    pub fn write(spend: Box<Spend>) -> Self {
+        Self::Write { spend, wait_for_parents: false, is_tipped: false }
+    }
+
     /// The address whose group serves this request.
     pub fn address(&self) -> Address {
         match self {
             Self::Locate(address)
             | Self::Read(address)
+            | Self::ReadSpend(address, _)
             | Self::Check { address, .. }
             | Self::Post { inbox: address, .. } => *address,
             Self::Write { spend, .. } => spend.address(),
-            Self::Commit(certificate) => certificate.statement.address,
+            Self::Tip(tip) | Self::Relay(tip) => tip.parent,
             Self::Burn(proof) => proof.key.address(),
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)
@@ -211,10 +211,8 @@ impl Request {
 pub enum Reply {
     /// The zone of the request's address, by the sender's roster.
     Zone(Box<Zone>),
-    /// The sender has checked the spend and made its choice durable.
+    /// The sender has durably marked the spend, and knows no rival.
     Acknowledged(Box<Acknowledgement>),
-    /// The sender has durably marked this transaction's spend saved.
-    Confirmed(TxId),
     /// The key signed two transactions, so the sender acknowledges neither.
     Burnt(Box<BurnProof>),
     /// The sender did nothing.
@@ -227,7 +225,7 @@ pub enum Reply {
     State(SpendState),
     /// A slot as it stands.
     Slot {
-        /// Its promise and value. Both are dropped once the key's spend is saved.
+        /// Its promise and value. Both are dropped once the key's spend is marked.
         slot: Box<Slot>,
         /// A transaction that the owner's key has signed, if the sender knows of one.
         spent: Option<Signed>,

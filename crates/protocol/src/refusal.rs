@@ -3,8 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::SpendError;
 
-use crate::CertificateError;
-
 /// One member's reason. It may be a lie: see [`Refusal::is_lasting`] for what to believe.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
@@ -35,10 +33,7 @@ pub enum Refusal {
     /// A burn proof does not show two transactions signed by its key.
     #[error("the burn is forged: it does not hold two transactions signed by this key")]
     ForgedBurn,
-    /// A certificate does not show that its spend is saved.
-    #[error("{0}")]
-    Certificate(CertificateError),
-    /// The member holds no such spend to mark or to burn.
+    /// The member holds no spend of the key to burn.
     #[error("the member has no record of this spend: write it first")]
     NoRecord,
     /// A list or value is over its limit.

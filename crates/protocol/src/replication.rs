@@ -6,13 +6,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Address, Body, Note, TxId};
+use thistle_money::{Address, Note, TxId};
 use thistle_overlay::Cell;
 use thistle_ticket::Admission;
 
 use crate::inbox::{Clearance, NoteId};
 use crate::slot::{Ballot, Slot};
-use crate::{Held, Record};
+use crate::{Held, Mark, Record, ShortId};
 
 /// Which of the things at one address is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,11 +28,13 @@ pub enum Kind {
     Clearance(NoteId),
     /// The admission of the draw whose id starts with these bytes.
     Admission([u8; 16]),
+    /// A further marked spend of a burnt key. To ask for it is to ask for that spend, wherever it is held.
+    Marked(ShortId),
 }
 
 impl Kind {
     /// No item at an address sorts above this.
-    pub const LAST: Self = Self::Admission([u8::MAX; 16]);
+    pub const LAST: Self = Self::Marked(ShortId([u8::MAX; 16]));
 }
 
 /// Names a replicated item. Its encoding sorts as it does.
@@ -49,11 +51,11 @@ impl Key {
     /// Where the admission of `draw` is kept. With the draw in its name, one that proves
     /// itself for a draw that was never saved cannot take the true one's place.
     pub fn of_admission(address: Address, draw: TxId) -> Self {
-        Self { address, kind: Kind::Admission(std::array::from_fn(|index| draw.0.0[index])) }
+        Self { address, kind: Kind::Admission(ShortId::of(draw).0) }
     }
 }
 
-/// Anything that a group holds. All but a saved mark proves itself or is harmless.
+/// Anything that a group holds. All but a mark proves itself or is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
     /// A spend record.
@@ -102,8 +104,8 @@ pub struct SpendVersion {
     pub detail: Detail,
     /// Its witness is held, so its write can be finished.
     pub has_witness: bool,
-    /// It is marked saved.
-    pub is_saved: bool,
+    /// Its mark.
+    pub mark: Mark,
     /// The key has signed another too.
     pub is_burnt: bool,
 }
@@ -111,27 +113,31 @@ pub struct SpendVersion {
 impl SpendVersion {
     /// The version of `record`.
     pub fn of(record: &Record) -> Self {
-        let is_lead = match &record.held {
-            Held::Whole(spend) => matches!(spend.body, Body::Lead(_)),
-            Held::Bare(compact) | Held::Saved(compact) => compact.transaction().is_some(),
-        };
+        let is_lead = record.held.transaction().is_some();
         Self {
             tx: record.tx,
             detail: if is_lead { Detail::Transaction } else { Detail::Signature },
             has_witness: matches!(record.held, Held::Whole(_)),
-            is_saved: record.is_saved(),
+            mark: record.held.mark(),
             is_burnt: record.rival.is_some(),
         }
     }
 
-    fn includes(self, other: Self) -> bool {
-        let has_spend = if self.tx == other.tx {
-            let needs_witness = other.has_witness && !self.is_saved && !self.is_burnt;
-            self.detail >= other.detail && (self.has_witness || !needs_witness)
-        } else {
-            self.is_burnt
-        };
-        has_spend && self.is_burnt >= other.is_burnt && self.is_saved >= other.is_saved
+    /// Whether it is marked.
+    pub fn is_marked(&self) -> bool {
+        self.mark != Mark::None
+    }
+
+    /// Whether the holder of this version has nothing to learn from the holder of `other`.
+    pub fn includes(self, other: Self) -> bool {
+        if self.tx != other.tx {
+            return self.is_burnt && !other.is_marked();
+        }
+        let needs_witness = other.has_witness && !self.is_marked() && !self.is_burnt;
+        self.detail >= other.detail
+            && (self.has_witness || !needs_witness)
+            && self.is_burnt >= other.is_burnt
+            && self.mark.includes(other.mark)
     }
 }
 
@@ -253,8 +259,8 @@ pub enum Query {
     },
     /// Gets [`Answer::Items`].
     Fetch(Vec<Key>),
-    /// Asks about spend records, to hear who else marks them saved. Gets [`Answer::Versions`].
-    Describe(Vec<Address>),
+    /// Asks about spends, to hear who else marks them. Gets [`Answer::Versions`].
+    Describe(Vec<(Address, ShortId)>),
     /// Gets [`Answer::Chunk`]. Nodes that hold the same items end a chunk at the same key.
     Chunk {
         /// Only items in this cell.
@@ -292,7 +298,7 @@ pub enum Answer {
     /// The first of the items asked for, as many as fit, with `None` for any that is gone. A slot
     /// that a spend has replaced since it was listed is answered with that spend.
     Items(Vec<Option<Item>>),
-    /// One for each address asked about.
+    /// For each spend asked about, its version, or else that of its key's record.
     Versions(Vec<Option<SpendVersion>>),
     /// The sender's next chunk.
     Chunk {

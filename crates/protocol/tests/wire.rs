@@ -121,8 +121,12 @@ impl Samples {
             Refusal::Toll { work: 9 },
             Refusal::NotSealed,
         ];
-        let states =
-            [SpendState::Absent, SpendState::Pending, SpendState::Saved(record.tx), record.state()];
+        let states = [
+            SpendState::Absent,
+            SpendState::Pending,
+            SpendState::Marked(record.tx),
+            record.state(),
+        ];
         let others = [
             Reply::Zone(Box::new(self.roster.zone(Position(0)))),
             Reply::Acknowledged(Box::new(self.acknowledgement.clone())),

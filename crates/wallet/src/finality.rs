@@ -20,7 +20,7 @@ pub enum Finality {
 
 /// Asks whether the payment to `key` is final. It takes one round trip, and needs no wallet.
 pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
-    match client.committed(key).await {
+    match client.saved(key).await {
         Ok(Some(transaction)) => Finality::Final(transaction),
         Ok(None) => Finality::NotYet,
         Err(_) => Finality::Unknown,
@@ -33,5 +33,12 @@ pub(crate) async fn make_final(
     settle: &Spend,
     wait_for_parents: bool,
 ) -> Result<(), Error> {
-    client.write_with(settle, wait_for_parents, |_| ()).await.map(drop)
+    client
+        .write_with(
+            settle,
+            thistle_client::Payer::Other { inbox: settle.address() /* FIXME */ },
+            wait_for_parents,
+        )
+        .await
+        .map(drop)
 }

@@ -240,7 +240,7 @@ impl Wallet {
             let parent = coin.origin.summary.as_ref().map(|it| it.id(self.0.keys.network));
             let waits =
                 parent.is_some_and(|id| self.0.transfers.unfinished.borrow().contains_key(&id));
-            match client.write_with(&spend, waits, |_| ()).await {
+            match client.write_with(&spend, thistle_client::Payer::Writer, waits).await {
                 Ok(_) => Ok(true),
                 Err(Error::Burnt(_)) => Ok(false),
                 Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),

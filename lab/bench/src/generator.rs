@@ -1,4 +1,4 @@
-//! Load made of chains: each spend's parent is the chain's last one, which is committed by then.
+//! Load made of chains: each spend's parent is the chain's last one, which is saved by then.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -30,7 +30,7 @@ const DESCRIBED_VIOLATIONS: u64 = 10;
 /// When spends are due.
 #[derive(Clone, Copy)]
 pub(crate) enum Pace {
-    /// As soon as the last of their chain is committed, on this many chains. Each makes at least one.
+    /// As soon as the last of their chain is saved, on this many chains. Each makes at least one.
     Closed { chains: usize },
     /// The same, but all chains take turns, so that parents are as old as behind a long backlog.
     InTurn { chains: usize },
@@ -38,20 +38,19 @@ pub(crate) enum Pace {
     Open { spends_per_s: f64 },
 }
 
-/// A committed spend.
+/// A saved spend.
 pub(crate) struct Sample {
     pub key: OneTimeKey,
     tx: TxId,
-    pub committed_at: Instant,
-    /// From when it was due until its certificate was held, and until it was committed.
+    pub saved_at: Instant,
+    /// From when it was due until its certificate was held.
     pub saved_after: Duration,
-    pub committed_after: Duration,
 }
 
 /// Totals over all threads and phases, which can be read while they run.
 #[derive(Default)]
 pub(crate) struct Meter {
-    pub committed: AtomicU64,
+    pub saved: AtomicU64,
     pub shed: AtomicU64,
     pub violations: AtomicU64,
     pub requests: AtomicU64,
@@ -122,7 +121,7 @@ impl Generator {
         self.shares.iter().map(|share| share.busy).fold(0.0, f64::max)
     }
 
-    /// Reads back every spend that was committed, and counts any node that crashed.
+    /// Reads back every spend that was saved, and counts any node that crashed.
     pub fn check(&mut self) -> Result<()> {
         self.on_each_thread(
             |_| Ok(()),
@@ -130,10 +129,8 @@ impl Generator {
                 let read = async |sample: &Sample| match client.read(sample.key).await {
                     Ok(Reading::Valid(spend))
                         if spend.signed(client.network().id()).tx == sample.tx => {}
-                    other => meter.violation(format_args!(
-                        "{} was committed, but reads {other:?}",
-                        sample.key
-                    )),
+                    other => meter
+                        .violation(format_args!("{} was saved, but reads {other:?}", sample.key)),
                 };
                 stream::iter(&share.samples).for_each_concurrent(READS_IN_FLIGHT, read).await;
                 share
@@ -257,13 +254,12 @@ impl Chains {
             self.meter.violation(format_args!("the spend of {} failed: {error}", spend.key()))
         };
         let written = self.client.write(&spend).await.inspect_err(describe).ok()?;
-        self.meter.committed.fetch_add(1, Ordering::Relaxed);
+        self.meter.saved.fetch_add(1, Ordering::Relaxed);
         self.share.borrow_mut().samples.push(Sample {
             key: spend.key(),
             tx: written.certificate.statement.tx,
-            committed_at: self.epoch.1 + (written.committed_at - self.epoch.0),
-            saved_after: written.saved_at - due,
-            committed_after: written.committed_at - due,
+            saved_at: self.epoch.1 + (self.client.now() - self.epoch.0),
+            saved_after: self.client.now() - due,
         });
         Some(next)
     }

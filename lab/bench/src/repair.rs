@@ -141,7 +141,7 @@ pub fn run(args: &Args) -> Result<Report> {
     // The load's own spends, many of which were written while their group was a member short.
     let all = generator
         .samples()
-        .filter(|sample| sample.committed_at >= calm.start())
+        .filter(|sample| sample.saved_at >= calm.start())
         .map(|sample| sample.key)
         .collect();
     if repair_s_max.is_none() || !is_replicated(&fleet, all, Instant::now())? {

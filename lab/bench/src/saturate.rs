@@ -116,7 +116,7 @@ pub fn run(args: &Args) -> Result<Report> {
         Ok([warm_up.0, Window::steady(&fleet, meter, Duration::ZERO, length)?])
     })?;
     let [warm_up, best] = windows.map(|window| window.figures(&generator));
-    ensure!(best.spends_saved > 0, "the network committed nothing in {length:?}");
+    ensure!(best.spends_saved > 0, "the network saved nothing in {length:?}");
     let generator_busy_max = rounded(generator.busy_max());
     let offered = args.offer.map(|multiple| {
         let spends_per_s = best.spends_per_s * multiple;
@@ -151,10 +151,10 @@ pub fn run(args: &Args) -> Result<Report> {
 
 /// Waits out the warm-up, and then until most of the `nodes` have met.
 fn await_meetings(meter: &Meter, nodes: usize) {
-    let (start, committed) = (Instant::now(), || meter.committed.load(Ordering::Relaxed));
-    let goal = committed() + (nodes * nodes / PAIRS_PER_WARMING_SPEND) as u64;
+    let (start, saved) = (Instant::now(), || meter.saved.load(Ordering::Relaxed));
+    let goal = saved() + (nodes * nodes / PAIRS_PER_WARMING_SPEND) as u64;
     std::thread::sleep(WARM_UP);
-    while committed() < goal && start.elapsed() < LONGEST_WARM_UP {
+    while saved() < goal && start.elapsed() < LONGEST_WARM_UP {
         std::thread::sleep(WARM_UP / 10);
     }
 }

@@ -15,21 +15,19 @@ use crate::generator::{Generator, Meter, Sample};
 pub(crate) struct Window {
     time: Range<Instant>,
     node_cpu: Duration,
-    committed: u64,
+    saved: u64,
     shed: u64,
 }
 
-/// What was committed in one stretch of time.
+/// What was saved in one stretch of time.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
-    /// Spends committed.
+    /// Spends saved.
     pub spends_saved: u64,
     /// Their rate.
     pub spends_per_s: f64,
     /// From when a spend was due until its certificate was held.
     pub saved_ms: Option<Percentiles>,
-    /// From when a spend was due until a majority had confirmed it.
-    pub committed_ms: Option<Percentiles>,
     /// Processor time of all nodes together, from the operating system.
     pub node_cpu_us_per_spend: f64,
     /// How many cores that comes to.
@@ -54,7 +52,7 @@ impl Window {
             anyhow::Ok((
                 Instant::now(),
                 cpu,
-                meter.committed.load(Ordering::Relaxed),
+                meter.saved.load(Ordering::Relaxed),
                 meter.shed.load(Ordering::Relaxed),
             ))
         };
@@ -64,7 +62,7 @@ impl Window {
             Self {
                 time: before.0..after.0,
                 node_cpu,
-                committed: after.2 - before.2,
+                saved: after.2 - before.2,
                 shed: after.3 - before.3,
             },
             value,
@@ -93,9 +91,8 @@ impl Window {
     /// The 99th percentile of `saved_ms` in each `step` of the time, which shows a short bad spell.
     pub fn saved_p99_ms_by(&self, step: Duration, generator: &Generator) -> Vec<f64> {
         let mut steps = BTreeMap::<u128, Vec<Duration>>::new();
-        for sample in generator.samples().filter(|sample| self.time.contains(&sample.committed_at))
-        {
-            let index = (sample.committed_at - self.time.start).as_micros() / step.as_micros();
+        for sample in generator.samples().filter(|sample| self.time.contains(&sample.saved_at)) {
+            let index = (sample.saved_at - self.time.start).as_micros() / step.as_micros();
             steps.entry(index).or_default().push(sample.saved_after);
         }
         steps.into_values().filter_map(Percentiles::of).map(|waits| rounded(waits.p99)).collect()
@@ -107,19 +104,16 @@ impl Window {
             Percentiles::of(
                 generator
                     .samples()
-                    .filter(|sample| self.time.contains(&sample.committed_at))
+                    .filter(|sample| self.time.contains(&sample.saved_at))
                     .map(wait)
                     .collect(),
             )
         };
         Figures {
-            spends_saved: self.committed,
-            spends_per_s: rounded(self.committed as f64 / seconds),
+            spends_saved: self.saved,
+            spends_per_s: rounded(self.saved as f64 / seconds),
             saved_ms: waits(|sample| sample.saved_after),
-            committed_ms: waits(|sample| sample.committed_after),
-            node_cpu_us_per_spend: rounded(
-                self.node_cpu.as_secs_f64() * 1e6 / self.committed as f64,
-            ),
+            node_cpu_us_per_spend: rounded(self.node_cpu.as_secs_f64() * 1e6 / self.saved as f64),
             node_cores: rounded(self.node_cpu.as_secs_f64() / seconds),
             spends_shed: self.shed,
         }

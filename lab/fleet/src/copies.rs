@@ -84,7 +84,7 @@ impl Fleet {
         let ask = |peer| client.call(peer, Request::Check { address: key.address(), wait: false });
         let replies = join_all(peers.into_iter().map(ask)).await;
         let holds = |reply: &Result<Reply, _>| match reply {
-            Ok(Reply::State(SpendState::Saved(_))) => wanted == Holding::Saved,
+            Ok(Reply::State(SpendState::Marked(_))) => wanted == Holding::Saved,
             Ok(Reply::State(SpendState::Burnt(proof))) => {
                 proof.key == key && proof.verify(self.network().id()).is_ok()
             }

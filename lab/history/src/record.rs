@@ -63,11 +63,11 @@ impl Recorder {
             return;
         }
         match &report.operation {
-            Operation::Write { spend, tx, saved, result } => {
+            Operation::Write { spend, tx, result } => {
                 let mut write = self.write(report, spend, *tx, result.as_ref().err());
-                if let Some((at, certificate)) = saved {
+                if let Ok(written) = result {
                     self.list(report.group, &mut sink);
-                    write.certificate = Some(Self::certificate(*at, certificate));
+                    write.certificate = Some(Self::certificate(report.end, &written.certificate));
                 }
                 sink(Event::Write(Box::new(write)));
             }

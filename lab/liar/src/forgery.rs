@@ -1,11 +1,11 @@
-//! False records, groups and certificates.
+//! False records and groups.
 
 use std::collections::VecDeque;
 
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::{Address, Compact, Signed, Spend, TxId};
 use thistle_overlay::{Position, Seat, Stage, Zone};
-use thistle_protocol::{Acknowledgement, Certificate, Held, Record, Statement, position_of};
+use thistle_protocol::{Held, Mark, Record, ShortId, position_of};
 
 use crate::{Scene, Tactic};
 
@@ -57,7 +57,12 @@ impl Scene<'_> {
             Tactic::ForgeSaved => {
                 // Stripped of its transaction, a spend still verifies.
                 let forms = [spend.compact(), Compact::Other { key: spend.key, signed: *signed }];
-                (Held::Saved(self.plot.pick(&address, &forms)), None)
+                let parent =
+                    spend.origin.summary.as_ref().map(|it| ShortId::of(it.id(self.network)));
+                let false_parent = Some(ShortId::of(signed.tx));
+                let marks = [Mark::Saved, Mark::Passed(parent), Mark::Passed(false_parent)];
+                let held = Held::Bare(self.plot.pick(&address, &forms));
+                (held.with_mark(self.plot.pick(&signed.tx, &marks)), None)
             }
             Tactic::ForgeBurn => {
                 (Held::Whole(Box::new(spend.clone())), Some(self.false_rival(signed)))
@@ -97,16 +102,5 @@ impl Scene<'_> {
         let mut seats: Vec<Seat> = keys.iter().zip(1..).map(seat).collect();
         seats.sort_unstable();
         (Zone { prefix: self.roster.zone_prefix(position), seats }, keys)
-    }
-
-    /// A certificate with good signatures from a whole made-up group.
-    pub(crate) fn false_certificate(&self, address: Address, tx: TxId) -> Certificate {
-        let (zone, keys) = self.false_zone(address);
-        let quorum = self.roster.quorum();
-        let statement =
-            Statement { address, tx, group: zone.group(position_of(&address), quorum).id() };
-        let sign = |key| Acknowledgement::sign_all(self.network, key, Stage::FOUNDER, &[statement]);
-        let acknowledgements = keys.iter().take(quorum.majority()).flat_map(sign).collect();
-        Certificate { statement, acknowledgements }
     }
 }

@@ -102,7 +102,7 @@ impl Machine for Liar {
                 return;
             }
             (Message::Request { id, group, body, .. }, _) => scene.request(*id, *group, body),
-            (Message::Vote(vote), _) => scene.vote(vote),
+            (Message::Vouch(_), _) => false,
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),
             (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,

@@ -85,7 +85,7 @@ impl Scene<'_> {
             Query::Describe(addresses) => Answer::Versions(
                 addresses
                     .iter()
-                    .map(|address| self.false_record(*address).as_ref().map(SpendVersion::of))
+                    .map(|(address, _)| self.false_record(*address).as_ref().map(SpendVersion::of))
                     .collect(),
             ),
         }

@@ -1,11 +1,11 @@
 //! Lies to clients, and to other nodes' parent checks. Each method returns whether it has dealt
 //! with the message. If not, the real node gets it.
 
-use thistle_money::{Address, Spend, TxId};
+use thistle_money::Spend;
 use thistle_overlay::GroupId;
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{
-    Acknowledgement, Message, Record, Refusal, Reply, Request, SpendState, Statement, Vote,
+    Acknowledgement, Message, Record, Refusal, Reply, Request, SpendState, Statement, Tip, Vouch,
     position_of,
 };
 use thistle_ticket::{DrawReply, DrawRequest, Share};
@@ -56,8 +56,14 @@ impl Scene<'_> {
         let slot = |slot| Reply::Slot { slot: Box::new(slot), spent: None };
         let reply = match request {
             Request::Write { spend, .. } => return self.write(group, spend),
-            Request::Commit(certificate) => Reply::Confirmed(certificate.statement.tx),
-            Request::Read(address) => Reply::Record(self.false_record(*address).map(Box::new)),
+            Request::Tip(tip) => {
+                self.answer_tip(group, tip);
+                return Some(Vec::new());
+            }
+            Request::Relay(_) => return Some(Vec::new()),
+            Request::Read(address) | Request::ReadSpend(address, _) => {
+                Reply::Record(self.false_record(*address).map(Box::new))
+            }
             Request::Check { address, .. } => Reply::State(
                 self.false_record(*address).as_ref().map_or(SpendState::Absent, Record::state),
             ),
@@ -86,32 +92,19 @@ impl Scene<'_> {
         if let Some(proof) = self.false_record(address).and_then(|record| record.burn_proof()) {
             return Some(vec![Reply::Burnt(Box::new(proof))]);
         }
-        self.lobby(address, signed.tx, group);
         let statement = Statement { address, tx: signed.tx, group };
         let mut signed =
             Acknowledgement::sign_all(self.network, self.secret, self.own_stage(), &[statement]);
-        Some(vec![Reply::Acknowledged(Box::new(signed.remove(0))), Reply::Confirmed(statement.tx)])
+        Some(vec![Reply::Acknowledged(Box::new(signed.remove(0)))])
     }
 
-    /// Urges the true group to mark `tx` saved.
-    fn lobby(&mut self, address: Address, tx: TxId, group: GroupId) {
-        let members = self.roster.group(position_of(&address));
-        let message = if self.tactic == Tactic::Misreport {
-            let body = Request::Commit(Box::new(self.false_certificate(address, tx)));
-            Message::request(self.plot.roll(&tx), members.id(), body)
-        } else {
-            Message::Vote(Vote { address, tx, group, is_reminder: false })
-        };
-        let others = members.members().iter().filter(|seat| seat.key != self.secret.public());
+    /// Tells the child's group what the tactic has the liar hold.
+    fn answer_tip(&mut self, group: GroupId, &Tip { parent, child, token }: &Tip) {
+        let state = self.false_record(parent).as_ref().map_or(SpendState::Absent, Record::state);
+        let message = Message::Vouch(Vouch { parent, token, group, state });
+        let children = self.roster.group(position_of(&child));
+        let others = children.members().iter().filter(|seat| seat.key != self.secret.public());
         self.lies.extend(others.map(|seat| (seat.peer(), message.clone())));
-    }
-
-    /// Seconds any vote whose sender asks for more.
-    pub(crate) fn vote(&mut self, vote: &Vote) -> bool {
-        if matches!(self.tactic, Tactic::Deny | Tactic::ForgeSaved) && vote.is_reminder {
-            self.answer(Message::Vote(Vote { is_reminder: false, ..*vote }));
-        }
-        self.tactic == Tactic::Silent
     }
 }
 

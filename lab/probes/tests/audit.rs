@@ -52,7 +52,7 @@ fn vouch(world: &mut World, forged: &Spend) {
         }
         _ => Verdict::Pass,
     });
-    let believes = |world: &World, id: &Id| matches!(world.node(*id).unwrap().item(&key), Ok(Some(Item::Spend(held))) if held.is_saved());
+    let believes = |world: &World, id: &Id| matches!(world.node(*id).unwrap().item(&key), Ok(Some(Item::Spend(held))) if held.is_marked());
     let mut logs = BTreeMap::new();
     while !group.iter().all(|id| believes(world, id)) {
         assert!(world.step() && world.now() < PATIENCE, "the lie did not take");

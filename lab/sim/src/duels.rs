@@ -231,6 +231,7 @@ impl Trial {
             self.world.node(to).and_then(|node| node.sealed_group(position_of(&spend.address())));
         let group = sealed.map_or(GroupId::NONE, |group| group.id());
         let body = Request::Write {
+            is_tipped: false,
             spend: Box::new(spend.clone()),
             wait_for_parents: self.random.random(),
         };

@@ -27,7 +27,7 @@ fn describe(node: &Node) -> String {
 }
 
 fn has_mark(node: &Node, address: Address, tx: TxId) -> bool {
-    record(node, address).is_some_and(|record| record.is_saved() && record.tx == tx)
+    record(node, address).is_some_and(|record| record.is_marked() && record.tx == tx)
 }
 
 impl Trial {

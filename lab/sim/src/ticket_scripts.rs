@@ -78,7 +78,7 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
     let first = trial.fair_ticket(&joiner, &group);
     let (spend, admission) = (trial.sign_ticket(&joiner, &first), trial.open(&first));
 
-    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vote(_)));
+    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vouch(_)));
     group.iter().for_each(|id| trial.offer(*id, &spend));
     trial.deny_shares(&joiner, &first, "a draw that is not saved")?;
     trial.deny_seat(&joiner, &admission, "a draw that is not saved")?;
@@ -178,7 +178,7 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     let joiner = trial.paid_joiner()?;
     let ticket = trial.fair_ticket(&joiner, &[one, liar, other, last]);
     let (spend, leavers) = (trial.sign_ticket(&joiner, &ticket), [one, other, last]);
-    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vote(_)));
+    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vouch(_)));
     leavers.iter().for_each(|id| trial.offer(*id, &spend));
     trial.run_for(SCENE)?;
     leavers.iter().for_each(|id| trial.retire_node(*id));

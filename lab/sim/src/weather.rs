@@ -21,19 +21,19 @@ pub struct Kinds(u8);
 
 impl Kinds {
     const CLIENTS: u8 = 1;
-    const VOTES: u8 = 2;
+    const VOUCHES: u8 = 2;
     const FACTS: u8 = 4;
     const QUESTIONS: u8 = 8;
     const REPORTS: u8 = 16;
     const RECORDS: u8 = 32;
 
     /// All by which a spend can spread among nodes.
-    pub const SPREADING: Self = Self(Self::VOTES | Self::RECORDS);
+    pub const SPREADING: Self = Self(Self::RECORDS);
 
     pub fn contains(self, message: &Message) -> bool {
         let kind = match message {
             Message::Request { .. } | Message::Reply { .. } => Self::CLIENTS,
-            Message::Vote(_) => Self::VOTES,
+            Message::Vouch(_) => Self::VOUCHES,
             Message::Membership(_) | Message::Reach(_) => Self::FACTS,
             Message::Handover(handover::Message::Ask(_))
             | Message::Replication(replication::Message::Query(..)) => Self::QUESTIONS,

@@ -201,7 +201,7 @@ impl Script {
                     let position = Position::of(&address.0);
                     Some(**address) > after
                         && prefix.contains(position)
-                        && (record.is_saved() || record.rival.is_some())
+                        && (record.is_marked() || record.rival.is_some())
                         && self.roster.group(position).contains(&seat.key)
                 });
                 let records: Vec<Scanned> = listed
@@ -223,10 +223,10 @@ pub fn saved(spend: &Spend) -> Record {
 }
 
 pub fn scanned(record: &Record, is_brief: bool) -> Scanned {
-    let spend = (record.is_saved() && !is_brief).then(|| record.held.compact());
+    let spend = (record.is_marked() && !is_brief).then(|| record.held.compact());
     Scanned {
         key: record.held.key(),
-        is_saved: record.is_saved(),
+        is_saved: record.is_marked(),
         is_burnt: record.rival.is_some(),
         spend,
     }

@@ -155,6 +155,12 @@ impl Links {
         id
     }
 
+    /// Sends a request that gets no reply, and is not resent.
+    pub fn send_once(&mut self, peer: Peer, request: Request) {
+        self.outbox.push_back((peer, Message::request(0, GroupId::NONE, request)));
+        self.stats.requests += 1;
+    }
+
     pub fn close(&mut self, now: Time, id: u64) {
         let Some(call) = self.calls.get_mut(&id) else { return };
         call.mailbox = None;

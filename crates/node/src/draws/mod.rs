@@ -1,13 +1,13 @@
-//! A member's part in tickets: it deals, checks a draw before it votes, and opens it once it is saved.
+//! A member's part in tickets: it deals, checks a draw before it marks it, and opens it once it is saved.
 //!
 //! Shares stay with the members of one moment, so nothing that needs them is left to the joiner,
 //! who may be away for years. The admission that they yield is copied like any other record.
 
 mod openings;
 
-use thistle_money::{Address, Effect, Spend, Transaction, TxId};
+use thistle_money::{Address, Body, Compact, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
-use thistle_protocol::{Network, Reply, position_of};
+use thistle_protocol::{Held, Network, Record, Reply, position_of};
 use thistle_ticket::{Draw, DrawReply, DrawRequest, Member, Ticket};
 
 pub(crate) use self::openings::Openings;
@@ -29,12 +29,23 @@ fn paid_ticket(network: &Network, spend: &Spend) -> Option<Ticket> {
     (ticket.draw_origin().ok()? == spend.origin).then_some(ticket)
 }
 
+/// A draw that was copied without its witness, made whole, so that its write can be finished.
+fn with_witness(network: &Network, record: Record) -> Option<Record> {
+    let Held::Bare(Compact::Lead { transaction, signature, shortcuts }) = record.held else {
+        return None;
+    };
+    let origin = ticket_in(network, &transaction)?.draw_origin().ok()?;
+    let (key, body) = (transaction.inputs[0].key, Body::Lead(transaction));
+    let spend = Spend { network: network.id(), key, body, signature, origin, shortcuts };
+    Some(Record { held: Held::Whole(Box::new(spend)), ..record })
+}
+
 /// Whether `spend` says that it is a draw, and is no sound one.
 pub(crate) fn is_malformed(network: &Network, spend: &Spend) -> bool {
     is_draw(spend) && paid_ticket(network, spend).is_none()
 }
 
-/// Whether a member that is sealed in `group` must neither record `spend` nor vote for it.
+/// Whether a member that is sealed in `group` must neither record `spend` nor mark it.
 ///
 /// Juries rely on this: they take a saved draw to be fair and paid for, however old it is.
 pub(crate) fn is_unfit(
@@ -53,9 +64,9 @@ pub(crate) fn is_unfit(
     Ok(match shared.records.spend_version(&address)? {
         // Nothing is lost yet: refused now, the joiner can draw again.
         None => !draw.is_fresh(group, quorum),
-        // It gets no vote in any case, only an answer or a burn.
-        Some(version) if version.tx != tx || version.is_saved || version.is_burnt => false,
-        // Others may have voted for it, so it is finished if that is safe.
+        // It gets no mark in any case, only an answer or a burn.
+        Some(version) if version.tx != tx || version.is_marked() || version.is_burnt => false,
+        // Others may have marked it, so it is finished if that is safe.
         Some(_) => !was_fair(shared, &address, &draw)?,
     })
 }

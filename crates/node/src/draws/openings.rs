@@ -14,18 +14,18 @@ use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
-use super::ticket_in;
+use super::{ticket_in, with_witness};
 use crate::Result;
 use crate::shared::Shared;
 
-/// Long enough for the other holders to have marked the draw saved too.
+/// Long enough for the other holders to have marked the draw too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// A joiner can buy a draw that never opens. So holders are kept back, and asked often, only until
 /// the node has been sealed and undisturbed for this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RARE_PAUSE: Duration = Duration::from_secs(60);
-/// Beyond this many, only saved draws are followed. Each of those has cost the price, whereas a
+/// Beyond this many, only marked draws are followed. Each of those has cost the price, whereas a
 /// lying neighbour can plant the others for nothing.
 const MAX_FOLLOWED: usize = 64;
 
@@ -87,9 +87,8 @@ impl Openings {
             errand.hurry(shared.now);
             return Ok(true);
         }
-        let compact = record.held.compact();
-        let ticket = compact.transaction().and_then(|it| ticket_in(&shared.network, it));
-        let has_room = record.is_saved() || self.errands.len() < MAX_FOLLOWED;
+        let ticket = record.held.transaction().and_then(|it| ticket_in(&shared.network, it));
+        let has_room = record.is_marked() || self.errands.len() < MAX_FOLLOWED;
         let Some(ticket) = ticket.filter(|_| has_room) else { return Ok(false) };
         let errand = Errand {
             holders: ticket.draw.holders(),
@@ -115,7 +114,7 @@ impl Openings {
         let price = shared.network.rules().ticket_price;
         // The record may have been dropped since the question, and nothing is kept without it.
         if let Some(admission) = errand.opening.hear(&from.key, reply, genesis, quorum, price)
-            && shared.records.is_saved(&address)?
+            && shared.records.is_marked(&address)?
         {
             shared
                 .records
@@ -137,11 +136,16 @@ impl Errand {
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
         }
-        if let Some(open) = version.filter(|it| !it.is_saved && !it.is_burnt) {
+        if let Some(open) = version.filter(|it| !it.is_marked() && !it.is_burnt) {
             // No client may ever write it again, and its holders will not stay for long.
-            let key = Key { address: *address, kind: Kind::Spend };
-            shared.records.revisit(Entry { key, version: Version::Spend(open) });
-        } else if version.is_some_and(|version| version.is_saved) {
+            let own = shared.records.spend(address)?;
+            if let Some(whole) = own.and_then(|own| with_witness(&shared.network, own)) {
+                shared.records.merge_spend(address, whole, None)?;
+            } else {
+                let key = Key { address: *address, kind: Kind::Spend };
+                shared.records.revisit(Entry { key, version: Version::Spend(open) });
+            }
+        } else if version.is_some_and(|version| version.is_marked()) {
             let group = shared.roster().group(position_of(address));
             let members = group.members().iter().map(|seat| seat.key).collect();
             for key in self.holders.union(&members) {

@@ -7,7 +7,7 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
 use thistle_overlay::Cell;
 use thistle_protocol::replication::{Item, Key};
-use thistle_protocol::{Held, Record, position_of};
+use thistle_protocol::{Record, position_of};
 use thistle_store::{Table, decode};
 use thistle_ticket::Admission;
 
@@ -46,10 +46,7 @@ impl Records {
 
     /// Lists `record` as unopened, if it is a ticket's draw.
     pub(super) fn note_ticket(&mut self, address: &Address, record: &Record) {
-        let transaction = match &record.held {
-            Held::Whole(spend) => spend.transaction(),
-            Held::Bare(compact) | Held::Saved(compact) => compact.transaction(),
-        };
+        let transaction = record.held.transaction();
         if transaction.is_some_and(|transaction| matches!(transaction.effect, Effect::Draw(..))) {
             self.store.put(UNOPENED, &address.0.0, Vec::new());
             self.tickets.new.push(*address);

@@ -190,7 +190,7 @@ impl Records {
                         self.store.delete(CLEARED, &encode(&Key { kind: Kind::Note(*id), ..*key }));
                     }
                 }
-                Item::Spend(record) if record.is_saved() => {
+                Item::Spend(record) if record.is_marked() => {
                     self.backing.count(&mut *self.store, -1)
                 }
                 Item::Spend(_) | Item::Slot(_) | Item::Admission(_) => {}

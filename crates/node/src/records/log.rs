@@ -65,7 +65,7 @@ impl Latest {
     fn push(&mut self, entry: Entry) {
         let Entry { key, version } = entry;
         self.has_slots |= key.kind == Kind::Slot;
-        let ends_slot = self.has_slots && version.spend().is_some_and(|spend| spend.is_saved);
+        let ends_slot = self.has_slots && version.spend().is_some_and(|spend| spend.is_marked());
         let slot = ends_slot.then(|| self.places.remove(&Key { kind: Kind::Slot, ..key }));
         for place in self.places.insert(key, self.entries.len()).into_iter().chain(slot.flatten()) {
             self.entries[place] = None;

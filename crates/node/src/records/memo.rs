@@ -99,7 +99,7 @@ impl Memo {
         self.set_version(key, version);
         if key.kind == Kind::Spend {
             match version.and_then(Version::spend) {
-                Some(version) if version.is_saved => self.saved.insert(key.address, version),
+                Some(version) if version.is_marked() => self.saved.insert(key.address, version),
                 // A mark is lost only with its record.
                 Some(_) => {}
                 None => drop(self.saved.remove(&key.address)),

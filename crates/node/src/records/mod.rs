@@ -10,15 +10,18 @@ mod chunks;
 mod foreign;
 mod log;
 mod memo;
+mod migration;
 mod notes;
 mod slots;
 mod spends;
+mod witnesses;
 
 use std::cell::RefCell;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use thistle_money::Address;
+use thistle_protocol::ShortId;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
@@ -27,10 +30,11 @@ pub use self::cells::{plant, plant_sorted};
 pub use self::foreign::holds_foreign_spends;
 use self::log::Log;
 use self::memo::Memo;
+use self::witnesses::Witnesses;
 use crate::Result;
 
 /// The layout of all of a node's tables.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const META: Table = Table(0);
 const ITEMS: Table = Table(1);
@@ -72,6 +76,7 @@ pub(crate) struct Records {
     /// What the chunk that is being taken says of the item that is being merged.
     in_chunk: Option<Entry>,
     tickets: admissions::Tickets,
+    pub witnesses: Witnesses,
 }
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
@@ -82,6 +87,10 @@ impl Records {
     pub fn open(mut store: Box<dyn Store>) -> Result<Self> {
         match store.load::<u32>(META, b"format")? {
             None => store.save(META, b"format", &FORMAT),
+            Some(1) => {
+                migration::name_doubts_by_spend(&mut *store)?;
+                store.save(META, b"format", &FORMAT);
+            }
             Some(FORMAT) => {}
             Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
         }
@@ -98,6 +107,7 @@ impl Records {
             changes: Vec::new(),
             in_chunk: None,
             tickets: Default::default(),
+            witnesses: Witnesses::default(),
         };
         records.load_tickets()?;
         records.count_old_clearances()?;
@@ -174,13 +184,17 @@ impl Records {
     /// Whether a neighbour that holds `entry` has something that this node lacks.
     pub fn lacks(&self, entry: &Entry) -> Result<bool> {
         let Entry { key, version } = entry;
-        let is_superseded = key.kind == Kind::Slot && self.is_saved(&key.address)?;
+        if let Some(theirs) = version.spend() {
+            let own = self.version_of(&key.address, ShortId::of(theirs.tx))?;
+            return Ok(!own.is_some_and(|own| own.includes(theirs)));
+        }
+        let is_superseded = key.kind == Kind::Slot && self.is_marked(&key.address)?;
         if is_superseded || self.version(key)?.is_some_and(|own| own.includes(*version)) {
             return Ok(false);
         }
         match key.kind {
             Kind::Note(_) => Ok(!self.is_cleared(key)?),
-            Kind::Spend | Kind::Slot | Kind::Clearance(_) | Kind::Admission(_) => Ok(true),
+            _ => Ok(true),
         }
     }
 

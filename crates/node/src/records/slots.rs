@@ -25,7 +25,7 @@ impl Records {
     /// Holding a proposal from below the promise is no vote for it. It is only reported, and Paxos
     /// stays safe whichever real proposals an acceptor reports besides its own.
     pub fn merge_slot(&mut self, address: &Address, offered: Slot) -> Result {
-        if self.is_saved(address)? {
+        if self.is_marked(address)? {
             return Ok(());
         }
         let own = self.slot(address)?;

@@ -1,8 +1,11 @@
-//! Spend records, and how two of them merge.
+//! Spend records.
+//!
+//! A key has one record. Only a burnt key can have further marked spends, which lie beside it.
 
 use thistle_money::{Address, Signed};
 use thistle_protocol::replication::{Item, Key, Kind, SpendVersion, Version};
-use thistle_protocol::{Held, Record, SpendState};
+use thistle_protocol::{Record, ShortId, SpendState};
+use thistle_rules::{Grant, Merged, merge};
 
 use super::{Records, misfiled};
 use crate::Result;
@@ -12,20 +15,42 @@ fn key(address: &Address) -> Key {
 }
 
 impl Records {
-    pub fn spend(&self, address: &Address) -> Result<Option<Record>> {
-        match self.get(&key(address))? {
+    fn record(&self, key: &Key) -> Result<Option<Record>> {
+        match self.get(key)? {
             Some(Item::Spend(record)) => Ok(Some(record)),
-            Some(_) => Err(misfiled(&key(address))),
+            Some(_) => Err(misfiled(key)),
             None => Ok(None),
         }
+    }
+
+    pub fn spend(&self, address: &Address) -> Result<Option<Record>> {
+        self.record(&key(address))
     }
 
     pub fn spend_version(&self, address: &Address) -> Result<Option<SpendVersion>> {
         Ok(self.version(&key(address))?.and_then(Version::spend))
     }
 
-    pub fn is_saved(&self, address: &Address) -> Result<bool> {
-        Ok(self.spend_version(address)?.is_some_and(|version| version.is_saved))
+    /// Where the spend of `tx` lies if it is held, and otherwise its key's record.
+    fn place_of(&self, address: &Address, tx: ShortId) -> Result<Key> {
+        let aside = Key { address: *address, kind: Kind::Marked(tx) };
+        let own = self.spend_version(address)?;
+        let may_be_aside = own.is_some_and(|own| own.is_burnt && ShortId::of(own.tx) != tx);
+        Ok(if may_be_aside && self.version(&aside)?.is_some() { aside } else { key(address) })
+    }
+
+    /// The spend of `tx` if it is held, and otherwise its key's record.
+    pub fn spend_of(&self, address: &Address, tx: ShortId) -> Result<Option<Record>> {
+        self.record(&self.place_of(address, tx)?)
+    }
+
+    /// The version of [`Self::spend_of`].
+    pub fn version_of(&self, address: &Address, tx: ShortId) -> Result<Option<SpendVersion>> {
+        Ok(self.version(&self.place_of(address, tx)?)?.and_then(Version::spend))
+    }
+
+    pub fn is_marked(&self, address: &Address) -> Result<bool> {
+        Ok(self.spend_version(address)?.is_some_and(|version| version.is_marked()))
     }
 
     pub fn spend_state(&self, address: &Address) -> Result<SpendState> {
@@ -33,38 +58,43 @@ impl Records {
             Some(version) if version.is_burnt => {
                 self.spend(address)?.map_or(SpendState::Absent, |record| record.state())
             }
-            Some(version) if version.is_saved => SpendState::Saved(version.tx),
+            Some(version) if version.is_marked() => SpendState::Marked(version.tx),
             Some(_) => SpendState::Pending,
             None => SpendState::Absent,
         })
     }
 
-    /// Takes in `offered`, whose signatures and saved mark the caller has verified.
-    pub fn merge_spend(&mut self, address: &Address, offered: Record) -> Result {
-        let known = self.spend_version(address)?;
-        // The common steps of a payment need no read: a first spend, and then its mark.
-        let supersedes = known.is_none_or(|known| {
-            let offered = SpendVersion::of(&offered);
-            offered.is_saved
-                && (offered.tx, offered.detail) == (known.tx, known.detail)
-                && !(known.is_saved || known.is_burnt)
-        });
-        let own = if supersedes { None } else { self.spend(address)? };
-        let record = match own {
-            Some(own) => merged(own, offered),
-            None => offered,
-        };
+    /// Takes in `offered`, whose signatures the caller has verified, with no mark but the one granted.
+    pub fn merge_spend(
+        &mut self,
+        address: &Address,
+        offered: Record,
+        grant: Option<Grant>,
+    ) -> Result {
+        let is_known = self.spend_version(address)?.is_some();
+        let own = if is_known { self.spend(address)? } else { None };
+        let Merged { record, aside } = merge(own, offered, grant);
+        self.put_spend(key(address), record)?;
+        let Some(aside) = aside else { return Ok(()) };
+        let place = Key { address: *address, kind: Kind::Marked(ShortId::of(aside.tx)) };
+        let is_news = |own: Version| !own.includes(Version::Spend(SpendVersion::of(&aside)));
+        if self.version(&place)?.is_none_or(is_news) {
+            self.put_spend(place, aside)?;
+        }
+        Ok(())
+    }
+
+    fn put_spend(&mut self, key: Key, record: Record) -> Result {
+        let known = self.version(&key)?.and_then(Version::spend);
         if known == Some(SpendVersion::of(&record)) {
             return Ok(());
         }
-        if record.is_saved() {
-            self.drop_slot(address)?;
-            if !known.is_some_and(|known| known.is_saved) {
-                self.backing.count(&mut *self.store, 1);
-            }
+        if record.is_marked() && !known.is_some_and(|known| known.is_marked()) {
+            self.drop_slot(&key.address)?;
+            self.backing.count(&mut *self.store, 1);
         }
-        self.note_ticket(address, &record);
-        self.put(key(address), &Item::Spend(record));
+        self.note_ticket(&key.address, &record);
+        self.put(key, &Item::Spend(record));
         Ok(())
     }
 
@@ -79,21 +109,4 @@ impl Records {
         }
         Ok(())
     }
-}
-
-/// At most two spends stay, and a saved one is never displaced.
-fn merged(own: Record, offered: Record) -> Record {
-    if own.tx != offered.tx {
-        let is_displaced = offered.is_saved() && !own.is_saved();
-        let (kept, other) = if is_displaced { (offered, own) } else { (own, offered) };
-        return Record { rival: kept.rival.or(Some(other.signed())), ..kept };
-    }
-    let is_saved = own.is_saved() || offered.is_saved();
-    let rival = own.rival.or(offered.rival);
-    let fullness = |record: &Record| {
-        let version = SpendVersion::of(record);
-        (version.detail, version.has_witness)
-    };
-    let Record { tx, held, .. } = if fullness(&offered) > fullness(&own) { offered } else { own };
-    Record { tx, rival, held: if is_saved { Held::Saved(held.compact()) } else { held } }
 }

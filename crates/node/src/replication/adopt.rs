@@ -1,14 +1,14 @@
 //! Checks what a neighbour sent. It may be lying, so only what proves itself is kept.
 //!
 //! A spend's parents are not checked here. Someone may have acknowledged it, so it must be known,
-//! and knowing it is no vote.
+//! and knowing it is no mark.
 
 use thistle_crypto::{Claim, verify_batch};
 use thistle_money::Address;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_protocol::{Held, Network, Record};
+use thistle_protocol::{Held, Network, Record, ShortId};
 
 use crate::Result;
 use crate::shared::Shared;
@@ -34,7 +34,9 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
     let id = network.id();
     let (address, kind, claims) = match item {
         Item::Spend(record) => {
-            (record.held.key().address(), Kind::Spend, spend_claims(network, record)?)
+            let aside = Kind::Marked(ShortId::of(record.tx));
+            let kind = if key.kind == aside { aside } else { Kind::Spend };
+            (record.held.key().address(), kind, spend_claims(network, record)?)
         }
         Item::Slot(slot) => {
             let promise = slot.promised.map(|promise| promise.batch_item(id, &slot.owner));
@@ -64,7 +66,9 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
 fn spend_claims(network: &Network, record: &Record) -> Option<Vec<Claim>> {
     let signed = match &record.held {
         Held::Whole(spend) => spend.check(network.genesis()).ok()?.signed,
-        Held::Bare(compact) | Held::Saved(compact) => compact.check(network.id()).ok()?,
+        Held::Bare(compact) | Held::Saved(compact) | Held::Marked(compact, _) => {
+            compact.check(network.id()).ok()?
+        }
     };
     let is_sound = signed.tx == record.tx && record.rival.is_none_or(|rival| rival.tx != record.tx);
     let all = [signed].into_iter().chain(record.rival);

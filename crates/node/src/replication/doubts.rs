@@ -1,4 +1,4 @@
-//! How a saved mark passes between nodes: on the word of `f+1` members of one known group.
+//! How a mark passes between nodes: on the word of `f+1` members of one known group.
 //!
 //! A word that is not yet enough is a *doubt*. It is kept on disk, so that it outlives the node
 //! that gave it, and it is asked about again. That node is not released from the cell while members
@@ -13,7 +13,8 @@ use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Cell, Group};
 use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
-use thistle_protocol::{Held, Record, Time, position_of};
+use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
+use thistle_rules::{Grant, backs};
 use thistle_store::{StoreExt, decode};
 
 use crate::Result;
@@ -38,10 +39,11 @@ struct Doubt {
     tries: u8,
 }
 
-type Name = (PublicKey, Address);
+/// The speaker, and the spend.
+type Name = (PublicKey, Address, ShortId);
 
-fn encode(name: &Name) -> Vec<u8> {
-    [name.0.0, name.1.0.0].concat()
+fn encode((speaker, address, tx): &Name) -> Vec<u8> {
+    [&speaker.0[..], &address.0.0, &tx.0].concat()
 }
 
 /// Visits the doubts from `from` on, while `visit` returns true.
@@ -54,20 +56,22 @@ fn scan(records: &Records, from: &[u8], mut visit: impl FnMut(Name, Doubt) -> bo
     outcome.map(drop)
 }
 
-/// The nodes that could second an earlier word of `speaker`'s. There are none if it gave none.
-pub(super) fn seconders(
-    records: &Records,
-    speaker: PublicKey,
-    address: Address,
-) -> Result<Vec<PublicKey>> {
-    let doubt: Option<Doubt> = records.store().load(DOUBTS, &encode(&(speaker, address)))?;
+/// The nodes that could second an earlier word. There are none if it was never given.
+pub(super) fn seconders(records: &Records, name: Name) -> Result<Vec<PublicKey>> {
+    let doubt: Option<Doubt> = records.store().load(DOUBTS, &encode(&name))?;
     Ok(doubt.map(|doubt| doubt.groups.concat()).unwrap_or_default())
+}
+
+/// Whether this node has the mark that `word` is about.
+fn has_mark(records: &Records, address: &Address, word: &SpendVersion) -> Result<bool> {
+    let own = records.version_of(address, ShortId::of(word.tx))?;
+    Ok(own.is_some_and(|own| own.tx == word.tx && own.mark.includes(word.mark)))
 }
 
 /// What the nodes that were asked about one spend have said.
 #[derive(Default)]
 pub(super) struct Testimony {
-    /// Those that call it saved, and in which version.
+    /// Those that have marked it, and in which version.
     pub words: Vec<(PublicKey, SpendVersion)>,
     /// Those that answered, and do not.
     pub deniers: Vec<PublicKey>,
@@ -80,85 +84,103 @@ pub(super) struct Doubts {
     retry_at: Time,
     pause: Duration,
     /// The doubts that too few are left to second. A key that is burnt, or whose parent is, gets no
-    /// more votes, so a mark that few hold may stay so for ever.
+    /// more first-hand marks, so a mark that few hold may stay so for ever.
     lone: BTreeSet<Name>,
 }
 
 impl Doubts {
-    /// Whether `peer` calls a spend in `cell` saved that is not marked here, and may yet be.
+    /// Whether `peer` has a mark in `cell` that is lacking here, and may yet be.
     pub fn any_from(&self, records: &Records, peer: &PublicKey, cell: Cell) -> Result<bool> {
         let (mut addresses, mut is_cut_short) = (Vec::new(), false);
         let from = [&peer.0[..], &cell.first().0.to_be_bytes()].concat();
-        scan(records, &from, |name @ (speaker, address), doubt| {
+        scan(records, &from, |name @ (speaker, address, _), doubt| {
             let is_in_range = speaker == *peer && cell.prefix().contains(position_of(&address));
             let is_open = doubt.tries < MAX_TRIES && !self.lone.contains(&name);
-            addresses.extend((is_in_range && is_open).then_some(address));
+            addresses.extend((is_in_range && is_open).then_some((address, doubt.version)));
             is_cut_short = addresses.len() > 8 * RETRIED_AT_ONCE;
             is_in_range && !is_cut_short
         })?;
-        for address in addresses.iter().filter(|address| cell.contains(position_of(address))) {
-            if !records.is_saved(address)? {
+        for (address, word) in addresses.iter().filter(|(at, _)| cell.contains(position_of(at))) {
+            if !has_mark(records, address, word)? {
                 return Ok(true);
             }
         }
         Ok(is_cut_short)
     }
 
-    /// Stores `fetched`, if it came, and marks the spend saved if the words now suffice.
+    /// Stores `record`, with the highest mark that the words on it now suffice for.
     pub fn weigh(
         &mut self,
         shared: &mut Shared,
         address: &Address,
         current: &Group,
-        fetched: Option<Record>,
+        record: Record,
         testimony: &Testimony,
     ) -> Result {
-        let Testimony { words, deniers } = testimony;
-        let offered = if fetched.is_some() { fetched } else { shared.records.spend(address)? };
-        let Some(mut record) = offered else { return Ok(()) };
-        let own = SpendVersion::of(&record);
-        // A word for a fuller copy does not count, or a liar could have a stripped one marked.
-        let backs = |word: &SpendVersion| word.tx == own.tx && word.detail <= own.detail;
-        let needed = shared.network.quorum().witnesses();
-        let has_said =
-            |key: &PublicKey| words.iter().any(|(said, word)| said == key && backs(word));
-
-        let mut is_saved = current.count(has_said) >= needed;
-        if !is_saved && !words.is_empty() && !shared.records.is_saved(address)? {
-            let mut known = shared.known_groups(address);
-            known.extend(crate::past_views::groups(shared, position_of(address))?);
-            let has_news = self.remember(shared, address, &known, words)?;
-            let mut speakers: BTreeSet<PublicKey> = words.iter().map(|(key, _)| *key).collect();
-            speakers.extend(known.iter().flat_map(Group::members).map(|seat| seat.key));
-            let backing = Backing::load(&shared.records, address, speakers, backs)?;
-            is_saved = backing.most_in_one_group(|_| false) >= needed
-                || shared.membership.were_grouped(
-                    shared.now,
-                    position_of(address),
-                    &backing.backers,
-                );
-
-            let handover = shared.handover.as_ref();
-            let may_back = |key: &PublicKey| {
-                let has_exited = handover.is_some_and(|it| it.has_farewell(shared.roster(), key));
-                *key != shared.key && !deniers.contains(key) && !has_exited
-            };
-            // A first denial may only be early, so it takes a retry to find a word lone.
-            let is_lone = !has_news && backing.most_in_one_group(may_back) < needed;
-            for name in words.iter().map(|(speaker, _)| (*speaker, *address)) {
-                if !is_lone {
-                    self.lone.remove(&name);
-                } else if self.lone.len() < MAX_LONE {
-                    self.lone.insert(name);
-                }
+        let (quorum, version) = (shared.network.quorum(), SpendVersion::of(&record));
+        let mut marks: Vec<Mark> = Vec::new();
+        for (_, word) in &testimony.words {
+            if !marks.contains(&word.mark) && !has_mark(&shared.records, address, word)? {
+                marks.push(word.mark);
             }
         }
-        record.held = match record.held {
-            held if is_saved => Held::Saved(held.compact()),
-            Held::Saved(compact) => Held::Bare(compact),
-            held => held,
+        marks.sort_by_key(|mark| *mark != Mark::Saved);
+        let mut grant = None;
+        for claim in marks.into_iter().map(|mark| SpendVersion { mark, ..version }) {
+            let has_said = |key: &PublicKey| {
+                testimony.words.iter().any(|(said, word)| said == key && backs(word, &claim))
+            };
+            let members = current.members().iter().map(|seat| &seat.key);
+            grant = match Grant::seconded(quorum, claim, members, has_said) {
+                None => self.weigh_with_earlier(shared, address, claim, testimony)?,
+                grant => grant,
+            };
+            if grant.is_some() {
+                break;
+            }
+        }
+        shared.records.merge_spend(address, record, grant)
+    }
+
+    /// Keeps the words, and counts those on `claim` together with all that were kept before.
+    fn weigh_with_earlier(
+        &mut self,
+        shared: &mut Shared,
+        address: &Address,
+        claim: SpendVersion,
+        Testimony { words, deniers }: &Testimony,
+    ) -> Result<Option<Grant>> {
+        let (quorum, position) = (shared.network.quorum(), position_of(address));
+        let words: Vec<_> = words.iter().filter(|(_, word)| backs(word, &claim)).copied().collect();
+        let mut known = shared.known_groups(address);
+        known.extend(crate::past_views::groups(shared, position)?);
+        let has_news = self.remember(shared, address, &known, &words)?;
+        let mut speakers: BTreeSet<PublicKey> = words.iter().map(|(key, _)| *key).collect();
+        speakers.extend(known.iter().flat_map(Group::members).map(|seat| seat.key));
+        let backing = Backing::load(&shared.records, address, &speakers, &claim)?;
+        let is_backer = |key: &PublicKey| backing.backers.contains(key);
+        let mut groups = backing.groups.iter();
+        let mut grant = groups.find_map(|group| Grant::seconded(quorum, claim, group, is_backer));
+        if grant.is_none() && shared.membership.were_grouped(shared.now, position, &backing.backers)
+        {
+            grant = Grant::seconded(quorum, claim, &backing.backers, is_backer);
+        }
+
+        let handover = shared.handover.as_ref();
+        let may_back = |key: &PublicKey| {
+            let has_exited = handover.is_some_and(|it| it.has_farewell(shared.roster(), key));
+            *key != shared.key && !deniers.contains(key) && !has_exited
         };
-        shared.records.merge_spend(address, record)
+        // A first denial may only be early, so it takes a retry to find a word lone.
+        let is_lone = !has_news && backing.most_in_one_group(may_back) < quorum.witnesses();
+        for name in words.iter().map(|(speaker, _)| (*speaker, *address, ShortId::of(claim.tx))) {
+            if !is_lone {
+                self.lone.remove(&name);
+            } else if self.lone.len() < MAX_LONE {
+                self.lone.insert(name);
+            }
+        }
+        Ok(grant)
     }
 
     /// Returns whether any of the words was new.
@@ -171,7 +193,7 @@ impl Doubts {
     ) -> Result<bool> {
         let mut has_news = false;
         for (speaker, version) in words {
-            let key = encode(&(*speaker, *address));
+            let key = encode(&(*speaker, *address, ShortId::of(version.tx)));
             let earlier: Option<Doubt> = shared.records.store().load(DOUBTS, &key)?;
             let is_new = earlier.as_ref().is_none_or(|doubt| doubt.version != *version);
             let mut doubt =
@@ -220,13 +242,16 @@ impl Doubts {
             self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             self.retry_at = shared.now + self.pause;
         }
-        for (name @ (speaker, address), mut doubt) in rows {
+        for (name @ (speaker, address, tx), mut doubt) in rows {
             let own = shared.records.spend_version(&address)?;
             let is_held = held.iter().any(|cell| cell.contains(position_of(&address)));
             let is_spent = doubt.tries >= MAX_TRIES;
             // Even a burnt key keeps the word for a late second, since an audit needs its mark.
             let is_hopeless = is_spent && self.lone.contains(&name);
-            if !is_held || own.is_none_or(|own| own.is_saved || (own.is_burnt && is_hopeless)) {
+            if !is_held
+                || own.is_none_or(|own| (own.is_burnt || own.is_marked()) && is_hopeless)
+                || has_mark(&shared.records, &address, &doubt.version)?
+            {
                 self.lone.remove(&name);
                 shared.records.store_mut().delete(DOUBTS, &encode(&name));
                 continue;
@@ -236,10 +261,11 @@ impl Doubts {
                 shared.records.store_mut().save(DOUBTS, &encode(&name), &doubt);
             }
             let key = Key { address, kind: Kind::Spend };
-            // Voting again may settle what words cannot.
-            if let Some(own) = own.filter(|own| !is_spent && !own.is_burnt) {
+            // Checking the parents again may settle what words cannot.
+            if let Some(own) = own.filter(|own| !is_spent && !own.is_burnt && !own.is_marked()) {
                 shared.records.revisit(Entry { key, version: Version::Spend(own) });
             }
+            let key = Key { address, kind: Kind::Marked(tx) };
             standing
                 .entry(speaker)
                 .or_default()
@@ -257,18 +283,18 @@ struct Backing {
 }
 
 impl Backing {
-    /// Gathers those of `speakers` that gave a word which `backs` the spend.
+    /// Gathers those of `speakers` that gave a word which backs `claim`.
     fn load(
         records: &Records,
         address: &Address,
-        speakers: BTreeSet<PublicKey>,
-        backs: impl Fn(&SpendVersion) -> bool,
+        speakers: &BTreeSet<PublicKey>,
+        claim: &SpendVersion,
     ) -> Result<Self> {
         let mut backing = Self::default();
-        for speaker in speakers {
-            let key = encode(&(speaker, *address));
+        for &speaker in speakers {
+            let key = encode(&(speaker, *address, ShortId::of(claim.tx)));
             let doubt: Option<Doubt> = records.store().load(DOUBTS, &key)?;
-            if let Some(doubt) = doubt.filter(|doubt| backs(&doubt.version)) {
+            if let Some(doubt) = doubt.filter(|doubt| backs(&doubt.version, claim)) {
                 backing.backers.insert(speaker);
                 backing.groups.extend(doubt.groups);
             }

@@ -1,4 +1,4 @@
-//! Fetches a batch of items from one neighbour, and asks the others which spends they call saved.
+//! Fetches a batch of items from one neighbour, and asks the others which spends they have marked.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,8 +6,9 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::Group;
-use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
-use thistle_protocol::{Record, Time, position_of};
+use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion};
+use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
+use thistle_rules::backs;
 
 use super::doubts::{self, Testimony};
 use super::serve::SMALL_QUERY;
@@ -28,14 +29,14 @@ pub(super) struct Errand {
     pub id: u64,
     source: PublicKey,
     entries: Vec<Entry>,
-    /// Those of the entries that differ by more than a saved mark.
+    /// Those of the entries that differ by more than a mark.
     to_fetch: Vec<Key>,
     items: Option<Vec<Option<Item>>>,
     items_at: Time,
     /// When it started, if a seal waits for it.
     urgent_since: Option<Time>,
     /// The spends among the entries, each with its current group and the source's word.
-    spends: Vec<(Address, Group, SpendVersion)>,
+    spends: Vec<(Key, Group, SpendVersion)>,
     witnesses: Vec<(PublicKey, Option<Vec<Option<SpendVersion>>>)>,
 }
 
@@ -50,19 +51,20 @@ impl Errand {
         let (mut to_fetch, mut spends, mut keys) = (Vec::new(), Vec::new(), BTreeSet::new());
         for Entry { key, version } in &entries {
             common.fetching.insert(*key);
-            let Some(theirs) = version.spend().filter(|_| key.kind == Kind::Spend) else {
+            let Some(theirs) = version.spend() else {
                 to_fetch.push(*key);
                 continue;
             };
-            let unmarked = Version::Spend(SpendVersion { is_saved: false, ..theirs });
-            let own = shared.records.spend_version(&key.address)?;
-            if !own.is_some_and(|own| own.tx == theirs.tx && Version::Spend(own).includes(unmarked))
-            {
+            let (tx, unmarked) =
+                (ShortId::of(theirs.tx), SpendVersion { mark: Mark::None, ..theirs });
+            let own = shared.records.version_of(&key.address, tx)?;
+            if !own.is_some_and(|own| own.tx == theirs.tx && own.includes(unmarked)) {
                 to_fetch.push(*key);
-            } else {
-                keys.extend(doubts::seconders(&shared.records, source, key.address)?);
             }
-            spends.push((key.address, shared.roster().group(position_of(&key.address)), theirs));
+            if own.is_some() {
+                keys.extend(doubts::seconders(&shared.records, (source, key.address, tx))?);
+            }
+            spends.push((*key, shared.roster().group(position_of(&key.address)), theirs));
         }
         let members = spends.iter().flat_map(|(_, group, _)| group.members());
         keys.extend(members.map(|seat| seat.key));
@@ -94,9 +96,10 @@ impl Errand {
         if self.items.is_none() {
             send(shared, &self.source, self.id, Query::Fetch(self.to_fetch.clone()));
         }
-        let addresses: Vec<Address> = self.spends.iter().map(|(address, ..)| *address).collect();
+        let name = |(key, _, claim): &(Key, _, SpendVersion)| (key.address, ShortId::of(claim.tx));
+        let spends: Vec<_> = self.spends.iter().map(name).collect();
         for (witness, _) in self.witnesses.iter().filter(|(_, versions)| versions.is_none()) {
-            send(shared, witness, self.id, Query::Describe(addresses.clone()));
+            send(shared, witness, self.id, Query::Describe(spends.clone()));
         }
     }
 
@@ -114,18 +117,21 @@ impl Errand {
         }
     }
 
-    /// Who calls the spend at `index` saved, and in which version.
+    /// Who has marked the spend at `index`, and in which version.
     fn words(&self, index: usize) -> impl Iterator<Item = (PublicKey, SpendVersion)> {
         let heard = self
             .witnesses
             .iter()
             .filter_map(move |(key, versions)| Some((*key, versions.as_ref()?[index]?)));
-        heard.chain([(self.source, self.spends[index].2)]).filter(|(_, word)| word.is_saved)
+        let claim = self.spends[index].2;
+        let all = heard.chain([(self.source, claim)]);
+        all.filter(move |(_, word)| word.tx == claim.tx && word.is_marked())
     }
 
     fn testimony(&self, index: usize) -> Testimony {
         let denies = |(key, versions): &(PublicKey, Option<Vec<Option<SpendVersion>>>)| {
-            versions.as_ref()?[index].is_none_or(|version| !version.is_saved).then_some(*key)
+            let backs_claim = |word: SpendVersion| backs(&word, &self.spends[index].2);
+            (!versions.as_ref()?[index].is_some_and(backs_claim)).then_some(*key)
         };
         let deniers = self.witnesses.iter().filter_map(denies).collect();
         Testimony { words: self.words(index).collect(), deniers }
@@ -134,10 +140,10 @@ impl Errand {
     /// When the errand may be finished, unless its items have yet to come.
     pub fn ready_at(&self, shared: &Shared) -> Option<Time> {
         self.items.as_ref()?;
-        let is_settled = |(index, (_, group, claim)): (usize, &(Address, Group, SpendVersion))| {
+        let is_settled = |(index, (_, group, claim)): (usize, &(Key, Group, SpendVersion))| {
             let agreeing =
-                self.words(index).filter(|(key, word)| word.tx == claim.tx && group.contains(key));
-            !claim.is_saved || agreeing.count() >= shared.network.quorum().witnesses()
+                self.words(index).filter(|(key, word)| backs(word, claim) && group.contains(key));
+            !claim.is_marked() || agreeing.count() >= shared.network.quorum().witnesses()
         };
         let is_ready = self.witnesses.iter().all(|(_, versions)| versions.is_some())
             || self.spends.iter().enumerate().all(is_settled);
@@ -174,7 +180,7 @@ impl Errand {
             item => Some((*key, item)),
         });
 
-        shared.records.look_ahead(self.spends.iter().map(|(address, ..)| *address))?;
+        shared.records.look_ahead(self.spends.iter().map(|(key, ..)| key.address))?;
         let mut records: Vec<(Address, Record)> = Vec::new();
         for (key, item) in adopt::verified(shared, fetched.collect()) {
             shared.counters.copied += 1;
@@ -184,21 +190,27 @@ impl Errand {
                 other => adopt::store(shared, key, other)?,
             }
         }
-        for (index, (address, group, _)) in self.spends.iter().enumerate() {
-            if !is_held(address) || unsent.contains(&Key { address: *address, kind: Kind::Spend }) {
+        for (index, (key, group, claim)) in self.spends.iter().enumerate() {
+            let address = &key.address;
+            if !is_held(address) || unsent.contains(key) {
                 continue;
             }
-            let fetched = records.iter().position(|(found, _)| found == address);
-            let record = fetched.map(|index| records.swap_remove(index).1);
+            let fetched = records.iter().position(|(at, it)| at == address && it.tx == claim.tx);
+            let fetched = fetched.map(|index| records.swap_remove(index).1);
             let mut testimony = self.testimony(index);
-            let newer = record.as_ref().filter(|record| record.is_saved());
+            let newer = fetched.as_ref().filter(|record| record.is_marked());
             testimony.words.extend(newer.map(|record| (self.source, SpendVersion::of(record))));
-            common.doubts.weigh(shared, address, group, record, &testimony)?;
+            let record = match fetched {
+                None => shared.records.spend_of(address, ShortId::of(claim.tx))?,
+                fetched => fetched,
+            };
+            if let Some(record) = record.filter(|record| record.tx == claim.tx) {
+                common.doubts.weigh(shared, address, group, record, &testimony)?;
+            }
         }
-        // These came in place of slots. Their own entries lie further on, and bring their marks.
+        // These came in place of slots or other spends. Their own entries lie further on, and bring their marks.
         for (address, record) in records {
-            let group = shared.roster().group(position_of(&address));
-            common.doubts.weigh(shared, &address, &group, Some(record), &Testimony::default())?;
+            shared.records.merge_spend(&address, record, None)?;
         }
         self.entries.retain(|entry| unsent.contains(&entry.key));
         Ok(self.entries)

@@ -1,6 +1,6 @@
 //! Takes one chunk: its items from one member of its group, and its digest from all the others.
 //!
-//! A digest that `f+1` members share is an honest member's, so the chunk's saved marks are true. One
+//! A digest that `f+1` members share is an honest member's, so the chunk's marks are true. One
 //! that a majority shares needs no signature checked either.
 
 use std::time::Duration;
@@ -8,8 +8,9 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query};
+use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query, SpendVersion};
 use thistle_protocol::{Time, position_of};
+use thistle_rules::Grant;
 
 use super::{adopt, resend_after, send};
 use crate::Result;
@@ -181,7 +182,13 @@ impl Haul {
         for (key, item) in new {
             shared.records.expect_in_chunk(Entry { key, version: item.version() });
             match item {
-                Item::Spend(record) => shared.records.merge_spend(&key.address, record)?,
+                Item::Spend(record) => {
+                    let group = shared.roster().nearest(position_of(&key.address), quorum.size());
+                    let members = group.iter().map(|seat| &seat.key);
+                    let claim = SpendVersion::of(&record);
+                    let grant = Grant::seconded(quorum, claim, members, |it| holders.contains(it));
+                    shared.records.merge_spend(&key.address, record, grant)?;
+                }
                 other => adopt::store(shared, key, other)?,
             }
         }

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use thistle_overlay::{Cell, Peer, Position};
 use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
-use thistle_protocol::replication::{self, Answer, Key, Kind, Query};
-use thistle_protocol::{Message, Time};
+use thistle_protocol::replication::{self, Answer, Item, Key, Kind, Query};
+use thistle_protocol::{Held, Message, Time};
 
 use super::scan::digest;
 use crate::Result;
@@ -16,7 +16,7 @@ use crate::shared::Shared;
 const LISTING_BITS: u8 = 5;
 /// An answer ends with the item that passes this size.
 pub(super) const ANSWER_BYTES: usize = 48 * 1024;
-/// A question about this few items is part of a seal or a vote, and skips the queue of repairs.
+/// A question about this few items is part of a seal, and skips the queue of repairs.
 pub(super) const SMALL_QUERY: usize = 16;
 /// Reading and hashing this much costs about as much as listing an entry, and so does sending it.
 const BYTES_READ_PER_UNIT: usize = 192;
@@ -105,8 +105,8 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
         }
         Query::Fetch(keys) => (fetch(shared, &keys)?, 4 * keys.len()),
         Query::Describe(addresses) => {
-            shared.records.look_ahead(addresses.iter().copied())?;
-            let versions = addresses.iter().map(|address| shared.records.spend_version(address));
+            shared.records.look_ahead(addresses.iter().map(|(address, _)| *address))?;
+            let versions = addresses.iter().map(|(at, tx)| shared.records.version_of(at, *tx));
             (Answer::Versions(versions.collect::<Result<_>>()?), 2 * addresses.len())
         }
     };
@@ -120,9 +120,19 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
 fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {
     let (mut items, mut bytes) = (Vec::new(), 0);
     for key in keys {
-        let mut item = shared.records.get(key)?;
+        let mut item = match key.kind {
+            Kind::Marked(tx) => shared.records.spend_of(&key.address, tx)?.map(Item::Spend),
+            _ => shared.records.get(key)?,
+        };
         if item.is_none() && key.kind == Kind::Slot {
             item = shared.records.get(&Key { kind: Kind::Spend, ..*key })?;
+        }
+        // The asker has the mark from the log. With the witness it does not depend on others' words.
+        if let Some(Item::Spend(record)) = &mut item
+            && let Some(spend) = shared.records.witnesses.get(&key.address)
+            && spend.signature == record.signed().signature
+        {
+            record.held = Held::Whole(Box::new(spend.clone()));
         }
         bytes += borsh::object_length(&item).unwrap_or(0);
         items.push(item);

@@ -1,41 +1,53 @@
-//! Other groups' checks of a parent that is not saved yet. They are answered the moment it is,
-//! which lets a settle be written alongside the payment that it spends.
+//! Checks and tips for a parent that is not marked yet. They are answered the moment it is, which
+//! lets a settle be written alongside the payment that it spends.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use thistle_crypto::PublicKey;
+use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
+use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Reply, Time};
+use thistle_protocol::{Message, Reply, SpendState, Time, Tip, Vouch, position_of};
 
 use crate::Result;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
-/// Beyond this many, a check is answered at once, and its asker asks again.
+/// Beyond this many, a check is answered at once and a tip is dropped. The child's group asks again.
 const MAX_HELD: usize = 32 * 1024;
 
-type Name = (Address, PublicKey, u64);
-
-struct HeldCheck {
-    asker: Asker,
-    is_unanswered: bool,
+pub(super) enum Waiter {
+    Check { asker: Asker, is_unanswered: bool },
+    Tip(Tip),
 }
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Who {
+    Check(PublicKey, u64),
+    Tip(Address, Hash),
+}
+
+type Name = (Address, Who);
 
 #[derive(Default)]
 pub(super) struct HeldChecks {
-    held: BTreeMap<Name, HeldCheck>,
+    held: BTreeMap<Name, Waiter>,
     expiries: VecDeque<(Time, Name)>,
 }
 
 impl HeldChecks {
     /// Returns whether there was room.
-    pub fn hold(&mut self, now: Time, address: Address, asker: Asker, is_unanswered: bool) -> bool {
-        let name = (address, asker.peer.key, asker.id);
-        if let Some(held) = self.held.get_mut(&name) {
-            held.is_unanswered &= is_unanswered;
+    pub fn hold(&mut self, now: Time, address: Address, waiter: Waiter) -> bool {
+        let name = match &waiter {
+            Waiter::Check { asker, .. } => (address, Who::Check(asker.peer.key, asker.id)),
+            Waiter::Tip(tip) => (address, Who::Tip(tip.child, tip.token)),
+        };
+        if let Some(earlier) = self.held.get_mut(&name) {
+            if matches!(waiter, Waiter::Check { is_unanswered: false, .. }) {
+                *earlier = waiter;
+            }
         } else if self.expiries.len() < MAX_HELD {
-            self.held.insert(name, HeldCheck { asker, is_unanswered });
+            self.held.insert(name, waiter);
             self.expiries.push_back((now + HOLD, name));
         } else {
             return false;
@@ -45,11 +57,11 @@ impl HeldChecks {
 
     /// Answers those that wait on `address`. While it is unsealed, they go on waiting.
     pub fn answer_all(&mut self, shared: &mut Shared, address: &Address) -> Result {
-        let names =
-            (*address, PublicKey([0; 32]), 0)..=(*address, PublicKey([u8::MAX; 32]), u64::MAX);
+        let (first, last) = (PublicKey([0; 32]), Hash([u8::MAX; 32]));
+        let names = (*address, Who::Check(first, 0))..=(*address, Who::Tip(Address(last), last));
         if shared.sealed_group(address).is_some() {
-            for (_, held) in self.held.extract_if(names, |_, _| true) {
-                answer(shared, address, held.asker)?;
+            for (_, waiter) in self.held.extract_if(names, |_, _| true) {
+                waiter.answer(shared, address)?;
             }
         }
         Ok(())
@@ -61,7 +73,7 @@ impl HeldChecks {
         addresses.dedup();
         for address in addresses {
             let version = shared.records.spend_version(&address)?;
-            if version.is_some_and(|version| version.is_saved || version.is_burnt) {
+            if version.is_some_and(|version| version.is_marked() || version.is_burnt) {
                 self.answer_all(shared, &address)?;
             }
         }
@@ -75,8 +87,9 @@ impl HeldChecks {
                 break;
             }
             self.expiries.pop_front();
-            if let Some(held) = self.held.remove(&name).filter(|held| held.is_unanswered) {
-                answer(shared, &name.0, held.asker)?;
+            if let Some(check @ Waiter::Check { is_unanswered: true, .. }) = self.held.remove(&name)
+            {
+                check.answer(shared, &name.0)?;
             }
         }
         Ok(())
@@ -87,11 +100,25 @@ impl HeldChecks {
     }
 }
 
-fn answer(shared: &mut Shared, address: &Address, mut asker: Asker) -> Result {
-    if let Some(group) = shared.sealed_group(address) {
+impl Waiter {
+    fn answer(self, shared: &mut Shared, address: &Address) -> Result {
+        let Some(group) = shared.sealed_group(address) else { return Ok(()) };
         let state = shared.records.spend_state(address)?;
-        shared.correct(&mut asker, address, group.id());
-        shared.answer(&asker, address, group.id(), Reply::State(state));
+        match self {
+            Self::Check { mut asker, .. } => {
+                shared.correct(&mut asker, address, group.id());
+                shared.answer(&asker, address, group.id(), Reply::State(state));
+            }
+            Self::Tip(tip) => vouch(shared, tip, group.id(), state),
+        }
+        Ok(())
     }
-    Ok(())
+}
+
+/// Tells the child's group how the parent stands.
+pub(super) fn vouch(shared: &mut Shared, tip: Tip, group: GroupId, state: SpendState) {
+    let vouch = Vouch { parent: tip.parent, token: tip.token, group, state };
+    for seat in shared.roster().group(position_of(&tip.child)).members() {
+        shared.tell_of(&tip.parent, seat.peer(), Message::Vouch(vouch.clone()));
+    }
 }

@@ -1,5 +1,4 @@
-//! Tells neighbours to read this node's log now. Votes carry a payment to them, but nothing else
-//! carries a conflict, and a quiet log is read only every few seconds.
+//! Tells neighbours to read this node's log now. A quiet log is read only every few seconds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

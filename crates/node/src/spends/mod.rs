@@ -1,4 +1,4 @@
-//! The life of a spend at one member: parent check, vote, saved mark, and perhaps a burn.
+//! The life of a spend at one member: parent check, mark, and perhaps a burn.
 
 mod attempt;
 mod flight;
@@ -6,28 +6,28 @@ mod held_checks;
 mod herald;
 mod kept;
 mod parents;
-mod proofs;
 mod read;
 mod repeats;
-mod votes;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use thistle_crypto::PublicKey;
-use thistle_money::{Address, Checked, Spend, TxId};
+use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Held, Recent, Record, Refusal, Reply, SpendState, Subnet, Time, position_of,
+    Held, Mark, Recent, Record, Refusal, Reply, ShortId, SpendState, Subnet, Time, Tip, position_of,
 };
+use thistle_rules::Grant;
 use thistle_store::StoreError;
 
+pub(crate) use self::attempt::Manner;
 use self::flight::Flight;
-use self::held_checks::HeldChecks;
+use self::held_checks::{HeldChecks, Waiter};
 use self::herald::Herald;
 use self::kept::Kept;
+use self::parents::Verdict;
 pub(crate) use self::parents::{ParentChecks, Purpose};
 use crate::Result;
 use crate::outbox::Asker;
@@ -38,12 +38,10 @@ const MAX_FLIGHTS: usize = 8192;
 /// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
 const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 const HURRY_INTERVAL: Duration = Duration::from_secs(4);
-/// The most keys whose votes are remembered. A lost vote is asked for again.
-const REMEMBERED_VOTES: usize = 8192;
+/// A relayed tip comes `f+1` times, and is served once.
+const REMEMBERED_TIPS: usize = 1024;
 /// The most tickets that are remembered as saved, although they lie in other groups.
 const REMEMBERED_TICKETS: usize = 64;
-
-type Votes = Vec<(PublicKey, TxId, GroupId)>;
 
 pub(crate) struct Spends {
     flights: HashMap<Address, Flight>,
@@ -52,7 +50,7 @@ pub(crate) struct Spends {
     kept: Kept,
     may_hurry_at: Time,
     forwards: Recent<u64, Address>,
-    votes: Recent<Address, Votes>,
+    tips: Recent<Tip, ()>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
     /// Who last sent each write, and the senders of those whose parents have just failed.
@@ -72,13 +70,13 @@ impl Spends {
             kept,
             may_hurry_at: Time(0),
             forwards: Recent::new(MAX_FLIGHTS),
-            votes: Recent::new(REMEMBERED_VOTES),
+            tips: Recent::new(REMEMBERED_TIPS),
             saved_tickets: Recent::new(REMEMBERED_TICKETS),
             held_checks: HeldChecks::default(),
             senders: Recent::new(MAX_FLIGHTS),
             junk_senders: Vec::new(),
             herald: Herald::default(),
-            parents: ParentChecks::default(),
+            parents: ParentChecks::new(),
         };
         for (row, spend) in found {
             let address = spend.address();
@@ -113,7 +111,7 @@ impl Spends {
         asker: Asker,
         spend: Box<Spend>,
         checked: Checked,
-        wait_for_parents: bool,
+        manner: Manner,
     ) -> Result {
         let address = spend.address();
         // A key that has a record needs no flight to be answered, or to be burnt.
@@ -127,14 +125,15 @@ impl Spends {
         }
         self.senders.insert(address, Subnet::of(&asker.peer));
         let mut flight = self.take_flight(&address);
-        flight.join(shared, Some(asker), spend, checked, wait_for_parents);
+        flight.join(shared, Some(asker), spend, checked, manner);
         self.fly(shared, address, flight)
     }
 
-    /// Takes up the write of a spend that is present but not saved, with no client's help.
+    /// Takes up the write of a spend that is present but not marked, with no client's help.
     fn revive(&mut self, shared: &mut Shared, address: Address) -> Result {
-        let is_open =
-            |version: SpendVersion| version.has_witness && !version.is_saved && !version.is_burnt;
+        let is_open = |version: SpendVersion| {
+            version.has_witness && !version.is_marked() && !version.is_burnt
+        };
         if self.flights.contains_key(&address)
             || self.flights.len() >= MAX_FLIGHTS
             || !shared.records.spend_version(&address)?.is_some_and(is_open)
@@ -146,7 +145,7 @@ impl Spends {
             && let Ok(checked) = spend.check(shared.network.genesis())
         {
             let mut flight = Flight::default();
-            flight.join(shared, None, spend, checked, false);
+            flight.join(shared, None, spend, checked, Manner::default());
             return self.fly(shared, address, flight);
         }
         Ok(())
@@ -160,11 +159,7 @@ impl Spends {
 
     /// Moves a flight on as far as it can go, and puts it back unless it is over.
     fn fly(&mut self, shared: &mut Shared, address: Address, mut flight: Flight) -> Result {
-        let mut votes = self.votes.remove(&address).unwrap_or_default();
-        flight.advance(shared, &address, &mut votes, &mut self.parents, &mut self.kept)?;
-        if !votes.is_empty() {
-            self.votes.insert(address, votes);
-        }
+        flight.advance(shared, &address, &mut self.parents, &mut self.kept)?;
         if flight.is_over() {
             return Ok(());
         }
@@ -203,20 +198,19 @@ impl Spends {
         Ok(())
     }
 
-    /// The transaction that is known to be saved at a ticket's address. A node that has left the
-    /// drawing group holds shares but no record, so it asks the present group whether `ticket` is
-    /// saved, and knows by the joiner's next try.
+    /// The transaction that is known to be saved at a draw's address. A mark does not show that,
+    /// so the node asks the present group whether `ticket` is saved, and knows by the next try.
     pub fn saved_ticket(
         &mut self,
         shared: &Shared,
         address: Address,
         ticket: TxId,
     ) -> Result<Option<TxId>> {
-        let own = shared.records.spend_version(&address)?.filter(|version| version.is_saved);
+        let own = shared.records.spend_version(&address)?.filter(|own| own.mark == Mark::Saved);
         let saved = own.map(|own| own.tx).or(self.saved_tickets.get(&address).copied());
         if saved.is_none() {
             let purpose = Purpose::Reveal { address, tx: ticket };
-            self.parents.start(purpose, ticket, [address].into_iter(), false);
+            self.parents.start(purpose, ticket, [address].into_iter(), None);
         }
         Ok(saved)
     }
@@ -232,12 +226,47 @@ impl Spends {
     ) -> Result {
         let state = shared.records.spend_state(&address)?;
         let is_open = matches!(state, SpendState::Absent | SpendState::Pending);
-        let is_held = is_open && self.held_checks.hold(shared.now, address, asker, wait);
+        let is_held = is_open
+            && self.held_checks.hold(
+                shared.now,
+                address,
+                Waiter::Check { asker, is_unanswered: wait },
+            );
         let is_pending = state == SpendState::Pending;
         if !(is_held && wait) {
             shared.answer(&asker, &address, group, Reply::State(state));
         }
         if is_pending { self.revive(shared, address) } else { Ok(()) }
+    }
+
+    /// Vouches for a parent to its child's group, now or once it is marked or burnt.
+    pub fn tip(&mut self, shared: &mut Shared, tip: Tip, group: GroupId) -> Result {
+        if self.tips.get(&tip).is_some() {
+            return Ok(());
+        }
+        self.tips.insert(tip, ());
+        match shared.records.spend_state(&tip.parent)? {
+            SpendState::Absent | SpendState::Pending => {
+                self.held_checks.hold(shared.now, tip.parent, Waiter::Tip(tip));
+            }
+            state => held_checks::vouch(shared, tip, group, state),
+        }
+        Ok(())
+    }
+
+    /// Records a burn. Proofs cost nothing to make, so only a key that has a record gets one.
+    pub fn burn(&mut self, shared: &mut Shared, proof: &BurnProof) -> Result<Reply> {
+        let address = proof.key.address();
+        if proof.verify(shared.network.id()).is_err() {
+            return Ok(Reply::Refused(Refusal::ForgedBurn));
+        }
+        if shared.records.spend_version(&address)?.is_none() {
+            return Ok(Reply::Refused(Refusal::NoRecord));
+        }
+        for signed in [proof.first, proof.second] {
+            shared.records.add_rival(&address, signed)?;
+        }
+        Ok(Reply::Done)
     }
 
     /// Tells all who wait that a record has changed, by a request or by copying.
@@ -247,7 +276,7 @@ impl Spends {
         address: Address,
         version: SpendVersion,
     ) -> Result {
-        if !version.is_saved && !version.is_burnt {
+        if !version.is_marked() && !version.is_burnt {
             let is_rival = |flight: &Flight| flight.has_other_than(version.tx);
             return match self.flights.get(&address).map(is_rival) {
                 Some(true) => self.nudge(shared, address),
@@ -255,7 +284,7 @@ impl Spends {
                 None => self.revive(shared, address),
             };
         }
-        shared.counters.saved += u64::from(version.is_saved && !version.is_burnt);
+        shared.counters.saved += u64::from(version.is_marked() && !version.is_burnt);
         if version.is_burnt {
             shared.counters.burnt += 1;
             let group = shared.roster().group(position_of(&address));
@@ -277,16 +306,20 @@ impl Spends {
         self.parents.advance(shared);
         while let Some((purpose, verdict)) = self.parents.poll_verdict() {
             match purpose {
-                Purpose::Write { address, check } => {
+                Purpose::Write { address, check, .. } => {
                     self.take_verdict(shared, address, check, verdict)?;
                 }
                 Purpose::Ticket(token) => {
                     shared.membership.checked(shared.now, token, verdict.is_ok());
                 }
-                Purpose::Reveal { address, tx } if verdict.is_ok() => {
+                Purpose::Reveal { address, tx } => {
+                    let Ok([vouched]) = verdict.as_deref() else { continue };
                     self.saved_tickets.insert(address, tx);
+                    let own = shared.records.spend_of(&address, ShortId::of(tx))?;
+                    if let Some(own) = own.filter(|own| own.tx == tx) {
+                        shared.records.merge_spend(&address, own, Some(Grant::saved(*vouched)))?;
+                    }
                 }
-                Purpose::Reveal { .. } => {}
             }
         }
         while let Some(&(_, address)) = self.timers.first().filter(|(due, _)| *due <= shared.now) {
@@ -301,7 +334,7 @@ impl Spends {
         shared: &mut Shared,
         address: Address,
         check: u64,
-        verdict: std::result::Result<(), Refusal>,
+        verdict: Verdict,
     ) -> Result {
         let mut flight = self.take_flight(&address);
         if verdict.as_ref().is_err_and(Refusal::is_lasting) {
@@ -322,8 +355,9 @@ impl Spends {
         Ok(())
     }
 
-    pub fn age_votes(&mut self) {
-        self.votes.age();
+    pub fn age_caches(&mut self) {
+        self.tips.age();
+        self.parents.age_cache();
         self.senders.age();
         self.forwards.age();
     }

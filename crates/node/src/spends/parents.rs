@@ -1,18 +1,20 @@
 //! The parent check: a fresh quorum read of each input of the transaction that paid a key.
 //!
-//! It goes no deeper. A saved parent passed this check at `f+1` honest members, so by induction the
+//! It goes no deeper. A saved parent's own parents passed at an honest member, so by induction the
 //! graph is good back to genesis. Nothing is cached, since "not burnt" can stop being true.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Refusal, Reply, Time};
+use thistle_protocol::{Recent, Refusal, Reply, Time, Vouch};
+use thistle_rules::{Finding, Vouched};
 
-use super::read::{Finding, Read, Subject};
+use super::read::{Read, Subject};
 use super::repeats::Repeats;
 use crate::shared::Shared;
 
@@ -20,21 +22,29 @@ use crate::shared::Shared;
 pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1));
 const SHORTEST_RESEND: Duration = Duration::from_millis(200);
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
+/// A client may have a lookup to make between its tip and its write, so early vouches are kept this long.
+const EARLY_LIFETIME: Duration = Duration::from_secs(1);
+/// The most parents that they are kept for. A lost vouch is asked for.
+const MAX_EARLY: usize = 4096;
 
 /// Who waits for a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
-    Write { address: Address, check: u64 },
+    Write { address: Address, check: u64, wait: bool },
     Ticket(u64),
     Reveal { address: Address, tx: TxId },
 }
 
-type Verdict = Result<(), Refusal>;
+/// If it is good, it has the proof for each parent.
+pub(super) type Verdict = Result<Vec<Vouched>, Refusal>;
+
+/// A parent, and the token of its child's tip.
+type Tipped = (Address, Hash);
 
 struct Check {
     unread: usize,
-    has_saved: bool,
-    worst: Finding,
+    vouched: Vec<Vouched>,
+    worst: Option<Finding>,
 }
 
 struct Running {
@@ -45,7 +55,6 @@ struct Running {
     pause: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct ParentChecks {
     serial: u64,
     checks: HashMap<Purpose, Check>,
@@ -53,6 +62,10 @@ pub(crate) struct ParentChecks {
     unstarted: BTreeMap<Subject, Vec<Purpose>>,
     repeats: Repeats,
     running: HashMap<u64, Running>,
+    /// The running reads that vouches count for.
+    tipped: HashMap<Tipped, u64>,
+    /// Vouches that came before their read began, and when the first did.
+    early: Recent<Tipped, (Time, Vec<(Peer, Vouch)>)>,
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
     /// A moving average of the reads that nobody held.
@@ -60,6 +73,24 @@ pub(crate) struct ParentChecks {
 }
 
 impl ParentChecks {
+    pub fn new() -> Self {
+        let (serial, checks, unstarted, repeats, running, tipped, timers, verdicts, usual_time) =
+            Default::default();
+        let early = Recent::new(MAX_EARLY);
+        Self {
+            serial,
+            checks,
+            unstarted,
+            repeats,
+            running,
+            tipped,
+            early,
+            timers,
+            verdicts,
+            usual_time,
+        }
+    }
+
     pub fn new_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
@@ -67,37 +98,28 @@ impl ParentChecks {
 
     /// How long to wait for a peer before asking again. It grows with the load, so that resends
     /// do not add to an overload.
-    pub fn resend_after(&self) -> Duration {
+    fn resend_after(&self) -> Duration {
         (self.usual_time * 3).clamp(SHORTEST_RESEND, LONGEST_RESEND)
     }
 
-    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt.
+    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt. With a
+    /// `token`, their groups have been tipped.
     pub fn start(
         &mut self,
         purpose: Purpose,
         tx: TxId,
         parents: impl Iterator<Item = Address>,
-        wait: bool,
+        token: Option<Hash>,
     ) {
-        let is_ticket = !matches!(purpose, Purpose::Write { .. });
-        self.begin(purpose, parents.map(|address| Subject { address, tx, wait, is_ticket }));
+        self.begin(
+            purpose,
+            parents.map(|address| Subject { token, ..purpose.subject(address, tx) }),
+        );
     }
 
     /// The same for a write whose last check failed. It waits for its turn.
-    pub fn repeat(
-        &mut self,
-        purpose: Purpose,
-        tx: TxId,
-        parents: impl Iterator<Item = Address>,
-        wait: bool,
-    ) {
-        let subject = |address| Subject { address, tx, wait, is_ticket: false };
-        self.repeats.push(purpose, parents.map(subject).collect());
-    }
-
-    /// Takes another member's vote at `address`.
-    pub fn promote(&mut self, address: Address) {
-        self.repeats.promote(address);
+    pub fn repeat(&mut self, purpose: Purpose, tx: TxId, parents: impl Iterator<Item = Address>) {
+        self.repeats.push(purpose, parents.map(|address| purpose.subject(address, tx)).collect());
     }
 
     fn begin(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
@@ -106,13 +128,44 @@ impl ParentChecks {
             self.unstarted.entry(subject).or_default().push(purpose);
             unread += 1;
         }
-        self.checks.insert(purpose, Check { unread, has_saved: false, worst: Finding::Saved });
+        self.checks.insert(purpose, Check { unread, vouched: Vec::new(), worst: None });
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, group: GroupId, reply: Reply) {
         let Some(running) = self.running.get_mut(&id) else { return };
         running.read.hear(shared, from, group, reply);
         self.conclude(shared, id, false);
+    }
+
+    /// Takes the answer to a tip as one to a check.
+    pub fn hear_vouch(&mut self, shared: &mut Shared, from: Peer, vouch: Vouch) {
+        let (name, now) = ((vouch.parent, vouch.token), shared.now);
+        if let Some(&id) = self.tipped.get(&name) {
+            self.hear(shared, from, id, vouch.group, Reply::State(vouch.state));
+        } else if shared.is_node(&from) {
+            let (since, vouches) = self.early.entry(name, || (now, Vec::new()));
+            if now - *since > EARLY_LIFETIME {
+                (*since, *vouches) = (now, Vec::new());
+            }
+            let has_room = vouches.len() < 2 * shared.network.quorum().size();
+            if has_room && vouches.iter().all(|(earlier, _)| earlier.key != from.key) {
+                vouches.push((from, vouch));
+            }
+        }
+    }
+
+    /// Has vouches count for read `id`, those that came a moment ago too.
+    fn expect_vouches(&mut self, shared: &mut Shared, name: Tipped, id: u64) {
+        self.tipped.insert(name, id);
+        let early =
+            self.early.remove(&name).filter(|(since, _)| shared.now - *since <= EARLY_LIFETIME);
+        for (from, vouch) in early.into_iter().flat_map(|(_, vouches)| vouches) {
+            self.hear(shared, from, id, vouch.group, Reply::State(vouch.state));
+        }
+    }
+
+    pub fn age_cache(&mut self) {
+        self.early.age();
     }
 
     /// Lets every read follow a change of the roster.
@@ -142,6 +195,9 @@ impl ParentChecks {
             self.timers.insert((now + pause, id));
             self.running
                 .insert(id, Running { read, purposes, started: now, due: now + pause, pause });
+            if let Some(token) = subject.token {
+                self.expect_vouches(shared, (subject.address, token), id);
+            }
         }
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
@@ -163,7 +219,11 @@ impl ParentChecks {
         let Some(finding) = finding else { return };
         let Some(running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.due, id));
-        if finding == Finding::Saved && !running.read.subject.wait {
+        let Subject { address, token, wait, .. } = running.read.subject;
+        if let Some(token) = token {
+            self.tipped.remove(&(address, token));
+        }
+        if matches!(finding, Finding::Saved(_)) && !wait {
             // A node may check only one parent a second, and must notice full links sooner than in 16.
             let took = shared.now - running.started;
             let weight = if took > LONGEST_RESEND / 2 { 4 } else { 16 };
@@ -172,8 +232,10 @@ impl ParentChecks {
         for purpose in running.purposes {
             let Some(check) = self.checks.get_mut(&purpose) else { continue };
             check.unread -= 1;
-            check.has_saved |= finding == Finding::Saved;
-            check.worst = check.worst.max(finding);
+            check.worst = check.worst.max(Some(finding));
+            if let Finding::Saved(vouched) = finding {
+                check.vouched.push(vouched);
+            }
             if check.unread == 0 || finding >= Finding::Unrelated {
                 self.verdicts.push_back((purpose, check.verdict()));
                 self.repeats.end(&purpose, shared.now - running.started <= LONGEST_RESEND);
@@ -195,11 +257,23 @@ impl ParentChecks {
     }
 }
 
+impl Purpose {
+    fn subject(self, address: Address, tx: TxId) -> Subject {
+        let (wait, is_ticket) = match self {
+            Self::Write { wait, .. } => (wait, false),
+            Self::Ticket(_) | Self::Reveal { .. } => (false, true),
+        };
+        Subject { address, tx, wait, is_ticket, token: None }
+    }
+}
+
 impl Check {
-    fn verdict(&self) -> Verdict {
-        Err(match self.worst {
-            Finding::Saved => return Ok(()),
-            Finding::Missing | Finding::Unsaved if self.has_saved => Refusal::ParentHalfSaved,
+    fn verdict(&mut self) -> Verdict {
+        Err(match self.worst.expect("a parent has been read") {
+            Finding::Saved(_) => return Ok(std::mem::take(&mut self.vouched)),
+            Finding::Missing | Finding::Unsaved if !self.vouched.is_empty() => {
+                Refusal::ParentHalfSaved
+            }
             Finding::Missing => Refusal::ParentMissing,
             Finding::Unsaved => Refusal::ParentUnsaved,
             Finding::Unreachable => Refusal::ParentUnreachable,

@@ -7,8 +7,6 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 
-use thistle_money::Address;
-
 use super::Purpose;
 use super::read::Subject;
 
@@ -21,8 +19,6 @@ const MOST_ROUNDS: usize = 10;
 pub(super) struct Repeats {
     waiting: VecDeque<(Purpose, Vec<Subject>)>,
     running: HashSet<Purpose>,
-    /// How many at the front of those that wait have been moved there.
-    promoted: usize,
     window: usize,
     pub is_strained: bool,
 }
@@ -30,20 +26,6 @@ pub(super) struct Repeats {
 impl Repeats {
     pub fn push(&mut self, purpose: Purpose, subjects: Vec<Subject>) {
         self.waiting.push_back((purpose, subjects));
-    }
-
-    /// Another member has voted at `address`. On a full link the members' queues drift apart, and it
-    /// would remind the others until its write expired.
-    pub fn promote(&mut self, address: Address) {
-        if !self.is_strained {
-            return;
-        }
-        let is_here = |(purpose, _): &(Purpose, _)| matches!(purpose, Purpose::Write { address: at, .. } if *at == address);
-        let index = self.waiting.range(self.promoted..).position(is_here);
-        if let Some(check) = index.and_then(|index| self.waiting.remove(self.promoted + index)) {
-            self.waiting.insert(self.promoted, check);
-            self.promoted += 1;
-        }
     }
 
     fn room(&self) -> usize {
@@ -59,7 +41,6 @@ impl Repeats {
     pub fn pop(&mut self) -> Option<(Purpose, Vec<Subject>)> {
         let next = self.is_ready().then(|| self.waiting.pop_front())??;
         self.running.insert(next.0);
-        self.promoted = self.promoted.saturating_sub(1);
         Some(next)
     }
 

@@ -84,7 +84,7 @@ fn a_calm_node_soon_reminds_the_others_of_a_vote() {
     let group = scene.world.group(spend.address());
     group.iter().for_each(|node| scene.send_write(*node, &spend));
     let is_saved =
-        |world: &World| record(world, group[0], spend.address()).is_some_and(|it| it.is_saved());
+        |world: &World| record(world, group[0], spend.address()).is_some_and(|it| it.is_marked());
     assert!(!scene.world.run_until(Duration::from_millis(100), is_saved));
     assert!(scene.world.run_until(Duration::from_secs(1), is_saved));
 }

@@ -53,7 +53,7 @@ fn meter(scene: &mut Scene, node: Id) -> Rc<Cell<usize>> {
 fn holds_all(scene: &Scene, node: Id, addresses: &[Address]) -> bool {
     addresses
         .iter()
-        .all(|address| record(&scene.world, node, *address).is_some_and(|one| one.is_saved()))
+        .all(|address| record(&scene.world, node, *address).is_some_and(|one| one.is_marked()))
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn a_node_that_retires_drops_nothing_until_its_successors_hold_it() {
     assert!(scene.world.run_until(3 * SOON, |world| world.has_retired(leaver)));
     scene.world.settle();
     for address in saved.into_iter().chain([lone.address()]) {
-        scene.await_records(&scene.world.group(address), address, Record::is_saved);
+        scene.await_records(&scene.world.group(address), address, Record::is_marked);
     }
 }
 
@@ -117,8 +117,9 @@ fn two_liars_cannot_pass_a_saved_mark_to_the_others() {
         scene.offer(*liar, &orphan);
     }
     scene.world.run_for(6 * SOON);
-    let is_saved =
-        |node: &Id| record(&scene.world, *node, orphan.address()).is_some_and(|one| one.is_saved());
+    let is_saved = |node: &Id| {
+        record(&scene.world, *node, orphan.address()).is_some_and(|one| one.is_marked())
+    };
     assert!(!nodes[..5].iter().any(is_saved));
 }
 

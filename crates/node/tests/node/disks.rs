@@ -85,7 +85,7 @@ impl Case {
         world.settle();
         world.run_for(2 * SOON);
         for id in world.group(address) {
-            assert!(record(world, id, address).is_some_and(|record| record.is_saved()));
+            assert!(record(world, id, address).is_some_and(|record| record.is_marked()));
         }
         assert!(world.honest_nodes().all(|(_, node)| node.status().stalled.is_empty()));
         let rival = world.purse(0).pay(101).0;
@@ -201,7 +201,7 @@ fn what_an_empty_disk_acknowledged_outlives_the_return_of_the_real_one() {
     case.assert_reopens();
     for address in signed.iter().map(Spend::address) {
         for id in case.scene.world.group(address) {
-            assert!(record(&case.scene.world, id, address).is_some_and(|it| it.is_saved()));
+            assert!(record(&case.scene.world, id, address).is_some_and(|it| it.is_marked()));
         }
     }
 }

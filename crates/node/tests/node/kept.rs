@@ -164,7 +164,7 @@ fn a_half_is_kept_although_another_client_has_filled_the_room() {
     }
     scene.world.run_for(Duration::from_secs(1));
     let cheat = scene.world.add_client();
-    let body = Request::Write { spend: Box::new(second), wait_for_parents: false };
+    let body = Request::write(Box::new(second));
     scene.world.send(cheat, group[0], Message::request(1, GroupId::NONE, body));
     scene.world.cut(&[scene.client], &group[..1]);
     scene.write(&first).unwrap();

@@ -64,7 +64,7 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
         .filter(move |envelope| if is_reveal(envelope) { Verdict::Drop } else { Verdict::Pass });
     let fare = scene.world.purse(0);
     let (_, purchase) = scene.world.buy_ticket(scene.client, fare);
-    scene.await_records(&nodes[6..8], address, Record::is_saved);
+    scene.await_records(&nodes[6..8], address, Record::is_marked);
 
     nodes[2..6].iter().for_each(|near| scene.world.restart(*near));
     let have_dropped =
@@ -96,7 +96,7 @@ fn two_words_for_a_mark_add_up_although_a_restart_comes_between_them() {
         _ => Verdict::Pass,
     });
     nodes[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&nodes[..2], address, Record::is_saved);
+    scene.await_records(&nodes[..2], address, Record::is_marked);
     // A burnt key gets no more votes, so only the two words can carry its mark.
     nodes[..4].iter().for_each(|node| drop(scene.offer(*node, &purse.pay(101).0)));
     let gag = gag(&mut scene, stayer);
@@ -104,12 +104,12 @@ fn two_words_for_a_mark_add_up_although_a_restart_comes_between_them() {
     scene.world.retire(leaver);
     run_until_evicted(&mut scene, leaver);
     for node in &nodes[2..] {
-        assert!(!record(&scene.world, *node, address).unwrap().is_saved());
+        assert!(!record(&scene.world, *node, address).unwrap().is_marked());
         scene.world.restart(*node);
     }
     scene.world.lift(gag);
     scene.world.run_for(3 * SOON);
-    scene.await_records(&nodes[1..], address, Record::is_saved);
+    scene.await_records(&nodes[1..], address, Record::is_marked);
 }
 
 /// Saves a spend, which only `markers` mark since no other node ever hears a vote.
@@ -121,7 +121,7 @@ fn mark_only_at(scene: &mut Scene, markers: &[Id]) -> Address {
     });
     let voters = scene.world.group(spend.address());
     voters[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(markers, spend.address(), Record::is_saved);
+    scene.await_records(markers, spend.address(), Record::is_marked);
     spend.address()
 }
 
@@ -142,7 +142,7 @@ fn a_mark_that_all_others_deny_does_not_hold_up_a_leaver_and_does_not_spread() {
     }
     scene.world.run_for(30 * SOON);
     assert!(
-        nodes[2..].iter().all(|node| !record(&scene.world, *node, address).unwrap().is_saved())
+        nodes[2..].iter().all(|node| !record(&scene.world, *node, address).unwrap().is_marked())
     );
 }
 
@@ -157,7 +157,7 @@ fn a_word_for_a_burnt_key_still_counts_when_its_second_comes_long_after_the_leav
     scene.world.run_for(30 * SOON);
     scene.world.lift(gag);
     scene.world.run_for(2 * SOON);
-    scene.await_records(&nodes[1..], address, Record::is_saved);
+    scene.await_records(&nodes[1..], address, Record::is_marked);
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn a_committed_mark_of_a_burnt_key_spreads_although_a_marker_lost_its_disk() {
     scene.world.wipe(nodes[0]);
     gags.into_iter().for_each(|gag| scene.world.lift(gag));
     scene.world.settle();
-    scene.await_records(&nodes[..4], address, Record::is_saved);
+    scene.await_records(&nodes[..4], address, Record::is_marked);
 }
 
 #[test]
@@ -194,7 +194,7 @@ fn a_newcomer_that_restarts_still_believes_the_old_group() {
     });
     let first_gag = gag(&mut scene, leavers[0]);
     nodes[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&leavers, spend.address(), Record::is_saved);
+    scene.await_records(&leavers, spend.address(), Record::is_marked);
     scene.world.retire(leavers[0]);
     run_until_evicted(&mut scene, leavers[0]);
     let second_gag = gag(&mut scene, leavers[1]);
@@ -212,7 +212,7 @@ fn a_newcomer_that_restarts_still_believes_the_old_group() {
     scene.world.lift(first_gag);
     scene.world.lift(second_gag);
     scene.world.run_for(3 * SOON);
-    scene.await_records(&[newcomer], spend.address(), Record::is_saved);
+    scene.await_records(&[newcomer], spend.address(), Record::is_marked);
 }
 
 #[test]
@@ -224,9 +224,9 @@ fn members_that_restarted_vote_again_when_one_calls_a_spend_saved() {
         _ => Verdict::Pass,
     });
     nodes.iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&[marker], spend.address(), Record::is_saved);
+    scene.await_records(&[marker], spend.address(), Record::is_marked);
     nodes[1..].iter().for_each(|node| scene.world.restart(*node));
     scene.world.run_for(Duration::from_secs(1));
     scene.world.lift(hush);
-    scene.await_records(&nodes, spend.address(), Record::is_saved);
+    scene.await_records(&nodes, spend.address(), Record::is_marked);
 }

@@ -109,8 +109,9 @@ pub fn old_spend(network: NetworkId, number: u64) -> Record {
 }
 
 fn assert_all_saved(world: &World, node: Id, addresses: &[Address]) {
-    let is_saved =
-        |address: &&Address| record(world, node, **address).is_some_and(|record| record.is_saved());
+    let is_saved = |address: &&Address| {
+        record(world, node, **address).is_some_and(|record| record.is_marked())
+    };
     assert_eq!(addresses.iter().filter(is_saved).count(), addresses.len());
 }
 
@@ -284,7 +285,7 @@ fn a_member_in_the_middle_of_a_long_copy_refuses_at_once() {
     scene.world.run_for(Duration::from_secs(3));
     let spend = Box::new(scene.world.purse(0).pay(1).0);
     let check = Request::Check { address: addresses[0], wait: false };
-    for request in [check, Request::Write { spend, wait_for_parents: false }] {
+    for request in [check, Request::write(spend)] {
         let start = scene.world.now();
         assert_eq!(scene.ask(nodes[0], request), Reply::Refused(Refusal::NotSealed));
         assert!(scene.world.now() - start < Duration::from_millis(300));

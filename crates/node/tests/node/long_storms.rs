@@ -106,7 +106,7 @@ impl Storm {
         let is_replicated =
             |world: &World, address: &Address| {
                 world.group(*address).into_iter().filter(|node| !world.is_lying(*node)).all(
-                    |node| record(world, node, *address).as_ref().is_some_and(Record::is_saved),
+                    |node| record(world, node, *address).as_ref().is_some_and(Record::is_marked),
                 )
             };
         let mut lacking = self.saved.clone();

@@ -56,13 +56,13 @@ impl Scene {
     }
 
     fn offer(&mut self, node: Id, spend: &Spend) -> Reply {
-        self.ask(node, Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false })
+        self.ask(node, Request::write(Box::new(spend.clone())))
     }
 
     /// Delivers one write, and leaves nobody to send it again.
     fn send_write(&mut self, node: Id, spend: &Spend) {
         let group = self.world.roster().group(position_of(&spend.address())).id();
-        let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
+        let body = Request::write(Box::new(spend.clone()));
         self.world.send(self.client, node, Message::request(1, group, body));
         self.world.run_for(Duration::from_millis(10));
     }

@@ -72,7 +72,7 @@ fn a_flood_of_junk_spends_is_rationed_and_delays_an_honest_write_only_by_turns()
     });
     for (round, spends) in junk.chunks(200).enumerate() {
         for spend in spends {
-            let body = Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
+            let body = Request::write(Box::new(spend.clone()));
             let id = position_of(&spend.address()).0;
             let message = Message::Request {
                 id,

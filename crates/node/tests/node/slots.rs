@@ -91,7 +91,7 @@ fn a_member_that_holds_the_spend_without_its_mark_or_its_slot_accepts_nothing() 
     let (member, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(100).0);
     scene.isolate(member);
     scene.send_write(member, &spend);
-    scene.await_records(&[member], spend.address(), |record| !record.is_saved());
+    scene.await_records(&[member], spend.address(), |record| !record.is_marked());
     let Reply::Slot { spent, .. } = accept(&mut scene, &owner, 1, b"outbid long ago") else {
         panic!("accepted")
     };

@@ -16,7 +16,7 @@ fn a_spend_that_reaches_one_member_is_saved_without_its_client() {
     let group = scene.world.group(spend.address());
     assert!(matches!(scene.offer(group[3], &spend), Reply::Acknowledged(_)));
     scene.world.crash(scene.client);
-    scene.await_records(&group, spend.address(), Record::is_saved);
+    scene.await_records(&group, spend.address(), Record::is_marked);
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn a_commit_saves_a_spend_whose_votes_are_all_lost() {
     });
     let spend = scene.world.purse(0).pay(100).0;
     scene.write(&spend).unwrap();
-    scene.await_records(&scene.world.nodes(), spend.address(), Record::is_saved);
+    scene.await_records(&scene.world.nodes(), spend.address(), Record::is_marked);
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_conflict_sent_into_a_partition_burns_the_key_after_healing() {
     assert!(record(&scene.world, group[0], first.address()).is_none());
     scene.world.heal();
     scene.await_records(&group, first.address(), is_burnt);
-    scene.await_records(&group, first.address(), Record::is_saved);
+    scene.await_records(&group, first.address(), Record::is_marked);
     let saved = first.signed().unwrap().tx;
     assert!(
         group.iter().all(|node| record(&scene.world, *node, first.address()).unwrap().tx == saved)

@@ -92,8 +92,7 @@ impl Trial {
                 client.with_patience(Duration::from_millis(500)),
             );
             let write = async |spend: &Spend| {
-                let request =
-                    Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false };
+                let request = Request::write(Box::new(spend.clone()));
                 let save = async {
                     client.write(spend).await.expect("six working nodes save a spend");
                     strike.take().map(|strike| strike())
@@ -173,7 +172,7 @@ impl Trial {
             {
                 Ok(Reply::Record(Some(record))) => {
                     assert_eq!(record.held.compact(), spend.compact());
-                    record.is_saved()
+                    record.is_marked()
                 }
                 Ok(Reply::Record(None)) if signed.contains(&spend.address()) => {
                     panic!("it denies a spend")

@@ -56,7 +56,7 @@ fn describe_node(folder: &Folder) -> Value {
         Item::Spend(record) => {
             let signed = record.held.compact().check(network.id()).unwrap();
             assert!(signed.verify(network.id(), &record.held.key()) && signed.tx == record.tx);
-            format!("{} spend in {}, saved: {}", key.address, record.tx, record.is_saved())
+            format!("{} spend in {}, saved: {}", key.address, record.tx, record.is_marked())
         }
         Item::Slot(slot) => format!("{} slot of {}", key.address, slot.owner),
         Item::Note(note) => format!("{} note {}", key.address, note.id()),

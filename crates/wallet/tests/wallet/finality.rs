@@ -44,10 +44,10 @@ where
         match &mut message {
             _ if envelope.to != victim || !liars.contains(&envelope.from) => return Verdict::Pass,
             Message::Reply { body: Reply::State(state @ SpendState::Pending), .. } => {
-                *state = SpendState::Saved(tx)
+                *state = SpendState::Marked(tx)
             }
             Message::Reply { body: Reply::Record(Some(record)), .. }
-                if record.held.key() == key && !record.is_saved() =>
+                if record.held.key() == key && !record.is_marked() =>
             {
                 record.held = Held::Saved(record.held.compact())
             }

@@ -7,7 +7,7 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Address, Genesis, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
-use thistle_protocol::{Message, Reply, Request, SpendState};
+use thistle_protocol::{Held, Message, Reply, Request, SpendState, Vouch};
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -46,7 +46,9 @@ impl Tap {
 
     pub fn listen(&mut self, Envelope { from, to, message, .. }: &Envelope) {
         let word = match message {
-            Message::Vote(vote) => Word::Vouches(Subject::Spend(vote.address, vote.tx), vote.group),
+            Message::Vouch(Vouch { parent, group, state: SpendState::Marked(tx), .. }) => {
+                Word::Vouches(Subject::Spend(*parent, *tx), *group)
+            }
             Message::Request { id, body, .. } => return self.note_request(*from, *id, body),
             Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
                 (Reply::Acknowledged(signed), _) => {
@@ -54,10 +56,12 @@ impl Tap {
                     Word::Vouches(Subject::Spend(statement.address, statement.tx), statement.group)
                 }
                 (Reply::Done, Some((_, Some(subject)))) => Word::Vouches(*subject, *group),
-                (Reply::Confirmed(tx) | Reply::State(SpendState::Saved(tx)), Some((asked, _))) => {
-                    Word::Marks(asked.clone(), *tx, *group)
+                (Reply::State(SpendState::Marked(tx)), Some((asked, _))) if asked.len() == 1 => {
+                    Word::Vouches(Subject::Spend(asked[0], *tx), *group)
                 }
-                (Reply::Record(Some(record)), Some((asked, _))) if record.is_saved() => {
+                (Reply::Record(Some(record)), Some((asked, _)))
+                    if matches!(record.held, Held::Saved(_)) =>
+                {
                     Word::Marks(asked.clone(), record.tx, *group)
                 }
                 _ => return,

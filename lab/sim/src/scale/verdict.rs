@@ -140,7 +140,7 @@ fn unrepaired(run: &mut Run) -> Vec<String> {
             let key = world.peer(id).key;
             for (address, saved, is_burnt) in holdings.get(&key).into_iter().flatten() {
                 let is_held = record(node, *address).is_some_and(|record| {
-                    saved.is_none_or(|tx| record.is_saved() && record.tx.0 == tx)
+                    saved.is_none_or(|tx| record.is_marked() && record.tx.0 == tx)
                         && record.rival.is_some() == *is_burnt
                 });
                 flaws.extend(

@@ -63,7 +63,7 @@ pub fn play(
         let saved_late = Rc::new(RefCell::new(None::<Vec<_>>));
         let keys = Rc::clone(&saved_late);
         host.observe(move |report| {
-            if let (Operation::Write { saved: Some(_), .. }, Some(keys)) =
+            if let (Operation::Write { result: Ok(_), .. }, Some(keys)) =
                 (&report.operation, &mut *keys.borrow_mut())
             {
                 keys.push(report.key);

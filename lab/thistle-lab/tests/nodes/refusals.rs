@@ -85,10 +85,7 @@ fn an_unsaved_parent() {
     rig.fleet.strike(FaultKind::Pause, &paused).unwrap();
     let (parent, unsaved) = coin.pass_on(rig.network, 0);
     for member in &members[3..] {
-        let reply = rig.ask(
-            *member,
-            Request::Write { spend: Box::new(parent.clone()), wait_for_parents: false },
-        );
+        let reply = rig.ask(*member, Request::write(Box::new(parent.clone())));
         assert!(matches!(reply, Reply::Acknowledged(_)), "{reply:?}");
     }
     assert!(matches!(rig.write(&conflict), Err(Error::Burnt(_))));
@@ -219,7 +216,7 @@ fn truncated_and_oversized_messages() {
     let coin = rig.coin();
     let spend = child(&rig, &coin);
     let request = |body| Message::request(1, GroupId::NONE, body).encode();
-    let whole = request(Request::Write { spend: Box::new(spend.clone()), wait_for_parents: false });
+    let whole = request(Request::write(Box::new(spend.clone())));
     let mut broken: Vec<Vec<u8>> =
         (1..whole.len()).step_by(7).map(|length| whole[..length].to_vec()).collect();
     broken.push([&whole[..], &[0]].concat());

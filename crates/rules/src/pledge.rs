@@ -1,0 +1,43 @@
+//! When a member may acknowledge a spend.
+
+use thistle_crypto::PublicKey;
+use thistle_money::Address;
+use thistle_overlay::{Group, Stage};
+use thistle_protocol::Statement;
+use thistle_protocol::replication::SpendVersion;
+
+/// A statement that a member may sign once its record is durable.
+#[derive(Clone, Copy, Debug)]
+pub struct Pledge {
+    stage: Stage,
+    statement: Statement,
+}
+
+impl Pledge {
+    /// The pledge of `member`, which is sealed in `group` and holds `own` at `address`, if that is
+    /// marked and has no rival.
+    ///
+    /// # Panics
+    /// If it is not in the group.
+    pub fn new(
+        member: &PublicKey,
+        group: &Group,
+        address: Address,
+        own: SpendVersion,
+    ) -> Option<Self> {
+        let seat = group.members().iter().find(|seat| seat.key == *member);
+        let stage = seat.expect("a node is in each group in which it is sealed").stage;
+        let statement = Statement { address, tx: own.tx, group: group.id() };
+        (own.is_marked() && !own.is_burnt).then_some(Self { stage, statement })
+    }
+
+    /// The incarnation that signs.
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    /// What it signs.
+    pub fn statement(&self) -> Statement {
+        self.statement
+    }
+}

@@ -1,0 +1,123 @@
+//! What a group says of one spend, and when that shows it saved.
+
+use thistle_crypto::PublicKey;
+use thistle_money::{Address, TxId};
+use thistle_overlay::{Group, GroupId, Quorum};
+use thistle_protocol::{Held, Record, SpendState};
+
+/// One member's word on a spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Word {
+    /// It has no spend of the key.
+    Absent,
+    /// It has one, and does not speak for it.
+    Unmarked,
+    /// It speaks for another transaction.
+    Other,
+    /// It speaks for this one.
+    Vouches,
+}
+
+impl Word {
+    /// The word on `tx` of a member that shows `state`.
+    pub fn of(state: &SpendState, tx: TxId) -> Self {
+        match state {
+            SpendState::Absent => Self::Absent,
+            SpendState::Pending | SpendState::Burnt(_) => Self::Unmarked,
+            SpendState::Marked(marked) if *marked == tx => Self::Vouches,
+            SpendState::Marked(_) => Self::Other,
+        }
+    }
+
+    /// The same for a ticket's draw, which a later rival must not void. A mark beside a rival still
+    /// counts for nothing, since both may be marked. But only one can be known to be saved.
+    pub fn of_draw(record: Option<&Record>, tx: TxId) -> Self {
+        match record {
+            Some(Record { held: Held::Saved(_), tx: saved, .. }) => {
+                Self::of(&SpendState::Marked(*saved), tx)
+            }
+            _ => Self::of(&record.map_or(SpendState::Absent, Record::state), tx),
+        }
+    }
+}
+
+/// How a spend stands, from good to hopeless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Finding {
+    /// A majority of one group speaks for it.
+    Saved(Vouched),
+    /// A majority has no spend of the key.
+    Missing,
+    /// A majority does not speak for it.
+    Unsaved,
+    /// No majority has answered.
+    Unreachable,
+    /// An honest member speaks for another spend of the key.
+    Unrelated,
+    /// The key signed twice.
+    Burnt,
+}
+
+/// Proof that a spend is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Vouched {
+    pub(crate) address: Address,
+    pub(crate) tx: TxId,
+}
+
+/// The words on one spend, each with the group that its speaker named.
+pub struct Words {
+    address: Address,
+    tx: TxId,
+    words: Vec<(PublicKey, GroupId, Word)>,
+}
+
+impl Words {
+    /// None yet, on the spend of `tx` at `address`.
+    pub fn new(address: Address, tx: TxId, quorum: Quorum) -> Self {
+        Self { address, tx, words: Vec::with_capacity(quorum.size()) }
+    }
+
+    /// Takes a word from a member of one of the `known` groups. One that names another group is
+    /// kept, one for each member, and counts if that group becomes known.
+    pub fn hear(&mut self, known: &[Group], from: PublicKey, named: GroupId, word: Word) {
+        let is_replaced = |(key, earlier, _): &&mut (PublicKey, GroupId, Word)| {
+            *key == from && (*earlier == named || known.iter().all(|group| group.id() != *earlier))
+        };
+        match self.words.iter_mut().find(is_replaced) {
+            Some(entry) if entry.1 == named => entry.2 = entry.2.max(word),
+            Some(entry) => *entry = (from, named, word),
+            None => self.words.push((from, named, word)),
+        }
+    }
+
+    /// Whether `member` has vouched as a member of `group`.
+    pub fn has_vouched(&self, member: PublicKey, group: &Group) -> bool {
+        self.words.contains(&(member, group.id(), Word::Vouches))
+    }
+
+    /// What the words show in `group`, which the caller must know by other means.
+    pub fn finding(&self, quorum: Quorum, group: &Group) -> Option<Finding> {
+        let count = |counts: fn(Word) -> bool| {
+            let named = self.words.iter().filter(|(_, named, _)| *named == group.id());
+            named.filter(|(key, _, word)| counts(*word) && group.contains(key)).count()
+        };
+        if count(|word| word == Word::Vouches) >= quorum.majority() {
+            Some(Finding::Saved(Vouched { address: self.address, tx: self.tx }))
+        } else if count(|word| word == Word::Other) >= quorum.witnesses() {
+            Some(Finding::Unrelated)
+        } else if count(|word| word != Word::Vouches) < quorum.majority() {
+            // A saved spend has `f+1` honest marks, so a majority cannot deny it.
+            None
+        } else if count(|word| word != Word::Absent) > 0 {
+            Some(Finding::Unsaved)
+        } else {
+            Some(Finding::Missing)
+        }
+    }
+
+    /// How many words there are, in all groups.
+    pub fn count(&self) -> usize {
+        self.words.len()
+    }
+}
