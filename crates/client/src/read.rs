@@ -16,7 +16,7 @@ use crate::{Client, Error, Operation, Report};
 pub enum Reading {
     /// This spend is saved: a majority has marked it, and none shows a burn.
     Valid(Compact),
-    /// The key signed this spend, but it is not known to be saved. See [`Client::finish`].
+    /// The key signed this spend, but it is not known to be saved.
     Pending(Compact),
     /// No spend of the key was saved when the read began.
     Absent,
@@ -93,20 +93,6 @@ impl Client {
             } else if marks.count(exchange.group()) - count >= quorum.witnesses() {
                 return Ok(None);
             }
-        }
-    }
-
-    /// [`Self::read`], but a pending spend is first written to the end, if a member has it whole.
-    pub async fn finish(&self, key: OneTimeKey) -> Result<Reading, Error> {
-        let (reading, records) = self.read_records(key).await?;
-        let whole = records.held.iter().find_map(|record| match &record.held {
-            Held::Whole(spend) if spend.verify(self.network().genesis()).is_ok() => Some(spend),
-            _ => None,
-        });
-        let (Reading::Pending(_), Some(spend)) = (&reading, whole) else { return Ok(reading) };
-        match self.write(spend).await {
-            Ok(_) => Ok(Reading::Valid(spend.compact())),
-            Err(_) => self.read(key).await,
         }
     }
 

@@ -75,14 +75,13 @@ impl Samples {
         let Self { spend, slot, acknowledgement, .. } = self;
         let (address, owner, nonce) = (spend.address(), slot.owner, 6);
         let pass = Pass::new(self.network.id(), &secret(12), &secret(13).public());
-        let acknowledgements = vec![acknowledgement.clone()];
+        let tip = Tip { parent: address, child: address, token: Hash([8; 32]) };
         vec![
             Request::Locate(address),
-            Request::Write { spend: spend.clone(), wait_for_parents: true },
-            Request::Commit(Box::new(Certificate {
-                statement: acknowledgement.statement,
-                acknowledgements,
-            })),
+            Request::Write { spend: spend.clone(), wait_for_parents: true, is_tipped: true },
+            Request::Tip(tip),
+            Request::Relay(tip),
+            Request::ReadSpend(address, ShortId::of(acknowledgement.statement.tx)),
             Request::Burn(Box::new(self.record.burn_proof().unwrap())),
             Request::Read(address),
             Request::Check { address, wait: true },
@@ -110,14 +109,13 @@ impl Samples {
             |held| Reply::Record(Some(Box::new(Record { tx: record.tx, held, rival: None })));
         let scanned = Scanned {
             key: spend.key,
-            is_saved: true,
+            mark: Mark::Passed(Some(ShortId::of(record.tx))),
             is_burnt: false,
             spend: Some(spend.compact()),
         };
         let refusals = [
             Refusal::Invalid(SpendError::WrongNetwork),
             Refusal::ParentBurnt,
-            Refusal::Certificate(CertificateError::BadSignature),
             Refusal::Toll { work: 9 },
             Refusal::NotSealed,
         ];
@@ -130,7 +128,7 @@ impl Samples {
         let others = [
             Reply::Zone(Box::new(self.roster.zone(Position(0)))),
             Reply::Acknowledged(Box::new(self.acknowledgement.clone())),
-            Reply::Confirmed(record.tx),
+            holding(Held::Marked(spend.compact(), Some(ShortId::of(record.tx)))),
             Reply::Burnt(Box::new(record.burn_proof().unwrap())),
             Reply::Done,
             holding(Held::Whole(spend.clone())),
@@ -174,7 +172,7 @@ impl Samples {
             Query::Tail { after: Some(cursor), cells: vec![cell], is_urgent: true },
             Query::Range { cell, after: Some(keys[0]), until: None, digest: Hash([3; 32]) },
             Query::Fetch(keys.to_vec()),
-            Query::Describe(vec![address]),
+            Query::Describe(vec![(address, ShortId::of(self.record.tx))]),
             Query::Chunk { cell, after: Some(keys[0]), wants_items: true },
         ];
         let answers = [
@@ -239,7 +237,12 @@ impl Samples {
 
     fn messages(&self) -> Vec<Message> {
         let Statement { address, tx, group } = self.acknowledgement.statement;
-        let mut messages = vec![Message::Vote(Vote { address, tx, group, is_reminder: true })];
+        let mut messages = vec![Message::Vouch(Vouch {
+            parent: address,
+            token: Hash([8; 32]),
+            group,
+            state: SpendState::Marked(tx),
+        })];
         messages.extend(self.requests().into_iter().map(|body| Message::Request {
             id: 1,
             group,

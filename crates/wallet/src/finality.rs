@@ -1,11 +1,13 @@
-//! The one test of "final": a majority of one group marks the spend of the paid key.
+//! The one test of "final": a majority of one group speaks for the spend of the paid key.
 //!
-//! Less will not do. A reading is valid on `f+1` marks, of which `f` may be lies, and once the payer
-//! has burnt a parent the other members may never mark it. A majority is what the coin's next spend
-//! needs, so a payment is final exactly when its money can move on.
+//! Less will not do. Of `f+1` marks `f` may be lies, and once the payer has burnt a parent the other
+//! members may never mark it. A majority is what the coin's next spend needs, so a payment is final
+//! exactly when its money can move on. A write's acknowledgements are such a majority.
 
+use futures_util::future::try_join_all;
 use thistle_client::{Client, Error};
-use thistle_money::{OneTimeKey, Spend, TxId};
+use thistle_money::{Assembled, OneTimeKey, TxId};
+use thistle_protocol::ShortId;
 
 /// Whether the payer of an output can still destroy it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,18 +29,10 @@ pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
     }
 }
 
-/// Writes a settle, and returns once it is final: the replies to a write carry the same marks.
-pub(crate) async fn make_final(
-    client: &Client,
-    settle: &Spend,
-    wait_for_parents: bool,
-) -> Result<(), Error> {
-    client
-        .write_with(
-            settle,
-            thistle_client::Payer::Other { inbox: settle.address() /* FIXME */ },
-            wait_for_parents,
-        )
-        .await
-        .map(drop)
+/// Whether any output of a transaction has moved on. Once an input is burnt, nothing else shows
+/// that the transaction was saved first.
+pub(crate) async fn has_moved_on(client: &Client, assembled: &Assembled) -> Result<bool, Error> {
+    let outputs = assembled.transaction().outputs().iter();
+    let children = try_join_all(outputs.map(|output| client.read_with_parent(output.key))).await?;
+    Ok(children.iter().any(|(_, parent)| *parent == Some(ShortId::of(assembled.id()))))
 }

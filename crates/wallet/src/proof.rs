@@ -108,8 +108,10 @@ impl PaymentProof {
         let inputs = &assembled.transaction().inputs;
         let parents = try_join_all(inputs.iter().map(|input| read(client, input.key))).await?;
         let network = client.network().id();
-        let signed = |spend: &Option<Compact>| spend.as_ref().map(|spend| spend.signed(network).tx);
-        if !parents.iter().all(|(spend, _)| signed(spend) == Some(assembled.id())) {
+        let may_pay = |(spend, is_burnt): &(Option<Compact>, bool)| {
+            spend.as_ref().map_or(*is_burnt, |spend| spend.signed(network).tx == assembled.id())
+        };
+        if !parents.iter().all(may_pay) {
             return Err(ProofError::Unpaid);
         }
         if read(client, self.output.key).await?.1 {
@@ -131,12 +133,27 @@ impl PaymentProof {
         let (Some(delivery), Source::Lead(lead)) = (delivery, source) else {
             return Err(ProofError::False);
         };
-        let spend = read(client, lead).await?.0;
+        let spend = match read(client, lead).await? {
+            (None, true) => Some(self.spend_of_burnt(client, lead).await?),
+            (spend, _) => spend,
+        };
         let transaction = spend.as_ref().and_then(Compact::transaction);
         let paying = transaction
             .filter(|it| it.outputs().get(index as usize) == Some(&self.output.output()));
         let assembled = paying.and_then(|it| it.clone().assemble(network).ok());
         Ok((delivery, assembled.ok_or(ProofError::Unpaid)?))
+    }
+
+    /// A burnt key's spend counts only if the mark of the paid key's own spend names it.
+    async fn spend_of_burnt(
+        &self,
+        client: &Client,
+        lead: OneTimeKey,
+    ) -> Result<Compact, ProofError> {
+        let child = client.read_with_parent(self.output.key).await;
+        let paying = child.map_err(|_| ProofError::Unavailable)?.1.ok_or(ProofError::Burnt)?;
+        let marked = client.marked(lead, paying).await.map_err(|_| ProofError::Unavailable)?;
+        Ok(marked.ok_or(ProofError::Unpaid)?.spend)
     }
 
     /// What was paid.
@@ -145,7 +162,7 @@ impl PaymentProof {
     }
 }
 
-/// The saved spend of a key, and whether the key is burnt.
+/// The spend of a key that is known to be saved, and whether the key is burnt.
 async fn read(client: &Client, key: OneTimeKey) -> Result<(Option<Compact>, bool), ProofError> {
     Ok(match client.read(key).await.map_err(|_| ProofError::Unavailable)? {
         Reading::Valid(spend) => (Some(spend), false),

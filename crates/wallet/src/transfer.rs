@@ -7,11 +7,12 @@ use std::rc::Rc;
 
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select, try_join_all};
 use thistle_client::sync::Notify;
-use thistle_client::{Ballot, Client, Error, Reading};
+use thistle_client::{Ballot, Client, Error, Payer, Reading};
 use thistle_money::{Coin, Compact, Input, OneTimeKey, TxId};
 use thistle_store::StoreExt;
 
 use crate::books::{Fate, PROPOSED, SIGNING, Source};
+use crate::finality::has_moved_on;
 use crate::intent::{Built, Intent, Transfer};
 use crate::outbox::Letter;
 use crate::pool::Opening;
@@ -222,10 +223,11 @@ impl Wallet {
             if self.read(|books| books.fate(&built.id()))?.is_some() {
                 return Ok(true);
             }
+            let was_saved = || has_moved_on(&client, &built.assembled);
             if built.plan().is_none() {
                 match client.read(key).await? {
                     Reading::Valid(_) | Reading::Burnt { saved: Some(_), .. } => return Ok(true),
-                    Reading::Burnt { saved: None, .. } => return Ok(false),
+                    Reading::Burnt { saved: None, .. } => return Ok(was_saved().await?),
                     Reading::Pending(_) | Reading::Absent => {}
                 }
             }
@@ -240,9 +242,9 @@ impl Wallet {
             let parent = coin.origin.summary.as_ref().map(|it| it.id(self.0.keys.network));
             let waits =
                 parent.is_some_and(|id| self.0.transfers.unfinished.borrow().contains_key(&id));
-            match client.write_with(&spend, thistle_client::Payer::Writer, waits).await {
+            match client.write_with(&spend, Payer::Writer, waits).await {
                 Ok(_) => Ok(true),
-                Err(Error::Burnt(_)) => Ok(false),
+                Err(Error::Burnt(_)) => Ok(was_saved().await?),
                 Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),
                 Err(_) => Err(WalletError::Unavailable),
             }

@@ -226,7 +226,7 @@ pub fn scanned(record: &Record, is_brief: bool) -> Scanned {
     let spend = (record.is_marked() && !is_brief).then(|| record.held.compact());
     Scanned {
         key: record.held.key(),
-        is_saved: record.is_marked(),
+        mark: record.held.mark(),
         is_burnt: record.rival.is_some(),
         spend,
     }

@@ -26,8 +26,6 @@ pub struct Member {
     pub notes: BTreeMap<NoteId, Note>,
     pub watchers: Vec<u64>,
     pub toll: u64,
-    /// Whether a write is confirmed with no commit, as it is when votes get through.
-    pub hears_votes: bool,
     pub script: Option<Script>,
     pub is_down: bool,
     pub delay: Duration,
@@ -48,7 +46,6 @@ impl Member {
             notes: BTreeMap::new(),
             watchers: Vec::new(),
             toll: 1,
-            hears_votes: true,
             script: None,
             is_down: false,
             delay: Duration::ZERO,
@@ -108,7 +105,7 @@ impl Member {
         let address = request.address();
         vec![match request {
             Request::Write { spend, .. } => return self.write(group, spend),
-            Request::Commit(certificate) => Reply::Confirmed(certificate.statement.tx),
+            Request::Tip(_) | Request::Relay(_) => return Vec::new(),
             Request::Read(_) => Reply::Record(self.records.get(&address).cloned().map(Box::new)),
             Request::Burn(proof) => {
                 self.records.get_mut(&address).map_or(Reply::Refused(Refusal::NoRecord), |record| {
@@ -155,7 +152,7 @@ impl Member {
 
     fn write(&mut self, group: GroupId, spend: &Spend) -> Vec<Reply> {
         let (address, signed) = (spend.address(), spend.signed().unwrap());
-        let held = self.records.entry(address).or_insert_with(|| record(spend, self.hears_votes));
+        let held = self.records.entry(address).or_insert_with(|| record(spend, true));
         if held.tx != signed.tx {
             held.rival = Some(signed);
         }
@@ -165,9 +162,7 @@ impl Member {
         let statement = Statement { address, tx: signed.tx, group };
         let mut signatures =
             Acknowledgement::sign_all(self.network, &self.secret, Stage::FOUNDER, &[statement]);
-        let mut replies = vec![Reply::Acknowledged(Box::new(signatures.remove(0)))];
-        replies.extend(self.hears_votes.then_some(Reply::Confirmed(signed.tx)));
-        replies
+        vec![Reply::Acknowledged(Box::new(signatures.remove(0)))]
     }
 
     fn slot(&mut self, owner: PublicKey, request: &Request) -> Reply {
@@ -190,7 +185,10 @@ impl Member {
 }
 
 pub fn record(spend: &Spend, is_saved: bool) -> Record {
-    let held =
-        if is_saved { Held::Saved(spend.compact()) } else { Held::Whole(Box::new(spend.clone())) };
+    let held = if is_saved {
+        Held::Marked(spend.compact(), None)
+    } else {
+        Held::Whole(Box::new(spend.clone()))
+    };
     Record { tx: spend.signed().unwrap().tx, held, rival: None }
 }

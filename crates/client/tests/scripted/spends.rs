@@ -54,22 +54,8 @@ fn a_write_takes_one_exchange_with_two_members_dead() {
         Ok(())
     );
     assert_eq!(took, ROUND_TRIP);
-    assert_eq!(stage.heard(|request| matches!(request, Request::Commit(_))), 0);
+    assert_eq!(stage.heard(|request| matches!(request, Request::Write { .. })), 7);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
-}
-
-#[test]
-fn the_certificate_is_sent_back_when_confirmations_do_not_come() {
-    let (mut stage, spend, _) = warm();
-    each(&mut stage, 0..7, |member| member.hears_votes = false);
-    let (saved_at, written) = stage.run(async move |client| {
-        let mut saved_at = None;
-        let written = client.write_with(&spend, false, |_| saved_at = Some(client.now())).await;
-        (saved_at, written.unwrap())
-    });
-    assert_eq!(saved_at, Some(written.saved_at));
-    assert!(written.committed_at > written.saved_at);
-    assert_eq!(stage.heard(|request| matches!(request, Request::Commit(_))), 7);
 }
 
 #[test]
@@ -110,8 +96,7 @@ fn a_forged_repeated_or_borrowed_acknowledgement_is_not_the_fifth() {
     let mut forged = borrowed.clone();
     (forged.signer, forged.signature) = (key, Signature([1; 64]));
     for lie in [borrowed, forged] {
-        let confirmed = Reply::Confirmed(lie.statement.tx);
-        let replies = vec![Reply::Acknowledged(Box::new(lie)), confirmed];
+        let replies = vec![Reply::Acknowledged(Box::new(lie))];
         stage.group(spend.address())[0].lie(move |_, _| replies.clone());
         each(&mut stage, 1..3, |member| member.is_down = true);
         each(&mut stage, 3..7, |member| member.lie(|_, honest| vec![honest; 5].concat()));
@@ -140,15 +125,12 @@ fn a_refusal_needs_a_majority_and_takes_an_honest_members_reason() {
 }
 
 #[test]
-fn a_second_spend_is_burnt_and_the_first_stays_saved() {
+fn a_second_spend_burns_the_key_and_marks_alone_then_show_no_saved_spend() {
     let (mut stage, spend, rival) = warm();
     write(&mut stage, &spend).0.unwrap();
     let Err(Error::Burnt(proof)) = write(&mut stage, &rival).0 else { panic!("not burnt") };
     assert_eq!(proof.verify(stage.network.id()), Ok(()));
-    assert_eq!(
-        read(&mut stage, &spend),
-        Ok(Reading::Burnt { proof: *proof, saved: Some(spend.compact()) })
-    );
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Burnt { proof: *proof, saved: None }));
 }
 
 #[test]
@@ -179,7 +161,7 @@ fn a_burn_that_one_member_shows_is_written_back_before_the_read_returns() {
     let (mut stage, spend, rival) = warm();
     each(&mut stage, 0..1, |member| member.hold(&rival, false));
     each(&mut stage, 1..7, |member| member.hold(&spend, true));
-    assert!(matches!(read(&mut stage, &spend), Ok(Reading::Burnt { saved: Some(_), .. })));
+    assert!(matches!(read(&mut stage, &spend), Ok(Reading::Burnt { .. })));
     each(&mut stage, 0..1, |member| member.is_down = true);
     assert!(matches!(read(&mut stage, &spend), Ok(Reading::Burnt { .. })));
 }
@@ -210,9 +192,9 @@ fn two_members_cannot_make_a_spend_valid_or_show_one_of_another_key() {
 fn liars_cannot_strip_the_outputs_from_a_valid_spend() {
     let (mut stage, spend, _) = warm();
     let stripped =
-        Held::Saved(Compact::Other { key: spend.key(), signed: spend.signed().unwrap() });
+        Held::Marked(Compact::Other { key: spend.key(), signed: spend.signed().unwrap() }, None);
     liars_say(&mut stage, &spend, 2, &showing(Record { held: stripped, ..record(&spend, true) }));
-    each(&mut stage, 2..3, |member| member.hold(&spend, true));
+    each(&mut stage, 2..5, |member| member.hold(&spend, true));
     each(&mut stage, 5..7, |member| member.is_down = true);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
 }
@@ -220,7 +202,7 @@ fn liars_cannot_strip_the_outputs_from_a_valid_spend() {
 #[test]
 fn a_read_waits_briefly_for_stragglers_that_make_a_spend_valid() {
     let (mut stage, spend, _) = warm();
-    each(&mut stage, 4..7, |member| member.hold(&spend, true));
+    each(&mut stage, 2..7, |member| member.hold(&spend, true));
     each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
     each(&mut stage, 5..7, |member| member.is_down = true);
@@ -228,30 +210,28 @@ fn a_read_waits_briefly_for_stragglers_that_make_a_spend_valid() {
 }
 
 #[test]
-fn a_reader_can_finish_a_pending_write() {
+fn four_marks_are_not_valid_and_two_quick_liars_do_not_hide_five() {
     let (mut stage, spend, _) = warm();
-    each(&mut stage, 0..3, |member| member.hold(&spend, false));
-    let key = spend.key();
-    assert_eq!(
-        stage.run(async move |client| client.finish(key).await),
-        Ok(Reading::Valid(spend.compact()))
-    );
+    each(&mut stage, 3..7, |member| member.hold(&spend, true));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Pending(spend.compact())));
+    each(&mut stage, 2..3, |member| member.hold(&spend, true));
+    liars_say(&mut stage, &spend, 2, &Reply::Record(None));
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
 }
 
 #[test]
-fn a_dropped_write_is_reported_as_unknown_with_its_certificate() {
+fn a_dropped_write_is_reported_as_unknown() {
     let (mut stage, spend, _) = warm();
-    each(&mut stage, 0..7, |member| member.hears_votes = false);
+    each(&mut stage, 0..3, |member| member.is_down = true);
     let reports = Rc::new(RefCell::new(Vec::new()));
     let kept = Rc::clone(&reports);
     stage.host.observe(move |report| {
-        if let Operation::Write { saved, result, .. } = report.operation {
-            kept.borrow_mut().push((report.label, saved.is_some(), result.clone()));
+        if let Operation::Write { result, .. } = report.operation {
+            kept.borrow_mut().push((report.label, result.clone()));
         }
     });
     stage.run(async move |client| {
         client.timeout(2 * ROUND_TRIP, client.with_label(9).write(&spend)).await
     });
-    assert_eq!(*reports.borrow(), [(9, true, Err(Error::Unknown))]);
+    assert_eq!(*reports.borrow(), [(9, Err(Error::Unknown))]);
 }

@@ -41,6 +41,7 @@ impl Backing {
 mod tests {
     use thistle_overlay::Cell;
     use thistle_protocol::{Held, Record};
+    use thistle_rules::{Grant, Passed};
     use thistle_store::MemoryStore;
     use thistle_world::{Plan, Purse, World};
 
@@ -51,11 +52,14 @@ mod tests {
     fn a_spend_counts_from_its_mark_until_its_cell_is_dropped() {
         let world = World::found(Plan { outputs: Purse::outputs(3), ..Plan::default() });
         let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
-        for (index, is_saved) in [(0, false), (0, true), (0, true), (1, true), (2, false)] {
+        for (index, is_marked) in [(0, false), (0, true), (0, true), (1, true), (2, false)] {
             let spend = world.purse(index).pay(100).0;
-            let held = if is_saved { Held::Saved } else { Held::Bare }(spend.compact());
-            let tx = spend.compact().check(world.network().id()).unwrap().tx;
-            records.merge_spend(&spend.address(), Record { tx, held, rival: None }).unwrap();
+            let checked = spend.check(world.network().genesis()).unwrap();
+            let passed = Passed::new(&spend, &checked, &[]).filter(|_| is_marked);
+            let record =
+                Record { tx: checked.signed.tx, held: Held::Bare(spend.compact()), rival: None };
+            let grant = passed.and_then(|passed| Grant::first_hand(None, passed));
+            records.merge_spend(&spend.address(), record, grant).unwrap();
         }
         assert_eq!(records.backing.bytes(), 2 * BYTES_PER_SPEND);
         records.purge_items(Cell::ALL, None, usize::MAX).unwrap();

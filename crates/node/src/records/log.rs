@@ -220,6 +220,8 @@ mod tests {
     use thistle_protocol::replication::{Detail, SpendVersion, Version};
     use thistle_store::MemoryStore;
 
+    use thistle_protocol::Mark;
+
     use super::*;
 
     #[test]
@@ -229,14 +231,13 @@ mod tests {
         for number in 0..300 {
             let key = Key { address: Address(hash("entry", &number)), kind: Kind::Spend };
             let (tx, detail) = (TxId(key.address.0), Detail::Signature);
-            let [vote, mark] = [false, true].map(|is_saved| {
-                let spend =
-                    SpendVersion { tx, detail, has_witness: !is_saved, is_saved, is_burnt: false };
+            let [bare, mark] = [Mark::None, Mark::Passed(None)].map(|mark| {
+                let spend = SpendVersion { tx, detail, has_witness: false, mark, is_burnt: false };
                 Entry { key, version: Version::Spend(spend) }
             });
             let version = Version::Slot { highest: None, accepted: None };
             let intent = Entry { key: Key { kind: Kind::Slot, ..key }, version };
-            [intent, vote, mark].into_iter().for_each(|entry| records.append_to_log(entry));
+            [intent, bare, mark].into_iter().for_each(|entry| records.append_to_log(entry));
             marks.insert(0, mark);
         }
         let whole = Answer::Tail {

@@ -174,8 +174,13 @@ mod tests {
             kind: Kind::Spend,
         };
         let (tx, detail) = (TxId(Hash::default()), Detail::Signature);
-        let saved =
-            SpendVersion { tx, detail, has_witness: false, is_saved: true, is_burnt: false };
+        let saved = SpendVersion {
+            tx,
+            detail,
+            has_witness: false,
+            mark: thistle_protocol::Mark::Passed(None),
+            is_burnt: false,
+        };
         let burnt = Version::Spend(SpendVersion { is_burnt: true, ..saved });
         let mut memo = Memo::new();
         let mut after = |version| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_money::Spend;
-use thistle_protocol::{Held, Message};
+use thistle_protocol::Message;
 use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::{Scene, record};
@@ -62,29 +62,27 @@ fn drain(writes: u32, limit: Duration) {
     };
     assert!(scene.world.run_until(limit, are_idle));
     for address in children.iter().map(Spend::address) {
-        let is_saved = |node: &&Id| {
-            record(&scene.world, **node, address)
-                .is_some_and(|it| matches!(it.held, Held::Saved(_)))
-        };
+        let is_saved =
+            |node: &&Id| record(&scene.world, **node, address).is_some_and(|it| it.is_marked());
         assert!(scene.world.group(address).iter().filter(is_saved).count() >= 5);
     }
 }
 
 #[test]
-fn a_calm_node_soon_reminds_the_others_of_a_vote() {
+fn a_calm_node_soon_asks_again_for_a_lost_answer() {
     let mut scene = Scene::of(Plan { outputs: Purse::outputs(1), ..Plan::default() });
+    let spend = scene.paid(100).pay(1000).0;
     scene.world.run_for(Duration::from_secs(60));
-    let spend = scene.world.purse(0).pay(1000).0;
     let lost_until = scene.world.now() + Duration::from_millis(100);
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if envelope.sent_at < lost_until => Verdict::Drop,
+        Message::Reply { .. } if envelope.sent_at < lost_until => Verdict::Drop,
         Message::Replication(_) => Verdict::Drop,
         _ => Verdict::Pass,
     });
     let group = scene.world.group(spend.address());
     group.iter().for_each(|node| scene.send_write(*node, &spend));
-    let is_saved =
+    let is_marked =
         |world: &World| record(world, group[0], spend.address()).is_some_and(|it| it.is_marked());
-    assert!(!scene.world.run_until(Duration::from_millis(100), is_saved));
-    assert!(scene.world.run_until(Duration::from_secs(1), is_saved));
+    assert!(!scene.world.run_until(Duration::from_millis(100), is_marked));
+    assert!(scene.world.run_until(Duration::from_secs(1), is_marked));
 }

@@ -162,7 +162,7 @@ fn a_wiped_neighbour_cannot_finish_the_copy_of_its_old_disk() {
             assert!(after.is_none() || *after != end_seen.get(), "the spend was never copied");
             Verdict::Pass
         }
-        Message::Request { .. } | Message::Vote(_) if envelope.from == source => Verdict::Drop,
+        Message::Request { .. } if envelope.from == source => Verdict::Drop,
         _ => Verdict::Pass,
     });
     scene.offer(source, &spend);
@@ -186,9 +186,7 @@ fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
             counted.set(counted.get() + 1);
             Verdict::Pass
         }
-        Message::Request { .. } | Message::Vote(_) if leaves_out.get() && envelope.to == node => {
-            Verdict::Drop
-        }
+        Message::Request { .. } if leaves_out.get() && envelope.to == node => Verdict::Drop,
         _ => Verdict::Pass,
     });
     let mut purse = scene.world.purse(0);

@@ -10,9 +10,16 @@ use thistle_world::{Envelope, Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene, record};
 
-/// Groups of 4, with the nodes in order of their distance from the address of purse 0.
+/// Groups of 4, with the nodes in order of their distance from the address of [`coin`].
 fn in_a_row(nodes: u64) -> (Scene, Vec<Id>) {
-    in_a_row_at(Purse::outputs(1)[0].key.address(), nodes)
+    let (mut scene, nodes) = in_a_row_at(Address::of(&Purse::secret(50).public()), nodes);
+    scene.paid(50);
+    scene.world.run_for(SOON);
+    (scene, nodes)
+}
+
+fn coin(scene: &Scene) -> Purse {
+    scene.world.purse(0).pay(50).1
 }
 
 fn in_a_row_at(address: Address, nodes: u64) -> (Scene, Vec<Id>) {
@@ -88,17 +95,14 @@ fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
 #[test]
 fn two_words_for_a_mark_add_up_although_a_restart_comes_between_them() {
     let (mut scene, nodes) = in_a_row(5);
-    let (leaver, stayer, purse) = (nodes[0], nodes[1], scene.world.purse(0));
-    let (spend, address) = (purse.pay(100).0, purse.key().address());
-    let hush = scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if envelope.to == leaver || envelope.to == stayer => Verdict::Pass,
-        Message::Vote(_) | Message::Replication(_) => Verdict::Drop,
+    let (leaver, stayer) = (nodes[0], nodes[1]);
+    let hush = scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(_) => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    nodes[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&nodes[..2], address, Record::is_marked);
-    // A burnt key gets no more votes, so only the two words can carry its mark.
-    nodes[..4].iter().for_each(|node| drop(scene.offer(*node, &purse.pay(101).0)));
+    let address = mark_only_at(&mut scene, &nodes[..2]);
+    // A burnt key gets no more marks at first hand, so only the two words can carry this one.
+    burn(&mut scene);
     let gag = gag(&mut scene, stayer);
     scene.world.lift(hush);
     scene.world.retire(leaver);
@@ -112,22 +116,19 @@ fn two_words_for_a_mark_add_up_although_a_restart_comes_between_them() {
     scene.await_records(&nodes[1..], address, Record::is_marked);
 }
 
-/// Saves a spend, which only `markers` mark since no other node ever hears a vote.
+/// Offers a spend to its group, of which only `markers` hear that its parent is saved.
 fn mark_only_at(scene: &mut Scene, markers: &[Id]) -> Address {
-    let (spend, hearers) = (scene.world.purse(0).pay(100).0, markers.to_vec());
-    scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if !hearers.contains(&envelope.to) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    let voters = scene.world.group(spend.address());
-    voters[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
+    let spend = coin(scene).pay(100).0;
+    scene.hush(markers);
+    scene.world.group(spend.address()).iter().for_each(|node| scene.send_write(*node, &spend));
     scene.await_records(markers, spend.address(), Record::is_marked);
     spend.address()
 }
 
 fn burn(scene: &mut Scene) {
-    let rival = scene.world.purse(0).pay(101).0;
-    scene.world.group(rival.address()).iter().for_each(|node| drop(scene.offer(*node, &rival)));
+    let rival = coin(scene).pay(101).0;
+    scene.world.group(rival.address()).iter().for_each(|node| scene.send_write(*node, &rival));
+    scene.world.run_for(Duration::from_millis(100));
 }
 
 #[test]
@@ -186,15 +187,9 @@ fn a_mark_that_a_silent_member_could_second_keeps_a_leaver_but_not_for_ever() {
 #[test]
 fn a_newcomer_that_restarts_still_believes_the_old_group() {
     let (mut scene, nodes) = in_a_row(6);
-    let (leavers, spend) = (nodes[..2].to_vec(), scene.world.purse(0).pay(100).0);
-    let voters = leavers.clone();
-    scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if !voters.contains(&envelope.to) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
+    let leavers = nodes[..2].to_vec();
     let first_gag = gag(&mut scene, leavers[0]);
-    nodes[..3].iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&leavers, spend.address(), Record::is_marked);
+    let address = mark_only_at(&mut scene, &leavers);
     scene.world.retire(leavers[0]);
     run_until_evicted(&mut scene, leavers[0]);
     let second_gag = gag(&mut scene, leavers[1]);
@@ -212,19 +207,15 @@ fn a_newcomer_that_restarts_still_believes_the_old_group() {
     scene.world.lift(first_gag);
     scene.world.lift(second_gag);
     scene.world.run_for(3 * SOON);
-    scene.await_records(&[newcomer], spend.address(), Record::is_marked);
+    scene.await_records(&[newcomer], address, Record::is_marked);
 }
 
 #[test]
-fn members_that_restarted_vote_again_when_one_calls_a_spend_saved() {
+fn members_that_restarted_check_again_when_one_has_a_mark() {
     let (mut scene, nodes) = in_a_row(4);
-    let (marker, spend) = (nodes[0], scene.world.purse(0).pay(100).0);
-    let hush = scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(_) if envelope.to != marker => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    nodes.iter().for_each(|node| drop(scene.offer(*node, &spend)));
-    scene.await_records(&[marker], spend.address(), Record::is_marked);
+    let (spend, hush) = (coin(&scene).pay(100).0, scene.hush(&nodes[..1]));
+    nodes.iter().for_each(|node| scene.send_write(*node, &spend));
+    scene.await_records(&nodes[..1], spend.address(), Record::is_marked);
     nodes[1..].iter().for_each(|node| scene.world.restart(*node));
     scene.world.run_for(Duration::from_secs(1));
     scene.world.lift(hush);

@@ -16,6 +16,7 @@ mod overload;
 mod resuming;
 mod slots;
 mod spends;
+mod tips;
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ use thistle_client::Error;
 use thistle_money::{Address, Spend};
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Message, Record, Reply, Request, position_of};
-use thistle_world::{Id, Plan, Purse, World};
+use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 const SOON: Duration = Duration::from_secs(10);
 
@@ -65,6 +66,27 @@ impl Scene {
         let body = Request::write(Box::new(spend.clone()));
         self.world.send(self.client, node, Message::request(1, group, body));
         self.world.run_for(Duration::from_millis(10));
+    }
+
+    /// Only `markers` hear from parents' groups, so no other node marks a spend at first hand.
+    fn hush(&mut self, markers: &[Id]) -> Filter {
+        let deaf =
+            Vec::from_iter(self.world.nodes().into_iter().filter(|it| !markers.contains(it)));
+        self.world.filter(move |envelope| match envelope.message {
+            Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
+                if deaf.contains(&envelope.to) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        })
+    }
+
+    /// A coin whose parent is saved. Its key is that of `name`.
+    fn paid(&mut self, name: u64) -> Purse {
+        let (parent, coin) = self.world.purse(0).pay(name);
+        self.write(&parent).unwrap();
+        coin
     }
 
     /// Cuts `node` off from all other nodes.

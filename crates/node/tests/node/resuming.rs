@@ -44,14 +44,13 @@ fn a_parent_check_asks_again_a_member_that_did_not_know_of_its_seat() {
 }
 
 #[test]
-fn a_spend_that_one_member_saved_in_the_old_group_is_committed_as_soon_as_the_new_one_seals() {
+fn a_spend_that_the_old_group_marked_is_saved_as_soon_as_the_new_one_seals() {
     let mut scene = Scene::new(8);
     let spend = scene.world.purse(0).pay(100).0;
     let (position, members) = (position_of(&spend.address()), scene.world.group(spend.address()));
     let (marker, leaver, old) = (members[0], members[1], scene.world.roster().group(position).id());
     members[5..].iter().for_each(|node| scene.world.crash(*node));
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Vote(vote) if vote.group == old && envelope.to != marker => Verdict::Drop,
         Message::Reply { group, body: Reply::Acknowledged(_), .. } if group == old => Verdict::Drop,
         _ => Verdict::Pass,
     });
@@ -124,9 +123,11 @@ fn assert_log_is_busy_after(load: impl FnOnce(&mut Scene)) {
 #[test]
 fn one_empty_page_does_not_make_a_busy_log_quiet() {
     assert_log_is_busy_after(|scene| {
-        // A vote and a mark each, which is over ten entries for each second of a quiet log's rest.
+        // Over ten entries for each second of a quiet log's rest.
         for coin in 0..40 {
-            scene.write(&scene.world.purse(coin).pay(100).0).unwrap();
+            let (spend, next) = scene.world.purse(coin).pay(100 + u64::from(coin));
+            scene.write(&spend).unwrap();
+            scene.write(&next.pay(1000).0).unwrap();
         }
     });
 }
@@ -136,10 +137,6 @@ fn one_entry_that_the_reader_lacks_makes_a_log_busy() {
     assert_log_is_busy_after(|scene| {
         let nodes = scene.world.nodes();
         scene.world.partition(&nodes[..2], &nodes[2..]);
-        scene.world.filter(|envelope| match envelope.message {
-            Message::Vote(_) => Verdict::Drop,
-            _ => Verdict::Pass,
-        });
         scene.send_write(nodes[0], &scene.world.purse(0).pay(100).0);
     });
 }

@@ -107,7 +107,7 @@ fn a_member_that_finds_a_listed_slot_replaced_seals_only_with_the_spend() {
     assert_eq!(accept(&mut scene, &owner, 1, b"intent"), Reply::Done);
     scene.world.run_for(crate::SOON);
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Request { .. } | Message::Vote(_) if envelope.to == laggard => Verdict::Drop,
+        Message::Request { .. } if envelope.to == laggard => Verdict::Drop,
         _ => Verdict::Pass,
     });
     let fetches = scene.world.filter(move |envelope| match envelope.message {

@@ -1,10 +1,10 @@
-//! Votes, parent checks and burns.
+//! Marks, parent checks and burns.
 
 use std::time::Duration;
 
-use thistle_client::Error;
+use thistle_client::{Error, Payer};
 use thistle_money::BurnProof;
-use thistle_protocol::{Certificate, Message, Record, Refusal, Reply, Request};
+use thistle_protocol::{Message, Record, Refusal, Reply, Request};
 use thistle_world::{Id, Links, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
@@ -20,24 +20,12 @@ fn a_spend_that_reaches_one_member_is_saved_without_its_client() {
 }
 
 #[test]
-fn a_commit_saves_a_spend_whose_votes_are_all_lost() {
-    let mut scene = Scene::new(7);
-    scene.world.filter(|envelope| match envelope.message {
-        Message::Vote(_) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    let spend = scene.world.purse(0).pay(100).0;
-    scene.write(&spend).unwrap();
-    scene.await_records(&scene.world.nodes(), spend.address(), Record::is_marked);
-}
-
-#[test]
 fn a_settle_sent_before_its_parent_waits_for_it() {
     let mut scene = Scene::new(20);
     let (parent, coin) = scene.world.purse(0).pay(100);
     let (client, settle) = (scene.world.client(scene.client), coin.pay(101).0);
     let address = settle.address();
-    let early = async move { client.write_with(&settle, true, |_| {}).await.map(drop) };
+    let early = async move { client.write_with(&settle, Payer::Writer, true).await.map(drop) };
     let task = scene.world.spawn(scene.client, early);
     scene.world.run_for(Duration::from_secs(1));
     assert!(scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none()));
@@ -105,21 +93,29 @@ fn a_key_that_nobody_paid_gets_no_record_from_spends_or_burn_proofs() {
 }
 
 #[test]
-fn a_failed_fsync_releases_no_acknowledgement_and_no_vote() {
+fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
     let mut scene = Scene::new(7);
-    let (victim, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(100).0);
+    let (victim, (spend, coin)) = (scene.world.nodes()[0], scene.world.purse(0).pay(100));
+    let (client, child) = (scene.world.client(scene.client), coin.pay(101).0);
     scene.world.run_for(SOON);
     scene.world.disk(victim).fail_next_sync();
     scene.world.filter(move |envelope| {
         let is_promise = matches!(
             envelope.message,
-            Message::Vote(_)
-                | Message::Reply { body: Reply::Acknowledged(_) | Reply::Confirmed(_), .. }
+            Message::Vouch(_) | Message::Reply { body: Reply::Acknowledged(_), .. }
         );
         assert!(envelope.from != victim || !is_promise, "{envelope:?}");
         Verdict::Pass
     });
+    let key = child.key;
+    scene.world.block_on(scene.client, {
+        let client = client.clone();
+        async move { client.read(key).await.unwrap() }
+    });
+    let settle = async move { client.write_with(&child, Payer::Writer, true).await.map(drop) };
+    let settle = scene.world.spawn(scene.client, settle);
     scene.write(&spend).unwrap();
+    scene.world.finish(settle).unwrap();
     assert_eq!(scene.world.failures().iter().map(|(node, _)| *node).collect::<Vec<_>>(), [victim]);
 }
 
@@ -209,27 +205,4 @@ fn a_conflict_that_only_a_cut_off_leaver_heard_burns_the_key() {
     scene.world.heal();
     assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
     scene.await_records(&scene.world.group(first.address()), first.address(), is_burnt);
-}
-
-#[test]
-fn a_member_that_restarted_since_takes_a_certificate_of_its_former_group() {
-    let mut scene = Scene::new(8);
-    scene.world.filter(|envelope| match envelope.message {
-        Message::Vote(_) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    let spend = scene.world.purse(0).pay(100).0;
-    let group = scene.world.group(spend.address());
-    let acknowledge = |node: &Id| match scene.offer(*node, &spend) {
-        Reply::Acknowledged(acknowledgement) => *acknowledgement,
-        other => panic!("{other:?}"),
-    };
-    let acknowledgements: Vec<_> = group[..5].iter().map(acknowledge).collect();
-    let certificate = Certificate { statement: acknowledgements[0].statement, acknowledgements };
-    scene.world.retire(group[6]);
-    assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(group[6])));
-    scene.world.restart(group[0]);
-    scene.world.settle();
-    let confirmed = Reply::Confirmed(certificate.statement.tx);
-    assert_eq!(scene.ask(group[0], Request::Commit(Box::new(certificate))), confirmed);
 }

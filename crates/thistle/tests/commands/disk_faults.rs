@@ -98,8 +98,7 @@ impl Trial {
                     strike.take().map(|strike| strike())
                 };
                 let (_, reply) = join(save, direct.call(victim, request)).await;
-                matches!(reply, Ok(Reply::Acknowledged(_) | Reply::Confirmed(_)))
-                    .then(|| spend.address())
+                matches!(reply, Ok(Reply::Acknowledged(_))).then(|| spend.address())
             };
             join_all(spends.iter().map(write)).await
         };

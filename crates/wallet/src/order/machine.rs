@@ -23,7 +23,7 @@ use thistle_client::sync::Notify;
 use thistle_client::{Backoff, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{Assembled, OneTimeKey, TxId};
-use thistle_protocol::Time;
+use thistle_protocol::{ShortId, Time};
 
 use super::fate::{Generation, IdSlot, Standing};
 use super::{Refusal, Waiting, rivals};
@@ -325,11 +325,8 @@ async fn read_transaction(
         return Ok(Rc::clone(known));
     }
     let assembled = wallet.persist(async |client| {
-        let (Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. }) =
-            client.read(lead).await?
-        else {
-            return Err(WalletError::Unavailable);
-        };
+        let spend =
+            client.marked(lead, ShortId::of(id)).await?.ok_or(WalletError::Unavailable)?.spend;
         let assembled = spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
         assembled.filter(|it| it.id() == id).ok_or(WalletError::Unavailable)
     });

@@ -118,10 +118,10 @@ fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
     post(&mut town, &shop, vec![note]);
     town.sync(&shop);
     assert!(write(&mut town, spend));
-    let hush = hush(&mut town, 0);
+    let hush = hush(&mut town, 3);
     _ = town.try_sync(&shop);
     assert!(!write(&mut town, conflict));
-    // The host that holds the certificate goes on delivering it. The wallet finds no mark, again and again.
+    // The wallet finds too few marks, again and again.
     for _ in 0..3 {
         assert_eq!(town.sync(&shop).waiting_notes, 0);
     }

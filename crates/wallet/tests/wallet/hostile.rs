@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
-use thistle_protocol::{Message, Request};
+use thistle_protocol::{Message, Reply};
 use thistle_wallet::{Kind, Payee, Payment, PaymentProof, Recipient};
 use thistle_world::{Filter, Id, Verdict};
 
@@ -119,13 +119,17 @@ fn a_late_burn_takes_nothing_even_from_a_restored_wallet() {
 pub fn hush(town: &mut Town, markers: usize) -> Filter {
     let deaf = town.world.nodes()[markers..].to_vec();
     town.world.filter(move |envelope| {
-        let is_mark = matches!(envelope.message, Message::Vote(_) | Message::Replication(_))
-            || matches!(request(envelope), Some(Request::Commit(_)));
+        let is_mark = matches!(
+            envelope.message,
+            Message::Vouch(_)
+                | Message::Replication(_)
+                | Message::Reply { body: Reply::State(_), .. }
+        );
         if is_mark && deaf.contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
     })
 }
 
-/// Saves the shop's settle, which only `markers` members get to mark before the payer burns its key.
+/// Writes the shop's settle, which only `markers` members get to mark before the payer burns its key.
 /// Returns the shop, the members, the filter that keeps the mark from the others, and the payer's proof.
 pub fn burn_under_a_settle(
     town: &mut Town,
@@ -145,7 +149,7 @@ pub fn burn_under_a_settle(
 }
 
 #[test]
-fn a_settle_that_reads_as_valid_is_not_shown_until_it_can_be_spent() {
+fn a_settle_with_three_marks_is_not_shown_until_it_can_be_spent() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (shop, nodes, hush, _) = burn_under_a_settle(&mut town, 3);
     // Any five answers now include the three marks.
@@ -160,9 +164,9 @@ fn a_settle_that_reads_as_valid_is_not_shown_until_it_can_be_spent() {
 }
 
 #[test]
-fn a_certificate_outlasts_its_write_a_burnt_parent_and_a_restart_of_every_node() {
+fn five_marks_outlast_a_burnt_parent_and_a_restart_of_every_node() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (shop, nodes, hush, _) = burn_under_a_settle(&mut town, 0);
+    let (shop, nodes, hush, _) = burn_under_a_settle(&mut town, 5);
     nodes.iter().for_each(|node| town.world.restart(*node));
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(30));

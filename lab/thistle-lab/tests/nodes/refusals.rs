@@ -11,7 +11,7 @@ use thistle_money::{
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{MAX_MESSAGE_BYTES, MAX_NOTE_IDS};
-use thistle_protocol::{Certificate, Message, Reply, Request};
+use thistle_protocol::{Message, Reply, Request};
 use thistle_transport::{Delivery, Endpoint, Origin, Remote, Role};
 
 use crate::rig::{LIMIT, Rig};
@@ -185,28 +185,6 @@ fn a_forged_burn() {
         assert_all_refuse(&mut rig, &spend, &burn, "the burn is forged");
     }
     assert_eq!(rig.read(&spend), Reading::Valid(spend.compact()));
-    rig.finish();
-}
-
-#[test]
-fn false_certificates() {
-    let mut rig = Rig::start(7, 0);
-    let coin = rig.coin();
-    let spend = child(&rig, &coin);
-    let good = rig.write(&spend).unwrap().certificate;
-    let mut mixed = good.acknowledgements.clone();
-    mixed[0].statement.group = GroupId(Hash([1; 32]));
-    let mut forged = good.acknowledgements.clone();
-    forged[0].signature = forged[1].signature;
-    for (acknowledgements, cause) in [
-        (vec![good.acknowledgements[0].clone(); 5], "repeats one member's acknowledgement"),
-        (mixed, "from different groups"),
-        (good.acknowledgements[..4].to_vec(), "too few"),
-        (forged, "a bad signature"),
-    ] {
-        let commit = Request::Commit(Box::new(Certificate { acknowledgements, ..good.clone() }));
-        assert_all_refuse(&mut rig, &spend, &commit, cause);
-    }
     rig.finish();
 }
 
