@@ -164,7 +164,7 @@ impl Client {
         let quorum = self.quorum();
         let mut exchange = Exchange::start(self, request).await?;
         let mut answers: Tally<Option<Box<Record>>> = Tally::new();
-        let mut so_far = None;
+        let (mut so_far, mut unmarked) = (None, Vec::new());
         loop {
             let answer = match exchange.next().await {
                 Ok(answer) => answer,
@@ -172,9 +172,8 @@ impl Client {
             };
             match answer {
                 Some(Answer { from, group, reply: Reply::Record(record) }) => {
-                    // If the read goes on, this member may be one that the mark has yet to reach.
                     if !record.as_ref().is_some_and(|record| record.is_marked()) {
-                        exchange.ask_again(&from.key);
+                        unmarked.push(from.key);
                     }
                     answers.insert(from.key, group, record)
                 }
@@ -206,6 +205,8 @@ impl Client {
                 return Ok(records);
             }
             so_far = Some(records);
+            // The mark may have reached them by now.
+            unmarked.drain(..).for_each(|member| exchange.ask_again(&member));
         }
     }
 

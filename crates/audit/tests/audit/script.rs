@@ -188,7 +188,7 @@ impl Script {
             Request::Locate(_) => {
                 (GroupId::NONE, Reply::Zone(Box::new(self.roster.zone(position))))
             }
-            Request::Read(address) => {
+            Request::Read(address) | Request::ReadSpend(address, _) => {
                 self.spends_sent += usize::from(self.records.borrow().contains_key(&address));
                 (
                     self.roster.group(position).id(),

@@ -54,7 +54,7 @@ fn a_write_takes_one_exchange_with_two_members_dead() {
         Ok(())
     );
     assert_eq!(took, ROUND_TRIP);
-    assert_eq!(stage.heard(|request| matches!(request, Request::Write { .. })), 7);
+    assert_eq!(stage.heard(|request| matches!(request, Request::Write { .. })), 5);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
 }
 

@@ -83,7 +83,9 @@ fn stored_bytes(world: &World, addresses: &[Address]) -> usize {
 }
 
 fn with_false_signature(mut record: Record) -> Record {
-    if let Held::Saved(Compact::Lead { signature, .. }) = &mut record.held {
+    if let Held::Saved(Compact::Lead { signature, .. })
+    | Held::Marked(Compact::Lead { signature, .. }, _) = &mut record.held
+    {
         signature.0[0] ^= 1;
     }
     record

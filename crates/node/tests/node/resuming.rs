@@ -26,6 +26,7 @@ fn a_parent_check_asks_again_a_member_that_did_not_know_of_its_seat() {
     let first_check = Rc::new(Cell::new(None));
     let seen = Rc::clone(&first_check);
     scene.world.filter(move |envelope| match envelope.message {
+        Message::Vouch(_) if (envelope.from, envelope.to) == (newcomer, checker) => Verdict::Drop,
         Message::Request { id, body: Request::Check { .. }, .. }
             if (envelope.from, envelope.to, seen.get()) == (checker, newcomer, None) =>
         {
@@ -44,14 +45,18 @@ fn a_parent_check_asks_again_a_member_that_did_not_know_of_its_seat() {
 }
 
 #[test]
-fn a_spend_that_the_old_group_marked_is_saved_as_soon_as_the_new_one_seals() {
+fn a_spend_that_one_member_marked_in_the_old_group_is_saved_as_soon_as_the_new_one_seals() {
     let mut scene = Scene::new(8);
-    let spend = scene.world.purse(0).pay(100).0;
+    let spend = scene.paid(100).pay(101).0;
     let (position, members) = (position_of(&spend.address()), scene.world.group(spend.address()));
     let (marker, leaver, old) = (members[0], members[1], scene.world.roster().group(position).id());
     members[5..].iter().for_each(|node| scene.world.crash(*node));
-    scene.world.filter(move |envelope| match envelope.message {
-        Message::Reply { group, body: Reply::Acknowledged(_), .. } if group == old => Verdict::Drop,
+    let hush = scene.world.filter(move |envelope| match envelope.message {
+        Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
+            if envelope.to != marker =>
+        {
+            Verdict::Hold
+        }
         _ => Verdict::Pass,
     });
     let client = scene.world.client(scene.client);
@@ -60,6 +65,7 @@ fn a_spend_that_the_old_group_marked_is_saved_as_soon_as_the_new_one_seals() {
     let has_heard =
         |world: &World| world.node(marker).unwrap().roster().group(position).id() != old;
     assert!(scene.world.run_until(SOON, has_heard) && !write.is_finished());
+    scene.world.lift(hush);
     assert!(scene.world.run_until(AT_ONCE, |_| write.is_finished()));
     assert!(scene.world.finish(write));
 }

@@ -87,10 +87,11 @@ fn a_saved_spend_takes_the_place_of_its_intent() {
 
 #[test]
 fn a_member_that_holds_the_spend_without_its_mark_or_its_slot_accepts_nothing() {
-    let (mut scene, owner) = (Scene::new(7), Purse::secret(0));
-    let (member, spend) = (scene.world.nodes()[0], scene.world.purse(0).pay(100).0);
-    scene.isolate(member);
-    scene.send_write(member, &spend);
+    let (mut scene, owner) = (Scene::new(7), Purse::secret(100));
+    let (nodes, spend) = (scene.world.nodes(), scene.paid(100).pay(101).0);
+    let (member, marker) = (nodes[0], nodes[1]);
+    scene.hush(&[marker]);
+    scene.send_write(marker, &spend);
     scene.await_records(&[member], spend.address(), |record| !record.is_marked());
     let Reply::Slot { spent, .. } = accept(&mut scene, &owner, 1, b"outbid long ago") else {
         panic!("accepted")

@@ -220,7 +220,7 @@ fn a_liar_that_hides_a_transactions_outputs_does_not_hide_the_change_for_good() 
     let filter = town.world.filter(move |envelope| {
         let mut message = envelope.message.clone();
         if let Message::Reply { body: Reply::Record(Some(record)), .. } = &mut message
-            && let Held::Saved(spend @ Compact::Lead { .. }) = &mut record.held
+            && let Held::Marked(spend @ Compact::Lead { .. }, _) = &mut record.held
             && envelope.to == victim
         {
             *spend = Compact::Other { key, signed: spend.signed(network) };

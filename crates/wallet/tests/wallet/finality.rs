@@ -49,7 +49,7 @@ where
             Message::Reply { body: Reply::Record(Some(record)), .. }
                 if record.held.key() == key && !record.is_marked() =>
             {
-                record.held = Held::Saved(record.held.compact())
+                record.held = Held::Marked(record.held.compact(), None)
             }
             _ => return Verdict::Pass,
         }
@@ -117,6 +117,8 @@ fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
     let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
     post(&mut town, &shop, vec![note]);
     town.sync(&shop);
+    // The parent's group must have let go of that settle's tip.
+    town.world.run_for(thistle_protocol::limits::HOLD);
     assert!(write(&mut town, spend));
     let hush = hush(&mut town, 3);
     _ = town.try_sync(&shop);

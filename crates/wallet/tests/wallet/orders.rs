@@ -272,7 +272,7 @@ fn a_liar_that_hides_the_outputs_does_not_get_a_paid_id_refused() {
         let Message::Reply { body: Reply::Record(Some(record)), .. } = &mut message else {
             return Verdict::Pass;
         };
-        let (Held::Saved(spend @ Compact::Lead { .. }), true) =
+        let (Held::Marked(spend @ Compact::Lead { .. }, _), true) =
             (&mut record.held, envelope.to == victim)
         else {
             return Verdict::Pass;
