@@ -373,6 +373,10 @@ impl Exchange {
             }
         }
         self.group = Rc::new(group);
+        // The vouches went to the old group, so a newcomer must not wait for them.
+        if let Request::Write { is_tipped, .. } = Rc::make_mut(&mut self.request) {
+            *is_tipped = false;
+        }
         self.ask_the_rest();
         true
     }

@@ -143,6 +143,6 @@ fn one_entry_that_the_reader_lacks_makes_a_log_busy() {
     assert_log_is_busy_after(|scene| {
         let nodes = scene.world.nodes();
         scene.world.partition(&nodes[..2], &nodes[2..]);
-        scene.send_write(nodes[0], &scene.world.purse(0).pay(100).0);
+        crate::slots::prepare(scene, &thistle_world::Purse::secret(0), 1);
     });
 }

@@ -13,7 +13,7 @@ fn ballot(round: u32) -> Ballot {
     Ballot { generation: 0, round, nonce: 7 }
 }
 
-fn prepare(scene: &mut Scene, owner: &SecretKey, round: u32) -> Reply {
+pub fn prepare(scene: &mut Scene, owner: &SecretKey, round: u32) -> Reply {
     let promise = Promise::new(scene.world.network().id(), owner, ballot(round));
     let nonce = puzzle::solve(&toll_subject(&owner.public(), ballot(round)), base_work(0));
     scene.ask(scene.world.nodes()[0], Request::Prepare { owner: owner.public(), promise, nonce })
