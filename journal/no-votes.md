@@ -1,0 +1,75 @@
+# Three round trips: marks without votes, and tips
+
+**Problem.** A payment took 4.5 round trips and about 384 messages without lookups. 84 of those were votes, by which a
+group proved to itself that a spend was saved, and 168 were parent checks and their answers. [The earlier
+entry](finality-path.md) had rejected every shorter path, for two reasons: a child could rest on a parent that nobody could
+name after a burn, and "not burnt" could be established at a moment of the client's choosing.
+
+Q is a parent of the payer's spend P, S is the settle, and G(x) is the group at x.
+
+    0    Accept -> G(P), note -> inbox
+    1.0  payer: Write -> G(P), Tip -> G(Q).   recipient: Write -> G(S), Tip -> G(P)
+    1.5  G(Q) vouches to G(P). G(P) holds the recipient's tip
+    2.0  G(P) marks, acknowledges, and vouches to G(S)
+    2.5  G(S) marks and acknowledges
+    3.0  five acknowledgements: final
+
+Five members that each say "I hold this spend, its parents passed, and I know no rival" already prove it saved. So the child's
+group can count the five itself, and the votes say nothing new. Three round trips is the floor for a wallet that decides its
+intent before it signs.
+
+## Options, counted on paper
+
+| Design | Round trips | Messages | Verdict |
+|---|---|---|---|
+| Votes | 4.5 | 384 | Replaced |
+| Votes, tips, and final on 5 acknowledgements with a durable *voted* state | 3.5 | 300 | The fallback, had the naming below failed |
+| No votes | 3.5 | 286 | What a write falls back to without a tip |
+| No votes, and tips | 3.0 | 202 | Chosen |
+| The signature as 5-of-7 shares, sent with the intent | 2.5 | | Reused shares burn an honest key, slots could never be dropped, and a lost note loses the money |
+| Tip before signing | 2.5 | | "Unburnt" would be established before the spend exists |
+
+## What a mark no longer means
+
+A mark used to mean "saved". Now it means "my parents passed", and a race can mark both spends of a key. Every place that
+took one mark, or three, for proof had to change. We found them by splitting the type: `Mark::Passed` and `Mark::Saved`.
+
+| Took marks for proof | Would have | Now |
+|---|---|---|
+| A valid reading, on 3 | Let two spends both read valid | 5, with no rival |
+| The audit, under a burnt key | Followed either spend | A child's mark names the transaction that passed, in 16 bytes |
+| A proof of payment, and a payer that finds its own key burnt | Called a final payment burnt | The same name, read at the child |
+| A record, which held one spend | Dropped the spend that children rest on | Other marked spends lie beside it |
+| A holder of shares, and a jury | Given a joiner and one liar a second pick of seat | See below |
+| A wallet that read "absent" under a burnt parent | Dropped a note whose settle could still be saved | [It keeps the note](receiving.md) |
+
+**Draws.** A jury must ignore a late rival, since a liar may hold the key's signature on a replaced draw. The first plan was to
+have 3 holders sign the draw's id, and to carry the signatures in the admission. That changes a stored format, and old
+admissions have none. A second level of mark needs neither: a member that has itself read 5 marks and no rival records
+the draw as `Saved`, which is just what the old mark meant. So old records are right as they are.
+`experiments/one-mark/src/bin/draws.rs` explores 12,628, 10,232 and 8,888 states with 0, 1 and 2 liars and finds no second pick. Its five
+mutants fail: counting marks beside a rival, trusting one's own mark, three words of a mark, two words of `Saved` (with 2 liars), and
+keeping no such state, where a late rival voids a paid seat.
+
+**The rules are one crate.** `thistle-rules` has no time, randomness or storage. Each step yields a value that only it can make
+(`Vouched`, `Passed`, `Grant`, `Pledge`), and the store's merge drops any mark that comes without a grant. It asserts that a merge forgets nothing.
+
+## Thin vouches
+
+A vouch can carry the whole child (fat), or a token for it (thin). On paper a payment's payload is 128 KB with fat
+vouches and under 84 with thin ones, since each of 49 vouches for each parent would repeat the spend. A fat tip must also be limited to small
+spends: one of 1,024 outputs and 16 parents would fan out to 32 MB. And the parent's group would verify a signature for strangers.
+
+The objection to thin ones is that a client can tip, burn the parent, and then write within the second that vouches are kept. The token is a hash
+of the child's signature, so the child was signed, and announced, before the burn. A slow link does the same to a fat tip or to a
+plain check's answer, and no reader can tell the two apart. So safety does not rest on that clock: it only bounds memory and keeps the window short.
+`vouches_cannot_be_parked_until_the_parent_has_burnt` and `vouches_for_one_spend_do_not_serve_another_of_its_key` pin both halves. Fat vouches were not built.
+
+## Wrong guesses
+
+- **"A read can ask unmarked members again at once."** It doubled the load on quick members for every absent key: 4,940 requests where 2,240 were
+  due, in `fast_members_do_not_run_ahead_of_the_fifth`. They are now asked again only when a majority has answered and the read must go on.
+- **"A tipped write is tipped for everyone."** After a change of group the newcomer waited out a timer for vouches that had gone to the old group:
+  107 ms where 45 were allowed, on 2 ms links. The client now clears the flag when it turns to another group.
+- **"The witness can go at the mark."** A member that missed the write then has one word and nothing to check. Members keep their latest 512 KiB of
+  witnesses in memory and hand them to a copier.
