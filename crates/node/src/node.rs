@@ -196,6 +196,11 @@ impl Node {
         self.shared.records.get(key)
     }
 
+    /// Its latest changes, after the first `seen`, which it moves on. Those of a chunk are left out.
+    pub fn changes(&self, seen: &mut u64) -> impl Iterator<Item = &Entry> + use<'_> {
+        self.shared.records.newest_entries(seen)
+    }
+
     /// The spends of the key at `address` that it is working on, and for how long it has had each.
     pub fn writes_at(&self, address: &Address) -> impl Iterator<Item = (TxId, Duration)> {
         self.spends.arrivals(address).map(|(tx, arrived)| (tx, self.shared.now - arrived))

@@ -12,7 +12,7 @@ use thistle_protocol::position_of;
 use thistle_world::Id;
 
 use crate::failure::{Checked, Stop, require};
-use crate::oracle::record;
+use crate::oracle::{has_mark, record};
 use crate::report::Promised;
 use crate::trial::Trial;
 
@@ -24,10 +24,6 @@ fn describe(node: &Node) -> String {
     format!(
         "{phase:?}, {members} members, {unsealed} cells unsealed, {unreleased} unreleased, {waiting_for:?}"
     )
-}
-
-fn has_mark(node: &Node, address: Address, tx: TxId) -> bool {
-    record(node, address).is_some_and(|record| record.is_marked() && record.tx == tx)
 }
 
 impl Trial {
@@ -181,7 +177,7 @@ impl Trial {
             self.oracle.marks.due(quorum).chain(held).find_map(|(address, tx)| {
                 let is_marked = |address, node: &Node| has_mark(node, address, tx);
                 Some(format!(
-                    "{:?} has not marked {tx} saved at {address}",
+                    "{:?} has not marked {tx} at {address}",
                     self.member_lacking(address, is_marked)?
                 ))
             })

@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_liar::Plot;
 use thistle_money::Amount;
 use thistle_overlay::Prefix;
+use thistle_store::Store;
 use thistle_world::{Filter, Id, Plan, Purse, World};
 
 use crate::churn::Churn;
@@ -217,6 +218,9 @@ impl Trial {
         }
         let sight = Sight { world: &self.world, premise: &self.premise };
         self.oracle.hear(sight)?;
+        if let Some(node) = node.filter(|_| !self.world.disk(id).is_dirty()) {
+            self.oracle.read_changes(sight, id, node)?;
+        }
         if let Some(node) = node.filter(|_| before != state) {
             self.oracle.inspect(sight, id, node)?;
             self.ambush(id);

@@ -150,6 +150,13 @@ impl Records {
         }
     }
 
+    /// The entries since `after`, as far as they are still in memory. Moves it to the end.
+    pub fn newest_entries(&self, after: &mut u64) -> impl Iterator<Item = &Entry> + use<'_> {
+        let count = self.totals.log_end.saturating_sub(*after) as usize;
+        *after = self.totals.log_end;
+        self.log.newest.range(self.log.newest.len().saturating_sub(count)..)
+    }
+
     /// The next page of the log for a neighbour that has read up to `after`.
     pub fn tail(
         &mut self,

@@ -1,7 +1,7 @@
-//! Which saved marks the network is bound to spread.
+//! Which marks the network is bound to spread.
 //!
 //! A mark passes on the word of `f+1` members of one group. Fewer could be liars, so a mark that
-//! fewer hold passes nowhere. Nothing rests on one: a commit and a child both need a majority.
+//! fewer hold passes nowhere. Nothing rests on one: a certificate and a child both need a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +13,7 @@ use super::Sight;
 
 #[derive(Default)]
 struct Mark {
-    /// The honest nodes that have called the spend saved, on the disks that they still have.
+    /// The honest nodes that have shown the mark, on the disks that they still have.
     markers: BTreeSet<Id>,
     /// All that ever have.
     speakers: BTreeSet<Id>,
@@ -38,13 +38,13 @@ impl Mark {
 pub struct Marks(BTreeMap<(Address, TxId), Mark>);
 
 impl Marks {
-    /// `id` has called `spend` saved, as a member of `group`.
+    /// `id` has shown its mark of `spend`, as a member of `group`.
     pub fn hear(&mut self, sight: Sight, id: Id, spend: (Address, TxId), group: &[Id]) {
         let mark = self.0.entry(spend).or_default();
         mark.markers.insert(id);
         mark.speakers.insert(id);
         mark.groups.insert(group.to_vec());
-        // With the liars' words, a client could have its commit or a child its parent.
+        // With the liars' words, a client could have its certificate or a child its parent.
         let words =
             mark.most_in_one_group(|id| mark.speakers.contains(id) || sight.premise.is_liar(*id));
         mark.is_firm |= words >= sight.world.network().quorum().majority();

@@ -3,6 +3,7 @@
 //! Liars are taken to have signed everything, whatever they did send. So a spend counts as saved
 //! as soon as they could complete its certificate, and a schedule need not get that far to fail.
 
+mod grounds;
 mod halves;
 mod marks;
 mod subject;
@@ -19,9 +20,10 @@ use thistle_overlay::{Group, GroupId, View};
 use thistle_protocol::position_of;
 use thistle_world::{Id, Verdict, World};
 
+use grounds::Diary;
 use halves::Halves;
 use marks::Marks;
-pub use subject::{Subject, record};
+pub use subject::{Subject, has_mark, record};
 use tap::{Tap, Word};
 
 use crate::failure::{Checked, require};
@@ -40,8 +42,9 @@ pub struct Oracle {
     open: BTreeMap<(Subject, GroupId), Ballots>,
     /// With the group that first saved each, and its voters' views.
     saved: BTreeMap<Subject, (GroupId, Vec<View>)>,
-    /// What each node has acknowledged since it got its present disk.
+    /// What each node has spoken for since it got its present disk.
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
+    diaries: BTreeMap<Id, Diary>,
     pub marks: Marks,
     pub halves: Halves,
 }
@@ -61,8 +64,8 @@ impl Oracle {
             listener.borrow_mut().listen(envelope);
             Verdict::Pass
         });
-        let (groups, open, saved, choices, marks, halves) = Default::default();
-        Self { tap, groups, open, saved, choices, marks, halves }
+        let (groups, open, saved, choices, diaries, marks, halves) = Default::default();
+        Self { tap, groups, open, saved, choices, diaries, marks, halves }
     }
 
     /// The transaction that is saved at `address`.
@@ -89,6 +92,7 @@ impl Oracle {
     /// The node has another disk, and cannot be held to what it said before.
     pub fn absolve(&mut self, id: Id) {
         self.choices.remove(&id);
+        self.diaries.remove(&id);
         self.halves.absolve(id);
         self.marks.absolve(id);
     }
@@ -99,23 +103,17 @@ impl Oracle {
         let is_honest = |id: Id| !sight.world.is_lying(id) && !sight.world.is_copy(id);
         for (id, word) in words.into_iter().filter(|(id, _)| is_honest(*id)) {
             match word {
-                // A node on an old disk is held to nothing, but its vote may complete a quorum.
-                Word::Marks(..) if sight.premise.is_liar(id) => {}
                 Word::Vouches(subject, group) => self.count(sight, id, subject, group)?,
                 Word::Betrays(key) => {
                     require!("privacy", false, "{id:?} sent the wallet key {key}");
                 }
-                Word::Marks(asked, tx, group) => {
-                    let address = asked.iter().find(|address| self.saved_at(**address) == Some(tx));
-                    require!(
-                        "false_mark",
-                        address.is_some(),
-                        "{id:?} calls {tx} saved at {asked:?}, and no group has saved it"
-                    );
-                    if let [address] = asked[..] {
-                        self.learn_group(sight, id, address, group)?;
-                        let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
-                        self.marks.hear(sight, id, (address, tx), members);
+                Word::Shows(_, version, _) if !version.is_marked() => {}
+                Word::Shows(address, version, group) => {
+                    self.check_mark(sight, id, address, version)?;
+                    if version.is_burnt {
+                        self.note_mark(sight, id, (address, version.tx), group)?;
+                    } else {
+                        self.count(sight, id, Subject::Spend(address, version.tx), group)?;
                     }
                 }
             }
@@ -123,12 +121,34 @@ impl Oracle {
         Ok(())
     }
 
+    fn note_mark(
+        &mut self,
+        sight: Sight,
+        id: Id,
+        spend: (Address, TxId),
+        group: GroupId,
+    ) -> Checked {
+        if !sight.premise.is_liar(id) {
+            self.learn_group(sight, id, spend.0, group)?;
+            let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
+            self.marks.hear(sight, id, spend, members);
+        }
+        Ok(())
+    }
+
     fn count(&mut self, sight: Sight, id: Id, subject: Subject, group: GroupId) -> Checked {
+        // A node on an old disk is held to nothing, but its word may complete a quorum.
         if let Subject::Spend(address, tx) = subject
             && !sight.premise.is_liar(id)
         {
-            self.check_choice(id, address, tx)?;
+            self.check_choice(sight, id, address, tx)?;
+            self.note_mark(sight, id, (address, tx), group)?;
         }
+        self.cast(sight, id, subject, group)
+    }
+
+    /// Counts a word, and finds whether it saves its subject.
+    fn cast(&mut self, sight: Sight, id: Id, subject: Subject, group: GroupId) -> Checked {
         if self.saved.contains_key(&subject) {
             return Ok(());
         }
@@ -186,26 +206,20 @@ impl Oracle {
         Ok(())
     }
 
-    fn check_choice(&mut self, id: Id, address: Address, tx: TxId) -> Checked {
+    fn check_choice(&mut self, sight: Sight, id: Id, address: Address, tx: TxId) -> Checked {
+        self.check_silence(sight, id, address)?;
         if let Some(earlier) = self.choices.entry(id).or_default().insert(address, tx) {
             require!(
                 "equivocation",
                 earlier == tx,
-                "{id:?} acknowledged both {earlier} and {tx} at {address}"
+                "{id:?} spoke for both {earlier} and {tx} at {address}"
             );
             return Ok(());
         }
-        let tap = self.tap.borrow();
-        let mut witnesses = tap.parents.get(&(address, tx)).into_iter().flatten();
-        let is_paid = witnesses.any(|parents| {
-            parents.iter().all(|(paying, keys)| {
-                keys.iter().all(|key| self.saved_at(key.address()) == Some(*paying))
-            })
-        });
         require!(
             "parents",
-            is_paid,
-            "{id:?} acknowledged {tx} at {address}, whose parents are not all saved"
+            !self.saved_payers(sight, id, address, tx)?.is_empty(),
+            "{id:?} spoke for {tx} at {address}, whose parents are not all saved"
         );
         Ok(())
     }
@@ -218,7 +232,7 @@ impl Oracle {
             require!(
                 "forgotten",
                 remembers,
-                "{id:?} is sealed at {address} without {tx}, which it acknowledged"
+                "{id:?} is sealed at {address} without {tx}, which it spoke for"
             );
         }
         self.saved.keys().try_for_each(|subject| self.check_sight(sight, id, node, *subject))

@@ -2,10 +2,10 @@
 
 use thistle_money::{Address, TxId};
 use thistle_node::Node;
-use thistle_protocol::Record;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::slot::{Ballot, Slot};
+use thistle_protocol::{Record, ShortId};
 
 /// Something that members vouch for one by one, and that is *saved* once a majority has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +48,13 @@ pub fn record(node: &Node, address: Address) -> Option<Record> {
         Some(Item::Spend(record)) => Some(record),
         _ => None,
     }
+}
+
+/// Whether `node` has marked the spend of `tx`, in its key's record or beside it.
+pub fn has_mark(node: &Node, address: Address, tx: TxId) -> bool {
+    [Kind::Spend, Kind::Marked(ShortId::of(tx))].into_iter().any(|kind| {
+        matches!(item(node, address, kind), Some(Item::Spend(it)) if it.is_marked() && it.tx == tx)
+    })
 }
 
 fn item(node: &Node, address: Address, kind: Kind) -> Option<Item> {

@@ -7,7 +7,8 @@ use thistle_crypto::PublicKey;
 use thistle_money::{Address, Genesis, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
-use thistle_protocol::{Held, Message, Reply, Request, SpendState, Vouch};
+use thistle_protocol::replication::SpendVersion;
+use thistle_protocol::{Message, Reply, Request, SpendState, Vouch};
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -16,9 +17,8 @@ use super::Subject;
 pub enum Word {
     /// It has made the subject durable, as a sealed member of this group.
     Vouches(Subject, GroupId),
-    /// It has marked the spend saved at one of these addresses, in this group. There are several
-    /// only if the asker used one id for them all.
-    Marks(Vec<Address>, TxId, GroupId),
+    /// It has shown a reader this record, as a sealed member of this group.
+    Shows(Address, SpendVersion, GroupId),
     /// It has sent a wallet's public key.
     Betrays(PublicKey),
 }
@@ -32,6 +32,8 @@ pub struct Tap {
     requests: HashMap<(Id, u64), (Vec<Address>, Option<Subject>)>,
     /// For each well-formed spend that was offered, the parents of each witness that came with it.
     pub parents: BTreeMap<(Address, TxId), BTreeSet<Option<Parents>>>,
+    /// Where draws were offered.
+    pub draws: BTreeSet<Address>,
     /// Requests that were searched for wallet keys. The copies sent to other members are alike.
     searched: HashSet<(Address, Discriminant<Request>, Option<Subject>)>,
     /// Notes that their owner has asked anyone to drop.
@@ -40,8 +42,8 @@ pub struct Tap {
 
 impl Tap {
     pub fn new(genesis: Genesis, wallet_keys: Vec<PublicKey>) -> Self {
-        let (words, requests, parents, searched, cleared) = Default::default();
-        Self { genesis, wallet_keys, words, requests, parents, searched, cleared }
+        let (words, requests, parents, draws, searched, cleared) = Default::default();
+        Self { genesis, wallet_keys, words, requests, parents, draws, searched, cleared }
     }
 
     pub fn listen(&mut self, Envelope { from, to, message, .. }: &Envelope) {
@@ -59,10 +61,8 @@ impl Tap {
                 (Reply::State(SpendState::Marked(tx)), Some((asked, _))) if asked.len() == 1 => {
                     Word::Vouches(Subject::Spend(asked[0], *tx), *group)
                 }
-                (Reply::Record(Some(record)), Some((asked, _)))
-                    if matches!(record.held, Held::Saved(_)) =>
-                {
-                    Word::Marks(asked.clone(), record.tx, *group)
+                (Reply::Record(Some(record)), _) => {
+                    Word::Shows(record.held.key().address(), SpendVersion::of(record), *group)
                 }
                 _ => return,
             },
@@ -106,6 +106,7 @@ impl Tap {
 
     fn note_spend(&mut self, spend: &Spend) {
         if let Ok(checked) = spend.check(&self.genesis) {
+            self.draws.extend(spend.inputs()[0].is_of_draw().then(|| spend.address()));
             self.parents
                 .entry((spend.address(), checked.signed.tx))
                 .or_default()

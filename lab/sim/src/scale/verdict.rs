@@ -7,14 +7,14 @@ use std::time::Duration;
 use serde::Serialize;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_history::{Checker, Event};
-use thistle_money::{Address, Amount, OneTimeKey};
+use thistle_money::{Address, Amount, OneTimeKey, TxId};
 use thistle_overlay::{Prefix, Roster};
 use thistle_protocol::position_of;
 use thistle_world::World;
 
 use super::town::Town;
 use super::{GRANT, Run};
-use crate::oracle::record;
+use crate::oracle::{has_mark, record};
 use crate::recovery::REPAIR_LIMIT;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -115,9 +115,7 @@ fn written(town: &Town) -> BTreeMap<PublicKey, (Option<Hash>, bool)> {
             && (write.certificate.is_some() || !write.honest)
         {
             let (saved, is_burnt) = keys.entry(write.key).or_default();
-            // A key that burnt before it was committed may never be marked saved.
-            let is_committed = write.result == thistle_history::WriteResult::Committed;
-            *saved = saved.or((write.honest || is_committed).then_some(write.tx));
+            *saved = saved.or(write.certificate.as_ref().map(|_| write.tx));
             *is_burnt |= !write.honest;
         }
     }
@@ -140,7 +138,7 @@ fn unrepaired(run: &mut Run) -> Vec<String> {
             let key = world.peer(id).key;
             for (address, saved, is_burnt) in holdings.get(&key).into_iter().flatten() {
                 let is_held = record(node, *address).is_some_and(|record| {
-                    saved.is_none_or(|tx| record.is_marked() && record.tx.0 == tx)
+                    saved.is_none_or(|tx| has_mark(node, *address, TxId(tx)))
                         && record.rival.is_some() == *is_burnt
                 });
                 flaws.extend(

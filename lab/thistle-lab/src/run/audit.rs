@@ -12,7 +12,7 @@ use super::game::Game;
 
 /// Walks the whole graph, and adds the result to the history. None if the audit could not finish.
 pub fn audit(game: &Game, directory: &Path) -> Result<Option<Audit>> {
-    let (cache, spends_known) = (tempfile::tempdir_in(directory)?, game.saved.keys().len() as u64);
+    let (cache, spends_known) = (tempfile::tempdir_in(directory)?, game.saved.auditable() as u64);
     let (mut driver, mut host) = game.fleet.connect(Side::Main)?;
     let walker = Walker::new(
         host.client(),

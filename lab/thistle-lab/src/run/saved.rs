@@ -21,6 +21,8 @@ pub struct Saved {
     shelves: RwLock<Vec<Vec<u32>>>,
     keeps_parents: bool,
     parents: RwLock<Parents>,
+    /// Keys that signed twice and have no saved child. Nothing shows an audit which spend was saved.
+    contested: RwLock<BTreeSet<PublicKey>>,
 }
 
 fn shelf(position: Position) -> usize {
@@ -30,7 +32,8 @@ fn shelf(position: Position) -> usize {
 impl Saved {
     pub fn new(keeps_parents: bool) -> Self {
         let shelves = vec![Vec::new(); 1 << SHELF_BITS].into();
-        Self { keys: RwLock::default(), shelves, keeps_parents, parents: RwLock::default() }
+        let (keys, parents, contested) = Default::default();
+        Self { keys, shelves, keeps_parents, parents, contested }
     }
 
     /// Empty unless it was told to keep them.
@@ -43,7 +46,16 @@ impl Saved {
         self.keys.read().expect("no holder panics")
     }
 
-    pub fn push(&self, key: OneTimeKey, parents: Vec<PublicKey>) {
+    /// How many of them an audit must find.
+    pub fn auditable(&self) -> usize {
+        let contested = self.contested.read().expect("no holder panics");
+        self.keys().len() - contested.len()
+    }
+
+    pub fn push(&self, key: OneTimeKey, parents: Vec<PublicKey>, is_honest: bool) {
+        let mut contested = self.contested.write().expect("no holder panics");
+        contested.retain(|key| !parents.contains(key));
+        contested.extend((!is_honest).then_some(key.0));
         if self.keeps_parents {
             self.parents.write().expect("no holder panics").insert(key.0, parents);
         }

@@ -58,7 +58,7 @@ fn write(queue: &Receiver<Event>, output: impl Write, saved: &Saved) -> io::Resu
         output.write_all(b"\n")?;
         match event {
             Event::Write(write) if write.certificate.is_some() && listed.insert(write.key) => {
-                saved.push(OneTimeKey(write.key), write.coin.parents);
+                saved.push(OneTimeKey(write.key), write.coin.parents, write.honest);
             }
             Event::End { .. } => break,
             _ => {}
