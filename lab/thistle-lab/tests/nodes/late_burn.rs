@@ -5,7 +5,7 @@ use thistle_client::{Error, Reading};
 use thistle_fleet::Holding;
 use thistle_protocol::{Message, Refusal, Reply, Request};
 
-use crate::rig::{LIMIT, Rig, assert_saved_then_burnt};
+use crate::rig::{LIMIT, Rig};
 
 #[test]
 fn a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good() {
@@ -37,7 +37,7 @@ fn a_thousand_conflicts_leave_a_bounded_record_and_settled_money_good() {
             Message::Reply { id: 0, group: thistle_overlay::GroupId::NONE, body }.encode().len();
         assert!(bytes < 1000, "the record has grown to {bytes} bytes");
     }
-    assert_saved_then_burnt(&rig.read(&payment), &payment);
+    rig.assert_marked_and_burnt(&client, &payment);
     assert_eq!(
         rig.write(&unpaid[0].pass_on(network, 0).0),
         Err(Error::Refused(Refusal::ParentBurnt))

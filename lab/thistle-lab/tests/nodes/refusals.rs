@@ -69,22 +69,22 @@ fn an_unsaved_parent() {
     let payer = rig.coin();
     let conflict = child(&rig, &payer);
     let payers_group = rig.members(&conflict);
-    // A parent with three members that can be paused without stalling the payer's group.
+    // A parent with five members that can be paused without stalling the payer's group.
     let apart = |variant| {
         let (grandparent, coin) = payer.pass_on(rig.network, variant);
         let mut members = rig.members(&coin.pass_on(rig.network, 0).0);
         members.sort_by_key(|member| payers_group.contains(member));
-        let shared = members[..3].iter().filter(|member| payers_group.contains(member)).count();
+        let shared = members[..5].iter().filter(|member| payers_group.contains(member)).count();
         (shared <= 2).then_some((grandparent, coin, members))
     };
     let (grandparent, coin, members) = (1..).find_map(apart).unwrap();
     rig.write(&grandparent).unwrap();
 
-    // Four members acknowledge it. Then its own parent burns, so it can never get a fifth.
-    let paused = Vec::from_iter(members[..3].iter().map(|member| member.key));
+    // Two members mark it, too few to pass the mark on. Then its own parent burns, so no third does.
+    let paused = Vec::from_iter(members[..5].iter().map(|member| member.key));
     rig.fleet.strike(FaultKind::Pause, &paused).unwrap();
     let (parent, unsaved) = coin.pass_on(rig.network, 0);
-    for member in &members[3..] {
+    for member in &members[5..] {
         let reply = rig.ask(*member, Request::write(Box::new(parent.clone())));
         assert!(matches!(reply, Reply::Acknowledged(_)), "{reply:?}");
     }

@@ -10,7 +10,7 @@ use thistle_fleet::{Condition, Fleet};
 use thistle_history::FaultKind;
 use thistle_money::Spend;
 
-use crate::rig::{LIMIT, Rig, assert_saved_then_burnt};
+use crate::rig::{LIMIT, Rig};
 
 /// How long a client that cannot succeed is left to try.
 const HOPELESS: Duration = Duration::from_millis(500);
@@ -104,10 +104,7 @@ impl Scene {
         }
         for case in self.attacked.iter().chain(attacked_now) {
             assert!(matches!(self.rig.run(fresh.write(&case.conflict)), Err(Error::Burnt(_))));
-            assert_saved_then_burnt(
-                &self.rig.run(fresh.read(case.saved.key())).unwrap(),
-                &case.saved,
-            );
+            self.rig.assert_marked_and_burnt(&fresh, &case.saved);
         }
         for case in spared {
             self.rig.run(fresh.write(&case.paid.pass_on(self.rig.network, 0).0)).unwrap();

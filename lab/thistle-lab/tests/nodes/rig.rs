@@ -4,11 +4,11 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use thistle_bench::Coin;
-use thistle_client::{Client, Error, Host, Reading, Written};
+use thistle_client::{Client, Error, Host, Marked, Reading, Written};
 use thistle_fleet::{Fleet, Plan, Side};
 use thistle_history::{Checker, Event, Recorder};
 use thistle_money::{NetworkId, Spend};
-use thistle_protocol::{Peer, Reply, Request};
+use thistle_protocol::{Peer, Reply, Request, ShortId};
 use thistle_runtime::Driver;
 
 /// For conditions that hold within seconds on an idle machine.
@@ -75,6 +75,15 @@ impl Rig {
         self.run(client.read(spend.key())).unwrap()
     }
 
+    /// Asserts that the key of `spend` is burnt, and that its group still has it, marked, with its parent.
+    pub fn assert_marked_and_burnt(&mut self, client: &Client, spend: &Spend) {
+        let reading = self.run(client.read(spend.key())).unwrap();
+        assert!(matches!(reading, Reading::Burnt { .. }), "{reading:?}");
+        let parent = spend.origin.summary.as_ref().map(|it| ShortId::of(it.id(self.network)));
+        let marked = self.run(client.marked(spend.key(), ShortId::of(spend.signed().unwrap().tx)));
+        assert_eq!(marked, Ok(Some(Marked { spend: spend.compact(), parent })));
+    }
+
     /// The group of a spend's key.
     pub fn members(&mut self, spend: &Spend) -> Vec<Peer> {
         let client = self.client();
@@ -100,12 +109,4 @@ impl Rig {
         let verdict = checker.finish();
         assert_eq!(verdict.violations, 0, "{:#?}", verdict.examples);
     }
-}
-
-/// Asserts that `spend` was saved, and that its key was burnt afterwards.
-pub fn assert_saved_then_burnt(reading: &Reading, spend: &Spend) {
-    assert!(
-        matches!(reading, Reading::Burnt { saved: Some(saved), .. } if *saved == spend.compact()),
-        "{reading:?}"
-    );
 }
