@@ -57,8 +57,9 @@ impl Scene<'_> {
             Tactic::ForgeSaved => {
                 // Stripped of its transaction, a spend still verifies.
                 let forms = [spend.compact(), Compact::Other { key: spend.key, signed: *signed }];
-                let parent =
-                    spend.origin.summary.as_ref().map(|it| ShortId::of(it.id(self.network)));
+                let source =
+                    spend.origin.summary.as_ref().filter(|_| !spend.inputs()[0].is_of_draw());
+                let parent = source.map(|it| ShortId::of(it.id(self.network)));
                 let false_parent = Some(ShortId::of(signed.tx));
                 let marks = [Mark::Saved, Mark::Passed(parent), Mark::Passed(false_parent)];
                 let held = Held::Bare(self.plot.pick(&address, &forms));

@@ -62,7 +62,11 @@ impl Trial {
     }
 
     pub fn silence_liars(&mut self) {
-        self.plot.tactics = vec![Tactic::Silent];
+        self.set_tactic(Tactic::Silent);
+    }
+
+    pub fn set_tactic(&mut self, tactic: Tactic) {
+        self.plot.tactics = vec![tactic];
         self.spread_plot();
     }
 

@@ -17,7 +17,8 @@ use crate::disk_scripts::{
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
-    forgotten_dealers, own_dealers, second_pick, stale_draw, unaware_holder, unpaid_draw,
+    forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw, unaware_holder,
+    unpaid_draw,
 };
 use crate::trial::Trial;
 
@@ -54,6 +55,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "retired-backup", cast: 5, liar: 3, play: retired_backup },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },
+    Script { name: "rival-draws", cast: 4, liar: 1, play: rival_draws },
     Script { name: "stale-draw", cast: 6, liar: 1, play: stale_draw },
     Script { name: "unaware-holder", cast: 6, liar: 1, play: unaware_holder },
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey, SecretKey};
+use thistle_liar::Tactic;
 use thistle_money::{Effect, Origin, Outcome, Spend, Transaction};
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::{self, Item, Key};
@@ -20,7 +21,7 @@ use thistle_ticket::{
 use thistle_world::{Filter, Id, Purse, Verdict};
 
 use crate::failure::{Checked, require};
-use crate::oracle::record;
+use crate::oracle::{has_mark, record};
 use crate::recovery::REPAIR_LIMIT;
 use crate::trial::Trial;
 
@@ -78,14 +79,18 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
     let first = trial.fair_ticket(&joiner, &group);
     let (spend, admission) = (trial.sign_ticket(&joiner, &first), trial.open(&first));
 
-    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vouch(_)));
+    // One mark, and the liar's, which says whatever helps.
+    trial.set_tactic(Tactic::ForgeSaved);
+    let (hush, no_copies) = (trial.hush(&[one]), trial.drop_messages(is_copying));
     group.iter().for_each(|id| trial.offer(*id, &spend));
     trial.deny_shares(&joiner, &first, "a draw that is not saved")?;
     trial.deny_seat(&joiner, &admission, "a draw that is not saved")?;
+    trial.require_markers(&spend, &[one])?;
 
     // The holders ask to go before they can have opened the draw, and the joiner is away.
     let no_shares = trial.drop_messages(is_about_draw);
-    trial.lift(no_votes);
+    trial.set_tactic(Tactic::Deny);
+    [hush, no_copies].into_iter().for_each(|filter| trial.lift(filter));
     trial.run_for(SCENE)?;
     trial.silence_liars();
     let leavers = [one, other, last];
@@ -105,6 +110,29 @@ pub fn second_pick(trial: &mut Trial) -> Checked {
 
     trial.require_admission(&group[1..], &spend, &admission)?;
     trial.require_seat(&joiner, admission)
+}
+
+/// Two draws are marked at once, and with the liar's word both marks reach every member. The one that
+/// was never saved must stay shut, although a majority has marked it.
+pub fn rival_draws(trial: &mut Trial) -> Checked {
+    let group @ [one, liar, other, last] = trial.cast();
+    let joiner = trial.paid_joiner()?;
+    let first = trial.fair_ticket(&joiner, &group);
+    let second = joiner.ticket(first.draw.dealings[1..].to_vec());
+    let [unsaved, saved] = [&first, &second].map(|ticket| trial.sign_ticket(&joiner, ticket));
+
+    trial.set_tactic(Tactic::ForgeSaved);
+    let no_copies = trial.drop_messages(is_copying);
+    [other, last].iter().for_each(|id| trial.offer(*id, &saved));
+    [one, liar].iter().for_each(|id| trial.offer(*id, &unsaved));
+    trial.deny_shares(&joiner, &first, "a draw that is not saved")?;
+    trial.require_markers(&unsaved, &[one])?;
+    trial.require_markers(&saved, &[other, last])?;
+
+    trial.lift(no_copies);
+    trial.run_for(SCENE)?;
+    trial.deny_shares(&joiner, &first, "the rival of a saved draw")?;
+    trial.deny_seat(&joiner, &trial.open(&first), "the rival of a saved draw")
 }
 
 /// A draw arrives after half of its group has gone, and the liar will not help to open it.
@@ -178,21 +206,27 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     let joiner = trial.paid_joiner()?;
     let ticket = trial.fair_ticket(&joiner, &[one, liar, other, last]);
     let (spend, leavers) = (trial.sign_ticket(&joiner, &ticket), [one, other, last]);
-    let no_votes = trial.drop_messages(|message| matches!(message, Message::Vouch(_)));
+    let hush = trial.hush(&[one]);
     leavers.iter().for_each(|id| trial.offer(*id, &spend));
     trial.run_for(SCENE)?;
+    trial.require_markers(&spend, &[one])?;
     leavers.iter().for_each(|id| trial.retire_node(*id));
     trial.run_for(2 * SCENE)?;
     trial.blackout();
     // Long enough for a write that no client repeats to be given up.
     trial.run_for(3 * SCENE)?;
-    trial.lift(no_votes);
+    trial.require_markers(&spend, &[one])?;
+    trial.lift(hush);
     leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
     trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
 }
 
 fn is_about_draw(message: &Message) -> bool {
     matches!(message, Message::Request { body: Request::Draw(_), .. })
+}
+
+fn is_copying(message: &Message) -> bool {
+    matches!(message, Message::Replication(_))
 }
 
 impl Joiner {
@@ -232,6 +266,29 @@ impl Trial {
                 if is_dropped(&envelope.message) { Verdict::Drop } else { Verdict::Pass }
             },
         )
+    }
+
+    /// Only `markers` hear from parents' groups, so no other node marks a spend at first hand.
+    fn hush(&mut self, markers: &[Id]) -> Filter {
+        let markers = markers.to_vec();
+        self.add_filter(move |envelope| match envelope.message {
+            Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
+                if !markers.contains(&envelope.to) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        })
+    }
+
+    /// No honest node but `markers` has marked `spend`, and each of them that runs has.
+    fn require_markers(&self, spend: &Spend, markers: &[Id]) -> Checked {
+        let tx = spend.signed().expect("it is well formed").tx;
+        for (id, node) in self.world.honest_nodes() {
+            let is_right = has_mark(node, spend.address(), tx) == markers.contains(&id);
+            require!("script", is_right, "only {markers:?} should have the mark, unlike {id:?}");
+        }
+        Ok(())
     }
 
     fn ask(&self, secret: &SecretKey, group: &[PublicKey], request: &DrawRequest) -> DrawReply {
