@@ -153,3 +153,19 @@ fn pages_of_waiting_notes_and_nonces_keep_their_encodings() {
     ];
     assert_eq!(digest(&borsh::to_vec(&page).unwrap()), "4a734490ff9465d4");
 }
+
+#[test]
+fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
+    let mut books = Books::open(Box::new(MemoryStore::new()), &keys(), false).unwrap();
+    let (coin, output) = (coin(), coin().input.output());
+    books.set_unsettled(&output, true).unwrap();
+    assert_eq!(books.totals.unsettled_units, 100);
+    books.record_received(Arrival::of(&coin, String::new(), 1).posting(), &coin, false).unwrap();
+    books.set_unsettled(&output, true).unwrap();
+    assert_eq!(books.totals.unsettled_units, 0);
+
+    thistle_store::StoreExt::save(&mut *books.store, Table(14), &output.key.0.0, &output.amount);
+    books.totals.unsettled_units = 100;
+    books.sync().unwrap();
+    assert_eq!(Books::open(books.store, &keys(), false).unwrap().totals.unsettled_units, 0);
+}

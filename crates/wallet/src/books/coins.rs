@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{Coin, Input, OneTimeKey};
+use thistle_money::{Coin, Input, OneTimeKey, Output};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED, UNSETTLED};
@@ -174,17 +174,27 @@ impl Books {
         self.totals.unspent_coins - self.frost.coins.len() as u64
     }
 
-    /// Counts a payment as pending, or stops doing so.
-    pub fn set_unsettled(&mut self, input: &Input, unsettled: bool) -> Result<(), StoreError> {
+    /// Stops counting credited payments as pending. Release 0.2.0 could leave them so.
+    pub(super) fn drop_credited_from_pending(&mut self) -> Result<(), StoreError> {
+        for (key, amount) in self.range(UNSETTLED, &[], usize::MAX)? {
+            self.set_unsettled(&Output { key: decode(UNSETTLED, &key)?, amount }, true)?;
+        }
+        Ok(())
+    }
+
+    /// Counts a payment as pending, or stops doing so. The archive may have credited it while the
+    /// network was being asked, and then it never counts.
+    pub fn set_unsettled(&mut self, output: &Output, unsettled: bool) -> Result<(), StoreError> {
         let total = self.totals.unsettled_units;
-        match (self.store.get(UNSETTLED, &input.key.0.0)?.is_some(), unsettled) {
+        let unsettled = unsettled && !self.is_credited(&output.key)?;
+        match (self.store.get(UNSETTLED, &output.key.0.0)?.is_some(), unsettled) {
             (false, true) => {
-                self.store.save(UNSETTLED, &input.key.0.0, &input.amount);
-                self.totals.unsettled_units = total.wrapping_add(input.amount.0);
+                self.store.save(UNSETTLED, &output.key.0.0, &output.amount);
+                self.totals.unsettled_units = total.wrapping_add(output.amount.0);
             }
             (true, false) => {
-                self.store.delete(UNSETTLED, &input.key.0.0);
-                self.totals.unsettled_units = total.wrapping_sub(input.amount.0);
+                self.store.delete(UNSETTLED, &output.key.0.0);
+                self.totals.unsettled_units = total.wrapping_sub(output.amount.0);
             }
             _ => {}
         }

@@ -143,6 +143,7 @@ impl Books {
             strays: 0,
         };
         books.load_frost()?;
+        books.drop_credited_from_pending()?;
         Ok(books)
     }
 

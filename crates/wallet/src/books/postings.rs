@@ -85,7 +85,7 @@ impl Books {
         if self.is_credited(&posting.output.key)? {
             return Ok(false);
         }
-        self.set_unsettled(&posting.output, false)?;
+        self.set_unsettled(&posting.output.output(), false)?;
         self.add_coin(coin, unchecked)?;
         self.post(posting)?;
         Ok(true)

@@ -73,6 +73,9 @@ pub(super) async fn attempt(
     } else {
         wallet.0.pool.borrow_mut().take_early(&coin.input.key);
     }
+    if finding == Finding::Dead {
+        wallet.write(|books| books.set_unsettled(&paid.input.output(), false))?;
+    }
     Ok(finding)
 }
 
@@ -94,7 +97,8 @@ impl Attempt<'_> {
         let is_paid = readings.iter().all(
             |it| matches!(it, Ok(Reading::Valid(spend)) if spend.signed(network).tx == *transaction),
         );
-        self.wallet.write(|books| books.set_unsettled(&self.received.coin.input, is_paid))?;
+        self.wallet
+            .write(|books| books.set_unsettled(&self.received.coin.input.output(), is_paid))?;
         Ok(if readings[0] == Ok(Reading::Absent) { Finding::Unpaid } else { Finding::Stalled })
     }
 
@@ -168,7 +172,8 @@ impl Attempt<'_> {
                 }
             }
         };
-        self.wallet.write(|books| books.set_unsettled(paid, finding == Finding::Begun))?;
+        self.wallet
+            .write(|books| books.set_unsettled(&paid.output(), finding == Finding::Begun))?;
         Ok(finding)
     }
 }
