@@ -25,8 +25,8 @@ Example:
   thistle node members --dir node --amount 2.5 > payout.csv
   thistle wallet --dir treasury payout payout.csv --id 2027-03
 
-Each member is asked for its payout address. Those that give none are named on standard error, and
-so are nodes that were evicted or are joining.")]
+Each member is asked for its payout address, and so is each node that stands aside for others on its
+machine. Those that give none are named on standard error, and so are nodes that were evicted or are joining.")]
 pub struct Args {
     /// What each member is to get, in tokens
     #[arg(long, value_name = "TOKENS", default_value = "1")]
@@ -40,6 +40,8 @@ struct Member {
     /// If not, its payout address is unknown.
     answered: bool,
     payout_address: Option<WalletAddress>,
+    /// It runs, and leaves its groups to members on its machine.
+    stands_aside: bool,
 }
 
 /// A seat that is no member now, and may be one at any moment.
@@ -56,24 +58,28 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         bail!("the members are unknown, since this node has not started: {why}");
     }
     let listing = control::members(directory)?;
-    let (seats, long_gone) = (listing.live, listing.long_gone);
+    let (quorum, live_count, long_gone) = (network.quorum(), listing.live.len(), listing.long_gone);
+    let would_crowd =
+        |seat: &&Seat| !seat.crowds(&seat.groups_around(&listing.live, quorum), quorum).is_empty();
+    let seats: Vec<Seat> =
+        listing.live.iter().chain(listing.away.iter().filter(would_crowd)).copied().collect();
     let (mut driver, mut host) = Driver::host(&network)?;
     let client = host.client().with_patience(PATIENCE);
     let mut members: Vec<Member> = driver.block_on(&mut host, async move {
         stream::iter(seats).map(|seat| ask(&client, seat)).buffer_unordered(WINDOW).collect().await
     })?;
+    members.retain(|member| member.answered || !member.stands_aside);
     members.sort_unstable_by_key(|member| member.key);
     // From behind a broken link, the roster is as old as the break.
-    let answers = members.iter().filter(|member| member.answered).count();
+    let answers = members.iter().filter(|member| member.answered && !member.stands_aside).count();
     ensure!(
-        answers >= network.quorum().majority(),
-        "the members are unknown, since only {answers} of the {} in this node's roster answered",
-        members.len()
+        answers >= quorum.majority(),
+        "the members are unknown, since only {answers} of the {live_count} in this node's roster answered"
     );
 
     // Addresses, amounts and keys are letters, digits and points, so no cell needs quoting.
     let mut rows = vec!["address,amount,node".to_owned()];
-    for Member { key, address, answered, payout_address } in &members {
+    for Member { key, address, answered, payout_address, .. } in &members {
         match payout_address {
             Some(payout) => rows.push(format!("{payout},{},{key}", args.amount)),
             None if *answered => notice!("left out: {key} at {address} has no payout address"),
@@ -82,12 +88,11 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     }
     let away = |Seat { key, address, stage, .. }| {
         let state = if stage == Stage::SEATED { "joining" } else { "evicted" };
-        notice!(
-            "left out: {key} at {address} is {state} or stands aside, and may be a member at any moment"
-        );
+        notice!("left out: {key} at {address} is {state}, and may be a member at any moment");
         Away { key, address, state }
     };
-    let away: Vec<_> = listing.away.into_iter().map(away).collect();
+    let is_left_out = |seat: &Seat| members.binary_search_by_key(&seat.key, |it| it.key).is_err();
+    let away: Vec<_> = listing.away.into_iter().filter(is_left_out).map(away).collect();
     if long_gone > 0 {
         notice!("left out: {long_gone} older seats that were retired or evicted");
     }
@@ -107,5 +112,6 @@ async fn ask(client: &Client, seat: Seat) -> Member {
         address: seat.address,
         answered: answer.is_some(),
         payout_address: answer.flatten().filter(is_payable),
+        stands_aside: !seat.stage.is_live(),
     }
 }

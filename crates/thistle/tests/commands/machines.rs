@@ -46,6 +46,10 @@ fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_th
     assert!(text.contains("stands aside") && text.contains("comes back by itself"), "{text}");
     assert!(metrics(&nodes[third]).contains("\nthistle_standing_aside 1\n"));
     assert!(metrics(&nodes[8]).contains("\nthistle_cells_crowded 0\n"));
+    let list = folder.json("node members --dir n8");
+    let members = list["members"].as_array().unwrap();
+    let aside = members.iter().filter(|it| it["stands_aside"] == true && it["answered"] == true);
+    assert_eq!((members.len(), aside.count(), &list["away"]), (9, 1, &serde_json::json!([])));
 
     nodes[..3].iter_mut().for_each(Process::kill);
     let alice = folder.create_wallet("alice", NETWORK);
