@@ -1,12 +1,20 @@
 //! Secret keys, and keys derived from other keys.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use curve25519_dalek::{EdwardsPoint, Scalar, edwards::CompressedEdwardsY, traits::IsIdentity};
 use ed25519_dalek::{VerifyingKey, hazmat::ExpandedSecretKey};
 use sha2::{Digest, Sha512};
 
 use crate::{Hash, PublicKey, Signature, hash};
+
+static AGREEMENTS: AtomicU64 = AtomicU64::new(0);
+
+/// How many Diffie-Hellman secrets this process has computed.
+pub fn agreements() -> u64 {
+    AGREEMENTS.load(Ordering::Relaxed)
+}
 
 /// An Ed25519 secret scalar. It is wiped from memory when dropped.
 pub struct SecretKey {
@@ -52,6 +60,7 @@ impl SecretKey {
     ///
     /// `None` if `other` is not a curve point, or is one that would make the result public.
     pub fn shared(&self, other: &PublicKey) -> Option<Hash> {
+        AGREEMENTS.fetch_add(1, Ordering::Relaxed);
         let point = (other.point()? * self.secret.scalar).mul_by_cofactor();
         (!point.is_identity()).then(|| hash("thistle/shared", point.compress().as_bytes()))
     }

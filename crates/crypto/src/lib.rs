@@ -12,5 +12,5 @@ mod verify;
 
 pub use bytes::{Hash, ParseHexError, PublicKey, Signature};
 pub use hashing::hash;
-pub use keys::SecretKey;
+pub use keys::{SecretKey, agreements};
 pub use verify::{Claim, verify_batch};

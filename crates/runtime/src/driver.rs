@@ -31,6 +31,9 @@ const STRANGER_TIME: Duration = Duration::from_millis(5);
 /// A long burst is put on the wire in parts of this size, which keeps the outbox small.
 const FLUSH_BYTES: usize = 512 * 1024;
 
+/// Sees a message, and its sender if it was received.
+pub type Tap = Box<dyn FnMut(&Message, Option<&Peer>) + Send>;
+
 /// A socket, and the transport of one identity.
 pub struct Driver {
     socket: Socket,
@@ -40,6 +43,7 @@ pub struct Driver {
     waker: Waker,
     encoded: Vec<u8>,
     statistics: Statistics,
+    tap: Option<Tap>,
     pub(crate) versions: Versions,
     /// When the machine began its last turn, and how long it took.
     last_start: Time,
@@ -79,6 +83,7 @@ impl Driver {
             waker: Waker::new()?,
             encoded: Vec::new(),
             statistics: Statistics::default(),
+            tap: None,
             versions: Versions::default(),
             last_start: Time(0),
             last_work: Duration::ZERO,
@@ -123,9 +128,14 @@ impl Driver {
     /// For the lab only: delays or drops incoming datagrams.
     ///
     /// A delay counts from when the kernel got the datagram, so it overlaps an fsync just as a real
-    /// network's would.
-    pub fn set_link(&mut self, link: Link) {
-        self.intake.link = Some(link);
+    /// network's would. No delay may be shorter than `least_delay`.
+    pub fn set_link(&mut self, link: Link, least_delay: Duration) {
+        (self.intake.link, self.intake.least_delay) = (Some(link), least_delay);
+    }
+
+    /// For the lab only: shows each message to `tap`.
+    pub fn set_tap(&mut self, tap: Tap) {
+        self.tap = Some(tap);
     }
 
     /// Waits for a datagram, the machine's deadline or a wake, but at most `max_wait`. Then gives
@@ -144,7 +154,8 @@ impl Driver {
             std::thread::sleep(self.pacing.pause(now()));
         }
         let timeout = deadline.map_or(max_wait, |deadline| max_wait.min(deadline - now()));
-        let is_readable = self.socket.wait(timeout, &self.waker, !self.intake.is_next_known())?;
+        let is_readable =
+            self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(now()))?;
         let (woken, received) = (now(), self.statistics.datagrams_received);
         if is_readable {
             self.receive(machine)?;
@@ -202,6 +213,7 @@ impl Driver {
             match Message::decode(bytes) {
                 Ok(message) if is_aside == matches!(message, Message::Reach(_)) => {
                     self.statistics.messages_received += 1;
+                    self.tap.iter_mut().for_each(|tap| tap(&message, Some(&from)));
                     machine.handle(now, from, message);
                 }
                 _ => self.statistics.messages_malformed += 1,
@@ -226,6 +238,7 @@ impl Driver {
             self.encoded.clear();
             message.encode_into(&mut self.encoded);
             self.statistics.messages_sent += 1;
+            self.tap.iter_mut().for_each(|tap| tap(&message, None));
             let outcome = if let Message::Reach(message) = message {
                 self.send_aside(peer, message)
             } else {

@@ -33,8 +33,6 @@ const DELAYED: usize = 262_144;
 const STALE: Duration = Duration::from_millis(250);
 /// Strangers' addresses are hashed into this many queues, which take turns.
 const LANES: usize = u64::BITS as usize;
-/// After this many equal delays in a row, a [`Link`] is taken to delay everything alike.
-const STEADY_DELAYS: u32 = 64;
 const SPARE_BUFFERS: usize = 256;
 
 pub(crate) struct Arrival {
@@ -51,8 +49,8 @@ pub(crate) struct Intake {
     pub link: Option<Link>,
     delayed: BTreeMap<(Time, u64), Arrival>,
     delays: u64,
-    /// The last delay, and how many datagrams in a row had it.
-    streak: (Duration, u32),
+    /// The link delays nothing by less.
+    pub least_delay: Duration,
     trusted: VecDeque<Arrival>,
     lanes: [VecDeque<Arrival>; LANES],
     /// A bit for each lane that is not empty.
@@ -72,7 +70,7 @@ impl Intake {
             link: None,
             delayed: BTreeMap::new(),
             delays: 0,
-            streak: (Duration::ZERO, 0),
+            least_delay: Duration::ZERO,
             trusted: VecDeque::new(),
             lanes: std::array::from_fn(|_| VecDeque::new()),
             busy_lanes: 0,
@@ -97,8 +95,6 @@ impl Intake {
         else {
             return;
         };
-        let equal = if delay == self.streak.0 { self.streak.1 } else { 0 };
-        self.streak = (delay, STEADY_DELAYS.min(equal + 1));
         let mut bytes = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(DATAGRAM_BYTES));
         bytes.extend_from_slice(datagram);
         let arrival = Arrival { from, is_trusted, asked, time: time + delay, bytes };
@@ -123,8 +119,8 @@ impl Intake {
 
     /// Whether nothing that arrives now can fall due before a datagram that is delayed already.
     /// The socket then need not end a wait, which would wake the process twice for each datagram.
-    pub fn is_next_known(&self) -> bool {
-        self.streak.1 == STEADY_DELAYS && !self.streak.0.is_zero() && !self.delayed.is_empty()
+    pub fn is_next_known(&self, now: Time) -> bool {
+        self.delayed.first_key_value().is_some_and(|((due, _), _)| *due <= now + self.least_delay)
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
@@ -272,18 +268,15 @@ mod tests {
     }
 
     #[test]
-    fn the_socket_is_ignored_only_behind_a_steady_delay() {
+    fn the_socket_is_ignored_only_while_nothing_can_overtake_a_delayed_datagram() {
         let mut intake = Intake::new();
-        intake.link = Some(Box::new(|from| Some(Duration::from_millis(from.key.0[0].into()))));
-        let mut after = |number, count| {
-            (0..count).for_each(|_| intake.push(peer(number), true, None, Time(0), b""));
-            intake.is_next_known()
-        };
-        assert!(!after(40, STEADY_DELAYS - 1));
-        assert!(after(40, 1));
-        assert!(!after(0, STEADY_DELAYS));
-        assert!(after(10, STEADY_DELAYS));
-        intake.begin_turn(Time(40_000));
-        assert!(!intake.is_next_known());
+        intake.link = Some(Box::new(|_| Some(Duration::from_micros(60))));
+        intake.least_delay = Duration::from_micros(20);
+        assert!(!intake.is_next_known(Time(0)));
+        intake.push(peer(1), true, None, Time(0), b"");
+        assert!(!intake.is_next_known(Time(39)));
+        assert!(intake.is_next_known(Time(40)));
+        intake.begin_turn(Time(60));
+        assert!(!intake.is_next_known(Time(60)));
     }
 }

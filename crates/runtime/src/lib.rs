@@ -13,7 +13,7 @@ mod waker;
 
 use std::{sync::LazyLock, time::Instant};
 
-pub use driver::Driver;
+pub use driver::{Driver, Tap};
 pub use error::RuntimeError;
 pub use intake::Link;
 pub use statistics::Statistics;

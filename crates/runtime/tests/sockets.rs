@@ -160,7 +160,7 @@ fn a_member_is_served_before_the_strangers_that_came_first() {
 fn a_link_delays_and_drops() {
     let (mut client, mut server) = (Side::new(true), Side::new(false));
     let mut fates = [None, Some(40 * TICK), Some(Duration::ZERO)].into_iter();
-    server.driver.set_link(Box::new(move |_| fates.next().unwrap()));
+    server.driver.set_link(Box::new(move |_| fates.next().unwrap()), Duration::ZERO);
     let start = now();
     for bytes in 0..3 {
         client.send(&server, &message(bytes));

@@ -132,7 +132,7 @@ pub fn run(args: &Args) -> Result<Report> {
                     lost.iter().step_by(lost.len().div_ceil(SAMPLE_RECORDS)).copied().collect();
                 Ok((evicted_s, since(is_replicated(&fleet, sample, start)?)))
             })?;
-            let sent = fleet.usage()?.since(before).sent;
+            let sent = fleet.usage()?.since(&before).sent.totals;
             let all_s = since(is_replicated(&fleet, lost, start)?);
             Ok((calm, during, sent, [evicted_s, sample_s, all_s]))
         })?;

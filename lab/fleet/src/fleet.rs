@@ -48,6 +48,8 @@ pub struct Plan {
     pub quorum: Quorum,
     /// Added to every link, node to node included.
     pub round_trip: Duration,
+    /// Each pair of ends has its own round trip, up to this much shorter or longer.
+    pub spread: Duration,
     /// The first outputs of genesis.
     pub outputs: Vec<Output>,
     /// How many nodes may join later. Genesis pays each of them the price of a ticket.
@@ -81,6 +83,7 @@ impl Plan {
             nodes,
             quorum: Quorum::default(),
             round_trip: Duration::ZERO,
+            spread: Duration::ZERO,
             outputs,
             joiners: 0,
             seed: 0,
@@ -154,6 +157,7 @@ impl Fleet {
             "a network with groups of {size} needs at least {size} nodes, not {}",
             plan.nodes
         );
+        ensure!(plan.spread <= plan.round_trip, "the spread cannot be more than the round trip");
         let (sender, news) = mpsc::channel();
         let sites = Sites::open(&plan, &sender)?;
         let members = create(&plan, &sites, 0..plan.nodes)?;
@@ -178,6 +182,7 @@ impl Fleet {
         let roster = Roster::new(plan.quorum, founding.founders.iter().copied());
         let conditions = Conditions {
             delay: plan.round_trip / 2,
+            spread: plan.spread / 2,
             is_hasty: plan.is_hasty,
             ..Conditions::default()
         };

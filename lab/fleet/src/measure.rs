@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::Traffic;
 
 /// What node processes, or threads of wallets, have used.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time, summed over all their threads.
     pub cpu: Duration,
@@ -55,19 +55,19 @@ impl Usage {
     }
 
     /// What was used after the `earlier` reading.
-    pub fn since(self, earlier: Self) -> Self {
+    pub fn since(&self, earlier: &Self) -> Self {
         Self {
             cpu: self.cpu.saturating_sub(earlier.cpu),
-            sent: self.sent.combine(earlier.sent, u64::saturating_sub),
-            ..self
+            sent: self.sent.combine(&earlier.sent, u64::saturating_sub),
+            ..*self
         }
     }
 
     /// Of two sets of processes together.
-    pub fn plus(self, other: Self) -> Self {
+    pub fn plus(&self, other: &Self) -> Self {
         Self {
             cpu: self.cpu + other.cpu,
-            sent: self.sent.combine(other.sent, u64::saturating_add),
+            sent: self.sent.combine(&other.sent, u64::saturating_add),
             rss_mib_max: self.rss_mib_max.max(other.rss_mib_max),
             disk_mib_max: self.disk_mib_max.max(other.disk_mib_max),
         }

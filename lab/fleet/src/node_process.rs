@@ -22,7 +22,8 @@ use thistle_runtime::Driver;
 
 use crate::{
     conditions::{Conditions, Links},
-    traffic::{Dial, Traffic},
+    kinds,
+    traffic::{Dial, Totals},
 };
 
 /// How often a node looks whether it has news for the lab.
@@ -89,7 +90,7 @@ pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
     let (dial, told, looked) = (Dial::open(dial)?, Status::default(), (Instant::now(), 0));
     thistle_daemon::run(
         &directory,
-        Lab { network, secret, links, roles, dial, told, looked, dialled: looked.0 },
+        Lab { network, secret, links, roles, dial, told, looked, dialled: looked.0, turns: 0 },
     )?;
     Ok(())
 }
@@ -104,6 +105,7 @@ struct Lab {
     /// When, and at which version of the roster.
     looked: (Instant, u64),
     dialled: Instant,
+    turns: u64,
 }
 
 impl Hooks for Lab {
@@ -136,9 +138,11 @@ impl Hooks for Lab {
             }
         }
         let (now, version) = (Instant::now(), Self::node(machine).roster().version());
-        if now - self.dialled >= LOOK_PERIOD {
+        self.turns += 1;
+        if now - self.dialled >= LOOK_PERIOD || kinds::take_news_from_outside() {
             self.dialled = now;
-            self.dial.set(Traffic::of(driver));
+            let (fsyncs, agreements) = (thistle_store::syncs(), thistle_crypto::agreements());
+            self.dial.set(Totals { turns: self.turns, fsyncs, agreements, ..Totals::of(driver) });
         }
         let is_calm = self.told.is_sealed && version == self.looked.1;
         if now - self.looked.0 >= if is_calm { CALM_LOOK_PERIOD } else { LOOK_PERIOD } {

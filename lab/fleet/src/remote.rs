@@ -40,7 +40,7 @@ type Answer = Result<Usage, String>;
 /// What a site says.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    Done(Answer),
+    Done(Box<Answer>),
     News(Number, News),
 }
 
@@ -117,9 +117,9 @@ impl NodeSite {
             relay.outbox = Some(outbox.clone());
         }
         while let Some((order, nodes)) = link.receive::<Call>()? {
-            outbox.send(Message::Done(
+            outbox.send(Message::Done(Box::new(
                 self.local.order(&order, &nodes).map_err(|error| format!("{error:#}")),
-            ))?;
+            )))?;
         }
         self.local.order(&Order::Measure, &[])
     }
@@ -190,13 +190,13 @@ impl Remote {
             Some(Ok(Err(cause))) => return Err(anyhow!("site {}: {cause}", self.address)),
             Some(Ok(Ok(usage))) if matches!(**order, Order::Measure) => {
                 if usage.cpu < line.latest.cpu {
-                    line.earlier = line.earlier.plus(line.latest);
+                    line.earlier = line.earlier.plus(&line.latest);
                 }
                 line.latest = usage;
             }
             _ => {}
         }
-        Ok(line.earlier.plus(line.latest))
+        Ok(line.earlier.plus(&line.latest))
     }
 
     /// Tells the site to delete its nodes and exit.
@@ -228,7 +228,7 @@ impl Listener {
         loop {
             while let Ok(message) = link.receive() {
                 match message {
-                    Message::Done(answer) => _ = answers.send(answer),
+                    Message::Done(answer) => _ = answers.send(*answer),
                     Message::News(number, news) => _ = self.news.send((number, news)),
                 }
             }

@@ -125,7 +125,9 @@ impl Local {
 
     pub fn order(&self, order: &Order, nodes: &[Number]) -> Result<Usage> {
         let (sender, answer) = mpsc::channel();
-        _ = self.jobs.as_ref().map(|jobs| jobs.send((order.clone(), nodes.to_vec(), sender)));
+        if let Some(jobs) = &self.jobs {
+            _ = jobs.send((order.clone(), nodes.to_vec(), sender));
+        }
         answer.recv().context("the thread that runs the nodes has died")?
     }
 }
@@ -165,7 +167,10 @@ impl Nodes {
                 let running = self.nodes.values().flat_map(|node| &node.process);
                 let stores =
                     self.nodes.values().map(|node| Usage::of_store(&node.directory.store_path()));
-                return Ok(running.map(Process::usage).chain(stores).fold(self.ended, Usage::plus));
+                return Ok(running
+                    .map(Process::usage)
+                    .chain(stores)
+                    .fold(self.ended.clone(), |sum, it| sum.plus(&it)));
             }
             Order::SetConditions(conditions) => {
                 self.conditions = conditions.clone();
@@ -204,7 +209,7 @@ impl Nodes {
                     .iter()
                     .filter_map(|number| self.nodes.get_mut(number)?.process.take())
                     .collect();
-                self.ended = dying.iter().map(Process::usage).fold(self.ended, Usage::plus);
+                dying.iter().for_each(|process| self.ended = self.ended.plus(&process.usage()));
                 dying.iter_mut().for_each(Process::kill);
             }
             _ => numbers.iter().try_for_each(|number| {

@@ -96,7 +96,7 @@ impl Sites {
         let (order, shares) = (Arc::new(order.clone()), Vec::from_iter(shares));
         let answers =
             all_at_once(&shares, |_, (rank, own)| sites[*rank].order(&order, own.clone()));
-        answers.into_iter().try_fold(Usage::default(), |sum, usage| Ok(sum.plus(usage?)))
+        answers.into_iter().try_fold(Usage::default(), |sum, usage| Ok(sum.plus(&usage?)))
     }
 }
 

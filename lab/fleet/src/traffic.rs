@@ -12,29 +12,76 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use thistle_runtime::Driver;
 
-/// Totals of what was sent.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+use crate::kinds::{self, Kinds};
+
+/// Far more than the totals take with every kind of message.
+const DIAL_BYTES: usize = 16 << 10;
+
+/// Totals of what was sent, and of the work that went with it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
+    /// The totals that need no name.
+    pub totals: Totals,
+    /// Messages by kind.
+    pub kinds: Kinds,
+    /// Requests that came from the product's own wallet programs, by kind.
+    pub from_outside: Kinds,
+}
+
+/// The last three count only for nodes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
     /// Messages, of which several may share a datagram.
     pub messages: u64,
     /// UDP datagrams.
     pub datagrams: u64,
     /// UDP payload.
     pub bytes: u64,
+    /// Turns of the driver.
+    pub turns: u64,
+    /// Commits that were synced.
+    pub fsyncs: u64,
+    /// Diffie-Hellman secrets that were computed.
+    pub agreements: u64,
+}
+
+impl Totals {
+    pub(crate) fn of(driver: &Driver) -> Self {
+        let it = driver.statistics();
+        let (messages, datagrams, bytes) = (it.messages_sent, it.datagrams_sent, it.bytes_sent);
+        Self { messages, datagrams, bytes, ..Self::default() }
+    }
 }
 
 impl Traffic {
-    /// What `driver` has sent.
+    /// What `driver` has sent. It must be the only one of the calling thread.
     pub fn of(driver: &Driver) -> Self {
-        let it = driver.statistics();
-        Self { messages: it.messages_sent, datagrams: it.datagrams_sent, bytes: it.bytes_sent }
+        let kinds = kinds::SENT.with_borrow(|counts| counts.named.iter().cloned().collect());
+        Self { totals: Totals::of(driver), kinds, from_outside: Kinds::new() }
     }
 
-    pub(crate) fn combine(self, other: Self, operation: fn(u64, u64) -> u64) -> Self {
+    pub(crate) fn combine(&self, other: &Self, operation: fn(u64, u64) -> u64) -> Self {
+        let total =
+            |field: fn(&Totals) -> u64| operation(field(&self.totals), field(&other.totals));
+        let by_kind = |own: &Kinds, other: &Kinds| {
+            let mut result = own.clone();
+            for (name, count) in other {
+                let entry = result.entry(name.clone()).or_default();
+                *entry = operation(*entry, *count);
+            }
+            result
+        };
         Self {
-            messages: operation(self.messages, other.messages),
-            datagrams: operation(self.datagrams, other.datagrams),
-            bytes: operation(self.bytes, other.bytes),
+            totals: Totals {
+                messages: total(|it| it.messages),
+                datagrams: total(|it| it.datagrams),
+                bytes: total(|it| it.bytes),
+                turns: total(|it| it.turns),
+                fsyncs: total(|it| it.fsyncs),
+                agreements: total(|it| it.agreements),
+            },
+            kinds: by_kind(&self.kinds, &other.kinds),
+            from_outside: by_kind(&self.from_outside, &other.from_outside),
         }
     }
 }
@@ -57,14 +104,23 @@ impl Dial {
         File::options().write(true).open(path).map(Self)
     }
 
-    pub fn set(&self, traffic: Traffic) {
-        _ = borsh::to_vec(&traffic).and_then(|bytes| self.0.write_all_at(&bytes, 0));
+    /// Shows `totals` and the calling thread's counts. New kinds go at the end, so that a reader who
+    /// meets a write half done still finds each count in its place.
+    pub fn set(&self, totals: Totals) {
+        let bytes = kinds::SENT.with_borrow(|sent| {
+            kinds::FROM_OUTSIDE
+                .with_borrow(|outside| borsh::to_vec(&(totals, &sent.named, &outside.named)))
+        });
+        _ = bytes.and_then(|bytes| self.0.write_all_at(&bytes, 0));
     }
 
     /// Zero until it is set.
     pub fn read(&self) -> Traffic {
-        let mut bytes = [0; size_of::<Traffic>()];
-        let read = self.0.read_exact_at(&mut bytes, 0);
-        read.and_then(|()| borsh::from_slice(&bytes)).unwrap_or_default()
+        type Named = Vec<(String, u64)>;
+        let mut bytes = [0; DIAL_BYTES];
+        let read = self.0.read_at(&mut bytes, 0);
+        let (totals, sent, outside): (Totals, Named, Named) =
+            read.and_then(|length| borsh::from_slice(&bytes[..length])).unwrap_or_default();
+        Traffic { totals, kinds: Kinds::from_iter(sent), from_outside: Kinds::from_iter(outside) }
     }
 }

@@ -56,6 +56,32 @@ fn play(name: &str, options: &str) -> Value {
     report
 }
 
+#[test]
+fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let history = folder.path().join("history");
+    let options =
+        format!("--nodes 12 --rtt-ms 40 --rtt-spread-ms 20 --history {}", history.display());
+    let report = play("shops", &options);
+    let events = std::fs::read_to_string(history).unwrap();
+    let events =
+        Vec::from_iter(events.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
+    let start_us = events.iter().filter_map(|it| it["due_us"].as_u64()).min().unwrap();
+    let timed = events.iter().filter(|it| it["coin"].is_object());
+    let timed = Vec::from_iter(timed.filter(|it| it["start_us"].as_u64().unwrap() >= start_us));
+    assert!(timed.len() > 300);
+    assert!(timed.iter().all(|write| !write["coin"]["parents"].as_array().unwrap().is_empty()));
+    let price = &report["per_payment"];
+    let figure = |name: &str| price[name].as_f64().unwrap();
+    let kinds = price["messages_by_kind"].as_object().unwrap();
+    let sum: f64 = kinds.values().map(|it| it.as_f64().unwrap()).sum();
+    assert!(
+        (sum - figure("messages")).abs() < 3.0 && kinds.contains_key("Request.Write"),
+        "{price}"
+    );
+    assert!(figure("fsyncs") > 1.0 && figure("node_turns") > figure("fsyncs"), "{price}");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn crashes_break_no_promise_on_a_path_that_drops_long_datagrams() {

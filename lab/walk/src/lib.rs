@@ -147,7 +147,8 @@ fn time(
     let start = Instant::now();
     let (mut driver, mut host) = fleet.connect(Side::Main)?;
     if rtt_ms > 0 {
-        driver.set_link(Box::new(move |_| Some(Duration::from_millis(rtt_ms.into()))));
+        let delay = Duration::from_millis(rtt_ms.into());
+        driver.set_link(Box::new(move |_| Some(delay)), delay);
     }
     let walker =
         Walker::new(host.client(), Box::new(DiskStore::open(cache)?), fleet.genesis().clone())?;

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::frame::Sealed;
 use super::private;
@@ -19,6 +20,13 @@ static PAGE: [u8; 4096] = [0; 4096];
 
 /// More frames than both journals can hold. It only saves checksums in the search beyond a gap.
 const MOST_FRAMES: u64 = 1 << 20;
+
+static SYNCS: AtomicU64 = AtomicU64::new(0);
+
+/// How many commits this process has synced to a disk.
+pub fn syncs() -> u64 {
+    SYNCS.load(Ordering::Relaxed)
+}
 
 pub struct Journal {
     file: File,
@@ -94,6 +102,7 @@ impl Journal {
             }
             self.file_bytes = end;
         }
+        SYNCS.fetch_add(1, Ordering::Relaxed);
         Ok(self.file.sync_data()?)
     }
 

@@ -14,7 +14,7 @@ pub mod damaged;
 mod files;
 mod frame;
 mod head;
-mod journal;
+pub(crate) mod journal;
 mod key;
 mod private;
 mod recent;

@@ -5,8 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Result;
 use rayon::prelude::*;
 use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_fleet::Fleet;
 use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, WalletKeys};
 
+use crate::wallets::{Cue, Encoded};
 use thistle_lab::trace::Trace;
 
 /// A wallet that the trace uses.
@@ -16,6 +18,18 @@ pub struct Part {
     /// None if it starts empty.
     pub genesis_coin: Option<Delivery>,
     pub thread: usize,
+}
+
+impl Part {
+    /// The cue that opens it, as wallet number `wallet`.
+    pub fn opening(&self, wallet: u32, fleet: &Fleet) -> Cue {
+        let genesis_note = self.genesis_coin.as_ref().map(|coin| {
+            let (_, origin) =
+                fleet.genesis().output(coin.input().index).expect("genesis has the coin");
+            Encoded(Box::new(coin.note(origin, "").expect("a genesis proof fits in a note")))
+        });
+        Cue::Open { wallet, seed: self.seed, genesis_note }
+    }
 }
 
 /// The wallets that the trace uses, by number.

@@ -41,14 +41,14 @@ struct Conductor<'a> {
 }
 
 /// Runs until every thread of wallets has ended.
-pub fn conduct(game: &Game, tidings: &Receiver<Tidings>) -> Result<()> {
+pub fn conduct(game: &Game, opened: HashSet<u32>, tidings: &Receiver<Tidings>) -> Result<()> {
     let mut followers: HashMap<usize, Vec<usize>> = HashMap::new();
     for (index, payment) in game.trace.payments.iter().enumerate() {
         payment.after.into_iter().for_each(|first| followers.entry(first).or_default().push(index));
     }
     let mut conductor = Conductor {
         game,
-        opened: HashSet::new(),
+        opened,
         followers,
         payments: 0,
         double_spends: 0,
@@ -70,14 +70,9 @@ pub fn conduct(game: &Game, tidings: &Receiver<Tidings>) -> Result<()> {
 
 impl Conductor<'_> {
     fn open(&mut self, wallet: u32) {
-        let (game, part) = (self.game, &self.game.cast[&wallet]);
+        let game = self.game;
         if self.opened.insert(wallet) {
-            let genesis_note = part.genesis_coin.as_ref().map(|coin| {
-                let (_, origin) =
-                    game.fleet.genesis().output(coin.input().index).expect("genesis has the coin");
-                Encoded(Box::new(coin.note(origin, "").expect("a genesis proof fits in a note")))
-            });
-            game.cue(wallet, Cue::Open { wallet, seed: part.seed, genesis_note });
+            game.cue(wallet, game.cast[&wallet].opening(wallet, &game.fleet));
         }
     }
 
@@ -250,10 +245,10 @@ impl Conductor<'_> {
                 let mut marks = game.wallet_usage();
                 let count = marks.len().max(mark + 1);
                 marks.resize(count, Usage::default());
-                marks[mark] = marks[mark].plus(usage);
+                marks[mark] = marks[mark].plus(&usage);
             }
             Tidings::Remark(text) => game.note(text),
-            Tidings::Ended(_) => {}
+            Tidings::PaidThemselves | Tidings::Ended(_) => {}
         }
     }
 

@@ -1,13 +1,17 @@
 //! How a run went over time: a short series, and the figures of each stage of its trace.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
-use thistle_fleet::{Percentiles, Usage};
+use thistle_fleet::{Percentiles, Traffic, Usage};
 use thistle_protocol::Time;
 use thistle_runtime::now;
 
-use super::{game::Game, report::ratio, stalls::Stall};
+use super::{
+    game::Game,
+    report::{ratio, shares},
+    stalls::Stall,
+};
 
 /// The counts at one moment.
 #[derive(Clone, Copy)]
@@ -42,6 +46,10 @@ struct Price {
     messages: Option<f64>,
     datagrams: Option<f64>,
     bytes: Option<f64>,
+    fsyncs: Option<f64>,
+    node_turns: Option<f64>,
+    key_agreements: Option<f64>,
+    messages_by_kind: BTreeMap<String, f64>,
     node_cpu_us: Option<f64>,
     wallet_cpu_us: Option<f64>,
 }
@@ -91,14 +99,18 @@ impl Course {
         let (trace, score, last) = (&game.trace, game.score(), marks.len() - 1);
         let wallets = game.wallet_usage();
         let price = |first: usize, last: usize| {
-            let nodes = marks[last].nodes.since(marks[first].nodes);
-            let wallets = wallets[last].since(wallets[first]);
+            let nodes = marks[last].nodes.since(&marks[first].nodes);
+            let wallets = wallets[last].since(&wallets[first]);
             let payments = (marks[last].tally.finished - marks[first].tally.finished) as f64;
-            let sent = nodes.plus(wallets).sent;
+            let Traffic { totals: sent, kinds, .. } = nodes.plus(&wallets).sent;
             Price {
                 messages: ratio(sent.messages as f64, payments),
                 datagrams: ratio(sent.datagrams as f64, payments),
                 bytes: ratio(sent.bytes as f64, payments),
+                fsyncs: ratio(sent.fsyncs as f64, payments),
+                node_turns: ratio(sent.turns as f64, payments),
+                key_agreements: ratio(sent.agreements as f64, payments),
+                messages_by_kind: shares(kinds, payments),
                 node_cpu_us: ratio(nodes.cpu.as_micros() as f64, payments),
                 wallet_cpu_us: ratio(wallets.cpu.as_micros() as f64, payments),
             }

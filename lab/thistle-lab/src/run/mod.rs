@@ -9,6 +9,7 @@ mod course;
 mod director;
 mod flood;
 mod game;
+mod prologue;
 mod report;
 mod saved;
 mod score;
@@ -18,6 +19,7 @@ mod troupe;
 mod witness;
 
 use std::{
+    collections::HashSet,
     fmt::Arguments,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
@@ -65,6 +67,9 @@ pub struct Args {
     /// The round trip to add to every link, node to node included.
     #[arg(long, default_value = "0", value_parser = milliseconds)]
     rtt_ms: Duration,
+    /// Give each pair of ends its own round trip, up to this much shorter or longer.
+    #[arg(long, default_value = "0", value_parser = milliseconds)]
+    rtt_spread_ms: Duration,
     /// Keep the history in this file, compressed if its name ends in .zst.
     #[arg(long)]
     history: Option<PathBuf>,
@@ -95,6 +100,10 @@ pub struct Args {
     /// Run the wallets at these `thistle-lab site`s, not here: HOST:PORT,... or @FILE.
     #[arg(long = "wallet-site", value_name = "SITES", value_parser = addresses)]
     wallet_sites: Vec<Addresses>,
+    /// Let payers begin with genesis coins, which have no parents to check. The run then starts sooner, and
+    /// its figures are too good.
+    #[arg(long)]
+    genesis_coins: bool,
     /// Run the product's audit at the end.
     #[arg(long)]
     audit: bool,
@@ -170,6 +179,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let mut plan = Plan {
         quorum: Quorum::new(args.faults)?,
         round_trip: args.rtt_ms,
+        spread: args.rtt_spread_ms,
         joiners: joins.map(|action| Fleet::share(nodes, action.fraction)).sum(),
         seed: args.seed,
         beyond_premise: args.beyond_premise,
@@ -211,6 +221,14 @@ fn play(
 ) -> Result<(Figures, Course)> {
     let (sender, tidings) = mpsc::channel();
     let troupe = Troupe::start(fleet, &args.wallet_sites.concat(), threads, &sender)?;
+    let opened = if args.genesis_coins {
+        HashSet::new()
+    } else {
+        let began = Instant::now();
+        let payers = prologue::give_parents(&trace, &cast, fleet, &troupe, &tidings)?;
+        eprintln!("{} payers got coins with parents in {:.0?}", payers.len(), began.elapsed());
+        payers
+    };
     let ((near, near_errands), (far, far_errands)) = (unbounded(), unbounded());
     let (score, before) = (Mutex::new(Score::new(&trace)), fleet.usage()?);
     troupe.cue_all(|| Cue::Measure);
@@ -240,7 +258,7 @@ fn play(
         .iter()
         .for_each(|field| game.note(format!("the trace's field {field:?} means nothing here")));
     let conductor = spawn(&game, move |game| {
-        let ending = conductor::conduct(&game, &tidings);
+        let ending = conductor::conduct(&game, opened, &tidings);
         eprintln!("{:6.1} s  the wallets have ended", (now() - game.start).as_secs_f64());
         game.witnesses.iter().for_each(|witness| witness.close_channel());
         ending
@@ -264,9 +282,10 @@ fn play(
     let (last, wallets) = (marks.len() - 1, game.wallet_usage().clone());
     let costs = Costs {
         end: marks[last].tally.at,
-        spends: marks[last].tally.spends,
-        node_cpu: marks[last].nodes.since(before).cpu,
-        wallet_cpu: wallets[last].since(wallets[0]).cpu,
+        spends: marks[last].tally.spends - marks[0].tally.spends,
+        spends_before: marks[0].tally.spends,
+        node_cpu: marks[last].nodes.since(&marks[0].nodes).cpu,
+        wallet_cpu: wallets[last].since(&wallets[0]).cpu,
         nodes: fleet.usage()?,
     };
     Ok((Figures::of(&game, &costs, blows, audit), Course::of(&game, &marks, series)))

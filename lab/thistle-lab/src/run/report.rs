@@ -1,9 +1,9 @@
 //! The report of a run.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
-use thistle_fleet::{Percentiles, Usage};
+use thistle_fleet::{Kinds, Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
 use thistle_protocol::Time;
 
@@ -25,6 +25,7 @@ pub struct Report {
 
 #[derive(Serialize)]
 pub struct Figures {
+    spends_before_start: usize,
     spends_per_s: Option<f64>,
     final_ms: Option<Percentiles>,
     saved_ms: Option<Percentiles>,
@@ -60,10 +61,11 @@ pub struct Blow {
     pub groups_beyond_premise: usize,
 }
 
-/// What was used from the first wallet's opening until the last payment was final.
+/// What was used from the end of the prologue until the last payment was final.
 pub struct Costs {
     pub end: Time,
     pub spends: usize,
+    pub spends_before: usize,
     pub node_cpu: Duration,
     pub wallet_cpu: Duration,
     /// At the very end.
@@ -126,6 +128,7 @@ impl Figures {
         }
         let notes = game.notes.lock().expect("no holder panics");
         Self {
+            spends_before_start: costs.spends_before,
             spends_per_s: ratio(costs.spends as f64, length.as_secs_f64()),
             final_ms: Percentiles::of(all().map(final_wait).collect()),
             saved_ms: Percentiles::of(score.payments.iter().map(saved_wait).collect()),
@@ -161,6 +164,12 @@ impl Figures {
                 .collect(),
         }
     }
+}
+
+/// Each count divided by `per`. Those that round to nothing are left out.
+pub fn shares(kinds: Kinds, per: f64) -> BTreeMap<String, f64> {
+    let share = |(name, count)| Some((name, ratio(count as f64, per).filter(|it| *it > 0.0)?));
+    kinds.into_iter().filter_map(share).collect()
 }
 
 pub fn ratio(amount: f64, per: f64) -> Option<f64> {

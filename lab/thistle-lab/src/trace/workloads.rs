@@ -46,6 +46,8 @@ enum Workload {
     Market,
     /// Calm, with every person who is paid starting without caches.
     Cold,
+    /// Calm at 1,000 payments a second, with 5% of the recipients cold and a burst to twice the rate.
+    Shops,
     /// A payout to 1,000 people every second.
     Payouts,
     /// One sum handed on and on, each payment waiting for the last.
@@ -95,7 +97,7 @@ impl Workload {
     fn size(self) -> (u64, u64) {
         match self {
             Self::Churn => (500, 600),
-            Self::Peak => (1000, 60),
+            Self::Peak | Self::Shops => (1000, 60),
             Self::Machines => (200, 300),
             Self::Collective => (3000, 600),
             Self::Breathe => (100, 240),
@@ -111,6 +113,12 @@ impl Workload {
         match self {
             Self::Chain => return trace.chain(rate * length_ms / 1000),
             Self::Collective => return collective(trace, rate),
+            Self::Shops => {
+                // People are the recipients of 45% of the payments.
+                let cold_share = 0.05 / 0.45;
+                trace.market(per_second, 0, length_ms, cold_share);
+                return trace.market(per_second, length_ms / 2, length_ms * 2 / 3, cold_share);
+            }
             Self::Cold => return trace.market(per_second, 0, length_ms, 1.0),
             _ => trace.market(per_second, 0, length_ms, 0.0),
         }
@@ -133,7 +141,13 @@ impl Workload {
 
     fn add_faults(self, trace: &mut Generator) {
         match self {
-            Self::Calm | Self::Market | Self::Cold | Self::Payouts | Self::Chain | Self::Surge => {}
+            Self::Calm
+            | Self::Market
+            | Self::Cold
+            | Self::Shops
+            | Self::Payouts
+            | Self::Chain
+            | Self::Surge => {}
             Self::Collective => trace.fault(0, Lie, 0.01),
             Self::Crashes => {
                 trace.outage([15, 45], Kill, TWO_OF_SEVEN);

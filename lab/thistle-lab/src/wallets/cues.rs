@@ -51,6 +51,8 @@ impl Memo {
 pub enum Cue {
     /// Comes before any other cue for the wallet.
     Open { wallet: u32, seed: Hash, genesis_note: Option<Encoded<Box<Note>>> },
+    /// Each of these pays all that it has to itself, and syncs. Later cues wait for that.
+    PayThemselves(Vec<u32>),
     /// One more reason to be online. With `cold_seeds`, the wallet forgets its routes.
     Arrive { wallet: u32, at_us: u64, cold_seeds: Option<Vec<Peer>> },
     /// One reason fewer.
@@ -76,6 +78,8 @@ pub enum Cue {
 /// What a thread of wallets tells.
 #[derive(Serialize, Deserialize)]
 pub enum Tidings {
+    /// A `PayThemselves` is done.
+    PaidThemselves,
     /// The spends of a `Pay` are saved.
     Paid {
         wallet: u32,

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use futures_channel::mpsc::UnboundedReceiver;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::{Client, Host, Operation};
 use thistle_fleet::Usage;
 use thistle_money::{Amount, Note, OneTimeKey};
@@ -26,6 +26,8 @@ use super::{Cue, Encoded, Label, Memo, Tidings, remote::Clock};
 
 /// How many wallets or spends one thread checks at once, at the end.
 const CHECKS_IN_FLIGHT: usize = 256;
+/// How long one wallet may take to pay itself, on a network that has no faults yet.
+const PROLOGUE_LIMIT: Duration = Duration::from_secs(120);
 const SYNC_PAUSE: Duration = Duration::from_millis(200);
 /// Once one check has run out of time the rest get this long, or a stalled group would hold up the report
 /// for hours.
@@ -105,6 +107,12 @@ impl Player {
             match cues.next().await.context("the run has gone")? {
                 Cue::Open { wallet, seed, genesis_note } => {
                     self.open(wallet, &Seed(seed.0), genesis_note.as_ref().map(|note| &*note.0))?
+                }
+                Cue::PayThemselves(wallets) => {
+                    stream::iter(wallets.into_iter().map(Ok))
+                        .try_for_each_concurrent(CHECKS_IN_FLIGHT, |it| self.pay_itself(it))
+                        .await?;
+                    self.tell(Tidings::PaidThemselves);
                 }
                 Cue::Arrive { wallet, at_us, cold_seeds } => {
                     self.at(at_us, wallet, async move |player, holder| {
@@ -245,6 +253,23 @@ impl Player {
                 coin: Encoded(Box::new((outputs[0], origins.remove(0)))),
             },
         });
+    }
+
+    async fn pay_itself(&self, number: u32) -> Result<()> {
+        let wallet = &self.holder(number)?.wallet;
+        let payee = Payee::Address(wallet.view_keys().public().address(self.client.network().id()));
+        let amount = wallet.balance().spendable;
+        let recipients = vec![Recipient { payee, amount, memo: String::new() }];
+        let work = async {
+            wallet.send(Payment { id: None, recipients }).await?;
+            while wallet.sync().await.is_err() || wallet.balance().spendable != amount {
+                self.client.sleep(SYNC_PAUSE).await;
+            }
+            Ok(())
+        };
+        let done = self.client.timeout(PROLOGUE_LIMIT, work).await;
+        done.unwrap_or_else(|| Err(anyhow!("it ran out of time")))
+            .with_context(|| format!("wallet {number} could not pay itself"))
     }
 
     /// Each wallet checks its coins against the network, and tells its balance.

@@ -72,7 +72,13 @@ impl Clock {
 #[derive(Serialize, Deserialize)]
 enum Call {
     Ping,
-    Begin { network: String, clock: Clock, first_label: u64, threads: usize },
+    Begin {
+        network: String,
+        clock: Clock,
+        first_label: u64,
+        threads: usize,
+        conditions: Conditions,
+    },
     Conditions(Conditions),
     Cue(usize, Cue),
 }
@@ -105,8 +111,8 @@ impl WalletSite {
             clock,
             first_label,
             threads,
+            conditions: fleet.conditions(),
         })?;
-        link.send(&Call::Conditions(fleet.conditions()))?;
         let (calls, queue) = mpsc::channel();
         thread::spawn(link.sender(queue)?);
         let fleet = fleet.clone();
@@ -153,17 +159,19 @@ fn measure(link: &mut Link) -> Result<Clock> {
 
 /// The site's end. It runs wallets until the run hangs up.
 pub fn serve(mut link: Link) -> Result<()> {
+    let links = Links::default();
     let (network, clock, first_label, threads) = loop {
         match link.receive()? {
             Call::Ping => link.send(&Message::Pong(now().0))?,
-            Call::Begin { network, clock, first_label, threads } => {
+            Call::Begin { network, clock, first_label, threads, conditions } => {
+                links.set(conditions);
                 break (Network::from_toml(&network)?, clock, first_label, threads);
             }
             Call::Conditions(_) | Call::Cue(..) => bail!("the run did not begin"),
         }
     };
     ensure!(threads <= MAX_THREADS, "a site runs at most {MAX_THREADS} threads of wallets");
-    let (links, address) = (Links::default(), SocketAddr::new(link.local_address()?.ip(), 0));
+    let address = SocketAddr::new(link.local_address()?.ip(), 0);
     let (outbox, outgoing) = mpsc::channel();
     thread::spawn(link.sender(outgoing)?);
     let start = |label: u64| {
