@@ -54,7 +54,7 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
 
 async fn balance(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
     let balance =
-        shop.desk.run(async |wallet, _| wallet.checked_balance(NETWORK_PATIENCE).await).await?;
+        shop.wallet.run(async |wallet, _| wallet.checked_balance(NETWORK_PATIENCE).await).await?;
     Ok(Json(json!({
         "spendable": balance.spendable,
         "pending": balance.pending,

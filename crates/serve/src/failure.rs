@@ -77,6 +77,13 @@ impl From<WalletError> for Failure {
     }
 }
 
+/// A call that moves no money fails only when the wallet is overloaded or stopping.
+impl From<thistle_embed::Error> for Failure {
+    fn from(_: thistle_embed::Error) -> Self {
+        Self::busy()
+    }
+}
+
 macro_rules! invalid_when {
     ($($rejection:ty),*) => {$(
         impl From<$rejection> for Failure {

@@ -112,7 +112,7 @@ fn check_reference(reference: &str) -> Result<(), Failure> {
 /// The invoice as this server knows it, and whether the archive has it.
 async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>, Failure> {
     let (name, reference) = (memo_of(reference), reference.to_owned());
-    let attachment = shop.desk.ask(move |wallet| wallet.attachment(&name)).await??;
+    let attachment = shop.wallet.ask(move |wallet| wallet.attachment(&name)).await??;
     let backed_up = attachment.as_ref().is_some_and(|it| it.is_archived);
     let invoice = shop.clerk.ask(move |books| {
         adopt_all(books, attachment)?;
@@ -123,10 +123,10 @@ async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>
 
 /// Whether the wallet now has every invoice that any copy of it has archived.
 async fn read_archive(shop: &Shop) -> Result<bool, Failure> {
-    let read = shop.desk.run(async |wallet, client| {
+    let read = shop.wallet.run(async |wallet, client| {
         matches!(client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await, Some(Ok(())))
     });
-    read.await
+    Ok(read.await?)
 }
 
 fn not_found() -> Failure {
@@ -149,7 +149,7 @@ pub(crate) async fn create(
     let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
     let (name, own_reference) = (memo_of(&reference), reference.clone());
     let booked = shop.clerk.ask(move |books| books.terms(&own_reference)).await?;
-    let attached = shop.desk.run(async move |wallet, client| {
+    let attached = shop.wallet.run(async move |wallet, client| {
         let is_new = booked.is_none() && wallet.attachment(&name)?.is_none();
         wallet.attach(name.clone(), booked.unwrap_or(asked).to_bytes())?;
         // A shop must be able to bill while the archive is out of reach, so the answer says how this ended.
@@ -226,7 +226,7 @@ async fn copy_terms(shop: &Shop) -> Result<(), Failure> {
     let mut copied = shop.terms_copied.lock().await;
     loop {
         let after = *copied;
-        let changed = shop.desk.ask(move |wallet| wallet.attachments(after, TERMS_PER_COPY));
+        let changed = shop.wallet.ask(move |wallet| wallet.attachments(after, TERMS_PER_COPY));
         let changed = changed.await??;
         let count = changed.len();
         shop.clerk.ask(move |books| adopt_all(books, changed)).await?;
@@ -259,7 +259,7 @@ pub(crate) async fn list(
     };
     let (found, last) =
         shop.clerk.ask(move |books| books.invoices(after.as_ref(), limit, is_wanted)).await?;
-    let invoices = shop.desk.ask(move |wallet| {
+    let invoices = shop.wallet.ask(move |wallet| {
         let bill = |invoice: Invoice| {
             let attachment = wallet.attachment(&memo_of(&invoice.reference))?;
             Ok(moment.bill(invoice, attachment.is_some_and(|it| it.is_archived), false))

@@ -1,7 +1,7 @@
 //! `thistle wallet serve`: a wallet behind an HTTP API, with invoices, events, webhooks and a page.
 //!
 //! Three parts run on threads of their own, so that none waits for another's fsync or signatures:
-//! the wallet (`desk` carries requests to it), the shop's `books` (kept by the `clerk`), and HTTP
+//! the wallet (behind its `Handle`), the shop's `books` (kept by the `clerk`), and HTTP
 //! (`api` and `webhook`). `openapi.json` describes the API.
 
 mod access;
@@ -9,7 +9,6 @@ mod api;
 mod books;
 mod clerk;
 mod copying;
-mod desk;
 mod events;
 mod failure;
 mod invoice;

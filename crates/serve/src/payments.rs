@@ -9,15 +9,16 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_client::Client;
+use thistle_embed::{Error, Pay};
 use thistle_money::Amount;
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError, Wallet, WalletError,
+    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, SendError, Wallet,
+    WalletError,
 };
 
 use crate::access::Owner;
 use crate::failure::{Code, Failure};
-use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
+use crate::shop::{NETWORK_PATIENCE, Shop, page_limit};
 
 /// How long a request waits for its payment: less than most HTTP clients and proxies wait.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(25);
@@ -30,33 +31,6 @@ pub(crate) struct NewPayment {
     /// Required even if `to` names it, so that a request from a stranger cannot choose it.
     amount: Amount,
     memo: Option<String>,
-}
-
-impl NewPayment {
-    fn into_payment(self, request: PaymentUri) -> Result<Payment, Failure> {
-        if let Some(asked) = request.amount.filter(|asked| *asked != self.amount) {
-            return Err(nothing_paid(&format!(
-                "the request in `to` asks for {asked} tokens, not {}",
-                self.amount
-            )));
-        }
-        let memo = self.memo.filter(|memo| !memo.is_empty());
-        if !request.memo.is_empty() && memo.as_ref().is_some_and(|memo| *memo != request.memo) {
-            return Err(nothing_paid(
-                "the request in `to` has a memo of its own, which the recipient needs",
-            ));
-        }
-        let recipient = Recipient {
-            payee: Payee::Address(request.address),
-            amount: self.amount,
-            memo: memo.unwrap_or(request.memo),
-        };
-        Ok(Payment { id: Some(self.id), recipients: vec![recipient] })
-    }
-}
-
-fn nothing_paid(reason: &str) -> Failure {
-    Code::Invalid.because(format!("{reason}. Nothing was paid"))
 }
 
 fn describe(id: &str, receipt: &Receipt) -> Json<Value> {
@@ -101,26 +75,17 @@ impl From<SendError> for Failure {
     }
 }
 
-/// Waits for `job` as long as a request may. What it has begun in the wallet goes on regardless.
-async fn await_outcome<T: Send + 'static>(
-    shop: &Shop,
-    job: impl AsyncFnOnce(Wallet) -> Result<T, Failure> + Send + 'static,
-) -> Result<T, Failure> {
-    let ended =
-        shop.desk.start(async |wallet, client| client.timeout(PATIENCE, job(wallet)).await)?;
-    ended.await.ok().flatten().unwrap_or_else(|| {
-        Err(Code::OutcomeUnknown.because(
+/// The failure of a call that may have moved money.
+fn failure(error: Error) -> Failure {
+    match error {
+        Error::Send(error) => error.into(),
+        Error::InvalidRequest(_) => Code::Invalid.because(error),
+        Error::Expired => Code::Expired.because(error),
+        Error::Busy => Failure::busy(),
+        _ => Code::OutcomeUnknown.because(
             "the payment is not finished, and may still complete; repeat this request, with the same id",
-        ))
-    })
-}
-
-/// Whether the id has paid. If not, no copy of the wallet will pay it until it is asked for again.
-async fn pay_or_refuse(wallet: &Wallet, id: &str) -> Result<bool, SendError> {
-    if wallet.is_watch_only() {
-        return Err(SendError::WatchOnly);
+        ),
     }
-    Ok(wallet.is_paid(id.to_owned()).await?)
 }
 
 pub(crate) async fn send(
@@ -128,32 +93,16 @@ pub(crate) async fn send(
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let Json(new) = body?;
-    check_id(&new.id)?;
-    let request = PaymentUri::parse(&new.to, shop.network)
-        .map_err(|error| nothing_paid(&error.to_string()))?;
-    let has_expired = request.has_expired(unix_ms());
-    let (id, payment) = (new.id.clone(), new.into_payment(request)?);
-    let sent = await_outcome(&shop, async move |wallet| {
-        // An order that was placed in time stands, and a repeat of it must learn its outcome.
-        if has_expired
-            && !matches!(wallet.order(&id)?, OrderState::UnderWay(_))
-            && !pay_or_refuse(&wallet, &id).await?
-        {
-            let refusal = "the request has expired. Nothing was paid; ask for a new one";
-            return Err(Code::Expired.because(refusal));
-        }
-        Ok(describe(&id, &wallet.send(payment).await?))
-    });
-    let receipt = sent.await?;
+    let Json(NewPayment { id, to, amount, memo }) = body?;
+    check_id(&id)?;
+    let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default());
+    let receipt = shop.wallet.with_patience(PATIENCE).pay(pay).await.map_err(failure)?;
     // The payment is saved. A restore learns whom it paid from the archive, or else from a repeat.
     let archive = async |wallet: Wallet, client: Client| {
         client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
     };
-    if let Ok(archived) = shop.desk.start(archive) {
-        let _ = archived.await;
-    }
-    Ok(receipt)
+    let _ = shop.wallet.run(archive).await;
+    Ok(describe(&id, &receipt))
 }
 
 /// This copy's word on an id is certain only if it is paid or under way here. The rest is for its slot.
@@ -193,7 +142,7 @@ pub(crate) async fn find(
     State(shop): State<Shop>,
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    shop.desk.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
+    shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
 }
 
 pub(crate) async fn cancel(
@@ -201,11 +150,8 @@ pub(crate) async fn cancel(
     State(shop): State<Shop>,
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    let ended = await_outcome(&shop, async move |wallet| {
-        let is_paid = pay_or_refuse(&wallet, &id).await?;
-        Ok(Json(json!({ "id": id, "paid": is_paid })))
-    });
-    ended.await
+    let is_paid = shop.wallet.with_patience(PATIENCE).cancel(&id).await.map_err(failure)?;
+    Ok(Json(json!({ "id": id, "paid": is_paid })))
 }
 
 #[derive(Deserialize)]
@@ -239,7 +185,7 @@ pub(crate) async fn under_way(
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
     let limit = page_limit(query?.limit)?;
-    let orders = shop.desk.ask(Wallet::orders).await??;
+    let orders = shop.wallet.ask(Wallet::orders).await??;
     let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
     Ok(Json(json!({ "orders": shown, "count": orders.len() })))
 }

@@ -19,7 +19,7 @@ pub(crate) async fn make(
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Value>, Failure> {
     let key: OneTimeKey = key?.parse().map_err(|error| Code::Invalid.because(error))?;
-    let proof = shop.desk.run(async move |wallet, client| {
+    let proof = shop.wallet.run(async move |wallet, client| {
         if wallet.prove(&key)?.is_none() {
             let read = client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await;
             read.unwrap_or(Err(thistle_wallet::WalletError::Unavailable))?;
@@ -46,8 +46,9 @@ pub(crate) async fn check(
     let proof: PaymentProof =
         body?.proof.trim().parse().map_err(|error| Code::Invalid.because(error))?;
     let shown = proof.clone();
-    let checked =
-        shop.desk.run(async move |_, client| client.timeout(PATIENCE, shown.check(&client)).await);
+    let checked = shop
+        .wallet
+        .run(async move |_, client| client.timeout(PATIENCE, shown.check(&client)).await);
     match checked.await?.unwrap_or(Err(ProofError::Unavailable)) {
         Ok(is_final) => Ok(Json(json!({
             "address": proof.to,

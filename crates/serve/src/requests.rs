@@ -53,7 +53,7 @@ pub(crate) async fn read(
 ) -> Result<Json<Value>, Failure> {
     let request = PaymentUri::parse(&query?.text, shop.network)
         .map_err(|error| Code::Invalid.because(error))?;
-    let fresh_id = shop.desk.ask(Wallet::draw_id).await?;
+    let fresh_id = shop.wallet.ask(Wallet::draw_id).await?;
     Ok(Json(json!({
         "address": request.address,
         "amount": request.amount,

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, anyhow};
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use thistle_client::Client;
+use thistle_embed::local::Desk;
 use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
@@ -22,7 +23,6 @@ use crate::access::{Tokens, secret};
 use crate::books::Books;
 use crate::clerk::Clerk;
 use crate::copying::{Copied, Copier};
-use crate::desk::{Desk, Queue};
 use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
 use crate::{Args, api, listener};
@@ -39,7 +39,7 @@ pub struct Server {
     folder: PathBuf,
     wallet: Wallet,
     client: Client,
-    queue: Queue,
+    desk: Desk,
     clerk: Clerk,
     copied: watch::Sender<Copied>,
     clerk_thread: JoinHandle<Result<(), StoreError>>,
@@ -88,7 +88,7 @@ impl Server {
             runtime.spawn(webhook.run(clerk.clone(), args.webhook_posts.into(), sender));
             error
         });
-        let ((desk, queue), address) = (Desk::new(), socket.local_addr()?);
+        let ((handle, desk), address) = (Desk::new(&wallet, &client), socket.local_addr()?);
         let network = client.network().id();
         let copied = watch::Sender::default();
         let shop = Shop {
@@ -96,14 +96,14 @@ impl Server {
             address: wallet.address(),
             is_watch_only: wallet.is_watch_only(),
             tokens,
-            desk,
+            wallet: handle,
             clerk: clerk.clone(),
             copied: copied.subscribe(),
             terms_copied: Arc::default(),
             webhook_error,
         };
         runtime.spawn(listener::serve(socket, api::router(shop)));
-        Ok(Self { address, folder, wallet, client, queue, clerk, copied, clerk_thread, runtime })
+        Ok(Self { address, folder, wallet, client, desk, clerk, copied, clerk_thread, runtime })
     }
 
     /// Where the page is. The API is under it.
@@ -139,15 +139,16 @@ impl Server {
 
     /// As [`Self::run`], until `stop` ends. Payments under way are finished at the next start.
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
-        let Self { wallet, client, queue, clerk, copied, clerk_thread, runtime, .. } = self;
+        let Self { wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } = self;
         let copier = Copier { wallet: &wallet, client: &client, clerk: &clerk, copied: &copied };
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),
-            () = queue.serve(&wallet, &client) => Err(anyhow!("the HTTP server has stopped")),
+            () = desk.serve(&wallet, &client) => Err(anyhow!("the HTTP server has stopped")),
             Err(error) = copier.run() => Err(error),
         };
+        drop(desk);
         runtime.shutdown_timeout(STOP_PATIENCE);
         drop(clerk);
         let kept = clerk_thread

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use thistle_embed::Handle;
 use thistle_money::{NetworkId, WalletAddress};
 use tokio::sync::{Mutex, watch};
 
 use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
-use crate::desk::Desk;
 use crate::failure::{Code, Failure};
 
 /// How long a question waits for the network, before its answer says what is unknown.
@@ -24,7 +24,7 @@ pub(crate) struct Shop {
     pub address: WalletAddress,
     pub is_watch_only: bool,
     pub tokens: Arc<Tokens>,
-    pub desk: Desk,
+    pub wallet: Handle,
     pub clerk: Clerk,
     pub copied: watch::Receiver<Copied>,
     /// How many of the wallet's changes of attachments are in the books.
@@ -36,7 +36,7 @@ pub(crate) struct Shop {
 impl Shop {
     /// Whether the books have every incoming payment that was final at the call, at any copy.
     pub async fn has_all_payments(&self) -> Result<bool, Failure> {
-        let last_entry = self.desk.run(async |wallet, _| {
+        let last_entry = self.wallet.run(async |wallet, _| {
             let has_all = wallet.has_all_receipts(NETWORK_PATIENCE).await;
             (has_all && wallet.durable().await.is_ok()).then(|| wallet.last_sequence())
         });

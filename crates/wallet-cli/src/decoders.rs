@@ -1,8 +1,7 @@
 //! The parsers of outside input, for fuzzing. Each says whether it accepts its input.
 
+use thistle_embed::local::Secret;
 use thistle_money::NetworkId;
-
-use crate::secret::Secret;
 
 /// A payout file.
 pub fn sheet(bytes: &[u8], network: NetworkId) -> bool {

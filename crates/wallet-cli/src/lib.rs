@@ -2,29 +2,26 @@
 
 mod cells;
 pub mod decoders;
-mod directory;
+mod passphrase;
 mod patience;
 mod payout;
 mod proofs;
 mod receive;
 mod report;
-mod secret;
 mod send;
 mod session;
 mod setup;
-mod vault;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+pub use thistle_embed::local::{Passphrase, new_seed, seed_words};
 use thistle_program::output::Format;
 
-use crate::directory::Directory;
-pub use crate::secret::{new_seed, seed_words};
+pub use crate::passphrase::{choose_passphrase, passphrase_from_environment};
 pub use crate::session::Session;
 pub use crate::setup::create_funded;
-pub use crate::vault::{Passphrase, choose_passphrase, passphrase_from_environment};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -95,7 +92,8 @@ enum Command {
 /// Runs one command.
 pub fn run(args: Args) -> Result<()> {
     let format = args.format;
-    let directory = args.dir.map(Directory::new).context("name the wallet's folder with --dir");
+    let directory =
+        args.dir.as_deref().map(session::directory).context("name the wallet's folder with --dir");
     match args.command {
         Command::Create(file) => setup::create(&directory?, &file, format),
         Command::Restore(args) => setup::restore(&directory?, &args, format),

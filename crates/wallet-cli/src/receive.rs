@@ -4,11 +4,12 @@ use anyhow::{Result, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
+use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note};
 use thistle_program::output::Format;
 use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport};
 
-use crate::directory::Directory;
+use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
 use crate::{Session, report};
 
@@ -43,7 +44,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
         let wallet = session.wallet.clone();
         session.block_on(async move { wallet.fresh_address().await })??
     } else {
-        directory.unlock()?.view()?.address(network)
+        directory.unlock(ask_passphrase)?.view()?.address(network)
     };
     let is_request = args.amount.is_some() || args.memo.is_some();
     let (amount, memo) = (args.amount, args.memo.unwrap_or_default());

@@ -3,6 +3,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use serde_json::json;
+use thistle_embed::Error;
+use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::Format;
 use thistle_wallet::{
@@ -10,7 +12,6 @@ use thistle_wallet::{
 };
 
 use crate::Session;
-use crate::directory::Directory;
 use crate::patience::Patience;
 
 #[derive(clap::Args)]
@@ -205,16 +206,14 @@ fn send(
     payment: &Payment,
     patience: &Patience,
 ) -> Result<Result<Receipt, SendError>> {
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    let attempt = client.timeout(patience.for_payment(), wallet.send(payment.clone()));
-    if let Some(outcome) = session.block_on(attempt)? {
-        return Ok(outcome);
-    }
-    let id = payment.id.as_deref().expect("a command's payment has an id");
-    let why = match wallet.order(id)? {
-        OrderState::UnderWay(order) => format!(" ({})", order.waiting),
-        _ => String::new(),
+    let attempt = session.handle().with_patience(patience.for_payment()).send(payment.clone());
+    let why = match session.block_on(attempt)? {
+        Ok(receipt) => return Ok(Ok(receipt)),
+        Err(Error::Send(error)) => return Ok(Err(error)),
+        Err(Error::Unfinished(why)) => why.map(|why| format!(" ({why})")).unwrap_or_default(),
+        Err(error) => return Err(error.into()),
     };
+    let id = payment.id.as_deref().expect("a command's payment has an id");
     bail!(
         "the payment did not finish in time{why}, so it may or may not go through. No money is \
          lost. Run the same command again: that never pays twice. Any `sync` or `send` also goes \
@@ -224,12 +223,14 @@ fn send(
 
 /// "No" binds every copy of the wallet.
 fn is_paid(session: &mut Session, id: &str, patience: &Patience) -> Result<bool> {
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    let asked = client.timeout(patience.for_payment(), wallet.is_paid(id.to_owned()));
-    Ok(session.block_on(asked)?.context(
-        "too few nodes answered in time, so a payment with this id may or may not go through; run \
-         the same command again",
-    )??)
+    let asked = session.handle().with_patience(patience.for_payment()).cancel(id);
+    match session.block_on(asked)? {
+        Err(Error::Unfinished(_)) => bail!(
+            "too few nodes answered in time, so a payment with this id may or may not go through; \
+             run the same command again"
+        ),
+        answer => Ok(answer?),
+    }
 }
 
 pub fn cancel(session: &mut Session, args: &CancelArgs, format: Format) -> Result<()> {

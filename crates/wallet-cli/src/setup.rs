@@ -5,16 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
+use thistle_embed::local::{self, Directory, Passphrase, Past, Secret, new_seed, seed_words};
 use thistle_money::Note;
-use thistle_program::files::{Readers, read_network, replace};
 use thistle_program::output::Format;
 use thistle_wallet::Seed;
 use zeroize::Zeroizing;
 
-use crate::directory::Directory;
+use crate::passphrase::{ask_passphrase, choose_passphrase, choose_passphrase_from, prompt};
 use crate::patience::Patience;
-use crate::secret::{Secret, new_seed, seed_words};
-use crate::{Session, receive, vault};
+use crate::{Session, receive, session};
 
 const MAX_SECRET_TEXT_BYTES: u64 = 4096;
 const NEW_PASSPHRASE_VARIABLE: &str = "THISTLE_NEW_PASSPHRASE";
@@ -34,32 +33,6 @@ pub struct RebuildArgs {
     patience: Patience,
 }
 
-/// Whether a wallet's keys can have been used before.
-enum Past<'a> {
-    /// They are new, but for the coins in these notes.
-    None(&'a [Note]),
-    Unknown,
-}
-
-fn make(
-    directory: &Directory,
-    network_file: &Path,
-    secret: impl FnOnce() -> Result<Secret>,
-    passphrase: impl FnOnce() -> Result<vault::Passphrase>,
-    past: Past,
-) -> Result<Session> {
-    let network = read_network(network_file)?;
-    directory.ensure_unused()?;
-    let (secret, passphrase) = (secret()?, passphrase()?);
-    let lock = directory.prepare(&network, network_file)?;
-    if let Past::None(notes @ [_, ..]) = past {
-        let text: String = notes.iter().map(|note| format!("{note}\n")).collect();
-        replace(&directory.first_notes(), text.as_bytes(), Readers::Owner)?;
-    }
-    directory.save_secret(&secret, &passphrase)?;
-    Session::start(directory.clone(), &network, &secret, lock, matches!(past, Past::Unknown))
-}
-
 /// Makes a wallet in `folder` that holds the genesis coins in `notes`, without using the network.
 ///
 /// An empty `passphrase` leaves its keys unprotected. Unless they come from
@@ -69,19 +42,30 @@ pub fn create_funded(
     network_file: &Path,
     seed: &Seed,
     notes: &[Note],
-    passphrase: vault::Passphrase,
+    passphrase: Passphrase,
 ) -> Result<()> {
     let passphrase = || Ok(passphrase);
-    let directory = Directory::new(folder.to_owned());
-    make(&directory, network_file, || Ok(Secret::Seed(seed.0)), passphrase, Past::None(notes))
-        .map(drop)
+    let directory = session::directory(folder);
+    local::Session::make(
+        directory,
+        network_file,
+        || Ok(Secret::Seed(seed.0)),
+        passphrase,
+        Past::None(notes),
+    )
+    .map(drop)
 }
 
 pub fn create(directory: &Directory, file: &NetworkFile, format: Format) -> Result<()> {
     let seed = new_seed();
     let secret = || Ok(Secret::Seed(seed.0));
-    let session =
-        make(directory, &file.network, secret, vault::choose_passphrase, Past::None(&[]))?;
+    let session = local::Session::make(
+        directory.clone(),
+        &file.network,
+        secret,
+        choose_passphrase,
+        Past::None(&[]),
+    )?;
     let (address, words) = (session.wallet.address(), seed_words(&seed));
     format.print(
         &json!({ "address": address, "seed_words": words }),
@@ -106,15 +90,20 @@ fn rebuild(
     secret: impl FnOnce() -> Result<Secret>,
     format: Format,
 ) -> Result<()> {
-    let mut session =
-        make(directory, &args.file.network, secret, vault::choose_passphrase, Past::Unknown)?;
-    receive::sync(&mut session, &args.patience, format)
+    let session = local::Session::make(
+        directory.clone(),
+        &args.file.network,
+        secret,
+        choose_passphrase,
+        Past::Unknown,
+    )?;
+    receive::sync(&mut Session(session), &args.patience, format)
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")
 }
 
 fn read_secret(question: &str) -> Result<Zeroizing<String>> {
     if io::stdin().is_terminal() {
-        return vault::prompt(question);
+        return prompt(question);
     }
     let mut bytes = Zeroizing::new(Vec::new());
     let read = io::stdin().take(MAX_SECRET_TEXT_BYTES).read_to_end(&mut bytes);
@@ -124,12 +113,12 @@ fn read_secret(question: &str) -> Result<Zeroizing<String>> {
 }
 
 pub fn show_view_key(directory: &Directory, format: Format) -> Result<()> {
-    let key = directory.unlock()?.view_key()?;
+    let key = directory.unlock(ask_passphrase)?.view_key()?;
     format.print(&json!({ "view_key": key }), &key)
 }
 
 pub fn show_seed_words(directory: &Directory, format: Format) -> Result<()> {
-    let Secret::Seed(seed) = directory.unlock()? else {
+    let Secret::Seed(seed) = directory.unlock(ask_passphrase)? else {
         bail!("a watch-only wallet has no seed words")
     };
     let words = seed_words(&Seed(seed));
@@ -137,8 +126,8 @@ pub fn show_seed_words(directory: &Directory, format: Format) -> Result<()> {
 }
 
 pub fn change_passphrase(directory: &Directory, format: Format) -> Result<()> {
-    let secret = directory.unlock()?;
-    directory.save_secret(&secret, &vault::choose_passphrase_from(NEW_PASSPHRASE_VARIABLE)?)?;
+    let secret = directory.unlock(ask_passphrase)?;
+    directory.save_secret(&secret, &choose_passphrase_from(NEW_PASSPHRASE_VARIABLE)?)?;
     format.print(
         &json!({ "changed": true }),
         "Changed. Old backups still open with the old passphrase.",

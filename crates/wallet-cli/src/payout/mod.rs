@@ -27,6 +27,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::{Finality, OrderState, Payment, SendError, Wallet, WalletError, finality};
@@ -39,7 +40,6 @@ use self::repeats::Leave;
 use self::results::{Outcome, Results, Status};
 use self::sheet::Sheet;
 use crate::Session;
-use crate::directory::Directory;
 use crate::patience::Patience;
 
 /// Enough to keep the network busy while the next batches are built.
@@ -301,7 +301,8 @@ impl<'a> Run<'a> {
         question: impl AsyncFnOnce(Wallet) -> Result<T, WalletError>,
     ) -> Result<T> {
         let (wallet, client) = (self.session.wallet.clone(), self.session.client());
-        let answer = self.session.block_on(client.timeout(self.patience(), question(wallet)))?;
+        let asked = client.timeout(self.patience(), question(wallet));
+        let answer = self.session.block_on(asked)?;
         Ok(answer.context("too few nodes answered in time; nothing new was paid")??)
     }
 

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use thistle_embed::local::Directory;
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::Format;
@@ -16,7 +17,6 @@ use thistle_wallet::{Balance, Receipt};
 use super::plan::Batch;
 use super::sheet::Sheet;
 use crate::cells::inert;
-use crate::directory::Directory;
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
 

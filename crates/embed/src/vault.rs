@@ -1,10 +1,9 @@
 //! The key file: a wallet's secret, encrypted under a passphrase.
 
 use std::fs;
-use std::io::{IsTerminal, stdin};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, sealed};
@@ -12,7 +11,8 @@ use thistle_program::files::{Readers, replace};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
-const PASSPHRASE_VARIABLE: &str = "THISTLE_PASSPHRASE";
+use crate::Error;
+
 const VERSION: u32 = 1;
 /// Argon2id's cost. Every command pays it once, so it stays near a tenth of a second.
 const MEMORY_KIB: u32 = 64 * 1024;
@@ -44,8 +44,9 @@ pub fn write(path: &Path, secret: &[u8], passphrase: &str) -> Result<()> {
     write_as_spelt(path, secret, &composed(passphrase))
 }
 
-/// Keyboards and systems differ in whether an accent is part of its letter or follows it.
-fn composed(passphrase: &str) -> Passphrase {
+/// The form in which a passphrase is used. Keyboards and
+/// systems differ in whether an accent is part of its letter or follows it.
+pub fn composed(passphrase: &str) -> Passphrase {
     Zeroizing::new(passphrase.nfc().collect())
 }
 
@@ -74,7 +75,7 @@ pub fn read(
     let damaged = || {
         format!(
             "the key file {} is damaged. Your money is on the network: \
-             run `restore` with your seed words and a new --dir",
+             `restore` from your seed words into a new folder",
             path.display()
         )
     };
@@ -94,10 +95,7 @@ pub fn read(
         }
     }
     ensure!(file.argon2id.is_some(), damaged());
-    bail!(
-        "the passphrase is wrong, or the key file is damaged. Nothing was changed. \
-         Try again, or run `restore` with your seed words and a new --dir"
-    )
+    Err(Error::WrongPassphrase.into())
 }
 
 fn stretch(passphrase: &str, salt: &Hash, cost: Option<Cost>) -> Result<Hash> {
@@ -109,54 +107,6 @@ fn stretch(passphrase: &str, salt: &Hash, cost: Option<Cost>) -> Result<Hash> {
         .and_then(|argon2| argon2.hash_password_into(passphrase.as_bytes(), &salt.0, &mut key))
         .map_err(|error| anyhow!("cannot derive the key: {error}"))?;
     Ok(Hash(key))
-}
-
-/// The passphrase that the environment gives, if it gives one.
-pub fn passphrase_from_environment() -> Result<Option<Passphrase>> {
-    variable(PASSPHRASE_VARIABLE)
-}
-
-fn variable(name: &str) -> Result<Option<Passphrase>> {
-    match std::env::var(name) {
-        Ok(passphrase) => Ok(Some(Zeroizing::new(passphrase))),
-        Err(std::env::VarError::NotPresent) => Ok(None),
-        Err(std::env::VarError::NotUnicode(_)) => bail!("{name} is not UTF-8"),
-    }
-}
-
-/// The passphrase of an existing wallet.
-pub fn ask_passphrase() -> Result<Passphrase> {
-    if let Some(passphrase) = passphrase_from_environment()? {
-        return Ok(passphrase);
-    }
-    ensure!(stdin().is_terminal(), "the wallet has a passphrase; set {PASSPHRASE_VARIABLE}");
-    prompt("Passphrase: ")
-}
-
-/// The passphrase for a new wallet.
-pub fn choose_passphrase() -> Result<Passphrase> {
-    choose_passphrase_from(PASSPHRASE_VARIABLE)
-}
-
-/// The passphrase in the variable `name`, or else one typed twice at the terminal.
-pub fn choose_passphrase_from(name: &str) -> Result<Passphrase> {
-    if let Some(passphrase) = variable(name)? {
-        return Ok(passphrase);
-    }
-    ensure!(
-        stdin().is_terminal(),
-        "there is no terminal to ask for a new passphrase; set {name} \
-         (an empty value leaves the keys unprotected)"
-    );
-    let passphrase = prompt("Choose a passphrase (empty leaves the keys unprotected): ")?;
-    let is_same = composed(&passphrase) == composed(&prompt("Again: ")?);
-    ensure!(is_same, "the two passphrases differ; nothing was changed");
-    Ok(passphrase)
-}
-
-/// Asks for a secret at the terminal, without showing it.
-pub fn prompt(question: &str) -> Result<Zeroizing<String>> {
-    Ok(Zeroizing::new(rpassword::prompt_password(question).context("cannot read the terminal")?))
 }
 
 #[cfg(test)]

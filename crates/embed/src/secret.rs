@@ -12,9 +12,12 @@ const WORDS: usize = 24;
 const TELLING_LETTERS: usize = 4;
 const VIEW_KEY_PREFIX: &str = "thistleview1:";
 
+/// What a key file holds.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Secret {
+    /// The seed of a wallet that can spend.
     Seed([u8; 32]),
+    /// The scan secret and the public spend key of a watch-only one.
     View(Hash, PublicKey),
 }
 
@@ -61,6 +64,7 @@ impl Secret {
         Ok(Secret::Seed(mnemonic.to_entropy()[..].try_into()?))
     }
 
+    /// Reads what [`Secret::view_key`] wrote.
     pub fn from_view_key(text: &str) -> Result<Secret> {
         let bytes = text.trim().strip_prefix(VIEW_KEY_PREFIX).and_then(|it| hex::decode(it).ok());
         let parts = bytes.and_then(|it| borsh::from_slice::<(Hash, PublicKey, [u8; 4])>(&it).ok());
@@ -72,6 +76,7 @@ impl Secret {
             .context("this is not a whole view key; copy it again from `thistle wallet view-key`")
     }
 
+    /// The keys that see payments.
     pub fn view(&self) -> Result<ViewKeys> {
         match self {
             Secret::Seed(seed) => Ok(WalletKeys::from_seed(seed).view().clone()),
@@ -81,6 +86,7 @@ impl Secret {
         }
     }
 
+    /// Those keys as text, with a checksum.
     pub fn view_key(&self) -> Result<String> {
         let keys = self.view()?.export();
         let checksum = &hash("thistle/view-key", &keys).0[..4];

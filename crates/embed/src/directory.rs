@@ -10,13 +10,13 @@ use thistle_program::files::{
     GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace,
 };
 use thistle_program::home;
-use thistle_program::output::notice;
 use thistle_protocol::Network;
 use thistle_store::{DiskStore, damaged};
 use zeroize::Zeroizing;
 
+use crate::Error;
 use crate::secret::Secret;
-use crate::vault;
+use crate::vault::{self, Passphrase};
 
 /// How long a command waits for another.
 const LOCK_PATIENCE: Duration = Duration::from_secs(120);
@@ -24,98 +24,113 @@ const LOCK_NOTICE_AFTER: Duration = Duration::from_secs(1);
 const SERVER_NOTICE_AFTER: Duration = Duration::from_millis(250);
 const LOCK_POLL: Duration = Duration::from_millis(10);
 
+const PROGRAM_PREFIX: &str = "process ";
+
+/// A wallet's folder.
 #[derive(Clone)]
-pub struct Directory(PathBuf);
+pub struct Directory {
+    path: PathBuf,
+    tell: fn(&str),
+}
+
+/// Who has locked a folder. Only a command is worth waiting for.
+pub(crate) enum Holder<'a> {
+    Command,
+    Server(&'a str),
+    Program(u32),
+}
 
 fn exists(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
 impl Directory {
+    /// The folder at `path`, which need not exist. What its owner should know goes to `tracing`.
     pub fn new(path: PathBuf) -> Self {
-        Self(path)
+        Self { path, tell: |notice| tracing::warn!("{notice}") }
     }
 
+    /// Gives those notices to `tell` instead.
+    #[must_use]
+    pub fn telling(self, tell: fn(&str)) -> Self {
+        Self { tell, ..self }
+    }
+
+    /// Where it is.
     pub fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     /// What `verify` has already checked.
     pub fn walk_cache(&self) -> PathBuf {
-        self.0.join("verified")
+        self.path.join("verified")
     }
 
     fn keys(&self) -> PathBuf {
-        self.0.join("keys.json")
+        self.path.join("keys.json")
     }
 
     fn network_file(&self) -> PathBuf {
-        self.0.join(NETWORK_FILE)
+        self.path.join(NETWORK_FILE)
     }
 
-    pub fn store(&self) -> PathBuf {
-        self.0.join("store")
+    pub(crate) fn store(&self) -> PathBuf {
+        self.path.join("store")
     }
 
-    pub fn routes(&self) -> PathBuf {
-        self.0.join("routes")
+    pub(crate) fn routes(&self) -> PathBuf {
+        self.path.join("routes")
     }
 
     /// The notes that the wallet was made with, which no inbox holds.
-    pub fn first_notes(&self) -> PathBuf {
-        self.0.join("first-notes.txt")
+    pub(crate) fn first_notes(&self) -> PathBuf {
+        self.path.join("first-notes.txt")
     }
 
     /// A link to the output list that stood beside the network file.
     pub fn genesis_file(&self) -> PathBuf {
-        self.0.join(GENESIS_FILE)
+        self.path.join(GENESIS_FILE)
     }
 
+    /// The mark that a payout leaves until it has ended.
     pub fn unfinished_payout(&self) -> PathBuf {
-        self.0.join("unfinished-payout.json")
+        self.path.join("unfinished-payout.json")
     }
 
-    pub fn ensure_unused(&self) -> Result<()> {
-        for (key_file, owner) in [(self.keys(), "wallet"), (self.0.join(NODE_KEY_FILE), "node")] {
-            ensure!(
-                !exists(&key_file)?,
-                "{} already holds a {owner}, which was left alone; choose another --dir",
-                self.0.display()
-            );
+    pub(crate) fn ensure_unused(&self) -> Result<()> {
+        for (key_file, owner) in [(self.keys(), "wallet"), (self.path.join(NODE_KEY_FILE), "node")]
+        {
+            ensure!(!exists(&key_file)?, Error::Occupied { folder: self.path.clone(), owner });
         }
         Ok(())
     }
 
     fn ensure_wallet(&self) -> Result<()> {
-        ensure!(
-            exists(&self.keys())?,
-            "there is no wallet in {}; make one with `create` or `restore`",
-            self.0.display()
-        );
+        ensure!(exists(&self.keys())?, Error::NoWallet(self.path.clone()));
         Ok(())
     }
 
     /// Makes and locks the folder of a new wallet. It is not one until [`Directory::save_secret`].
-    pub fn prepare(&self, network: &Network, network_file: &Path) -> Result<File> {
-        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
-        made.with_context(|| format!("cannot make the folder {}", self.0.display()))?;
+    pub(crate) fn prepare(&self, network: &Network, network_file: &Path) -> Result<File> {
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
+        made.with_context(|| format!("cannot make the folder {}", self.path.display()))?;
         let lock = self.lock()?;
         self.ensure_unused()?;
         // Without a key file, a store is left from an interrupted `create`, or is not ours to delete.
         ensure!(
             !DiskStore::exists(&self.store())?,
-            "{} has a store but no keys; choose an empty --dir",
-            self.0.display()
+            "{} has a store but no keys; choose an empty folder",
+            self.path.display()
         );
         if read_network(&self.network_file()).ok().as_ref().map(Network::id) != Some(network.id()) {
             ensure!(
                 !self.network_file().try_exists()?,
-                "{} holds another network's file; choose an empty --dir",
-                self.0.display()
+                "{} holds another network's file; choose an empty folder",
+                self.path.display()
             );
             replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
         }
-        home::bind(&self.0, network.id())?;
+        home::bind(&self.path, network.id())?;
         if let Ok(genesis) = network_file.with_file_name(GENESIS_FILE).canonicalize() {
             // Only `verify` wants it, and that can be told where it is.
             let _ = std::os::unix::fs::symlink(genesis, self.genesis_file());
@@ -123,18 +138,27 @@ impl Directory {
         Ok(lock)
     }
 
-    /// It holds the URL of the server that has locked it, and is otherwise empty.
+    /// It names the server or the program that has locked it, and is otherwise empty.
     fn lock_file(&self) -> PathBuf {
-        self.0.join("lock")
+        self.path.join("lock")
     }
 
     /// Tells other commands that waiting for the lock, which the caller holds, is of no use.
     pub fn announce_server(&self, url: &str) -> Result<()> {
-        fs::write(self.lock_file(), url).context("cannot write the wallet's lock file")
+        self.announce(&Holder::Server(url))
+    }
+
+    pub(crate) fn announce(&self, holder: &Holder) -> Result<()> {
+        let text = match holder {
+            Holder::Command => String::new(),
+            Holder::Server(url) => (*url).to_owned(),
+            Holder::Program(process) => format!("{PROGRAM_PREFIX}{process}"),
+        };
+        fs::write(self.lock_file(), text).context("cannot write the wallet's lock file")
     }
 
     /// Waits until no other command is using the wallet. The lock ends with the file, or the process.
-    pub fn lock(&self) -> Result<File> {
+    pub(crate) fn lock(&self) -> Result<File> {
         let path = self.lock_file();
         let file = File::options().append(true).create(true).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
@@ -149,53 +173,51 @@ impl Directory {
             }
             // By now a new holder has wiped what a dead server left.
             if start.elapsed() > SERVER_NOTICE_AFTER {
-                let url =
+                let holder =
                     fs::read_to_string(&path).context("cannot read the wallet's lock file")?;
-                ensure!(
-                    url.is_empty(),
-                    "a server holds this wallet, so nothing was done. Use its page or its API at \
-                     {url}, or stop it first"
-                );
+                if let Some(Ok(process)) = holder.strip_prefix(PROGRAM_PREFIX).map(str::parse) {
+                    bail!(Error::HeldByProgram { process });
+                }
+                ensure!(holder.is_empty(), Error::HeldByServer { url: holder });
             }
-            if start.elapsed() > LOCK_PATIENCE {
-                bail!(
-                    "another command is still using this wallet. Nothing was done; stop it or wait"
-                );
-            }
+            ensure!(start.elapsed() <= LOCK_PATIENCE, Error::HeldByCommand);
             if start.elapsed() > LOCK_NOTICE_AFTER && !std::mem::replace(&mut has_told, true) {
-                notice!("Waiting for another command that is using this wallet...");
+                (self.tell)("Waiting for another command that is using this wallet...");
             }
             std::thread::sleep(LOCK_POLL);
         }
     }
 
+    /// The network that the wallet is on.
     pub fn network(&self) -> Result<Network> {
         self.ensure_wallet()?;
-        Ok(home::network(&self.0)?)
+        Ok(home::network(&self.path)?)
     }
 
-    pub fn unlock(&self) -> Result<Secret> {
+    /// Decrypts the key file. It asks for the `passphrase` only if there is one.
+    pub fn unlock(&self, passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Secret> {
         self.ensure_wallet()?;
-        let bytes = vault::read(&self.keys(), vault::ask_passphrase)?;
+        let bytes = vault::read(&self.keys(), passphrase)?;
         borsh::from_slice(&bytes)
             .ok()
             .context("the key file is from a newer release; upgrade Thistle")
     }
 
+    /// Replaces the key file.
     pub fn save_secret(&self, secret: &Secret, passphrase: &str) -> Result<()> {
         vault::write(&self.keys(), &Zeroizing::new(borsh::to_vec(secret)?), passphrase)
     }
 
     /// Moves a damaged store out of the way, so that the next session rebuilds it.
-    pub fn set_store_aside(&self) -> Result<()> {
+    pub(crate) fn set_store_aside(&self) -> Result<()> {
         damaged::list(&self.store()).iter().try_for_each(fs::remove_dir_all)?;
         let aside =
             damaged::set_aside(&self.store()).context("cannot move the damaged store aside")?;
-        notice!(
+        (self.tell)(&format!(
             "The wallet's local records were damaged, and have been moved to {}. \
              No money is lost: `sync` rebuilds them from the network.",
             aside.display()
-        );
+        ));
         Ok(())
     }
 }

@@ -1,0 +1,111 @@
+//! What a call can fail with, and where that leaves the money.
+
+use std::path::PathBuf;
+
+use thistle_wallet::{SendError, Waiting, WalletError};
+
+/// Why a call failed. None of these loses money. After a payment, ask [`Error::is_refusal`].
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The folder has no key file.
+    #[error("there is no wallet in {0}; make one with `create` or `restore`")]
+    NoWallet(PathBuf),
+    /// A new wallet's folder has the keys of a wallet or a node.
+    #[error("{folder} already holds a {owner}, which was left alone; choose another folder")]
+    Occupied {
+        /// The folder.
+        folder: PathBuf,
+        /// `wallet` or `node`.
+        owner: &'static str,
+    },
+    /// The passphrase does not open the key file.
+    #[error(
+        "the passphrase is wrong, or the key file is damaged. Nothing was changed. \
+         Try again, or `restore` from your seed words into a new folder"
+    )]
+    WrongPassphrase,
+    /// `thistle wallet serve` has the folder open.
+    #[error(
+        "a server holds this wallet, so nothing was done. Use its page or its API at {url}, or \
+         stop it first"
+    )]
+    HeldByServer {
+        /// Where it listens.
+        url: String,
+    },
+    /// Another [`Handle`](crate::Handle) has the folder open.
+    #[error("a program holds this wallet (process {process}), so nothing was done. Stop it first")]
+    HeldByProgram {
+        /// Its process id, which may be the caller's own.
+        process: u32,
+    },
+    /// A command has had the folder open for two minutes.
+    #[error("another command is still using this wallet. Nothing was done; stop it or wait")]
+    HeldByCommand,
+    /// The network is down, or out of reach.
+    #[error("{}", WalletError::Unavailable)]
+    Unavailable,
+    /// The wallet was closed, or its disk or socket failed, as the text says. Every later call fails too.
+    #[error("the wallet has stopped: {0}")]
+    Stopped(String),
+    /// 4,096 calls are waiting for the wallet's thread.
+    #[error("the wallet is overloaded, and did not take this call; repeat it shortly")]
+    Busy,
+    /// The recipient does not parse, or asks for another amount or memo.
+    #[error("{0}. Nothing was paid")]
+    InvalidRequest(String),
+    /// The payment request's time is over.
+    #[error("the request has expired. Nothing was paid; ask for a new one")]
+    Expired,
+    /// The wallet gave no receipt.
+    #[error(transparent)]
+    Send(#[from] SendError),
+    /// The handle's patience ran out. The wallet goes on with the payment, also after a restart.
+    #[error(
+        "the payment did not finish in time{}, so it may or may not go through. No money is lost; \
+         repeat it with the same id",
+        .0.map(|why| format!(" ({why})")).unwrap_or_default()
+    )]
+    Unfinished(Option<Waiting>),
+    /// The wallet's receipts do not begin with those that the cursor stands for.
+    #[error(
+        "this cursor is from another wallet, or from before this one was rebuilt. Follow from the \
+         start, and skip the keys that you know"
+    )]
+    ForeignCursor,
+    /// The wallet cannot do this.
+    #[error(transparent)]
+    Wallet(WalletError),
+    /// A file, a socket, the seed words or some other input cannot be used, as the text says.
+    #[error("{0:#}")]
+    Other(anyhow::Error),
+}
+
+impl Error {
+    /// Whether a payment that failed so is over: no copy of the wallet will make it unless it is asked
+    /// for again. If not, its outcome is unknown, and a repeat with the same id finds it out.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::InvalidRequest(_) | Self::Expired => true,
+            Self::Send(error) => error.is_refusal(),
+            _ => false,
+        }
+    }
+}
+
+impl From<WalletError> for Error {
+    fn from(error: WalletError) -> Self {
+        match error {
+            WalletError::Unavailable => Self::Unavailable,
+            WalletError::Closed | WalletError::Store(_) => Self::Stopped(error.to_string()),
+            _ => Self::Wallet(error),
+        }
+    }
+}
+
+impl From<anyhow::Error> for Error {
+    fn from(error: anyhow::Error) -> Self {
+        error.downcast().unwrap_or_else(Self::Other)
+    }
+}

@@ -1,0 +1,65 @@
+//! A Thistle wallet inside your program.
+//!
+//! A [`Handle`] creates, restores or opens a wallet's folder, the same one that `thistle wallet` uses. The
+//! wallet runs on a thread of its own, where it collects payments as they arrive. Clone the handle, and
+//! send it to any thread.
+//!
+//! Each call starts at once and gives a [`Reply`]: `.await` it on any async runtime, or
+//! [`.wait()`](Reply::wait) for it on a plain thread.
+//!
+//! ```no_run
+//! use thistle_embed::{Amount, Cursor, Handle, Pay};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let supplier = "";
+//! let wallet = Handle::open("shop", "correct horse").wait()?;
+//!
+//! // An id pays once, however often it is sent, and from whichever copy of the wallet.
+//! match wallet.pay(Pay::new("order-17", supplier, "2.5".parse::<Amount>()?)).wait() {
+//!     Ok(receipt) => println!("paid, with key {}", receipt.outputs[0].key),
+//!     Err(error) if error.is_refusal() => println!("not paid: {error}"),
+//!     Err(error) => println!("not known yet, so send the same again: {error}"),
+//! }
+//!
+//! // Save each cursor together with what you do about its payment, and start from it next time.
+//! for payment in wallet.receipts(Cursor::START) {
+//!     let payment = payment?;
+//!     println!("{} tokens for {:?}, up to {}", payment.amount, payment.memo, payment.cursor);
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! [`local`] has the parts beneath the handle, for a program that drives the wallet on its own thread.
+
+mod calls;
+mod directory;
+mod error;
+mod handle;
+mod opening;
+mod pay;
+mod receipts;
+mod reply;
+mod secret;
+mod session;
+mod vault;
+
+pub use error::Error;
+pub use handle::Handle;
+pub use opening::SeedWords;
+pub use pay::Pay;
+pub use receipts::{Cursor, Incoming, Receipts};
+pub use reply::Reply;
+pub use thistle_money::{Amount, OneTimeKey, WalletAddress};
+pub use thistle_wallet::{
+    Balance, Entry, Kind, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient,
+    SendError, SyncReport, Waiting, Wallet, WalletError,
+};
+
+/// A wallet on the calling thread, as the command line runs it. A [`Handle`]'s thread does the same.
+pub mod local {
+    pub use crate::directory::Directory;
+    pub use crate::handle::Desk;
+    pub use crate::secret::{Secret, new_seed, seed_words};
+    pub use crate::session::{Past, Session};
+    pub use crate::vault::{Passphrase, composed};
+}

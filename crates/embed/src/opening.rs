@@ -1,0 +1,134 @@
+//! Giving a wallet a thread of its own.
+
+use std::path::Path;
+use std::{fmt, thread};
+
+use anyhow::{Context, anyhow};
+use tokio::sync::oneshot;
+use zeroize::Zeroizing;
+
+use crate::directory::Holder;
+use crate::local::{Desk, Directory, Passphrase, Past, Secret, Session, new_seed, seed_words};
+use crate::{Error, Handle, Reply};
+
+/// The 24 words that restore all of a wallet's money, for anyone who sees them.
+///
+/// They are wiped from memory when dropped, and `Debug` hides them.
+pub struct SeedWords(Zeroizing<String>);
+
+impl SeedWords {
+    /// The words, with spaces between them.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for SeedWords {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("SeedWords(..)")
+    }
+}
+
+impl Handle {
+    /// Makes a wallet in `folder`, on the network that `network_file` describes. It needs no connection.
+    ///
+    /// Have the words written down. An empty `passphrase` leaves the keys unprotected.
+    pub fn create(
+        folder: impl AsRef<Path>,
+        network_file: impl AsRef<Path>,
+        passphrase: &str,
+    ) -> Reply<(Handle, SeedWords)> {
+        let seed = new_seed();
+        let words = SeedWords(Zeroizing::new(seed_words(&seed)));
+        let secret = Ok(Secret::Seed(seed.0));
+        let made =
+            make(folder.as_ref(), network_file.as_ref(), secret, passphrase, Past::None(&[]));
+        Reply::new(async { Ok((made.await?, words)) })
+    }
+
+    /// Makes a wallet in `folder` from its seed `words`, protected by a new `passphrase`.
+    ///
+    /// It replies at once, and finds its money in the background. [`Handle::sync`] waits for that.
+    pub fn restore(
+        folder: impl AsRef<Path>,
+        network_file: impl AsRef<Path>,
+        words: &str,
+        passphrase: &str,
+    ) -> Reply<Handle> {
+        let secret = Secret::from_words(words);
+        make(folder.as_ref(), network_file.as_ref(), secret, passphrase, Past::Unknown)
+    }
+
+    /// Like [`Handle::restore`], for a wallet that sees payments and cannot spend.
+    /// `thistle wallet view-key` prints the `view_key`.
+    pub fn watch(
+        folder: impl AsRef<Path>,
+        network_file: impl AsRef<Path>,
+        view_key: &str,
+        passphrase: &str,
+    ) -> Reply<Handle> {
+        let secret = Secret::from_view_key(view_key);
+        make(folder.as_ref(), network_file.as_ref(), secret, passphrase, Past::Unknown)
+    }
+
+    /// Opens the wallet in `folder`. It needs no connection. A wallet without a passphrase opens with any.
+    ///
+    /// It waits up to two minutes for a `thistle wallet` command to end, and not for a server or a program.
+    pub fn open(folder: impl AsRef<Path>, passphrase: &str) -> Reply<Handle> {
+        let directory = Directory::new(folder.as_ref().to_owned());
+        let passphrase = Passphrase::new(passphrase.to_owned());
+        spawn(|| Session::open(directory, || Ok(passphrase)))
+    }
+}
+
+fn make(
+    folder: &Path,
+    network_file: &Path,
+    secret: anyhow::Result<Secret>,
+    passphrase: &str,
+    past: Past<'static>,
+) -> Reply<Handle> {
+    let (directory, network_file) = (Directory::new(folder.to_owned()), network_file.to_owned());
+    let passphrase = Passphrase::new(passphrase.to_owned());
+    spawn(move || Session::make(directory, &network_file, || secret, || Ok(passphrase), past))
+}
+
+fn spawn(open: impl FnOnce() -> anyhow::Result<Session> + Send + 'static) -> Reply<Handle> {
+    let (reply, opened) = oneshot::channel();
+    let thread = thread::Builder::new().name("thistle-wallet".into()).spawn(|| {
+        let announced = open().and_then(|session| {
+            session.directory.announce(&Holder::Program(std::process::id()))?;
+            Ok(session)
+        });
+        match announced {
+            Ok(session) => host(session, reply),
+            Err(error) => drop(reply.send(Err(error.into()))),
+        }
+    });
+    Reply::new(async {
+        thread.context("cannot start the wallet's thread")?;
+        opened.await.unwrap_or_else(|_| Err(anyhow!("the wallet's thread panicked").into()))
+    })
+}
+
+fn host(session: Session, reply: oneshot::Sender<Result<Handle, Error>>) {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let (handle, mut desk) = Desk::new(&wallet, &client);
+    // Declared after the desk, so that even a panic frees the folder before `close` replies.
+    let mut session = session;
+    drop(reply.send(Ok(handle)));
+    let served = session.block_on(async {
+        wallet.go_online();
+        desk.serve(&wallet, &client).await;
+    });
+    let ended = served.and_then(|()| {
+        // Whoever opens the folder now has only to wait.
+        session.directory.announce(&Holder::Command)?;
+        wallet.go_offline();
+        session.try_to_archive()?;
+        Ok(wallet.flush()?)
+    });
+    if let Err(cause) = ended {
+        desk.fail(&cause.into());
+    }
+}

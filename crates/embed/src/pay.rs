@@ -1,0 +1,123 @@
+//! Paying. Every payment has an id, so that any call can be repeated.
+
+use thistle_client::Client;
+use thistle_money::{Amount, NetworkId};
+use thistle_wallet::{
+    InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient,
+    SendError, Wallet,
+};
+
+use crate::session::unix_ms;
+use crate::{Error, Handle, Reply};
+
+/// A payment to one recipient.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pay {
+    id: String,
+    to: String,
+    amount: Amount,
+    memo: String,
+}
+
+impl Pay {
+    /// `id` is your name for this payment, of 1 to 128 bytes. It pays once, for ever and across every copy
+    /// of the wallet, so take it from your own records and not from a clock or a random source.
+    ///
+    /// `to` is an address or a `thistle:` payment request. A request must ask for `amount` or for none,
+    /// so that a stranger cannot choose it.
+    pub fn new(id: impl Into<String>, to: impl ToString, amount: Amount) -> Pay {
+        Pay { id: id.into(), to: to.to_string(), amount, memo: String::new() }
+    }
+
+    /// Adds a few words for the recipient, up to 80 bytes.
+    #[must_use]
+    pub fn memo(self, memo: impl Into<String>) -> Pay {
+        Pay { memo: memo.into(), ..self }
+    }
+
+    /// The payment, and whether its request has expired.
+    fn check(self, network: NetworkId) -> Result<(Payment, bool), Error> {
+        let Pay { id, to, amount, memo } = self;
+        let request = PaymentUri::parse(&to, network)
+            .map_err(|error| Error::InvalidRequest(error.to_string()))?;
+        if let Some(asked) = request.amount.filter(|asked| *asked != amount) {
+            let reason = format!("the request in `to` asks for {asked} tokens, not {amount}");
+            return Err(Error::InvalidRequest(reason));
+        }
+        if !request.memo.is_empty() && !memo.is_empty() && memo != request.memo {
+            let reason = "the request in `to` has a memo of its own, which the recipient needs";
+            return Err(Error::InvalidRequest(reason.into()));
+        }
+        let has_expired = request.has_expired(unix_ms());
+        let memo = if memo.is_empty() { request.memo } else { memo };
+        let recipient = Recipient { payee: Payee::Address(request.address), amount, memo };
+        Ok((Payment { id: Some(id), recipients: vec![recipient] }, has_expired))
+    }
+}
+
+impl Handle {
+    /// Pays, and replies once the network has saved the payment. A repeat gives the first one's receipt.
+    ///
+    /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
+    /// Calls that overlap share transactions, so start many at once to pay many.
+    pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
+        match pay.check(self.network()) {
+            Ok((payment, has_expired)) => self.place(payment, has_expired),
+            Err(error) => Reply::new(async { Err(error) }),
+        }
+    }
+
+    /// Like [`Handle::pay`], for up to 1,000 recipients who are all paid or none. It must have an id.
+    pub fn send(&self, payment: Payment) -> Reply<Receipt> {
+        self.place(payment, false)
+    }
+
+    /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
+    pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
+        self.conclude(id.into(), async |wallet, id| is_paid(wallet, id).await)
+    }
+
+    fn place(&self, payment: Payment, has_expired: bool) -> Reply<Receipt> {
+        self.conclude(payment.id.clone().unwrap_or_default(), async move |wallet, id| {
+            // An order that was placed in time stands, and a repeat of it must learn its outcome.
+            if has_expired
+                && !matches!(wallet.order(id)?, OrderState::UnderWay(_))
+                && !is_paid(wallet, id).await?
+            {
+                return Err(Error::Expired);
+            }
+            Ok(wallet.send(payment).await?)
+        })
+    }
+
+    /// Waits for `job` within the handle's patience. What it has begun in the wallet goes on regardless.
+    fn conclude<T: Send + 'static>(
+        &self,
+        id: String,
+        job: impl AsyncFnOnce(&Wallet, &str) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        let patience = self.patience;
+        self.call(async move |wallet, client: Client| {
+            if !(1..=MAX_ID_BYTES).contains(&id.len()) {
+                return Err(SendError::Invalid(InvalidPayment::Id).into());
+            }
+            if let Some(outcome) = client.timeout(patience, job(&wallet, &id)).await {
+                return outcome;
+            }
+            // The error says that a restart goes on with the order.
+            wallet.durable().await?;
+            Err(Error::Unfinished(match wallet.order(&id)? {
+                OrderState::UnderWay(order) => Some(order.waiting),
+                _ => None,
+            }))
+        })
+    }
+}
+
+/// If not, no copy of the wallet will pay the id until it is asked for again.
+async fn is_paid(wallet: &Wallet, id: &str) -> Result<bool, Error> {
+    if wallet.is_watch_only() {
+        return Err(SendError::WatchOnly.into());
+    }
+    Ok(wallet.is_paid(id.to_owned()).await.map_err(SendError::from)?)
+}

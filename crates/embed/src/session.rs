@@ -1,0 +1,170 @@
+//! A wallet opened on the calling thread, with its store and its socket.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use thistle_client::{Client, Host};
+use thistle_money::Note;
+use thistle_program::files::{Readers, read_network, replace};
+use thistle_program::home;
+use thistle_runtime::Driver;
+use thistle_store::{DiskStore, StoreError};
+use thistle_wallet::{Config, Seed, Wallet, WalletError};
+
+use crate::directory::Directory;
+use crate::handle::{Desk, Handle};
+use crate::secret::Secret;
+use crate::vault::Passphrase;
+
+/// How long a command that pays waits for the archive. The next sync does what it leaves.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Whether a wallet's keys can have been used before.
+pub enum Past<'a> {
+    /// They are new, but for the coins in these notes.
+    None(&'a [Note]),
+    /// They may have any history, which a sync must find.
+    Unknown,
+}
+
+pub(crate) fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// An unlocked wallet with its store and a socket. No other process can open it meanwhile.
+pub struct Session {
+    /// The wallet.
+    pub wallet: Wallet,
+    /// Its folder.
+    pub directory: Directory,
+    driver: Driver,
+    host: Host,
+    routes_version: u64,
+    _lock: File,
+}
+
+impl Session {
+    /// Opens the wallet in `directory`, waiting for other commands. It starts offline.
+    pub fn open(
+        directory: Directory,
+        passphrase: impl FnOnce() -> Result<Passphrase>,
+    ) -> Result<Session> {
+        let (network, secret) = (directory.network()?, directory.unlock(passphrase)?);
+        let lock = directory.lock()?;
+        // A store that has gone missing is rebuilt as in a restore.
+        Self::start(directory, &network, &secret, lock, true)
+    }
+
+    /// Makes a wallet in `directory`. It asks for `secret` and `passphrase` once the rest is in order.
+    pub fn make(
+        directory: Directory,
+        network_file: &Path,
+        secret: impl FnOnce() -> Result<Secret>,
+        passphrase: impl FnOnce() -> Result<Passphrase>,
+        past: Past,
+    ) -> Result<Session> {
+        let network = read_network(network_file)?;
+        directory.ensure_unused()?;
+        let (secret, passphrase) = (secret()?, passphrase()?);
+        let lock = directory.prepare(&network, network_file)?;
+        if let Past::None(notes @ [_, ..]) = past {
+            let text: String = notes.iter().map(|note| format!("{note}\n")).collect();
+            replace(&directory.first_notes(), text.as_bytes(), Readers::Owner)?;
+        }
+        directory.save_secret(&secret, &passphrase)?;
+        Self::start(directory, &network, &secret, lock, matches!(past, Past::Unknown))
+    }
+
+    fn start(
+        directory: Directory,
+        network: &thistle_protocol::Network,
+        secret: &Secret,
+        lock: File,
+        restoring: bool,
+    ) -> Result<Session> {
+        let (driver, host) = Driver::host(network)?;
+        let client = host.client();
+        if let Ok(routes) = fs::read(directory.routes()) {
+            // Without routes the first requests only take longer.
+            let _ = client.load_routes(&routes);
+        }
+        let view = secret.view()?;
+        let open = || {
+            let store = Box::new(DiskStore::open(directory.store())?);
+            let config = Config { unix_ms_at_open: unix_ms(), restoring, ..Config::default() };
+            match secret {
+                Secret::Seed(seed) => Wallet::open(host.client(), store, &Seed(*seed), config),
+                Secret::View(..) => {
+                    Wallet::open_watch_only(host.client(), store, view.clone(), config)
+                }
+            }
+        };
+        let wallet = match open() {
+            Err(WalletError::Store(StoreError::Damaged(_))) => {
+                directory.set_store_aside()?;
+                open()?
+            }
+            Err(WalletError::WrongStore) if !home::is_bound(directory.path(), network.id())? => {
+                return Err(home::foreign(directory.path(), network.id()).into());
+            }
+            opened => opened?,
+        };
+        home::bind(directory.path(), network.id())?;
+        if wallet.last_sequence() == 0
+            && let Ok(notes) = fs::read_to_string(directory.first_notes())
+        {
+            for note in notes.lines() {
+                wallet.import(&note.parse().context("the wallet's first-notes.txt is damaged")?)?;
+            }
+            wallet.flush()?;
+        }
+        let routes_version = client.routes_version();
+        Ok(Session { wallet, directory, driver, host, routes_version, _lock: lock })
+    }
+
+    /// Refuses a watch-only wallet, before a command records that it has begun to pay.
+    pub fn ensure_can_pay(&self) -> Result<()> {
+        if self.wallet.is_watch_only() { Err(WalletError::WatchOnly.into()) } else { Ok(()) }
+    }
+
+    /// The client that the wallet uses.
+    pub fn client(&self) -> Client {
+        self.host.client()
+    }
+
+    /// A handle on the wallet, whose calls are served while this thread is in [`Session::block_on`].
+    pub fn handle(&self) -> Handle {
+        let (wallet, client) = (self.wallet.clone(), self.client());
+        let (handle, mut desk) = Desk::new(&wallet, &client);
+        drop(self.client().spawn(async move { desk.serve(&wallet, &client).await }));
+        handle
+    }
+
+    /// Runs the wallet's tasks and the network until `future` ends.
+    pub fn block_on<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        Ok(self.driver.block_on(&mut self.host, future)?)
+    }
+
+    /// Archives what is waiting, unless that takes long.
+    pub fn try_to_archive(&mut self) -> Result<()> {
+        let (wallet, client) = (self.wallet.clone(), self.client());
+        self.block_on(client.timeout(ARCHIVE_PATIENCE, wallet.archive())).map(drop)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // Whatever is not saved here is found again on the network.
+        let flushed = self.wallet.flush();
+        self.wallet.close();
+        if let Err(WalletError::Store(StoreError::Damaged(_))) = flushed {
+            let _ = self.directory.set_store_aside();
+        }
+        let client = self.client();
+        if client.routes_version() != self.routes_version {
+            let _ = replace(&self.directory.routes(), &client.save_routes(), Readers::Owner);
+        }
+    }
+}
