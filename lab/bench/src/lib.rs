@@ -1,9 +1,10 @@
 //! Benchmarks on real nodes. `saturate` and `repair` load them with bare spends, and `shop` with
-//! payments through the wallet's HTTP API.
+//! payments through the wallet's HTTP API. `real` times the product's own programs beside a `run`.
 
 mod backfill;
 mod coin;
 mod generator;
+pub mod real;
 pub mod repair;
 pub mod saturate;
 mod served;

@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     ops::Range,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, Weak,
         mpsc::{self, Receiver, Sender},
@@ -60,6 +60,8 @@ pub struct Plan {
     pub beyond_premise: bool,
     /// Nodes join and retire at once, without waiting their turn.
     pub is_hasty: bool,
+    /// The product's wallet programs will run on this machine. The nodes delay and count what they send.
+    pub has_outsiders: bool,
     /// A `thistle-lab` program, to run the nodes.
     pub program: PathBuf,
     /// The nodes' disks go in a new folder here.
@@ -89,6 +91,7 @@ impl Plan {
             seed: 0,
             beyond_premise: false,
             is_hasty: false,
+            has_outsiders: false,
             program: std::env::current_exe().unwrap_or_default(),
             directory: std::env::temp_dir(),
             sites: Vec::new(),
@@ -180,7 +183,13 @@ impl Fleet {
         doomed.shuffle(&mut ChaCha8Rng::seed_from_u64(plan.seed));
         doomed.truncate(plan.doomed_sites);
         let roster = Roster::new(plan.quorum, founding.founders.iter().copied());
+        let outside = plan.has_outsiders.then(|| sites.outside());
+        ensure!(
+            peers.iter().all(|peer| Some(peer.address.ip()) != outside),
+            "real wallets need an IP address that no node has"
+        );
         let conditions = Conditions {
+            outside,
             delay: plan.round_trip / 2,
             spread: plan.spread / 2,
             is_hasty: plan.is_hasty,
@@ -242,6 +251,11 @@ impl Fleet {
         network
     }
 
+    /// The `thistle-lab` program that runs the nodes.
+    pub fn program(&self) -> &Path {
+        &self.0.plan.program
+    }
+
     /// The genesis outputs, with their proofs.
     pub fn genesis(&self) -> &GenesisTree {
         &self.0.founding.tree
@@ -262,6 +276,9 @@ impl Fleet {
         let address = self.with_sites(Sites::next_client_address)?;
         let (mut driver, host) = Driver::host_at(address, &self.current_network())?;
         self.0.links.govern(&mut driver);
+        if self.conditions().outside == Some(address.ip()) {
+            self.change_conditions(|it| _ = it.insiders.insert(driver.local_address()))?;
+        }
         if side == Side::Far {
             self.change_conditions(|conditions| {
                 _ = conditions.far_clients.insert(driver.local_address())

@@ -28,6 +28,7 @@ pub use kinds::Kinds;
 pub use link::{Duty, Link};
 pub use measure::{Percentiles, Usage, thread_cpu};
 pub use node_process::run_node_process;
+pub use process::run_tethered;
 pub use remote::NodeSite;
 pub use state::Condition;
 pub use traffic::{Totals, Traffic};

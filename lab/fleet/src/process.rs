@@ -1,8 +1,10 @@
 //! One running node process.
 
 use std::{
+    ffi::OsString,
     fs::{self, File},
     io::{BufRead, BufReader, Write},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::{
@@ -14,7 +16,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -128,6 +132,13 @@ impl Drop for Process {
         _ = self.listener.take().map(JoinHandle::join);
         _ = self.child.wait();
     }
+}
+
+/// Becomes `program`, which dies with the thread that started this process. Returns only if it cannot.
+pub fn run_tethered(program: &Path, arguments: &[OsString]) -> Result<()> {
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    Err(Command::new(program).args(arguments).exec())
+        .with_context(|| format!("cannot start {}", program.display()))
 }
 
 /// Leaves the process unreaped, so that its CPU time can still be read.

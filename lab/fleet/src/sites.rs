@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
     path::PathBuf,
     sync::{Arc, mpsc::Sender},
     thread,
@@ -70,6 +70,14 @@ impl Sites {
                 Ok(loopback.client(*clients))
             }
             Self::Elsewhere(sites) => Ok(SocketAddr::new(sites[0].own_ip, 0)),
+        }
+    }
+
+    /// The address from which the product's programs on this machine reach the nodes.
+    pub fn outside(&self) -> IpAddr {
+        match self {
+            Self::Elsewhere(sites) if !sites[0].own_ip.is_loopback() => sites[0].own_ip,
+            _ => Ipv4Addr::LOCALHOST.into(),
         }
     }
 

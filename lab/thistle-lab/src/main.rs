@@ -5,6 +5,7 @@ mod site;
 mod wallets;
 
 use std::{
+    ffi::OsString,
     fs::File,
     io::{self, BufRead, BufReader, Write},
     path::{Path, PathBuf},
@@ -62,6 +63,13 @@ enum Command {
         directory: PathBuf,
         dial: PathBuf,
     },
+    /// A program that must not outlive the lab.
+    #[command(hide = true)]
+    Tethered {
+        program: PathBuf,
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        arguments: Vec<OsString>,
+    },
 }
 
 fn main() -> ExitCode {
@@ -99,6 +107,9 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Sim(args) => print(thistle_sim::run(args)?),
         Command::Walk(args) => print(thistle_walk::run(args)?),
         Command::Site(args) => print(site::run(&args)?),
+        Command::Tethered { program, arguments } => {
+            thistle_fleet::run_tethered(&program, &arguments).map(|()| ExitCode::SUCCESS)
+        }
         Command::NodeProcess { directory, dial } => {
             thistle_fleet::run_node_process(&directory, &dial).map(|()| ExitCode::SUCCESS)
         }

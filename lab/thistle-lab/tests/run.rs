@@ -82,6 +82,20 @@ fn payers_spend_coins_with_parents_over_unequal_links_and_the_costs_add_up() {
     assert!(figure("fsyncs") > 1.0 && figure("node_turns") > figure("fsyncs"), "{price}");
 }
 
+#[test]
+fn real_wallets_are_delayed_counted_and_answered_rightly_while_nodes_crash() {
+    let report = play("crashes", "--nodes 12 --rtt-ms 100 --real-wallets");
+    let real = &report["real_wallets"];
+    // No payment is final in fewer than two round trips, so a shorter wait met no delay.
+    for row in ["post_new_shop", "post_known_shop"] {
+        assert!(real["ms"][row]["p50"].as_f64().unwrap() > 200.0, "{real}");
+    }
+    assert!(real["ms"]["send"]["count"] == 4 && real["ms"]["sync"]["count"] == 4, "{real}");
+    for command in ["send_requests_by_kind", "sync_requests_by_kind"] {
+        assert!(real[command]["Request.Write"].as_f64().unwrap() >= 5.0, "{real}");
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn crashes_break_no_promise_on_a_path_that_drops_long_datagrams() {

@@ -10,6 +10,7 @@ mod director;
 mod flood;
 mod game;
 mod prologue;
+mod real;
 mod report;
 mod saved;
 mod score;
@@ -43,6 +44,7 @@ use self::{
     course::Course,
     director::Director,
     game::{Game, LEAD},
+    real::RealWallets,
     report::{Costs, Figures, Report},
     score::Score,
     scribe::Scribe,
@@ -104,6 +106,9 @@ pub struct Args {
     /// its figures are too good.
     #[arg(long)]
     genesis_coins: bool,
+    /// Time the product's own wallet programs beside the trace: the `thistle` beside this program.
+    #[arg(long)]
+    real_wallets: bool,
     /// Run the product's audit at the end.
     #[arg(long)]
     audit: bool,
@@ -172,6 +177,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let (cast, mut outputs) =
         cast::cast(&trace, args.seed, threads * args.wallet_sites.concat().len().max(1))?;
     outputs.extend((0..trace.floods.len()).map(flood::funds));
+    let real = args.real_wallets.then(|| RealWallets::plan(args, &mut outputs)).transpose()?;
     let flood_cores = if trace.floods.is_empty() { None } else { flood::reserve_cores()? };
     let nodes = args.nodes as usize;
     say(format_args!("{} wallets are cast; founding {nodes} nodes", cast.len()));
@@ -184,6 +190,7 @@ pub fn run(args: &Args) -> Result<Report> {
         seed: args.seed,
         beyond_premise: args.beyond_premise,
         is_hasty: args.hasty,
+        has_outsiders: args.real_wallets,
         directory: args.directory(),
         sites: args.sites.concat(),
         machines: shared.into(),
@@ -199,26 +206,37 @@ pub fn run(args: &Args) -> Result<Report> {
     let fleet = Fleet::start(plan)?;
     fleet.stop_on_signal()?;
     say(format_args!("{nodes} nodes are sealed; playing {} payments", trace.payments.len()));
-    let figures = play(args, trace, cast, &fleet, &scribe, threads, flood_cores);
+    let company = Company { cast, threads, real };
+    let figures = play(args, trace, company, &fleet, &scribe, flood_cores);
     fleet.stop();
     scribe.finish()?;
-    let (figures, course) = figures?;
+    let (figures, course, real_wallets) = figures?;
     say(format_args!("the nodes are stopped; checking the history"));
-    let verdict = check_lines(crate::open(history)?)?;
+    let mut verdict = check_lines(crate::open(history)?)?;
     say(format_args!("{} events are checked", verdict.events));
     verdict.examples.iter().for_each(|violation| eprintln!("violation: {violation}"));
-    Ok(Report { verdict, figures, course })
+    if let Some(violation) = real_wallets.as_ref().and_then(|it| it.violation.as_ref()) {
+        eprintln!("violation: real wallets: {violation}");
+        verdict.violations += 1;
+    }
+    Ok(Report { verdict, figures, course, real_wallets })
+}
+
+/// The wallets of a run.
+struct Company {
+    cast: Cast,
+    threads: usize,
+    real: Option<RealWallets>,
 }
 
 fn play(
     args: &Args,
     trace: Trace,
-    cast: Cast,
+    Company { cast, threads, real }: Company,
     fleet: &Fleet,
     scribe: &Scribe,
-    threads: usize,
     flood_cores: Option<CpuSet>,
-) -> Result<(Figures, Course)> {
+) -> Result<(Figures, Course, Option<thistle_bench::real::Report>)> {
     let (sender, tidings) = mpsc::channel();
     let troupe = Troupe::start(fleet, &args.wallet_sites.concat(), threads, &sender)?;
     let opened = if args.genesis_coins {
@@ -269,10 +287,13 @@ fn play(
         .map(|(index, keys)| spawn(&game, move |game| flood::pour(&game, index, keys, flood_cores)))
         .collect();
 
+    let real = real.map(|real| spawn(&game, move |game| real.play(&game)));
+
     let mut director = Director::new(&game, args.beyond_premise, before);
     director.play()?;
     game.troupe.cue_all(|| Cue::Intermission);
     director.await_probes()?;
+    let real = real.map(join).transpose()?;
     order_checks(&game, args.check_s.map(|seconds| Duration::from_secs(seconds.into())));
     let audit = if args.audit { audit::audit(&game, &args.directory())? } else { None };
     join(conductor)?;
@@ -288,7 +309,7 @@ fn play(
         wallet_cpu: wallets[last].since(&wallets[0]).cpu,
         nodes: fleet.usage()?,
     };
-    Ok((Figures::of(&game, &costs, blows, audit), Course::of(&game, &marks, series)))
+    Ok((Figures::of(&game, &costs, blows, audit), Course::of(&game, &marks, series), real))
 }
 
 fn order_checks(game: &Game, budget: Option<Duration>) {

@@ -21,6 +21,8 @@ pub struct Report {
     pub figures: Figures,
     #[serde(flatten)]
     pub course: Course,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub real_wallets: Option<thistle_bench::real::Report>,
 }
 
 #[derive(Serialize)]

@@ -104,6 +104,10 @@ impl WalletSite {
         tidings: Sender<Tidings>,
     ) -> Result<Self> {
         let mut link = Link::connect(site, token, &Duty::Wallets)?;
+        ensure!(
+            fleet.conditions().outside != Some(site.ip()),
+            "real wallets need an IP address that no wallet site has"
+        );
         let clocks = (0..PINGS).map(|_| measure(&mut link)).collect::<Result<Vec<_>>>()?;
         let clock = clocks.into_iter().min_by_key(|clock| clock.doubt).unwrap_or_default();
         link.send(&Call::Begin {
