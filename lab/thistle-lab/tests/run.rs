@@ -343,7 +343,8 @@ fn nodes_and_wallets_run_at_sites_that_know_the_token() {
     assert!(String::from_utf8_lossy(&refusal).contains("refused THISTLE_LAB_TOKEN"));
 
     let report = play("partition", &options);
-    assert!(report["final_ms"]["p50"].as_f64().unwrap() >= 40.0, "{report}");
+    // Three round trips, each with its delay.
+    assert!(report["final_ms"]["p50"].as_f64().unwrap() >= 30.0, "{report}");
     for site in &mut sites {
         assert!(site.child.wait().unwrap().success());
     }
