@@ -10,6 +10,7 @@
 //! changes, and the operations count the answers.
 
 mod accuse;
+mod atlas;
 mod client;
 mod entrance;
 mod error;

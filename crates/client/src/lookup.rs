@@ -93,6 +93,15 @@ impl Client {
         Ok(Located { group, peers: seats.iter().map(Seat::peer).collect() })
     }
 
+    /// Starts to look up the zone of `address`, unless it is known.
+    pub fn look_up(&self, address: Address) {
+        let routes = self.routes();
+        if routes.zone(position_of(&address)).is_none() && !routes.frozen {
+            drop(routes);
+            drop(self.join_search(address));
+        }
+    }
+
     pub(crate) async fn find_group(&self, address: Address) -> Result<Group, Error> {
         let deadline = self.now() + self.patience;
         loop {

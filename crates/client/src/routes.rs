@@ -8,10 +8,10 @@ use thistle_overlay::{Group, Peer, Position, Prefix, Quorum, Zone};
 use thistle_protocol::Time;
 
 /// Zones held in memory. A network of 40,000 nodes has about 10,000, of about 1 KiB each.
-const MAX_ZONES: usize = 16_384;
+pub(crate) const MAX_ZONES: usize = 16_384;
 
 /// Zones saved between runs, the newest first. A wallet loads them at every start.
-const MAX_SAVED_ZONES: usize = 256;
+pub(crate) const MAX_SAVED_ZONES: usize = 256;
 
 /// Lists of contacts kept beside the network file's seeds.
 const MAX_CONTACT_LISTS: usize = 8;
@@ -36,12 +36,20 @@ pub(crate) struct Routes {
     zones: BTreeMap<Position, (u64, Zone)>,
     by_age: BTreeMap<u64, Position>,
     version: u64,
+    /// How many positions the zones hold together.
+    covered: u128,
     /// The group that last gave a quorum, and when: the best one to ask about any other.
     pub working: Option<(Rc<Group>, Time)>,
     /// Each list counts as one group. The network file's seeds are the first.
     contacts: Vec<Vec<Peer>>,
     /// Set on the copy that a test keeps stale.
     pub frozen: bool,
+}
+
+const ALL_POSITIONS: u128 = 1 << u64::BITS;
+
+fn width(prefix: Prefix) -> u128 {
+    ALL_POSITIONS >> prefix.depth()
 }
 
 impl Routes {
@@ -51,6 +59,7 @@ impl Routes {
             zones: BTreeMap::new(),
             by_age: BTreeMap::new(),
             version: 0,
+            covered: 0,
             working: None,
             contacts: Vec::new(),
             frozen: false,
@@ -86,6 +95,41 @@ impl Routes {
         Some(self.zone(position)?.group(position, self.quorum))
     }
 
+    pub fn count(&self) -> usize {
+        self.zones.len()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.covered == ALL_POSITIONS
+    }
+
+    /// How many zones the network has, if the unknown ones are as wide as the known.
+    pub fn likely_count(&self) -> usize {
+        let count = (self.count() as u128 * ALL_POSITIONS).checked_div(self.covered).unwrap_or(0);
+        usize::try_from(count).unwrap_or(usize::MAX)
+    }
+
+    /// Up to `limit` positions whose zones are unknown, so far apart that each is likely to need a
+    /// lookup of its own.
+    pub fn unknown(&self, limit: usize) -> Vec<Position> {
+        // One answer usually brings two zones.
+        let step = ALL_POSITIONS / (self.likely_count() / 2).max(1).next_power_of_two() as u128;
+        let (mut found, mut next) = (Vec::new(), 0);
+        while let Ok(position) = u64::try_from(next).map(Position)
+            && found.len() < limit
+            && !self.is_whole()
+        {
+            next = match self.zone(position) {
+                Some(zone) => u128::from(zone.prefix.last().0) + 1,
+                None => {
+                    found.push(position);
+                    (next / step + 1) * step
+                }
+            };
+        }
+        found
+    }
+
     /// Some known group, chosen by `random`.
     pub fn any_group(&self, random: Position) -> Option<Group> {
         let (_, (_, zone)) =
@@ -117,14 +161,17 @@ impl Routes {
             return;
         }
         let start = self.zone(first).map_or(first, |wider| wider.prefix.first());
-        for (_, (version, _)) in self.zones.extract_if(start..=last, |_, _| true) {
+        for (_, (version, old)) in self.zones.extract_if(start..=last, |_, _| true) {
+            self.covered -= width(old.prefix);
             self.by_age.remove(&version);
         }
         if self.zones.len() == MAX_ZONES
             && let Some((_, oldest)) = self.by_age.pop_first()
+            && let Some((_, old)) = self.zones.remove(&oldest)
         {
-            self.zones.remove(&oldest);
+            self.covered -= width(old.prefix);
         }
+        self.covered += width(zone.prefix);
         self.version += 1;
         self.by_age.insert(self.version, first);
         self.zones.insert(first, (self.version, zone));

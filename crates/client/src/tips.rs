@@ -1,15 +1,20 @@
 //! Starting a spend's parent check, so that its group need not spend a round trip on asking.
 //!
-//! A tip is sent once. If it is lost, the group asks as it would have without one.
+//! If a tip is lost, the group asks as it would have without one, but only after a wait. Vouches are
+//! kept only briefly, so tips leave with their write, however long that has queued.
+
+use std::time::Duration;
 
 use thistle_money::{Address, Spend};
 use thistle_overlay::{Group, Position};
-use thistle_protocol::{Request, Tip, position_of};
+use thistle_protocol::{Peer, Request, Time, Tip, position_of};
 
 use crate::Client;
 
 /// How many known groups are tried as contacts.
 const CONTACT_TRIES: usize = 4;
+/// Half the time for which a member keeps vouches that come before their write.
+const FRESH_FOR: Duration = Duration::from_millis(500);
 
 /// Whose a spend's parents are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,14 +28,37 @@ pub enum Payer {
     },
 }
 
-impl Client {
-    /// Tips the groups of `spend`'s parents, and returns whether it has. It waits for no lookup.
-    pub(crate) fn tip(&self, spend: &Spend, token: thistle_crypto::Hash, payer: Payer) -> bool {
-        // A write may then wait for longer than vouches are kept.
-        if self.is_network_busy() {
-            return false;
+/// The tips of one write.
+pub(crate) struct Tips {
+    sends: Vec<(Peer, Request)>,
+    sent_at: Option<Time>,
+}
+
+impl Tips {
+    /// Sends them, unless their vouches would still be there for a write that leaves now.
+    pub fn send(&mut self, client: &Client) {
+        if self.sent_at.is_none_or(|time| client.now() - time >= FRESH_FOR) {
+            self.sent_at = Some(client.now());
+            for (peer, request) in &self.sends {
+                client.links().send_once(*peer, request.clone());
+            }
         }
-        let Some(summary) = &spend.origin.summary else { return false };
+    }
+}
+
+impl Client {
+    /// The tips for the groups of `spend`'s parents, if all can be reached without a lookup.
+    pub(crate) fn tips(
+        &self,
+        spend: &Spend,
+        token: thistle_crypto::Hash,
+        payer: Payer,
+    ) -> Option<Tips> {
+        // A write may then wait at the nodes for longer than vouches are kept.
+        if self.is_network_busy() {
+            return None;
+        }
+        let summary = spend.origin.summary.as_ref()?;
         let (child, mut sends) = (spend.address(), Vec::new());
         let contacts = || self.contacts(child, payer);
         for parent in summary.keys.iter().map(|key| key.address()) {
@@ -39,18 +67,21 @@ impl Client {
                 self.routes().group(position_of(&parent)).filter(|_| payer == Payer::Writer);
             if let Some(group) = known {
                 sends.extend(group.members().iter().map(|seat| (seat.peer(), Request::Tip(tip))));
-            } else if let Some(group) = contacts() {
+            } else {
+                let group = contacts()?;
                 // One of them is honest and running.
                 let seats = group.members().iter().cycle();
                 let first = self.random_u64() as usize % group.members().len();
                 let relays = seats.skip(first).take(self.quorum().witnesses());
                 sends.extend(relays.map(|seat| (seat.peer(), Request::Relay(tip))));
-            } else {
-                return false;
             }
         }
-        sends.into_iter().for_each(|(peer, request)| self.links().send_once(peer, request));
-        true
+        let mut tips = Tips { sends, sent_at: None };
+        if self.routes().zone(position_of(&child)).is_none() {
+            // They travel while the write's group is looked up.
+            tips.send(self);
+        }
+        Some(tips)
     }
 
     /// A known group that can relay tips. The spend's own learns nothing from them.

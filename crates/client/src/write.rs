@@ -12,6 +12,7 @@ use thistle_protocol::{
 
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Refusals, Tally};
+use crate::tips::Tips;
 use crate::{Client, Error, Operation, Payer, Report};
 
 /// Room for a request's envelope.
@@ -51,10 +52,9 @@ impl Client {
         };
         let fits = |bytes| bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES;
         let result = if borsh::object_length(spend).is_ok_and(fits) {
-            let is_tipped =
-                signed.is_some_and(|signed| self.tip(spend, Tip::token(&signed), payer));
-            let spend = Box::new(spend.clone());
-            write.run(Request::Write { spend, wait_for_parents, is_tipped }).await
+            let tips = signed.and_then(|signed| self.tips(spend, Tip::token(&signed), payer));
+            let (spend, is_tipped) = (Box::new(spend.clone()), tips.is_some());
+            write.run(Request::Write { spend, wait_for_parents, is_tipped }, tips).await
         } else {
             Err(Error::Refused(Refusal::Oversized))
         };
@@ -75,9 +75,12 @@ struct Write<'a> {
 }
 
 impl Write<'_> {
-    async fn run(&mut self, request: Request) -> Result<Written, Error> {
+    async fn run(&mut self, request: Request, tips: Option<Tips>) -> Result<Written, Error> {
         let client = self.client;
         let mut exchange = Exchange::start(client, request).await?;
+        if let Some(mut tips) = tips {
+            tips.send(client);
+        }
         let (mut refusals, mut burns) = (Refusals::new(), Tally::new());
         loop {
             let answer = exchange.next().await?;

@@ -6,12 +6,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use thistle_client::{Client, Host};
-use thistle_money::Note;
+use thistle_money::{Address, Note, WalletAddress};
 use thistle_program::files::{Readers, read_network, replace};
 use thistle_program::home;
+use thistle_protocol::Network;
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::{Config, Seed, Wallet, WalletError};
+use tokio::sync::oneshot;
 
 use crate::directory::Directory;
 use crate::handle::{Desk, Handle};
@@ -31,6 +33,24 @@ pub enum Past<'a> {
 
 pub(crate) fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A host with the routes that a folder has saved.
+struct Socket {
+    driver: Driver,
+    host: Host,
+    routes_version: u64,
+}
+
+impl Socket {
+    fn open(directory: &Directory, network: &Network) -> Result<Self> {
+        let (driver, host) = Driver::host(network)?;
+        if let Ok(routes) = fs::read(directory.routes()) {
+            // Without routes the first requests only take longer.
+            let _ = host.client().load_routes(&routes);
+        }
+        Ok(Self { driver, routes_version: host.client().routes_version(), host })
+    }
 }
 
 /// An unlocked wallet with its store and a socket. No other process can open it meanwhile.
@@ -54,7 +74,30 @@ impl Session {
         let (network, secret) = (directory.network()?, directory.unlock(passphrase)?);
         let lock = directory.lock()?;
         // A store that has gone missing is rebuilt as in a restore.
-        Self::start(directory, &network, &secret, lock, true)
+        Self::start(Socket::open(&directory, &network)?, directory, &secret, lock, true)
+    }
+
+    /// As [`Session::open`], for a command that is sure to use the network. Lookups need no key, so they
+    /// run while the keys are unlocked: that of the `payee`'s inbox, and in a small network all the rest.
+    pub fn open_for_network(
+        directory: Directory,
+        passphrase: impl FnOnce() -> Result<Passphrase> + Send,
+        payee: Option<WalletAddress>,
+    ) -> Result<Session> {
+        let mut socket = Socket::open(&directory, &directory.network()?)?;
+        let client = socket.host.client();
+        if let Some(payee) = payee {
+            client.look_up(Address::of(&payee.inbox_key()));
+        }
+        drop(socket.host.client().spawn(async move { client.learn_zones_to_save().await }));
+        let (sender, unlocked) = oneshot::channel();
+        let unlock = || anyhow::Ok((directory.unlock(passphrase)?, directory.lock()?));
+        let unlocked = std::thread::scope(|scope| {
+            scope.spawn(|| drop(sender.send(unlock())));
+            socket.driver.block_on(&mut socket.host, unlocked)
+        });
+        let (secret, lock) = unlocked?.expect("the scope has passed on any panic")?;
+        Self::start(socket, directory, &secret, lock, true)
     }
 
     /// Makes a wallet in `directory`. It asks for `secret` and `passphrase` once the rest is in order.
@@ -74,22 +117,19 @@ impl Session {
             replace(&directory.first_notes(), text.as_bytes(), Readers::Owner)?;
         }
         directory.save_secret(&secret, &passphrase)?;
-        Self::start(directory, &network, &secret, lock, matches!(past, Past::Unknown))
+        let socket = Socket::open(&directory, &network)?;
+        Self::start(socket, directory, &secret, lock, matches!(past, Past::Unknown))
     }
 
     fn start(
+        Socket { driver, host, routes_version }: Socket,
         directory: Directory,
-        network: &thistle_protocol::Network,
         secret: &Secret,
         lock: File,
         restoring: bool,
     ) -> Result<Session> {
-        let (driver, host) = Driver::host(network)?;
         let client = host.client();
-        if let Ok(routes) = fs::read(directory.routes()) {
-            // Without routes the first requests only take longer.
-            let _ = client.load_routes(&routes);
-        }
+        let network = client.network();
         let view = secret.view()?;
         let open = || {
             let store = Box::new(DiskStore::open(directory.store())?);
@@ -120,7 +160,6 @@ impl Session {
             }
             wallet.flush()?;
         }
-        let routes_version = client.routes_version();
         Ok(Session { wallet, directory, driver, host, routes_version, _lock: lock })
     }
 

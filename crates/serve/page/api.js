@@ -7,7 +7,7 @@
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "lost", key: string, payment_id?: string | null }} WalletEvent
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Order
- * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null, fresh_id: string | null }} PaymentRequest
+ * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt
  * @typedef {{
  *   status: Status,
@@ -83,3 +83,9 @@ export const findPayment = (id) => call(`payments/${encodeURIComponent(id)}`);
 
 /** @type {(id: string) => Promise<{ paid: boolean }>} */
 export const cancelPayment = (id) => call(`payments/${encodeURIComponent(id)}/cancel`, "{}");
+
+/** @type {(id: string) => Promise<unknown>} */
+export const preparePayment = (id) => call(`payments/${encodeURIComponent(id)}/prepare`, "{}");
+
+/** @type {() => Promise<{ id: string }>} */
+export const mintId = () => call("payment-ids", "{}");

@@ -4,7 +4,7 @@
 // tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
 
 import { toTokens, toUnits } from "./amounts.js";
-import { cancelPayment, findPayment, get, pay } from "./api.js";
+import { cancelPayment, findPayment, get, mintId, pay, preparePayment } from "./api.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 
 /** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string }} Attempt */
@@ -80,19 +80,20 @@ async function fillFromRequest() {
   element("amount").value = request.amount ? toTokens(request.amount) : "";
   element("memo").value = request.memo;
   isFilledFromRequest = true;
+  // It only makes Send quicker.
+  if (request.payment_id) preparePayment(request.payment_id).catch(() => null);
 }
 
 /** A request is paid once, and so is a payment that is entered again while it waits. */
 async function newAttempt() {
   const [to, amount, memo] = FIELDS.map((field) => element(field).value);
   const units = toUnits(amount);
-  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 })]);
-  const [request, { orders }] = await asked.catch((error) => {
+  const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId()]);
+  const [request, { orders }, minted] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   const same = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
-  const id = same?.id ?? request.payment_id ?? request.fresh_id;
-  if (!id) throw new Error("The network is stalled. Nothing was paid.");
+  const id = same?.id ?? request.payment_id ?? minted.id;
   return { wallet, id, to, amount, memo, wasWaiting: Boolean(same) };
 }
 

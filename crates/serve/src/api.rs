@@ -23,6 +23,8 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/payments", post(payments::send).get(payments::under_way))
         .route("/v1/payments/{id}", get(payments::find))
         .route("/v1/payments/{id}/cancel", post(payments::cancel))
+        .route("/v1/payments/{id}/prepare", post(payments::prepare))
+        .route("/v1/payment-ids", post(payments::mint))
         .route("/v1/proofs", post(proofs::check))
         .route("/v1/proofs/{key}", get(proofs::make))
         .route("/v1/events", get(events::list))

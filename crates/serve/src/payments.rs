@@ -154,6 +154,26 @@ pub(crate) async fn cancel(
     Ok(Json(json!({ "id": id, "paid": is_paid })))
 }
 
+pub(crate) async fn mint(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
+    Ok(Json(json!({ "id": shop.wallet.ask(Wallet::new_id).await?? })))
+}
+
+/// It only saves time, so a network that does not answer is no error.
+pub(crate) async fn prepare(
+    _: Owner,
+    State(shop): State<Shop>,
+    PathId(id): PathId,
+) -> Result<Json<Value>, Failure> {
+    let prepared = shop.wallet.run(async move |wallet, client| {
+        let prepared = match client.timeout(NETWORK_PATIENCE, wallet.prepare_id(&id)).await {
+            None | Some(Err(SendError::Wallet(WalletError::Unavailable))) => false,
+            Some(prepared) => prepared?,
+        };
+        Ok(Json(json!({ "id": id, "prepared": prepared })))
+    });
+    prepared.await?
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ListQuery {

@@ -8,7 +8,7 @@ use qrcode::render::svg;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_money::{Amount, MAX_MEMO_BYTES};
-use thistle_wallet::{InvalidPayment, PaymentUri, Wallet};
+use thistle_wallet::{InvalidPayment, PaymentUri};
 
 use crate::access::Access;
 use crate::failure::{Code, Failure};
@@ -53,13 +53,11 @@ pub(crate) async fn read(
 ) -> Result<Json<Value>, Failure> {
     let request = PaymentUri::parse(&query?.text, shop.network)
         .map_err(|error| Code::Invalid.because(error))?;
-    let fresh_id = shop.wallet.ask(Wallet::draw_id).await?;
     Ok(Json(json!({
         "address": request.address,
         "amount": request.amount,
         "memo": request.memo,
         "expires_unix_ms": request.expires.map(|time| time.saturating_mul(1000)),
         "payment_id": request.payment_id(),
-        "fresh_id": fresh_id,
     })))
 }

@@ -103,7 +103,7 @@ pub fn run(args: Args) -> Result<()> {
         Command::Passphrase => setup::change_passphrase(&directory?, format),
         Command::Address(args) => receive::address(&directory?, args, format),
         Command::Sync(patience) => {
-            receive::sync(&mut Session::open_in(directory?)?, &patience, format)
+            receive::sync(&mut Session::open_for_network(directory?, None)?, &patience, format)
         }
         Command::Import(args) => receive::import(directory?, &args, format),
         Command::Balance(args) => {

@@ -71,7 +71,7 @@ fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let (request, naming) =
         request(&args, directory.network()?.id()).context("this command paid nothing")?;
-    let mut session = Session::open_in(directory)?;
+    let mut session = Session::open_for_network(directory, Some(request.address))?;
     let (wallet, patience) = (session.wallet.clone(), &args.patience);
     let amount = match request.amount {
         Some(amount) => amount,
@@ -80,9 +80,9 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let (payee, memo) = (Payee::Address(request.address), request.memo.clone());
     let mut payment = Payment { id: None, recipients: vec![Recipient { payee, amount, memo }] };
     refuse_second_attempt(&wallet, &payment, &naming)?;
-    let mut id = match &naming {
+    let id = match &naming {
         Naming::Given(id) | Naming::Request(id) => id.clone(),
-        Naming::Minted => wallet.mint_id(&payment)?,
+        Naming::Minted => session.block_on(wallet.mint_id(&payment))??,
     };
     payment.id = Some(id.clone());
     let was_under_way = matches!(wallet.order(&id)?, OrderState::UnderWay(_));
@@ -92,15 +92,10 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
-    let mut outcome = send(&mut session, &payment, patience)?;
-    if let (Naming::Minted, Err(SendError::Stalled)) = (&naming, &outcome) {
-        // The id was drawn before the network had said which cells to avoid.
-        wallet.release_id(&payment)?;
-        id = wallet.mint_id(&payment)?;
-        payment.id = Some(id.clone());
-        outcome = send(&mut session, &payment, patience)?;
+    if wallet.receipt(&id)?.is_none() {
+        wallet.prepare_archive();
     }
-    let told = match outcome {
+    let told = match send(&mut session, &payment, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
             Err(already_paid(&naming, &receipt))
         }

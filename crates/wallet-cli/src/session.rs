@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
+use thistle_money::WalletAddress;
 use thistle_program::output::notice;
 use thistle_wallet::SyncReport;
 
@@ -30,6 +31,14 @@ impl Session {
 
     pub(crate) fn open_in(directory: Directory) -> Result<Session> {
         local::Session::open(directory, ask_passphrase).map(Session)
+    }
+
+    /// See [`local::Session::open_for_network`].
+    pub(crate) fn open_for_network(
+        directory: Directory,
+        payee: Option<WalletAddress>,
+    ) -> Result<Session> {
+        local::Session::open_for_network(directory, ask_passphrase, payee).map(Session)
     }
 
     /// Syncs for up to `limit`, showing progress at a terminal.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
-use thistle_client::{NoteId, Peeked};
+use thistle_client::{Ballot, NoteId, Peeked};
 use thistle_crypto::Hash;
 use thistle_money::{Coin, Input, Note, NoteVersion, Received, TxId};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
@@ -26,13 +26,14 @@ use crate::outbox::Letter;
 use crate::pages::{MAX_SKIPPED, Until};
 use crate::{MAX_ADDRESSES, Wallet, WalletError};
 
-/// A page costs three round trips however little it holds, so chores wait for company, or this long.
+/// A page costs a lasting slot however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
 const MAX_CHORES_PER_PAGE: u64 = 2048;
 const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES
     - SEAL_BYTES
     - size_of::<u32>()
+    - (1 + size_of::<Hash>())
     - MAX_SKIPPED as usize * (1 + size_of::<u64>());
 
 /// What a page is a list of. Pages stay for ever: add variants at the end, and change nothing.
@@ -122,6 +123,8 @@ pub(crate) enum Chore {
 pub(crate) struct Archive {
     /// Held while pages are read or written.
     turn: Semaphore,
+    /// A place, and a ballot that may go straight to Accept there. It is taken once, for one page.
+    pub opening: Cell<Option<(u64, Ballot)>>,
     is_writing: Cell<bool>,
     timer_is_set: Cell<bool>,
 }
@@ -130,6 +133,7 @@ impl Archive {
     pub fn new() -> Self {
         Self {
             turn: Semaphore::new(1),
+            opening: Cell::new(None),
             is_writing: Cell::new(false),
             timer_is_set: Cell::new(false),
         }
@@ -272,8 +276,7 @@ impl Wallet {
             if number >= MAX_ADDRESSES {
                 return Err(WalletError::TooManyAddresses);
             }
-            let nonce = Record::Nonce(Hash(self.client().random_bytes()));
-            if self.try_page(&[Record::Addresses(number), nonce]).await? {
+            if self.try_page(&[Record::Addresses(number)]).await? {
                 return self.take_in_record(Record::Addresses(number)).map(|()| number);
             }
         }
@@ -300,6 +303,25 @@ impl Wallet {
     pub(crate) async fn catch_up(&self, until: Until) -> Result<(), WalletError> {
         let _turn = self.0.archive.turn.acquire().await;
         self.read_pages(until).await
+    }
+
+    /// As [`Wallet::catch_up`] to the first empty place, for a caller that will soon write a page. The
+    /// Prepare of that page is the reading.
+    pub(crate) async fn catch_up_to_write(&self) -> Result<(), WalletError> {
+        let _turn = self.0.archive.turn.acquire().await;
+        if self.open_next_page().await? {
+            return Ok(());
+        }
+        self.read_pages(Until::FirstEmptyPlace).await
+    }
+
+    /// Prepares the archive's next page in the background, for a caller that will soon wait for
+    /// [`Wallet::archive`]. That then takes one round trip, not two.
+    pub fn prepare_archive(&self) {
+        self.spawn(async |wallet| {
+            let _turn = wallet.0.archive.turn.acquire().await;
+            wallet.open_next_page().await.map(drop)
+        });
     }
 
     /// The books have most of what this copy has just written.

@@ -59,7 +59,7 @@ pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use online::MAX_ADDRESSES;
-pub use order::{OpenOrder, OrderState, Waiting};
+pub use order::{MAX_EARLY_IDS, OpenOrder, OrderState, Waiting};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
 pub use register::MAX_REGISTER_PAGE_BYTES;

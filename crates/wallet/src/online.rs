@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join, try_join_all, try_join3};
 use thistle_client::Watch;
 use thistle_money::{Address, Note, WalletAddress};
 use thistle_protocol::Time;
@@ -49,14 +49,16 @@ impl Online {
 }
 
 impl Wallet {
-    /// From now on the wallet settles notes as they arrive, keeps coins ready, merges dust and archives.
+    /// From now on the wallet settles notes as they arrive, keeps coins ready, merges dust, archives, and
+    /// learns the network's zones.
     pub fn go_online(&self) {
         if self.is_online() {
             return;
         }
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
-            try_join(wallet.stay_up_to_date(), wallet.follow_holes()).await.map(drop)
+            let learn_zones = async { Ok(wallet.client().keep_zones_known().await) };
+            try_join3(wallet.stay_up_to_date(), wallet.follow_holes(), learn_zones).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();

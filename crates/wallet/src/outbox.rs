@@ -9,13 +9,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
 use thistle_crypto::PublicKey;
-use thistle_money::Note;
+use thistle_money::{Address, Note};
 use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt};
 
 use crate::archive::{Chore, Record};
 use crate::books::{Books, OUTBOX};
 use crate::intent::Built;
+use crate::payment::{Destination, Order};
 use crate::{Wallet, WalletError};
 
 /// Enough to fill a long link, and few enough that a post's time is its inbox's and not our queue's.
@@ -25,6 +26,8 @@ const POST_PATIENCE: Duration = Duration::from_secs(2);
 /// And how much longer under overload, when archiving the note would be no quicker, and more work.
 const BUSY_POST_PATIENCE: Duration = Duration::from_secs(10);
 const LETTERS_PER_PASS: usize = 256;
+/// An inbox's key takes a curve multiplication, which a larger order should not pay for twice.
+const MAX_INBOXES_LOOKED_UP: usize = 64;
 
 /// A note, and where it goes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,6 +66,19 @@ impl Wallet {
     /// How many recipients are paid but not yet told, counting to a few hundred. A sync tries again.
     pub fn unposted_notes(&self) -> Result<u64, WalletError> {
         self.read(|books| books.count(OUTBOX, LETTERS_PER_PASS as u64))
+    }
+
+    /// Finds the groups that an order's notes will go to, while its slots are being prepared.
+    pub(crate) fn look_up_inboxes(&self, order: &Order) {
+        let client = self.client();
+        if order.lines.len() > MAX_INBOXES_LOOKED_UP || client.knows_all_zones() {
+            return;
+        }
+        for line in &order.lines {
+            if let Destination::Wallet(keys) = line.to {
+                client.look_up(Address::of(&keys.address(self.0.keys.network).inbox_key()));
+            }
+        }
     }
 
     /// Posts a transaction's notes, and returns those that were not acknowledged in time.

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use thistle_client::{Client, Decision, Peeked};
+use thistle_client::{Client, Decision, Peeked, Prepared};
+use thistle_crypto::Hash;
 
 use crate::archive::Record;
 use crate::keyring::Lasting;
@@ -57,6 +58,29 @@ impl Wallet {
         join_all((first..first + count).map(peek)).await
     }
 
+    /// Prepares the next place, unless it is open already. Returns whether that has shown it empty.
+    pub(crate) async fn open_next_page(&self) -> Result<bool, WalletError> {
+        let (number, opening) = (self.next_page()?, &self.0.archive.opening);
+        let Ok(owner) = self.0.keys.owner(&Lasting::Page(number)) else { return Ok(false) };
+        if opening.get().is_some_and(|(place, _)| place == number) {
+            return Ok(false);
+        }
+        let client = self.client().with_patience(READ_AHEAD_PATIENCE);
+        let address = || self.address_of(&Lasting::Page(number));
+        match self.unless_stalled(address, client.prepare(&owner, 0)).await {
+            Some(Ok(Prepared::Free(ballot))) => {
+                opening.set(Some((number, ballot)));
+                Ok(true)
+            }
+            Some(Ok(Prepared::Taken { ballot, value })) => {
+                // Under our promise the page would look undecided to a watch-only copy.
+                let _ = client.accept(&owner, ballot, &value).await;
+                Ok(false)
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// Offers the records as the next page. If another copy's came first, catches up instead.
     pub(crate) async fn try_page(&self, records: &[Record]) -> Result<bool, WalletError> {
         let (first, keys) = (self.next_page()?, &self.0.keys);
@@ -64,6 +88,7 @@ impl Wallet {
             (first..=first + MAX_SKIPPED).find(|it| !self.is_slot_stalled(&Lasting::Page(*it)));
         let number = number.ok_or(WalletError::Unavailable)?;
         let mut records = records.to_vec();
+        records.push(Record::Nonce(Hash(self.client().random_bytes())));
         self.read(|books| {
             let is_blank = |place: &u64| {
                 !books.totals.restoring && !books.frost.skipped_pages.contains_key(place)
@@ -84,6 +109,9 @@ impl Wallet {
             self.turn_page(number)?;
             return self.read_pages(Until::FirstEmptyPlace).await.map(|()| false);
         }
+        // By the nonce, just one run ever finds its own page in this place. So nobody else can use
+        // round 0 of the next, and we may skip Prepare.
+        self.0.archive.opening.set(Some((number + 1, self.client().author_ballot())));
         self.take_in_own(number, records)?;
         self.turn_page(number).map(|()| true)
     }
@@ -185,7 +213,8 @@ impl Wallet {
 
     async fn decide_page(&self, number: u64, page: &[u8]) -> Result<Vec<u8>, WalletError> {
         let owner = self.0.keys.owner(&Lasting::Page(number))?;
-        match self.client().decide(&owner, 0, None, page).await? {
+        let opening = self.0.archive.opening.take().filter(|(place, _)| *place == number);
+        match self.client().decide(&owner, 0, opening.map(|(_, ballot)| ballot), page).await? {
             Decision::Decided(page) => Ok(page),
             Decision::Moved { .. } | Decision::Spent(_) => Err(WalletError::NewerFormat),
         }

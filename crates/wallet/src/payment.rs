@@ -19,7 +19,8 @@ pub const MAX_ID_BYTES: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
     /// The idempotency key. It pays once, across every copy of the wallet and for ever, at the cost
-    /// of one more round trip.
+    /// of one more round trip, which [`Wallet::new_id`](crate::Wallet::new_id) and
+    /// [`Wallet::prepare_id`](crate::Wallet::prepare_id) save.
     pub id: Option<String>,
     /// Who gets what.
     pub recipients: Vec<Recipient>,

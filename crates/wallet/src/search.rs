@@ -210,8 +210,13 @@ impl<'a> Search<'a> {
             }
             // A note is archived before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
+            let will_write = !claims.is_empty();
             let reread = async {
-                if result.is_ok() { wallet.catch_up(Until::FirstEmptyPlace).await } else { Ok(()) }
+                match result {
+                    Ok(()) if will_write => wallet.catch_up_to_write().await,
+                    Ok(()) => wallet.catch_up(Until::FirstEmptyPlace).await,
+                    Err(_) => Ok(()),
+                }
             };
             let (claimed, reread) = join(try_join_all(claims), reread).await;
             claimed?;

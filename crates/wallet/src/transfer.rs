@@ -94,7 +94,8 @@ impl Wallet {
             Ok(())
         })?;
         if self.is_online() {
-            self.warm_routes(&built);
+            // So that the payments which use the change need not.
+            built.change.iter().for_each(|coin| self.client().look_up(coin.input.key.address()));
         } else if !ballots.is_empty() {
             // Safety needs no fsync here. It spares the next run from looking for lost intents.
             self.durable().await?;
@@ -135,16 +136,6 @@ impl Wallet {
         }
         self.coins_changed();
         Ok((!verdict.is_dead()).then(|| Rc::clone(&built)))
-    }
-
-    /// Looks up the change's groups now, so that the payments that use it need not.
-    fn warm_routes(&self, built: &Built) {
-        let addresses: Vec<_> = built.change.iter().map(|coin| coin.input.key.address()).collect();
-        self.spawn(async move |wallet| {
-            let client = wallet.client();
-            join_all(addresses.into_iter().map(|address| client.locate(address))).await;
-            Ok(())
-        });
     }
 
     fn posting(&self, built: &Rc<Built>) -> Posting {

@@ -29,7 +29,6 @@ use super::fate::{Generation, IdSlot, Standing};
 use super::{Refusal, Waiting, rivals};
 use crate::books::{Fate, Placed};
 use crate::intent::Pointer;
-use crate::keyring::Lasting;
 use crate::payment::Order;
 use crate::pool::Opening;
 use crate::{Receipt, SendError, Wallet, WalletError};
@@ -97,14 +96,17 @@ impl Handle {
         self.refusal.borrow_mut().get_or_insert(refusal).clone()
     }
 
-    /// Whether the order has just been asked for. Each request counts once.
-    fn take_new_request(&self, now: Time) -> bool {
-        let mut is_new = false;
-        for caller in self.callers.borrow_mut().iter_mut() {
-            let is_recent = caller.asked_at.take().is_some_and(|at| now - at < REQUEST_IS_NEW_FOR);
-            is_new |= is_recent && !caller.answer.is_canceled();
-        }
-        is_new
+    /// Whether the order has just been asked for.
+    fn has_new_request(&self, now: Time) -> bool {
+        self.callers.borrow().iter().any(|caller| {
+            caller.asked_at.is_some_and(|at| now - at < REQUEST_IS_NEW_FOR)
+                && !caller.answer.is_canceled()
+        })
+    }
+
+    /// Each request counts for one look at the id's slot.
+    fn use_up_requests(&self) {
+        self.callers.borrow_mut().iter_mut().for_each(|caller| caller.asked_at = None);
     }
 }
 
@@ -149,6 +151,7 @@ impl Machine {
 
     async fn run(&mut self) -> Answer {
         self.wallet.awake().await?;
+        self.wallet.look_up_inboxes(&self.placed.order);
         let mut stage = Stage::Opening;
         let ending = loop {
             stage = match stage {
@@ -187,27 +190,30 @@ impl Machine {
             wallet.keep_coins_ready()?;
         }
         let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
-        // The order reaches the disk while the Prepare is on its way.
-        let slot = IdSlot::new(wallet, id)?;
-        let open = try_join(slot.open(self.placed.generation), wallet.durable());
-        let opened = if wallet.0.orders.untried.borrow_mut().remove(id) {
-            wallet.unless_stalled(|| wallet.address_of(&Lasting::Id(id)), open).await
-        } else {
-            Some(open.await)
+        let known = self.placed.generation;
+        let early = wallet.0.orders.early.take(id).await.filter(|it| it.generation >= known.0);
+        let open = async {
+            match early {
+                Some(opening) => Ok(Standing::Open(opening)),
+                None => IdSlot::new(wallet, id)?.open(known).await,
+            }
         };
-        // No other copy has heard of this id, so its refusal needs no record.
-        let Some(opened) = opened else { return Ok(Stage::Ended(Err(Refusal::Stalled))) };
-        let opening = match opened?.0 {
+        // The order reaches the disk while the Prepare is on its way.
+        let opening = match try_join(open, wallet.durable()).await?.0 {
             Standing::Open(opening) => opening,
             Standing::Used(pointer) => {
                 rivals::found(wallet);
                 return Ok(Stage::Recalling(pointer));
             }
         };
-        let (found, known) = (Generation(opening.generation), self.placed.generation);
+        let found = Generation(opening.generation);
         assert!(found >= known, "a slot never goes back");
         let (was_refused, is_asked_again) =
-            (found.life() > known.life(), self.handle.take_new_request(wallet.now()));
+            (found.life() > known.life(), self.handle.has_new_request(wallet.now()));
+        // An early opening is older than the request, and cannot show a refusal made between the two.
+        if early.is_none() {
+            self.handle.use_up_requests();
+        }
         if found.is_last_life() || (was_refused && !is_asked_again) {
             self.handle.withdraw();
         }

@@ -4,21 +4,25 @@
 //! mod      what callers can ask, and how a repeat joins the order that is under way
 //! machine  the stages of one order
 //! fate     the id's slot, in which it is paid or refused for all copies
+//! early    ids whose slots are opened before their orders come
 //! rivals   what the queue does when another copy pays the same ids
 //! state    what callers are told about an order
 //! ```
 
+mod early;
 mod fate;
 mod machine;
 mod rivals;
 mod state;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::time::Duration;
 
 use thistle_crypto::{Hash, hash};
 
+pub use early::MAX_EARLY_IDS;
 pub(crate) use fate::Generation;
 pub(crate) use state::Refusal;
 pub use state::{OpenOrder, OrderState, Waiting};
@@ -35,6 +39,8 @@ const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 
 /// Of a random id outside the stalled cells.
 const MAX_DRAWS: usize = 64;
+/// In an outage an order must still be stored soon, so that it goes on later.
+const MINT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The orders that this run is working on.
 #[derive(Default)]
@@ -42,9 +48,8 @@ pub(crate) struct Orders {
     recipients: Cell<usize>,
     recalled: RefCell<VecDeque<Rc<thistle_money::Assembled>>>,
     pub rivals: rivals::Rivals,
+    early: early::EarlyIds,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
-    /// Ids that this run has minted, and whose slots it has yet to open. Nothing can have been proposed there.
-    untried: RefCell<BTreeSet<String>>,
 }
 
 impl Orders {
@@ -70,10 +75,7 @@ impl Wallet {
         if self.0.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
-        let Some(id) = order.id.clone().filter(|id| !self.0.orders.untried.borrow().contains(id))
-        else {
-            return self.request(order).await;
-        };
+        let Some(id) = order.id.clone() else { return self.request(order).await };
         // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
         let is_paid = self.receipt(&id)?.is_some();
         let request = self.request(order);
@@ -128,6 +130,7 @@ impl Wallet {
                 ended.await;
             }
             let slot = IdSlot::new(&wallet, &id)?;
+            wallet.0.orders.early.take(&id).await;
             while wallet.receipt(&id)?.is_none() {
                 let known = wallet.read(|books| books.first_generation(&id))?;
                 let Standing::Open(opening) = slot.open(known).await? else { break };
@@ -172,7 +175,7 @@ impl Wallet {
     }
 
     /// A random id whose slot is in no cell that is known to be stalled. `None` if nearly all are.
-    pub fn draw_id(&self) -> Option<String> {
+    fn draw_id(&self) -> Option<String> {
         let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
         std::iter::repeat_with(draw)
             .take(MAX_DRAWS)
@@ -182,17 +185,31 @@ impl Wallet {
     /// An id for a payment whose caller has none. The same payees and amounts get the same id, also
     /// after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
     ///
-    /// If a new id turns out to be in a stalled cell, its order ends as [`SendError::Stalled`]. The next is not.
-    pub fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
+    /// An id that has reached the disk may be in a backup, and can never be given up for another. So a
+    /// new one is stored only after its Prepare, whose answers also say which cells to avoid.
+    pub async fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
         if let Some(id) = self.minted_id(payment)? {
             return Ok(id);
         }
-        let (id, terms) = (self.draw_id().ok_or(SendError::Stalled)?, self.terms_of(payment)?);
+        self.0.keys.spending().map_err(|_| SendError::WatchOnly)?;
+        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        self.look_up_inboxes(&order);
+        self.keep_coins_ready()?;
+        let id = loop {
+            let id = self.draw_id().ok_or(SendError::Stalled)?;
+            let address = || self.address_of(&Lasting::Id(&id));
+            let prepared = self.unless_stalled(address, self.prepare_id(&id));
+            self.client().timeout(MINT_PATIENCE, prepared).await;
+            if !self.is_slot_stalled(&Lasting::Id(&id)) {
+                break id;
+            }
+        };
+        // Another call may have minted one meanwhile.
+        let (id, terms) = (self.minted_id(payment)?.unwrap_or(id), self.terms_of(payment)?);
         self.write(|books| {
             books.set_minted_id(&terms, Some(&id));
             Ok(())
         })?;
-        self.0.orders.untried.borrow_mut().insert(id.clone());
         Ok(id)
     }
 

@@ -295,10 +295,14 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     shower(&mut town, &payer, &shop, 3600, 1);
     town.sync(&shop);
     drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
-    let stuck_merges = [(); 2].map(|()| town.try_sync(&shop).unwrap().unfinished);
-    // One sync begins at most 64 merges, of 16 coins each.
-    assert!(stuck_merges[0] <= 64 && stuck_merges[1] > 64, "{stuck_merges:?}");
-    assert_eq!(shop.wallet.balance(), settled(3600));
+    let stuck_merges = [(); 3].map(|()| {
+        let unfinished = town.try_sync(&shop).unwrap().unfinished;
+        assert_eq!(shop.wallet.balance(), settled(3600));
+        unfinished
+    });
+    // One sync begins at most 64 merges, of 16 coins each. The second one's Prepares queue behind the
+    // lost Accepts, so any number of its merges may be left to the third.
+    assert!(stuck_merges[0] <= 64 && stuck_merges[2] >= 128, "{stuck_merges:?}");
 }
 
 #[test]

@@ -235,19 +235,32 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     town.sync(&payer);
     assert_eq!(payer.wallet.balance().spendable, Amount(1000));
 
-    // A command mints its id before it has heard of the hole, and may then draw again.
-    let (mut payer, mut payment) = (town.run_again(&payer), plain(&shop, 1));
-    while !holes.contains(&slot(&town, payment.id.insert(payer.wallet.mint_id(&payment).unwrap())))
-    {
+    // A command draws its id before it has heard of the hole, and stores none that lies there.
+    let (mut payer, mut payment) = (payer, plain(&shop, 1));
+    let mut backups = Vec::new();
+    for _ in 0..64 {
         payer.wallet.release_id(&payment).unwrap();
+        payer = town.run_again(&payer);
+        let (wallet, terms) = (payer.wallet.clone(), payment.clone());
+        let id = town.world.block_on(payer.id, async move { wallet.mint_id(&terms).await });
+        assert!(!holes.contains(&slot(&town, payment.id.insert(id.unwrap()))));
     }
-    assert_eq!(town.send(&payer, payment.clone()), Err(SendError::Stalled));
-    payer.wallet.release_id(&payment).unwrap();
-    payment.id = Some(payer.wallet.mint_id(&payment).unwrap());
-    town.send(&payer, payment).unwrap();
+    let mut sending = town.start(&payer, payment);
+    let sent = loop {
+        town.world.run_for(Duration::from_millis(40));
+        backups.push(payer.disk.snapshot());
+        if let Some(sent) = sending.try_take() {
+            break sent;
+        }
+    };
+    sent.unwrap();
 
     town.reopen(&lost);
     payer = town.run_again(&payer);
+    for backup in backups {
+        let revived = town.open(1, backup);
+        town.sync(&revived);
+    }
     town.sync(&payer);
     town.sync(&shop);
     assert_eq!((payer.wallet.balance(), shop.wallet.balance()), (settled(989), settled(11)));

@@ -2,6 +2,7 @@
 
 mod attachments;
 mod copies;
+mod early_ids;
 mod finality;
 mod freshness;
 mod handovers;
@@ -13,6 +14,7 @@ mod orders;
 mod paying;
 mod recovery;
 mod restoring;
+mod round_trips;
 mod stalls;
 mod storm;
 mod town;

@@ -35,6 +35,8 @@ struct Storm {
     /// Each id, with its payer and its amount.
     orders: BTreeMap<String, (u32, Payment)>,
     receipts: BTreeMap<String, Receipt>,
+    /// Whether ids are minted and prepared ahead, at any copy.
+    has_early_ids: bool,
 }
 
 impl Storm {
@@ -55,7 +57,7 @@ impl Storm {
         let (delay, jitter) = (Duration::from_millis(2), Duration::from_millis(40));
         town.world.set_links(Links { delay, jitter, loss: 0.03, duplication: 0.03 });
         let (orders, receipts) = Default::default();
-        Self { town, seed, draws: 0, copies: copies.into(), orders, receipts }
+        Self { town, seed, draws: 0, copies: copies.into(), orders, receipts, has_early_ids: false }
     }
 
     fn below(&mut self, bound: usize) -> usize {
@@ -69,14 +71,43 @@ impl Storm {
         self.copies[copy].sending.push((payment, task));
     }
 
+    fn id_for(&mut self, step: u32, copy: usize) -> String {
+        if !self.has_early_ids {
+            return format!("{step:03}");
+        }
+        let minter = [copy, copy, copy ^ 2][self.below(3)];
+        let id = match self.below(2) {
+            0 => self.copies[minter].holder.wallet.new_id().unwrap(),
+            _ => format!("{step:03}"),
+        };
+        self.prepare_somewhere(&id, copy);
+        id
+    }
+
+    /// Has either copy of a wallet begin to prepare the id, or both, or neither.
+    fn prepare_somewhere(&mut self, id: &str, copy: usize) {
+        if !self.has_early_ids {
+            return;
+        }
+        for copy in [copy, copy ^ 2] {
+            if self.below(2) == 0 {
+                let Holder { id: machine, wallet, .. } = &self.copies[copy].holder;
+                let (wallet, id) = (wallet.clone(), id.to_owned());
+                self.town.world.spawn(*machine, async move { wallet.prepare_id(&id).await });
+                let pause = Duration::from_millis([0, 20, 150][self.below(3)]);
+                self.town.world.run_for(pause);
+            }
+        }
+    }
+
     fn step(&mut self, step: u32) {
         let copy = self.below(4);
         match self.below(20) {
             0..12 => {
                 let units = [1, 25, 90, 700][self.below(4)];
-                let payment = named(&format!("{step:03}"), &self.copies[copy ^ 1].holder, units);
-                self.orders
-                    .insert(format!("{step:03}"), (self.copies[copy].holder.name, payment.clone()));
+                let id = self.id_for(step, copy);
+                let payment = named(&id, &self.copies[copy ^ 1].holder, units);
+                self.orders.insert(id, (self.copies[copy].holder.name, payment.clone()));
                 if self.below(3) == 0 {
                     self.pay(copy ^ 2, payment.clone());
                 }
@@ -191,6 +222,15 @@ fn for_each_seed(run: fn(Storm)) {
 #[test]
 fn every_id_pays_once_and_every_copy_ends_with_the_right_money() {
     for_each_seed(|mut storm| {
+        (0..STEPS).for_each(|step| storm.step(step));
+        storm.finish();
+    });
+}
+
+#[test]
+fn so_do_ids_that_are_minted_or_prepared_ahead() {
+    for_each_seed(|mut storm| {
+        storm.has_early_ids = true;
         (0..STEPS).for_each(|step| storm.step(step));
         storm.finish();
     });

@@ -160,6 +160,11 @@ impl Town {
         self.world.finish(task)
     }
 
+    pub fn prepare_id(&mut self, holder: &Holder, id: &str) -> bool {
+        let (wallet, id) = (holder.wallet.clone(), id.to_owned());
+        self.world.block_on(holder.id, async move { wallet.prepare_id(&id).await.unwrap() })
+    }
+
     pub fn wait_for(&mut self, holder: &Holder, units: u64) {
         let reached = self.world.run_until(PATIENCE, |_| holder.wallet.balance() == settled(units));
         assert!(reached, "{:?} is not {units}", holder.wallet.balance());

@@ -16,7 +16,7 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
     let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
     let description = stranger("").get("/openapi.json").unwrap();
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 13);
+    assert_eq!(paths.len(), 15);
     for (path, methods) in paths {
         let path = &path.replace(['{', '}'], "");
         for (method, operation) in methods.as_object().unwrap() {
@@ -221,4 +221,23 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
         assert_fails(api, path, None, status, cause);
     }
     market.await_balance(&market.customer, FORTUNE);
+}
+
+#[test]
+fn a_minted_id_and_a_prepared_one_pay_once_and_not_before_they_are_asked_to() {
+    let market = Market::open(None);
+    let (to, payer) = (address(&market.shop), &market.customer.full);
+    let post = |path: &str| payer.call(path, Some(&json!({}))).unwrap();
+    let (status, minted) = post("/v1/payment-ids");
+    assert!(status == 200 && minted != post("/v1/payment-ids").1);
+    for id in [minted["id"].as_str().unwrap(), "checkout-1"] {
+        let prepare = || post(&format!("/v1/payments/{id}/prepare"));
+        assert_eq!(prepare(), (200, json!({ "id": id, "prepared": true })));
+        assert_fails(payer, &format!("/v1/payments/{id}"), None, 404, "no finished payment");
+        assert_eq!(market.pay(id, &to, 7, "")["repeated"], false);
+        assert_eq!(prepare(), (200, json!({ "id": id, "prepared": false })));
+        assert_eq!(market.pay(id, &to, 7, "")["repeated"], true);
+    }
+    assert_eq!(post(&format!("/v1/payments/{}/prepare", "x".repeat(129))).0, 400);
+    market.await_balance(&market.shop, 14);
 }

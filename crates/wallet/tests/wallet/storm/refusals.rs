@@ -73,11 +73,14 @@ impl Record {
 struct Refusals {
     storm: Storm,
     orders: BTreeMap<String, Payment>,
+    /// The ids, oldest first.
+    latest: Vec<String>,
     record: Rc<RefCell<Record>>,
 }
 
 impl Refusals {
     fn call(&mut self, copy: usize, id: &str, is_request: bool) {
+        self.storm.prepare_somewhere(id, copy);
         let patience = Duration::from_millis([20, 150, 1000, 20_000][self.storm.below(4)]);
         self.call_for(patience, copy, id, is_request);
     }
@@ -106,12 +109,13 @@ impl Refusals {
 
     fn step(&mut self, step: u32) {
         let copy = 2 * self.storm.below(2);
-        let recent = self.orders.keys().rev().take(3).cycle().nth(self.storm.below(3)).cloned();
+        let recent = self.latest.iter().rev().take(3).cycle().nth(self.storm.below(3)).cloned();
         let (machine, nodes) = (self.storm.copies[copy].holder.id, self.storm.town.world.nodes());
         match (self.storm.below(24), recent) {
             (0..6, _) | (_, None) => {
                 let units = [700, 9_000, 45_000, 95_000][self.storm.below(4)];
-                let id = format!("{step:03}");
+                let id = self.storm.id_for(step, copy);
+                self.latest.push(id.clone());
                 self.orders.insert(id.clone(), named(&id, &self.storm.copies[1].holder, units));
                 self.call(copy, &id, true);
             }
@@ -190,14 +194,22 @@ impl Refusals {
     }
 }
 
+fn run(mut storm: Storm) {
+    storm.town.go_online(&storm.copies[1].holder);
+    let (orders, latest, record) = Default::default();
+    let mut refusals = Refusals { storm, orders, latest, record };
+    (0..STEPS).for_each(|step| refusals.step(step));
+    refusals.finish();
+}
+
 #[test]
 fn a_refused_id_is_paid_by_no_copy_unless_it_is_asked_for_again() {
-    for_each_seed(|mut storm| {
-        storm.town.go_online(&storm.copies[1].holder);
-        let mut refusals = Refusals { storm, orders: BTreeMap::new(), record: Rc::default() };
-        (0..STEPS).for_each(|step| refusals.step(step));
-        refusals.finish();
-    });
+    for_each_seed(run);
+}
+
+#[test]
+fn nor_is_one_that_was_minted_or_prepared_ahead() {
+    for_each_seed(|storm| run(Storm { has_early_ids: true, ..storm }));
 }
 
 #[test]

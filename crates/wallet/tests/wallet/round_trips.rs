@@ -1,0 +1,190 @@
+//! What each way of paying and being paid costs, in round trips and requests.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_world::{Id, PATIENCE, Verdict};
+
+use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
+
+const NODES: usize = 100;
+
+fn in_round_trips(time: Duration) -> f64 {
+    (time.div_duration_f64(ROUND_TRIP) * 2.0).round() / 2.0
+}
+
+fn served_pair(nodes: usize) -> (Town, Holder, Holder) {
+    let mut town = Town::new(1, nodes, &[(1, 1_000_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.go_online(&payer);
+    town.go_online(&shop);
+    town.world.run_for(Duration::from_secs(5));
+    (town, payer, shop)
+}
+
+/// From now until the shop has one more payment. `meanwhile` starts it.
+fn until_final(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&mut Town)) -> f64 {
+    let (is_final, start) = (Rc::new(Cell::new(false)), town.world.now());
+    let flag = Rc::clone(&is_final);
+    shop.wallet.observe(move |_| flag.set(true));
+    meanwhile(town);
+    assert!(town.world.run_until(PATIENCE, |_| is_final.get()));
+    let taken = in_round_trips(town.world.now() - start);
+    town.world.run_for(Duration::from_secs(1));
+    taken
+}
+
+fn pay(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> f64 {
+    until_final(town, shop, |town| drop(town.start(payer, named(id, shop, 10))))
+}
+
+/// Counts a machine's requests by kind, from now on.
+fn count_requests(town: &mut Town, from: Id) -> Rc<RefCell<BTreeMap<String, u32>>> {
+    let counts = Rc::<RefCell<BTreeMap<String, u32>>>::default();
+    let tally = Rc::clone(&counts);
+    town.world.filter(move |envelope| {
+        if let Some(request) = request(envelope).filter(|_| envelope.from == from) {
+            let kind =
+                format!("{request:?}").chars().take_while(char::is_ascii_alphabetic).collect();
+            *tally.borrow_mut().entry(kind).or_default() += 1;
+        }
+        Verdict::Pass
+    });
+    counts
+}
+
+fn shown(counts: &RefCell<BTreeMap<String, u32>>) -> String {
+    let counts = counts.take().into_iter().map(|(kind, count)| format!("{kind} {count}"));
+    counts.collect::<Vec<_>>().join(", ")
+}
+
+/// The next command on a wallet's folder, which has all the zones or none but those that it has used.
+fn next_command(town: &mut Town, last: &Holder, learns_zones: bool) -> Holder {
+    let client = town.world.client(last.id);
+    let routes = town.world.block_on(last.id, async move {
+        if learns_zones {
+            client.learn_zones_to_save().await;
+        }
+        client.save_routes()
+    });
+    last.wallet.flush().unwrap();
+    town.crash(last);
+    let next = town.open(last.name, last.disk.clone());
+    town.world.client(next.id).load_routes(&routes).unwrap();
+    next
+}
+
+#[test]
+fn a_callers_id_takes_four_round_trips_to_a_new_shop_as_to_a_known_one() {
+    let (mut town, payer, shop) = served_pair(NODES);
+    let lookups = |town: &Town| [&payer, &shop].map(|it| town.world.host(it.id).stats().lookups);
+    let before = lookups(&town);
+    let times = ["a", "b", "c", "d"].map(|id| pay(&mut town, &payer, &shop, id));
+    assert_eq!(times, [4.0; 4]);
+    assert_eq!(lookups(&town), before);
+}
+
+#[test]
+fn a_minted_or_a_prepared_id_takes_three() {
+    let (mut town, payer, shop) = served_pair(NODES);
+    for id in ["a", "b", "c"] {
+        let minted = payer.wallet.new_id().unwrap();
+        assert_eq!(pay(&mut town, &payer, &shop, &minted), 3.0);
+        assert!(town.prepare_id(&payer, id));
+        assert_eq!(pay(&mut town, &payer, &shop, id), 3.0);
+    }
+}
+
+#[test]
+fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
+    let (mut town, payer, shop) = served_pair(7);
+    for id in ["a", "b", "c", "d"] {
+        let wallet = payer.wallet.clone();
+        town.world.spawn(payer.id, async move { wallet.prepare_id(id).await });
+        town.world.run_for(ROUND_TRIP / 2);
+        assert_eq!(pay(&mut town, &payer, &shop, id), 3.5);
+    }
+}
+
+#[test]
+fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
+    let (mut town, payer, shop) = served_pair(7);
+    let nodes = town.world.nodes();
+    for (index, first) in nodes.iter().enumerate() {
+        for second in &nodes[index + 1..] {
+            let silent = [*first, *second];
+            let filter = town.world.filter(move |envelope| {
+                if silent.contains(&envelope.from) { Verdict::Drop } else { Verdict::Pass }
+            });
+            let id = payer.wallet.new_id().unwrap();
+            assert_eq!(pay(&mut town, &payer, &shop, &id), 3.0, "{silent:?}");
+            town.world.lift(filter);
+        }
+    }
+}
+
+#[test]
+fn a_served_wallet_archives_in_one_round_trip() {
+    let (mut town, _, shop) = served_pair(NODES);
+    let times = ["a", "b", "c"].map(|name| {
+        let (wallet, start) = (shop.wallet.clone(), town.world.now());
+        town.world.block_on(shop.id, async move {
+            wallet.attach(name.into(), vec![]).unwrap();
+            wallet.await_archived(name).await.unwrap();
+        });
+        in_round_trips(town.world.now() - start)
+    });
+    // The first page of a run has to be prepared.
+    assert_eq!(times, [2.0, 1.0, 1.0]);
+}
+
+#[test]
+fn a_command_pays_in_four_round_trips_with_all_routes_and_in_five_with_few() {
+    for (learns_zones, most) in [(true, 4.0), (false, 5.0)] {
+        let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
+        let (mut payer, shop) = (town.create(1), town.create(2));
+        town.go_online(&shop);
+        town.world.run_for(Duration::from_secs(5));
+        for id in ["a", "b", "c", "d"] {
+            payer = next_command(&mut town, &payer, learns_zones);
+            let requests = count_requests(&mut town, payer.id);
+            payer.wallet.prepare_archive();
+            let taken = pay(&mut town, &payer, &shop, id);
+            assert!(taken <= most, "{taken}");
+            let (wallet, start) = (payer.wallet.clone(), town.world.now());
+            town.world.block_on(payer.id, async move { wallet.archive().await.unwrap() });
+            assert_eq!(in_round_trips(town.world.now() - start), 1.0);
+            if learns_zones {
+                // A genesis coin has no parent.
+                let tips = if id == "a" { "" } else { "Tip 7, " };
+                assert_eq!(
+                    shown(&requests),
+                    format!("Accept 21, Post 7, Prepare 21, {tips}Write 7")
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sync_with_one_receipt_takes_six_round_trips() {
+    let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
+    let (payer, mut shop) = (town.create(1), town.create(2));
+    for (coins, id) in (1..).zip(["a", "b", "c"]) {
+        town.send(&payer, named(id, &shop, 10)).unwrap();
+        shop = next_command(&mut town, &shop, true);
+        let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
+        assert_eq!(town.sync(&shop).received, 1);
+        assert_eq!(in_round_trips(town.world.now() - start), 6.0);
+        let peeks = 7 * (8 + coins);
+        assert_eq!(
+            shown(&requests),
+            format!(
+                "Accept 7, Clear 7, List 14, Peek {peeks}, Prepare 7, Relay 3, Take 1, Write 7"
+            )
+        );
+        assert_eq!(shop.wallet.balance(), settled(10 * coins));
+    }
+}
