@@ -29,6 +29,22 @@ intent before it signs.
 | The signature as 5-of-7 shares, sent with the intent | 2.5 | | Reused shares burn an honest key, slots could never be dropped, and a lost note loses the money |
 | Tip before signing | 2.5 | | "Unburnt" would be established before the spend exists |
 
+## Each step, measured
+
+`scale --nodes 400 --seconds 5` with seeds 901 to 903: 3,000 payments on the simulated fleet at 80 ms, wallets and nodes together, with no
+violation in any run. "No tips" is the chosen code with `Client::tip` returning false. Fat vouches are `experiments/one-mark/fat-vouches.patch`.
+
+| Design | Final, ms: p50 | p99 | Messages a payment | KB |
+|---|---|---|---|---|
+| Votes (0.2.0) | 402 | 424 | 390–391 | 69–70 |
+| No votes, no tips | 317–318 | 360–379 | 284–288 | 59–60 |
+| No votes, thin vouches | 275 | 296–336 | 219–222 | 61–62 |
+| No votes, fat vouches | 275–276 | 332–337 | 218–223 | 118 |
+
+Dropping the votes gains a round trip and 104 messages by itself, and tips half a round trip and 65 more.
+
+The model of one key (`experiments/one-mark`) passes its 30 runs, of up to 52 million states, and fails its 13 mutant runs.
+
 ## What a mark no longer means
 
 A mark used to mean "saved". Now it means "my parents passed", and a race can mark both spends of a key. Every place that
@@ -56,14 +72,14 @@ keeping no such state, where a late rival voids a paid seat.
 
 ## Thin vouches
 
-A vouch can carry the whole child (fat), or a token for it (thin). On paper a payment's payload is 128 KB with fat
-vouches and under 84 with thin ones, since each of 49 vouches for each parent would repeat the spend. A fat tip must also be limited to small
+A vouch can carry the whole child (fat), or a token for it (thin). Fat ones nearly doubled a payment's
+bytes and saved no time, since each of 49 vouches for each parent repeats the spend. A fat tip must also be limited to small
 spends: one of 1,024 outputs and 16 parents would fan out to 32 MB. And the parent's group would verify a signature for strangers.
 
 The objection to thin ones is that a client can tip, burn the parent, and then write within the second that vouches are kept. The token is a hash
 of the child's signature, so the child was signed, and announced, before the burn. A slow link does the same to a fat tip or to a
 plain check's answer, and no reader can tell the two apart. So safety does not rest on that clock: it only bounds memory and keeps the window short.
-`vouches_cannot_be_parked_until_the_parent_has_burnt` and `vouches_for_one_spend_do_not_serve_another_of_its_key` pin both halves. Fat vouches were not built.
+`vouches_cannot_be_parked_until_the_parent_has_burnt` and `vouches_for_one_spend_do_not_serve_another_of_its_key` pin both halves.
 
 ## Wrong guesses
 
