@@ -79,8 +79,8 @@ impl Desk {
     }
 
     /// Gives the cause that calls will report from now on.
-    pub(crate) fn fail(&self, cause: &Error) {
-        self.shared.failure.get_or_init(|| cause.to_string());
+    pub(crate) fn fail(&self, cause: &anyhow::Error) {
+        self.shared.failure.get_or_init(|| format!("{cause:#}"));
     }
 }
 
@@ -113,11 +113,7 @@ impl Handle {
     pub fn close(&self) -> Reply<()> {
         self.shared.closing.notify_one();
         let mut handle = self.clone();
-        Reply::new(async move {
-            // Nothing is ever sent, so this ends when the desk does.
-            let _ = handle.desk_is_gone.changed().await;
-            handle.shared.failure.get().map_or(Ok(()), |_| Err(handle.stopped()))
-        })
+        Reply::new(async move { handle.end().await.map_or(Ok(()), Err) })
     }
 
     /// Runs `job` on the wallet's thread, for whatever the handle has no call of its own.
@@ -156,16 +152,21 @@ impl Handle {
             drop(client.spawn(async { job(wallet, own_client, reply).await }));
         });
         let is_full = matches!(self.jobs.try_send(job), Err(TrySendError::Full(_)));
-        let handle = self.clone();
+        let mut handle = self.clone();
         Reply::new(async move {
-            result
-                .await
-                .unwrap_or_else(|_| Err(if is_full { Error::Busy } else { handle.stopped() }))
+            match result.await {
+                Ok(result) => result,
+                Err(_) if is_full => Err(Error::Busy),
+                Err(_) => Err(handle.end().await.unwrap_or_else(|| WalletError::Closed.into())),
+            }
         })
     }
 
-    fn stopped(&self) -> Error {
-        self.shared.failure.get().cloned().map_or(WalletError::Closed.into(), Error::Stopped)
+    /// Waits until the desk has gone, and gives the failure that ended it, if one did.
+    async fn end(&mut self) -> Option<Error> {
+        // Nothing is ever sent.
+        let _ = self.desk_is_gone.changed().await;
+        self.shared.failure.get().cloned().map(Error::Stopped)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Giving a wallet a thread of its own.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::{fmt, thread};
 
@@ -10,6 +11,8 @@ use zeroize::Zeroizing;
 use crate::directory::Holder;
 use crate::local::{Desk, Directory, Passphrase, Past, Secret, Session, new_seed, seed_words};
 use crate::{Error, Handle, Reply};
+
+const PANIC: &str = "the wallet's thread panicked";
 
 /// The 24 words that restore all of a wallet's money, for anyone who sees them.
 ///
@@ -107,28 +110,35 @@ fn spawn(open: impl FnOnce() -> anyhow::Result<Session> + Send + 'static) -> Rep
     });
     Reply::new(async {
         thread.context("cannot start the wallet's thread")?;
-        opened.await.unwrap_or_else(|_| Err(anyhow!("the wallet's thread panicked").into()))
+        opened.await.unwrap_or_else(|_| Err(anyhow!(PANIC).into()))
     })
 }
 
-fn host(session: Session, reply: oneshot::Sender<Result<Handle, Error>>) {
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    let (handle, mut desk) = Desk::new(&wallet, &client);
-    // Declared after the desk, so that even a panic frees the folder before `close` replies.
-    let mut session = session;
+fn host(mut session: Session, reply: oneshot::Sender<Result<Handle, Error>>) {
+    let (handle, mut desk) = Desk::new(&session.wallet, &session.client());
     drop(reply.send(Ok(handle)));
-    let served = session.block_on(async {
+    // After a panic the wallet's memory may be half changed, and none of it is used again.
+    let ended = catch_unwind(AssertUnwindSafe(|| serve(&mut session, &mut desk)));
+    if let Err(cause) = ended.unwrap_or_else(|_| Err(anyhow!(PANIC))) {
+        // A store that has failed keeps its own error, by which the session sets it aside.
+        session.wallet.close();
+        desk.fail(&cause);
+    }
+    // Calls fail, and `close` replies, only once the folder is free.
+    drop(session);
+    drop(desk);
+}
+
+fn serve(session: &mut Session, desk: &mut Desk) -> anyhow::Result<()> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    session.block_on(async {
         wallet.go_online();
         desk.serve(&wallet, &client).await;
-    });
-    let ended = served.and_then(|()| {
-        // Whoever opens the folder now has only to wait.
-        session.directory.announce(&Holder::Command)?;
-        wallet.go_offline();
-        session.try_to_archive()?;
-        Ok(wallet.flush()?)
-    });
-    if let Err(cause) = ended {
-        desk.fail(&cause.into());
-    }
+    })?;
+    // Whoever opens the folder now has only to wait.
+    let announced = session.directory.announce(&Holder::Command);
+    wallet.go_offline();
+    session.try_to_archive()?;
+    wallet.flush()?;
+    announced
 }

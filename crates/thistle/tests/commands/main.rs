@@ -5,6 +5,7 @@ mod demo;
 mod devnet;
 #[cfg(target_os = "linux")]
 mod disk_faults;
+mod embedded;
 mod folders;
 mod holder;
 mod joining;
