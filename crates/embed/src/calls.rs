@@ -1,14 +1,20 @@
 //! The calls that move no money.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use thistle_money::WalletAddress;
-use thistle_wallet::{Balance, Entry, OpenOrder, SyncReport};
+use futures_util::future::{Either, select};
+use thistle_client::Client;
+use thistle_crypto::PublicKey;
+use thistle_money::{OneTimeKey, WalletAddress};
+use thistle_wallet::{Balance, Entry, Finality, OpenOrder, SyncReport, Wallet, finality};
 
 use crate::{Error, Handle, Reply};
 
 /// How long a balance waits to be confirmed, before it says that it is not.
 const BALANCE_PATIENCE: Duration = Duration::from_secs(2);
+/// How often a long sync asks whether the network is still there.
+const PROBE_GAP: Duration = Duration::from_secs(1);
 
 impl Handle {
     /// The balance. It is [`complete`](Balance::complete) if the network confirms it within 2 seconds.
@@ -23,9 +29,10 @@ impl Handle {
 
     /// Catches up with the network now. An open wallet does so by itself; this waits for it.
     ///
-    /// It gives up on a silent network, and otherwise takes as long as the history needs.
+    /// It takes as long as the history needs, unless the network is silent for the handle's patience.
     pub fn sync(&self) -> Reply<SyncReport> {
-        self.call(async |wallet, _| Ok(wallet.sync().await?))
+        let patience = self.patience;
+        self.call(async move |wallet, client| sync(&wallet, &client, patience).await)
     }
 
     /// A new address, which nobody can link to the wallet's others. A wallet has at most 1,000.
@@ -47,5 +54,28 @@ impl Handle {
     /// The payments that this copy has under way, and what each waits for.
     pub fn orders(&self) -> Reply<Vec<OpenOrder>> {
         self.call(async |wallet, _| Ok(wallet.orders()?))
+    }
+}
+
+pub(crate) async fn sync(
+    wallet: &Wallet,
+    client: &Client,
+    patience: Duration,
+) -> Result<SyncReport, Error> {
+    let answer = async || {
+        let anywhere = || OneTimeKey(PublicKey(client.random_bytes()));
+        while finality(client, anywhere()).await == Finality::Unknown {
+            client.sleep(PROBE_GAP).await;
+        }
+    };
+    let silence = async {
+        client.sleep(PROBE_GAP).await;
+        while client.timeout(patience, answer()).await.is_some() {
+            client.sleep(PROBE_GAP).await;
+        }
+    };
+    match select(pin!(wallet.sync()), pin!(silence)).await {
+        Either::Left((report, _)) => Ok(report?),
+        Either::Right(_) => Err(Error::Unavailable),
     }
 }

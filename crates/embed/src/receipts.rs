@@ -15,13 +15,16 @@ use futures_util::future::{Either, select};
 use thistle_client::yield_now;
 use thistle_crypto::hash;
 use thistle_money::{Amount, OneTimeKey};
-use thistle_wallet::{Entry, Kind, Wallet};
+use thistle_wallet::{Entry, Kind, SyncReport, Wallet};
 
+use crate::calls::sync;
 use crate::reply::block_on;
 use crate::{Error, Handle, Reply};
 
 /// Entries that are read before the wallet's other tasks get a turn.
 const ENTRIES_PER_READ: usize = 256;
+
+type Synced = Result<SyncReport, Error>;
 
 /// How far a program has got through a wallet's receipts. Keep it as text: it prints and parses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -120,8 +123,10 @@ impl Handle {
     }
 
     fn read_receipts(&self, place: Place) -> Reply<(Vec<Incoming>, Place)> {
-        self.start(async move |wallet, _, mut reply| {
-            let result = match select(pin!(read(&wallet, place)), pin!(reply.closed())).await {
+        let patience = self.patience;
+        self.start(async move |wallet, client, mut reply| {
+            let read = read(&wallet, place, async || sync(&wallet, &client, patience).await);
+            let result = match select(pin!(read), pin!(reply.closed())).await {
                 Either::Left((result, _)) => result,
                 Either::Right(_) => return,
             };
@@ -169,11 +174,15 @@ impl Iterator for Receipts {
 }
 
 /// Waits for the history to go on, and gives any receipts among its next entries.
-async fn read(wallet: &Wallet, place: Place) -> Result<(Vec<Incoming>, Place), Error> {
+async fn read(
+    wallet: &Wallet,
+    place: Place,
+    sync: impl AsyncFn() -> Synced,
+) -> Result<(Vec<Incoming>, Place), Error> {
     let Place { mut cursor, sequence } = place;
     let after = match sequence {
         Some(sequence) => sequence,
-        None => find(wallet, cursor).await?,
+        None => find(wallet, cursor, sync).await?,
     };
     let entries = wallet.next_entries(after, ENTRIES_PER_READ).await?;
     let sequence = Some(after + entries.len() as u64);
@@ -187,14 +196,18 @@ async fn read(wallet: &Wallet, place: Place) -> Result<(Vec<Incoming>, Place), E
 }
 
 /// The number of the last entry that is behind `wanted`.
-async fn find(wallet: &Wallet, wanted: Cursor) -> Result<u64, Error> {
+async fn find(
+    wallet: &Wallet,
+    wanted: Cursor,
+    sync: impl AsyncFn() -> Synced,
+) -> Result<u64, Error> {
     let (mut passed, mut sequence, mut synced) = (Cursor::START, 0, None);
     while passed.count < wanted.count {
         let entries = wallet.history(sequence, ENTRIES_PER_READ)?;
         if entries.is_empty() {
             // A store from a backup, or one that is being rebuilt, has yet to catch up.
             match synced {
-                None => synced = Some(wallet.sync().await?),
+                None => synced = Some(sync().await?),
                 Some(report) if report.unfinished > 0 => return Err(Error::Unavailable),
                 Some(_) => break,
             }
