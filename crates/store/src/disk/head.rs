@@ -2,8 +2,8 @@
 //!
 //! A journal cannot tell a sync that was cut short from a completed one that was damaged later. The
 //! head can. It is rewritten in place after every sync but never synced itself, so it costs no disk
-//! wait, and after a power cut it can be behind the journal but never ahead. It is kept twice, and
-//! the copies are written one after the other, so a write that fails halfway spoils only one.
+//! wait, and after a power cut it can be behind the journal but never ahead. It is kept twice, with
+//! a gap between the copies, so a write that fails partway spoils only one.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -107,8 +107,11 @@ impl Head {
 
     fn write(&self) -> io::Result<()> {
         let copy = self.contents.encode(FORMAT);
-        (0..COPIES)
-            .try_for_each(|index| self.file.write_all_at(&copy, (index * SECTOR_BYTES) as u64))
+        let mut bytes = [0; (COPIES - 1) * SECTOR_BYTES + COPY_BYTES];
+        for sector in bytes.chunks_mut(SECTOR_BYTES) {
+            sector[..COPY_BYTES].copy_from_slice(&copy);
+        }
+        self.file.write_all_at(&bytes, 0)
     }
 }
 
