@@ -88,6 +88,7 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<PathBuf> {
         .args(["build", "--release", "--package", "thistle-sim", "--example", "sim"])
         .env("CARGO_TARGET_DIR", root.join("target"))
         .env("CARGO_PROFILE_RELEASE_LTO", "false")
+        .env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16")
         .current_dir(&root)
         .status()
         .context("cannot run cargo")?;
