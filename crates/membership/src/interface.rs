@@ -61,6 +61,8 @@ pub struct Setup {
 pub enum Action {
     /// Send these bytes, once the store is durable.
     Send(Peer, Vec<u8>),
+    /// The same, for a stamp. While the node writes, each of its jurors gets one every 2 seconds.
+    Stamp(Peer, Vec<u8>),
     /// Send this to exactly that address.
     SendAside(Peer, reach::Message),
     /// Find out by a quorum read whether a ticket is saved, and tell [`crate::Membership::checked`].

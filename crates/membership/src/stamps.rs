@@ -13,7 +13,7 @@ use thistle_store::{Store, StoreError, StoreExt};
 use crate::context::{Context, Retry};
 use crate::life::Record;
 use crate::message::Message;
-use crate::tables;
+use crate::{Action, tables};
 
 /// A busy node stamps one juror this often, in turn.
 const STAMP_INTERVAL: Duration = Duration::from_millis(250);
@@ -225,7 +225,7 @@ impl Stamper {
         match (held, jury.get(self.turn)) {
             (Some(held), Some(juror)) => {
                 let stamp = Stamp::new(context, (held, self.counter), context.run);
-                context.send(juror.peer(), &Message::Stamp(stamp));
+                context.actions.push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
             }
             _ => self.unstamped = 0,
         }

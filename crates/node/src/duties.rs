@@ -194,6 +194,14 @@ impl Duties {
         }
     }
 
+    /// A datagram is about to go to `reader`, and has room for a page of the log.
+    pub fn feed_along(&mut self, shared: &mut Shared, reader: &Peer) -> Result {
+        match shared.handover {
+            Some(_) => self.replicator.feed_along(shared, &reader.key),
+            None => Ok(()),
+        }
+    }
+
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         if shared.handover.is_none() {
             return Ok(());

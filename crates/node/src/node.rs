@@ -289,7 +289,7 @@ impl Node {
                 break;
             }
         }
-        self.carry_out_membership();
+        self.carry_out_membership()?;
         let is_released = self.shared.handover.as_ref().is_some_and(Handover::has_retired)
             && self.shared.membership.is_retired();
         self.released_at = self.released_at.or(Some(self.shared.now)).filter(|_| is_released);
@@ -302,11 +302,15 @@ impl Node {
         self.duties.follow_membership(shared)
     }
 
-    fn carry_out_membership(&mut self) {
+    fn carry_out_membership(&mut self) -> Result {
         while let Some(action) = self.shared.membership.poll_action() {
             match action {
                 Action::Send(peer, bytes) => {
                     self.shared.outbox.send(peer, Message::Membership(bytes))
+                }
+                Action::Stamp(peer, bytes) => {
+                    self.shared.outbox.send(peer, Message::Membership(bytes));
+                    self.duties.feed_along(&mut self.shared, &peer)?;
                 }
                 Action::SendAside(peer, message) => {
                     self.shared.outbox.send_now(peer, Message::Reach(message))
@@ -321,6 +325,7 @@ impl Node {
                 }
             }
         }
+        Ok(())
     }
 
     /// Tells those who wait on a record that it changed, and returns whether any had.

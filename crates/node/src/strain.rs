@@ -1,7 +1,8 @@
 //! Notices that this node's link is full.
 //!
-//! It goes by the polls of neighbours' logs, which never stop and which nobody holds. Only those that
-//! are answered in the end count, so dead neighbours and partitions do not look like overload.
+//! It goes by the polls of neighbours' logs, which nobody holds, and which never stop while writes
+//! pile up. Only those that are answered in the end count, so dead neighbours and partitions do not look
+//! like overload.
 
 use std::time::Duration;
 

@@ -245,6 +245,8 @@ pub enum Query {
         cells: Vec<Cell>,
         /// Include the newest entries too, although most of them are on their way to the asker.
         is_urgent: bool,
+        /// Once the log is read to its end, send the next pages unasked, every few seconds.
+        wants_feed: bool,
     },
     /// Compares a range. Gets [`Answer::Range`].
     Range {

@@ -261,7 +261,7 @@ impl Fleet {
         node.disk.sync().unwrap();
         while let Some(action) = membership.poll_action() {
             match action {
-                Action::Send(to, bytes) => self.wire.send(node.peer, to, bytes),
+                Action::Send(to, bytes) | Action::Stamp(to, bytes) => self.wire.send(node.peer, to, bytes),
                 Action::SendAside(to, message) => {
                     self.wire.launch(Event::Aside { from: node.peer, to, message });
                 }

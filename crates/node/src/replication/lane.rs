@@ -10,7 +10,7 @@ use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, Sp
 use super::errand::Errand;
 use super::page::Page;
 use super::scan::{Extent, Scan};
-use super::{Common, resend_after, send};
+use super::{Common, feeds, resend_after, send};
 use crate::Result;
 use crate::shared::Shared;
 
@@ -27,6 +27,8 @@ const CLOSE_POLL: Duration = Duration::from_millis(100);
 const QUIET_ENTRY_GAP: Duration = Duration::from_millis(100);
 /// Nobody waits for a quiet log, so its question is repeated as if it had been lost twice already.
 const QUIET_TRIES: u32 = 2;
+/// With more writes waiting than this, the node's link may be full.
+const CALM_WRITES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(super) enum Task {
@@ -73,6 +75,13 @@ pub(super) struct Lane {
     read_at: Time,
     has_news: bool,
     polled_at: Time,
+    /// The id of the next page of the log, if that is to come unasked.
+    fed_id: Option<u64>,
+}
+
+/// Only a poll shows how long answers take, so a node that must know that takes no fed pages.
+fn is_calm(shared: &Shared) -> bool {
+    shared.writes_in_flight <= CALM_WRITES && !shared.strain.is_strained(shared.now)
 }
 
 impl Lane {
@@ -87,6 +96,7 @@ impl Lane {
             read_at: Time(0),
             has_news: false,
             polled_at: Time(0),
+            fed_id: None,
         }
     }
 
@@ -107,10 +117,13 @@ impl Lane {
         }
     }
 
-    /// When the poll that is under way was first sent.
-    pub fn polled_at(&self) -> Option<Time> {
-        matches!(self.step, Step::Asking { query: Query::Tail { .. }, .. })
-            .then_some(self.polled_at)
+    /// How long the page of the log that has just come was waited for, if this is one.
+    pub fn waited(&self, shared: &Shared) -> Option<Duration> {
+        match self.step {
+            Step::Asking { query: Query::Tail { .. }, .. } => Some(shared.now - self.polled_at),
+            Step::Resting => is_calm(shared).then_some(Duration::ZERO),
+            _ => None,
+        }
     }
 
     pub fn is_reconsidering(&self) -> bool {
@@ -123,7 +136,7 @@ impl Lane {
             Step::Copying(page, _) => {
                 page.errand.as_ref().is_some_and(|errand| errand.id == answered)
             }
-            Step::Resting => false,
+            Step::Resting => self.fed_id == Some(answered),
         }
     }
 
@@ -146,6 +159,7 @@ impl Lane {
 
     /// Forgets the question that is under way, and returns whether it was awaited.
     pub fn ask_afresh(&mut self, now: Time) -> bool {
+        self.fed_id = None;
         let Step::Asking { .. } = &self.step else { return false };
         (self.step, self.due) = (Step::Resting, now);
         self.is_awaited
@@ -171,7 +185,14 @@ impl Lane {
     }
 
     /// Takes the answer that this lane awaits. One of the wrong shape is ignored, like a lost one.
-    pub fn hear(&mut self, shared: &Shared, answer: Answer) -> Option<Progress> {
+    /// The log has been read up to `cursor`.
+    pub fn hear(
+        &mut self,
+        shared: &Shared,
+        id: u64,
+        cursor: Option<Cursor>,
+        answer: Answer,
+    ) -> Option<Progress> {
         let now = shared.now;
         match (&mut self.step, answer) {
             (Step::Asking { query: Query::Tail { .. }, .. }, Answer::Start(cursor)) => {
@@ -181,15 +202,14 @@ impl Lane {
             }
             (
                 &mut Step::Asking {
-                    query: Query::Tail { after: Some(after), is_urgent, .. }, ..
+                    query: Query::Tail { after: Some(after), is_urgent, wants_feed, .. },
+                    ..
                 },
-                Answer::Tail { entries, mut chunks, end, more },
-            ) if entries.len() + chunks.len() <= MAX_LONG_PAGE_ENTRIES && end.log == after.log => {
-                let entries_read = end.entries.saturating_sub(after.entries);
-                chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
-                let more = more && entries_read > 0;
-                let goal = Goal::Tail { end, chunks, more, is_urgent, entries_read };
-                self.begin_page(now, entries, goal);
+                page,
+            ) => self.hear_page(shared, wants_feed.then_some(id), after, is_urgent, page),
+            (Step::Resting, page) if is_calm(shared) && now < self.due => {
+                self.is_awaited = false;
+                self.hear_page(shared, Some(id), cursor?, false, page);
             }
             (
                 &mut Step::Asking { query: Query::Range { after, .. }, .. },
@@ -207,6 +227,26 @@ impl Lane {
             _ => {}
         }
         None
+    }
+
+    /// `feed` is the page's id, if more are to follow it.
+    fn hear_page(
+        &mut self,
+        shared: &Shared,
+        feed: Option<u64>,
+        after: Cursor,
+        is_urgent: bool,
+        page: Answer,
+    ) {
+        let Answer::Tail { entries, mut chunks, end, more } = page else { return };
+        if entries.len() + chunks.len() <= MAX_LONG_PAGE_ENTRIES && end.log == after.log {
+            let entries_read = end.entries.saturating_sub(after.entries);
+            chunks.retain(|chunk| !shared.records.has_held_chunk(chunk));
+            let more = more && entries_read > 0;
+            self.fed_id = feed.map(|id| feeds::next_id(id, end));
+            let goal = Goal::Tail { end, chunks, more, is_urgent, entries_read };
+            self.begin_page(shared.now, entries, goal);
+        }
     }
 
     pub fn hear_versions(
@@ -261,9 +301,10 @@ impl Lane {
             }
             (Step::Resting, _) => {
                 self.is_awaited = std::mem::take(is_hurried);
-                self.polled_at = shared.now;
+                (self.polled_at, self.fed_id) = (shared.now, None);
                 let is_urgent = self.is_awaited || shared.now < common.hearing_by;
-                let query = Query::Tail { after: cursor, cells: common.held.clone(), is_urgent };
+                let (cells, wants_feed) = (common.held.clone(), is_calm(shared));
+                let query = Query::Tail { after: cursor, cells, is_urgent, wants_feed };
                 self.step = Step::Asking { id: shared.request_id(), query };
             }
             (Step::Asking { .. }, _) => {}
@@ -371,13 +412,16 @@ impl Lane {
         }
     }
 
-    /// Quiet neighbours are all polled at the same moments, since waking up is most of what a poll costs.
     fn next_poll(&self, shared: &Shared, common: &Common, entries_read: u64) -> Time {
         let interval = shared.config.poll_interval;
         if shared.now < self.busy_until {
             let is_close = entries_read >= LONG_PAGE_ENTRIES || shared.now < common.hearing_by;
             return shared.now + if is_close { CLOSE_POLL.min(interval / 3) } else { interval / 3 };
         }
+        if self.fed_id.is_some() {
+            return shared.now + feeds::patience(&shared.config);
+        }
+        // Quiet neighbours are all polled at the same moments, since waking up is most of the cost.
         let period_us = (Time(0) + interval * 2).0.max(1);
         Time((shared.now.0 / period_us + 1) * period_us)
     }

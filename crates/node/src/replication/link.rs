@@ -231,10 +231,10 @@ impl Link {
             (self.coverage, self.settled) = (Coverage::default(), None);
             return self.waiting.clear();
         }
-        if let Some(polled_at) = lane.polled_at() {
-            shared.strain.answered(shared.now, shared.now - polled_at);
+        if let Some(waited) = lane.waited(shared) {
+            shared.strain.answered(shared.now, waited);
         }
-        let progress = lane.hear(shared, answer);
+        let progress = lane.hear(shared, id, self.coverage.cursor, answer);
         self.hear_drops(drops);
         let Some(Progress::Restart(cursor)) = progress else { return };
         self.start_afresh(common, cursor, drops);

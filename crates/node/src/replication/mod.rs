@@ -7,6 +7,7 @@
 mod adopt;
 mod doubts;
 mod errand;
+mod feeds;
 mod haul;
 mod hauls;
 mod lane;
@@ -196,6 +197,7 @@ impl Replicator {
             }
             self.due = self.links.values().filter_map(Link::due).min();
         }
+        self.server.feed_due(shared)?;
         // Answering and storing take turns, so that neither starves the other.
         let mut idle_turns = 0;
         while idle_turns < 2 && shared.pacer.is_free(shared.now) {
@@ -220,6 +222,11 @@ impl Replicator {
     /// the asker another round trip.
     pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
         self.server.answer_urgent(shared)
+    }
+
+    /// A datagram is about to go to `reader`, and has room for a page of the log.
+    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result {
+        self.server.feed_along(shared, reader)
     }
 
     /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.

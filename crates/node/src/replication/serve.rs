@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use thistle_crypto::PublicKey;
 use thistle_overlay::{Cell, Peer, Position};
 use thistle_protocol::limits::{MAX_CELLS, MAX_PAGE_ENTRIES};
-use thistle_protocol::replication::{self, Answer, Item, Key, Kind, Query};
+use thistle_protocol::replication::{self, Answer, Cursor, Item, Key, Kind, Query};
 use thistle_protocol::{Held, Message, Time};
 
+use super::feeds::{Feed, Feeds};
 use super::scan::digest;
 use crate::Result;
 use crate::shared::Shared;
@@ -28,6 +30,7 @@ pub(super) struct Server {
     queue: VecDeque<(Peer, u64, Query)>,
     /// This turn's questions for the newest page of the log.
     urgent: Vec<(Peer, u64, Query)>,
+    feeds: Feeds,
 }
 
 impl Server {
@@ -51,7 +54,7 @@ impl Server {
             self.urgent.push((from, id, query));
             return Ok(());
         } else if size <= SMALL_QUERY {
-            return answer(shared, from, id, query);
+            return self.answer(shared, from, id, query);
         }
         let theirs = || self.queue.iter().filter(|(peer, ..)| peer.key == from.key);
         let has_room = self.queue.len() < MAX_QUEUED && theirs().count() < MAX_QUEUED_PER_PEER;
@@ -63,17 +66,51 @@ impl Server {
     }
 
     pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
-        self.urgent.drain(..).try_for_each(|(from, id, query)| answer(shared, from, id, query))
+        let mut urgent = std::mem::take(&mut self.urgent).into_iter();
+        urgent.try_for_each(|(from, id, query)| self.answer(shared, from, id, query))
+    }
+
+    pub fn feed_due(&mut self, shared: &mut Shared) -> Result {
+        let mut due = self.feeds.take_due(shared.now, &shared.config).into_iter();
+        due.try_for_each(|feed| self.feed(shared, feed))
+    }
+
+    pub fn feed_along(&mut self, shared: &mut Shared, reader: &PublicKey) -> Result {
+        let rider = self.feeds.take_rider(shared.now, &shared.config, reader);
+        rider.map_or(Ok(()), |feed| self.feed(shared, feed))
+    }
+
+    fn feed(&mut self, shared: &mut Shared, feed: Feed) -> Result {
+        let page = shared.records.tail(Some(feed.after), &feed.cells, false)?;
+        let end = last_page_end(&page);
+        send(shared, feed.to, feed.id, page);
+        if let Some(next) = end.and_then(|end| feed.next(shared.now, end)) {
+            self.feeds.insert(next);
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
+        let body = answer(shared, &query)?;
+        if let Query::Tail { cells, wants_feed, .. } = query {
+            self.feeds.remove(&to.key);
+            if let Some(end) = last_page_end(&body).filter(|_| wants_feed) {
+                self.feeds.insert(Feed::new(shared.now, to, id, end, cells));
+            }
+        }
+        send(shared, to, id, body);
+        Ok(())
     }
 
     /// Answers the oldest bulk question, and returns whether there was one.
     pub fn answer_next(&mut self, shared: &mut Shared) -> Result<bool> {
         let Some((from, id, query)) = self.queue.pop_front() else { return Ok(false) };
-        answer(shared, from, id, query).map(|()| true)
+        self.answer(shared, from, id, query).map(|()| true)
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
-        (!self.queue.is_empty()).then(|| shared.pacer.free_at())
+        let bulk = (!self.queue.is_empty()).then(|| shared.pacer.free_at());
+        bulk.into_iter().chain(self.feeds.next_deadline(&shared.config)).min()
     }
 }
 
@@ -82,10 +119,15 @@ fn may_list(shared: &Shared, asker: Position, cell: Cell) -> bool {
     near.contains(asker) && near.cell().covers(cell)
 }
 
-fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
-    let (body, cost) = match query {
-        Query::Tail { after, cells, is_urgent } => {
-            (shared.records.tail(after, &cells, is_urgent)?, 0)
+/// Where a page ends, if its reader has no reason to ask for the next at once.
+fn last_page_end(page: &Answer) -> Option<Cursor> {
+    if let Answer::Tail { end, more: false, .. } = page { Some(*end) } else { None }
+}
+
+fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
+    let (body, cost) = match *query {
+        Query::Tail { after, ref cells, is_urgent, .. } => {
+            (shared.records.tail(after, cells, is_urgent)?, 0)
         }
         Query::Range { cell, after, until, digest: theirs } => {
             let (mut entries, through) =
@@ -103,18 +145,21 @@ fn answer(shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
             let cost = 1 + items.len() / BYTES_READ_PER_UNIT * (1 + usize::from(wants_items));
             (Answer::Chunk { chunk, items: wants_items.then_some(items) }, cost)
         }
-        Query::Fetch(keys) => (fetch(shared, &keys)?, 4 * keys.len()),
-        Query::Describe(addresses) => {
+        Query::Fetch(ref keys) => (fetch(shared, keys)?, 4 * keys.len()),
+        Query::Describe(ref addresses) => {
             shared.records.look_ahead(addresses.iter().map(|(address, _)| *address))?;
             let versions = addresses.iter().map(|(at, tx)| shared.records.version_of(at, *tx));
             (Answer::Versions(versions.collect::<Result<_>>()?), 2 * addresses.len())
         }
     };
     shared.pacer.charge(shared.now, cost);
+    Ok(body)
+}
+
+fn send(shared: &mut Shared, to: Peer, id: u64, body: Answer) {
     let (log, drops) = (shared.records.log_end().log, shared.records.drops());
     let answer = replication::Message::Answer { id, log, drops, body };
     shared.outbox.send(to, Message::Replication(answer));
-    Ok(())
 }
 
 fn fetch(shared: &Shared, keys: &[Key]) -> Result<Answer> {

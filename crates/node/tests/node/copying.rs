@@ -182,7 +182,7 @@ fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
     let (polls, is_left_out) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(false)));
     let (counted, leaves_out) = (polls.clone(), is_left_out.clone());
     scene.world.filter(move |envelope| match &envelope.message {
-        Message::Replication(replication::Message::Query(..)) if envelope.from == node => {
+        Message::Replication(replication::Message::Answer { .. }) if envelope.to == node => {
             counted.set(counted.get() + 1);
             Verdict::Pass
         }
@@ -196,7 +196,7 @@ fn a_slow_log_with_no_news_is_read_rarely_and_a_missed_spend_still_arrives() {
         scene.world.run_for(Duration::from_millis(900));
         purse = next;
     }
-    assert!((6 * 9..=6 * 14).contains(&polls.get()), "{} polls of 6 logs", polls.get());
+    assert!((6 * 9..=6 * 14).contains(&polls.get()), "{} pages of 6 logs", polls.get());
 
     is_left_out.set(true);
     let missed = chain(&mut scene, 1, 1);

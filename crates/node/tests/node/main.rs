@@ -4,6 +4,7 @@ mod accusing;
 mod congestion;
 mod copying;
 mod disks;
+mod feeds;
 mod holes;
 mod inboxes;
 mod kept;
