@@ -9,7 +9,7 @@ use thistle_money::OneTimeKey;
 use thistle_overlay::Cell;
 use thistle_protocol::Message;
 use thistle_protocol::holes::Message as Word;
-use thistle_world::{Id, Purse, Verdict, World};
+use thistle_world::{Id, Links, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -46,7 +46,10 @@ fn a_long_stall_reaches_every_node_and_a_new_client_and_is_taken_back_when_it_en
     assert!(all_list(&scene.world, |holes| holes.contains(&key.address())));
 
     let (client, restarted) = (scene.client, scene.world.group(healthy.address())[0]);
+    // A list shares a datagram with the answer that follows it, so that cannot overtake it.
+    scene.world.set_links(Links { jitter: Duration::ZERO, ..Links::default() });
     scene.read(client, healthy).unwrap();
+    scene.world.set_links(Links::default());
     let holes = scene.world.client(client).holes();
     assert!(holes.contains(&key.address()) && !holes.contains(&healthy.address()));
     let start = scene.world.now();
