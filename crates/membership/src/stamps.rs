@@ -46,11 +46,13 @@ impl Stamp {
 pub struct Keeper {
     stamps: BTreeMap<PublicKey, Stamp>,
     is_dirty: bool,
+    saved_at: Time,
 }
 
 impl Keeper {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        Ok(Self { stamps: store.load(tables::STAMPS, &[])?.unwrap_or_default(), is_dirty: false })
+        let stamps = store.load(tables::STAMPS, &[])?.unwrap_or_default();
+        Ok(Self { stamps, is_dirty: false, saved_at: Time(0) })
     }
 
     pub fn get(&self, key: &PublicKey) -> Option<Stamp> {
@@ -77,11 +79,18 @@ impl Keeper {
         }
     }
 
-    /// Called once a tick, since an fsync for every stamp would cost more than stamps are worth.
-    pub fn save(&mut self, store: &mut dyn Store) {
-        if std::mem::take(&mut self.is_dirty) {
+    /// Saves once a tick, since an fsync for every stamp would cost more than stamps are worth. From
+    /// half a tick on it takes any fsync that is coming anyway.
+    pub fn save(&mut self, context: &Context, store: &mut dyn Store) {
+        let gap = if store.is_dirty() { context.tick / 2 } else { context.tick };
+        if self.is_dirty && context.now >= self.saved_at + gap {
             store.save(tables::STAMPS, &[], &self.stamps);
+            (self.is_dirty, self.saved_at) = (false, context.now);
         }
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Option<Time> {
+        self.is_dirty.then_some(self.saved_at + context.tick)
     }
 }
 

@@ -202,6 +202,13 @@ impl Duties {
         }
     }
 
+    /// An fsync is coming, and has room for what would soon need its own.
+    pub fn save_along(&mut self, shared: &mut Shared) {
+        if shared.handover.is_some() {
+            self.replicator.save_along(shared);
+        }
+    }
+
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         if shared.handover.is_none() {
             return Ok(());

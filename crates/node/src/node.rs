@@ -361,6 +361,7 @@ impl Node {
         save_handover(shared);
         if shared.records.store().is_dirty() {
             shared.membership.save_roster(shared.records.store_mut());
+            self.duties.save_along(shared);
         }
         shared.records.sync()?;
         shared.membership.progress(shared.records.progress());

@@ -320,10 +320,11 @@ impl Membership {
         self.reports.file(&self.context, [first, second]);
     }
 
-    /// Writes the far facts, which otherwise wait for the next tick: an idle node would spend an
-    /// fsync on each. The host must call this whenever it stores anything that rests on the roster.
+    /// Writes the far facts and others' stamps, which otherwise wait for up to a tick: an idle node
+    /// would spend an fsync on each. The host must call this whenever it stores anything that rests on the roster.
     pub fn save_roster(&mut self, store: &mut dyn Store) {
         self.context.book.save(store);
+        self.keeper.save(&self.context, store);
     }
 
     /// The next thing for the host to do.
@@ -345,6 +346,7 @@ impl Membership {
             self.life.next_deadline(),
             self.locator.next_deadline(),
             self.stamper.next_deadline(),
+            self.keeper.next_deadline(&self.context),
             self.reports.next_deadline(),
             self.votes.next_deadline(),
             self.spread.next_deadline(),
@@ -402,6 +404,7 @@ impl Membership {
             self.tick(store);
             self.context.book.shelve(store)?;
         }
+        self.keeper.save(&self.context, store);
         self.settle(store);
         self.context.book.end_loans();
         self.check()
@@ -420,7 +423,6 @@ impl Membership {
         }
         let is_unanswered = self.watch.silent(self.context.now) > self.context.quorum().faults();
         self.locator.tick(&mut self.context, is_unanswered);
-        self.keeper.save(store);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
         sightings::tick(&mut self.context);

@@ -229,12 +229,21 @@ impl Replicator {
         self.server.feed_along(shared, reader)
     }
 
-    /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.
-    pub fn tick(&mut self, shared: &mut Shared) -> Result {
-        if shared.now - self.saved_at >= SAVE_INTERVAL {
+    /// Saves the cursors a little early, since an fsync is coming anyway.
+    pub fn save_along(&mut self, shared: &mut Shared) {
+        self.save_after(shared, SAVE_INTERVAL * 2 / 3);
+    }
+
+    fn save_after(&mut self, shared: &mut Shared, gap: Duration) {
+        if shared.now - self.saved_at >= gap {
             self.saved_at = shared.now;
             self.links.values_mut().for_each(|link| link.save(shared));
         }
+    }
+
+    /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.
+    pub fn tick(&mut self, shared: &mut Shared) -> Result {
+        self.save_after(shared, SAVE_INTERVAL);
         for (peer, entries) in self.common.doubts.next_retries(shared, &self.common.held)? {
             if let Some(link) = self.link(shared.now, peer) {
                 link.reconsider(shared.now, entries);
