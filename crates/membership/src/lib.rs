@@ -35,6 +35,7 @@ mod references;
 mod sightings;
 mod spread;
 mod stagger;
+mod stamp_schedule;
 mod stamps;
 mod tables;
 #[cfg(test)]

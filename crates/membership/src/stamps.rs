@@ -13,10 +13,9 @@ use thistle_store::{Store, StoreError, StoreExt};
 use crate::context::{Context, Retry};
 use crate::life::Record;
 use crate::message::Message;
+use crate::stamp_schedule::StampSchedule;
 use crate::{Action, tables};
 
-/// A busy node stamps one juror this often, in turn.
-const STAMP_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
 /// Once the node runs, it asks jurors that have not answered this many more times.
@@ -109,10 +108,9 @@ pub struct Stamper {
     counter: u64,
     recall: Option<Recall>,
     is_confirmed: bool,
-    /// How many jurors in turn have yet to get the newest stamp.
-    unstamped: usize,
+    schedule: StampSchedule,
+    /// The juror that was stamped last.
     turn: usize,
-    next_stamp: Time,
 }
 
 impl Stamper {
@@ -128,9 +126,8 @@ impl Stamper {
             recall: opened_incarnation.map(|_| recall),
             // A founder's first start does not wait, but it still asks: this may be an old copy.
             is_confirmed: opened_incarnation.is_none() || record.is_some_and(|it| !it.has_run),
-            unstamped: 0,
+            schedule: StampSchedule::default(),
             turn: 0,
-            next_stamp: context.now,
         }
     }
 
@@ -189,10 +186,13 @@ impl Stamper {
         false
     }
 
-    pub fn progress(&mut self, context: &Context, counter: u64) {
+    pub fn progress(&mut self, context: &mut Context, counter: u64, held: Option<Stage>) {
         self.opened_counter.get_or_insert(counter);
         if counter > std::mem::replace(&mut self.counter, counter) {
-            self.unstamped = context.quorum().size();
+            self.schedule.owe(context.now, context.quorum().size());
+        }
+        if self.schedule.is_near(context.now) {
+            self.stamp_next(context, held);
         }
     }
 
@@ -203,14 +203,16 @@ impl Stamper {
             self.ask(context, |key| {
                 jury.iter().any(|seat| seat.key == *key && !self.jury.contains(seat))
             });
-            self.unstamped = if self.counter > 0 { jury.len() } else { 0 };
+            if self.counter > 0 {
+                self.schedule.owe(context.now, jury.len());
+            }
             self.jury = jury;
         }
     }
 
     /// Returns whether the node is still waiting for answers that are overdue.
     pub fn advance(&mut self, context: &mut Context, held: Option<Stage>) -> bool {
-        if self.unstamped > 0 && context.now >= self.next_stamp {
+        if self.schedule.next_deadline().is_some_and(|due| due <= context.now) {
             self.stamp_next(context, held);
         }
         let Some(recall) = &mut self.recall else { return false };
@@ -227,21 +229,21 @@ impl Stamper {
     }
 
     fn stamp_next(&mut self, context: &mut Context, held: Option<Stage>) {
-        let jury = Self::jury(context);
-        self.unstamped -= 1;
-        self.turn = (self.turn + 1) % jury.len().max(1);
-        self.next_stamp = context.now + STAMP_INTERVAL;
-        match (held, jury.get(self.turn)) {
+        self.schedule.note_stamp(context.now);
+        self.turn = (self.turn + 1) % self.jury.len().max(1);
+        match (held, self.jury.get(self.turn)) {
             (Some(held), Some(juror)) => {
                 let stamp = Stamp::new(context, (held, self.counter), context.run);
-                context.actions.push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
+                context
+                    .actions
+                    .push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
             }
-            _ => self.unstamped = 0,
+            _ => self.schedule = StampSchedule::default(),
         }
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
         let recall = self.recall.as_ref().map(|recall| recall.retry.due);
-        recall.into_iter().chain((self.unstamped > 0).then_some(self.next_stamp)).min()
+        recall.into_iter().chain(self.schedule.next_deadline()).min()
     }
 }

@@ -82,7 +82,7 @@ impl Node {
             seed: rng.random(),
         };
         let mut membership = Membership::open(membership, records.store_mut(), now)?;
-        membership.progress(records.progress());
+        membership.progress(now, records.progress());
         let shared = Shared {
             now,
             key: secret.public(),
@@ -364,7 +364,9 @@ impl Node {
             self.duties.save_along(shared);
         }
         shared.records.sync()?;
-        shared.membership.progress(shared.records.progress());
+        shared.membership.progress(shared.now, shared.records.progress());
+        self.carry_out_membership()?;
+        let shared = &mut self.shared;
         shared.outbox.release(shared.network.id(), &shared.secret);
         Ok(())
     }

@@ -169,7 +169,12 @@ impl Samples {
             .collect();
         let chunk = Chunk { cell, after: Some(keys[0]), through: None, digest: Hash([4; 32]) };
         let queries = [
-            Query::Tail { after: Some(cursor), cells: vec![cell], is_urgent: true, wants_feed: false },
+            Query::Tail {
+                after: Some(cursor),
+                cells: vec![cell],
+                is_urgent: true,
+                wants_feed: false,
+            },
             Query::Range { cell, after: Some(keys[0]), until: None, digest: Hash([3; 32]) },
             Query::Fetch(keys.to_vec()),
             Query::Describe(vec![(address, ShortId::of(self.record.tx))]),

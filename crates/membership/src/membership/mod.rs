@@ -277,9 +277,11 @@ impl Membership {
         }
     }
 
-    /// Gives the node's durable write counter: once after [`Self::open`], then whenever it grows.
-    pub fn progress(&mut self, counter: u64) {
-        self.stamper.progress(&self.context, counter);
+    /// Gives the node's durable write counter: once after [`Self::open`], then at the end of each
+    /// turn. A stamp that is nearly due is sent then.
+    pub fn progress(&mut self, now: Time, counter: u64) {
+        self.context.now = now;
+        self.stamper.progress(&mut self.context, counter, self.life.record.held);
     }
 
     /// Asks for a new incarnation, unless this life has a live one or has asked already.

@@ -211,7 +211,7 @@ impl Fleet {
             seed: self.wire.random.random(),
         };
         let mut membership = Membership::open(setup, &mut node.disk, self.wire.now).unwrap();
-        membership.progress(node.counter);
+        membership.progress(self.wire.now, node.counter);
         node.running = Some(membership);
         self.act(number, |_, _| {});
     }
@@ -245,8 +245,7 @@ impl Fleet {
     /// Pretends that the node has made a durable write of its own.
     pub fn write(&mut self, number: usize) {
         self.nodes[number].counter += 1;
-        let counter = self.nodes[number].counter;
-        self.act(number, |membership, _| membership.progress(counter));
+        self.act(number, |_, _| {});
     }
 
     /// Calls into a node, and then runs the rest of its turn.
@@ -259,9 +258,12 @@ impl Fleet {
             membership.announce(now);
         }
         node.disk.sync().unwrap();
+        membership.progress(now, node.counter);
         while let Some(action) = membership.poll_action() {
             match action {
-                Action::Send(to, bytes) | Action::Stamp(to, bytes) => self.wire.send(node.peer, to, bytes),
+                Action::Send(to, bytes) | Action::Stamp(to, bytes) => {
+                    self.wire.send(node.peer, to, bytes)
+                }
                 Action::SendAside(to, message) => {
                     self.wire.launch(Event::Aside { from: node.peer, to, message });
                 }

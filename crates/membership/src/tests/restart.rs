@@ -1,13 +1,20 @@
 //! Starting from an intact, an old or an empty disk.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use thistle_crypto::Hash;
 use thistle_overlay::{Peer, Position, Stage};
+use thistle_store::Store;
 
 use super::fleet::Fleet;
 use super::wire::{address, millis, seconds};
 use crate::message::Message;
 use crate::stamps::Stamp;
-use crate::{Standing, Wait};
+use crate::{Standing, Wait, tables};
 
 fn life(fleet: &Fleet, number: usize) -> Option<(u64, Option<Stage>)> {
     match fleet.node(number).standing() {
@@ -60,6 +67,61 @@ fn an_old_disk_is_exposed_before_it_is_used_although_two_jurors_deny_it() {
     fleet.run_until(seconds(1), Fleet::is_settled);
     assert_eq!(life(&fleet, 9).unwrap().1, Some(fleet.seat(9).stage));
     assert_eq!(fleet.seat(9).stage.incarnations(), 2);
+}
+
+/// The longest trip is 50 ms, and a step is 10.
+#[test]
+fn every_write_reaches_one_more_juror_every_250_ms_whatever_else_the_node_does() {
+    for (steps_per_write, steps_per_turn) in [(1, 1), (9, 3), (40, 12), (40, 400), (300, 5)] {
+        let mut fleet = Fleet::found(20, 3);
+        let held = Rc::new(RefCell::new(BTreeMap::new()));
+        let seen = held.clone();
+        fleet.filter = Some(Box::new(move |from, to, message| {
+            if let (9, Message::Stamp(stamp)) = (from, &message) {
+                seen.borrow_mut().insert(to, stamp.progress.1);
+            }
+            Some(message)
+        }));
+        let (mut random, mut counters) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
+        for step in 0..6000_usize {
+            fleet.nodes[9].counter += u64::from(random.random_ratio(1, steps_per_write));
+            let counter = fleet.nodes[9].counter;
+            if counters.last() != Some(&counter) || random.random_ratio(1, steps_per_turn) {
+                fleet.act(9, |_, _| {});
+            }
+            counters.push(counter);
+            fleet.run_for(millis(10));
+            for jurors in 1..=7 {
+                let written = step.checked_sub(25 * jurors + 4).map_or(0, |then| counters[then]);
+                let holders = held.borrow().values().filter(|it| **it >= written).count();
+                assert!(written == 0 || holders >= jurors, "{holders} of {jurors} at step {step}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_juror_saves_a_stamp_within_a_tick_with_or_without_writes_of_its_own() {
+    let mut fleet = Fleet::found(20, 3);
+    let (key, jury) = (fleet.nodes[9].peer.key, fleet.jury(9));
+    for round in 0..30 {
+        fleet.write(9);
+        // Seven stamps, the last one's trip, and a tick.
+        for _ in 0..131 {
+            fleet.run_for(millis(50));
+            if round % 2 == 0 {
+                let mut disk = fleet.nodes[jury[0]].disk.clone();
+                disk.put(thistle_store::Table(0), b"own", &[round]);
+                fleet.act(jury[0], |node, _| node.save_roster(&mut disk));
+            }
+        }
+        for juror in &jury {
+            let bytes = fleet.nodes[*juror].disk.get(tables::STAMPS, &[]).unwrap().unwrap();
+            let saved: BTreeMap<thistle_crypto::PublicKey, Stamp> =
+                borsh::from_slice(&bytes).unwrap();
+            assert_eq!(saved[&key].progress.1, fleet.nodes[9].counter);
+        }
+    }
 }
 
 #[test]
