@@ -3,6 +3,7 @@
 //! [`Founding`] makes a network, a [`NodeDirectory`] holds one node, [`run`] runs it, and
 //! [`control`] talks to it while it runs.
 
+mod agreement;
 mod config;
 pub mod control;
 mod directory;

@@ -12,6 +12,7 @@ use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
 use thistle_store::{DiskStore, StoreError};
 
+use crate::agreement::Agreement;
 use crate::listener::Remote;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
@@ -147,6 +148,7 @@ fn serve<H: Hooks>(
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");
 
     let mut meter = Meter::new(&driver);
+    let mut agreement = Agreement::default();
     while !stop.load(Ordering::Relaxed) {
         let whereabouts = H::node(&mut machine).whereabouts();
         if let Some(address) = whereabouts.displaced_by {
@@ -165,6 +167,7 @@ fn serve<H: Hooks>(
             driver.waker().wake();
         }
         upkeep.advance(node);
+        agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() {
             directory.mark_retired()?;
             tracing::info!("retired");

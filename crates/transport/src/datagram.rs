@@ -78,6 +78,7 @@ pub fn claimed_sender(datagram: &[u8]) -> Result<(PublicKey, u8), ReceiveError> 
 }
 
 /// One key for each direction, so that a datagram cannot be reflected at its sender.
+#[derive(Clone)]
 pub(crate) struct PairKeys {
     sending: [u8; 16],
     receiving: [u8; 16],
