@@ -57,7 +57,9 @@ impl Driver {
         secret: SecretKey,
         network: NetworkId,
     ) -> Result<Self, RuntimeError> {
-        Self::new(address, secret, network, Role::Node)
+        let mut driver = Self::new(address, secret, network, Role::Node)?;
+        driver.socket.open_letterbox();
+        Ok(driver)
     }
 
     /// Listens as a client, whose address no node knows in advance.
@@ -167,9 +169,7 @@ impl Driver {
         let is_readable =
             self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(now()))?;
         let (woken, received) = (now(), self.statistics.datagrams_received);
-        if is_readable {
-            self.receive(machine)?;
-        }
+        self.receive(machine, is_readable)?;
         self.deliver(machine);
         let start = now();
         machine.advance(start);
@@ -181,8 +181,12 @@ impl Driver {
         Ok(())
     }
 
-    fn receive(&mut self, machine: &(impl Machine + ?Sized)) -> std::io::Result<()> {
-        self.socket.receive(|address, asked, time, datagram| {
+    fn receive(
+        &mut self,
+        machine: &(impl Machine + ?Sized),
+        is_readable: bool,
+    ) -> std::io::Result<()> {
+        self.socket.receive(is_readable, |address, asked, time, datagram| {
             self.statistics.datagrams_received += 1;
             self.statistics.bytes_received += datagram.len() as u64;
             match claimed_sender(datagram) {
@@ -254,7 +258,12 @@ impl Driver {
             } else {
                 let trusted = machine.trusts(&peer);
                 let to = Remote { key: peer.key, address: peer.address, trusted };
-                self.endpoint.send(now.0, to, &self.encoded)
+                let send = if machine.can_wait(&message) {
+                    Endpoint::send_quietly
+                } else {
+                    Endpoint::send
+                };
+                send(&mut self.endpoint, now.0, to, &self.encoded)
             };
             if let Err(error) = outcome {
                 self.statistics.send_failures += 1;

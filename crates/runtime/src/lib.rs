@@ -4,6 +4,7 @@ mod driver;
 mod error;
 mod host;
 mod intake;
+mod letterbox;
 mod pacing;
 mod singles;
 mod socket;
