@@ -18,8 +18,6 @@ use crate::Config;
 const PAGES: u8 = 16;
 
 // In thirtieths of the time between two polls of a quiet log, which is 6 s by default.
-/// A page that goes anyway takes others along from this age, so that they soon all go in one turn.
-const JOINS_AT: u32 = 5;
 /// A page goes with a stamp from this age. A busy node stamps each juror before the page is due.
 const RIDES_AT: u32 = 18;
 const DUE_AT: u32 = 27;
@@ -60,6 +58,16 @@ impl Feed {
         Self { to, id, after: end, cells, sent_at: now, pages_left: PAGES, has_ridden: false }
     }
 
+    /// Pages that are not likely to find a stamp all go at the same moments, and so in one turn.
+    fn due(&self, config: &Config) -> Time {
+        let period = age(config, DUE_AT);
+        let period_us = (Time(0) + period).0.max(1);
+        match self.has_ridden {
+            true => self.sent_at + period,
+            false => Time((self.sent_at.0 / period_us + 1) * period_us),
+        }
+    }
+
     /// Follows a page that was fed, unless that was the last.
     pub fn next(self, now: Time, end: Cursor) -> Option<Self> {
         let (id, pages_left) = (next_id(self.id, end), self.pages_left - 1);
@@ -70,47 +78,45 @@ impl Feed {
 #[derive(Default)]
 pub(super) struct Feeds {
     feeds: BTreeMap<PublicKey, Feed>,
-    oldest: Option<Time>,
+    /// No page is due sooner.
+    due: Option<Time>,
 }
 
 impl Feeds {
-    pub fn insert(&mut self, feed: Feed) {
+    pub fn insert(&mut self, config: &Config, feed: Feed) {
         if self.feeds.len() < MAX_LINKS {
-            self.oldest.get_or_insert(feed.sent_at);
+            self.due = self.due.into_iter().chain([feed.due(config)]).min();
             self.feeds.insert(feed.to.key, feed);
         }
     }
 
-    pub fn remove(&mut self, reader: &PublicKey) -> Option<Feed> {
+    pub fn remove(&mut self, config: &Config, reader: &PublicKey) -> Option<Feed> {
         let feed = self.feeds.remove(reader)?;
-        self.find_oldest();
+        self.find_due(config);
         Some(feed)
     }
 
     /// The feed of a reader that is being stamped, if its page is worth sending yet.
     pub fn take_rider(&mut self, now: Time, config: &Config, reader: &PublicKey) -> Option<Feed> {
         self.feeds.get(reader).filter(|feed| now - feed.sent_at >= age(config, RIDES_AT))?;
-        self.remove(reader).map(|feed| Feed { has_ridden: true, ..feed })
+        self.remove(config, reader).map(|feed| Feed { has_ridden: true, ..feed })
     }
 
     pub fn take_due(&mut self, now: Time, config: &Config) -> Vec<Feed> {
-        if self.next_deadline(config).is_none_or(|due| due > now) {
+        if self.due.is_none_or(|due| due > now) {
             return Vec::new();
         }
-        let goes = |_: &PublicKey, feed: &mut Feed| {
-            now - feed.sent_at >= age(config, if feed.has_ridden { DUE_AT } else { JOINS_AT })
-        };
-        let due = self.feeds.extract_if(.., goes);
+        let due = self.feeds.extract_if(.., |_, feed| feed.due(config) <= now);
         let due = due.map(|(_, feed)| Feed { has_ridden: false, ..feed }).collect();
-        self.find_oldest();
+        self.find_due(config);
         due
     }
 
-    pub fn next_deadline(&self, config: &Config) -> Option<Time> {
-        self.oldest.map(|sent_at| sent_at + age(config, DUE_AT))
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.due
     }
 
-    fn find_oldest(&mut self) {
-        self.oldest = self.feeds.values().map(|feed| feed.sent_at).min();
+    fn find_due(&mut self, config: &Config) {
+        self.due = self.feeds.values().map(|feed| feed.due(config)).min();
     }
 }

@@ -85,7 +85,7 @@ impl Server {
         let end = last_page_end(&page);
         send(shared, feed.to, feed.id, page);
         if let Some(next) = end.and_then(|end| feed.next(shared.now, end)) {
-            self.feeds.insert(next);
+            self.feeds.insert(&shared.config, next);
         }
         Ok(())
     }
@@ -93,9 +93,9 @@ impl Server {
     fn answer(&mut self, shared: &mut Shared, to: Peer, id: u64, query: Query) -> Result {
         let body = answer(shared, &query)?;
         if let Query::Tail { cells, wants_feed, .. } = query {
-            self.feeds.remove(&to.key);
+            self.feeds.remove(&shared.config, &to.key);
             if let Some(end) = last_page_end(&body).filter(|_| wants_feed) {
-                self.feeds.insert(Feed::new(shared.now, to, id, end, cells));
+                self.feeds.insert(&shared.config, Feed::new(shared.now, to, id, end, cells));
             }
         }
         send(shared, to, id, body);
@@ -110,7 +110,7 @@ impl Server {
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
         let bulk = (!self.queue.is_empty()).then(|| shared.pacer.free_at());
-        bulk.into_iter().chain(self.feeds.next_deadline(&shared.config)).min()
+        bulk.into_iter().chain(self.feeds.next_deadline()).min()
     }
 }
 
