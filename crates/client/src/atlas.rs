@@ -1,6 +1,5 @@
 //! Learning zones before they are needed, so that no payment waits for a lookup.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,8 +10,6 @@ use thistle_overlay::Position;
 use crate::Client;
 use crate::routes::{MAX_SAVED_ZONES, MAX_ZONES};
 
-/// A client that lives no longer than this would never use what it learnt.
-const FIRST_WAIT: Duration = Duration::from_secs(1);
 /// Lookups at once, and the least time for them: at most 64 a second, each to one group.
 const LOOKUPS_PER_WAVE: usize = 16;
 const WAVE_TIME: Duration = Duration::from_millis(250);
@@ -33,15 +30,14 @@ impl Client {
         self.routes().is_whole()
     }
 
-    /// Learns every zone that is unknown, but rests while the network is busy. Clients that share their
-    /// routes share the work. Known zones are not asked about again: the first request that goes to a
-    /// changed group corrects them. A network of more zones than a client holds is not learnt whole.
-    pub async fn keep_zones_known(&self) -> Infallible {
-        self.sleep(FIRST_WAIT).await;
-        loop {
-            let has_learnt = !self.is_network_busy() && self.learn_wave(MAX_ZONES / 8 * 7).await;
-            self.sleep(if has_learnt { WAVE_TIME } else { RETRY_GAP }).await;
-        }
+    /// Learns some more zones unless the network is busy, and then pauses. A long run calls it in a loop.
+    ///
+    /// Clients that share their routes share the work. Known zones are not asked about again: the first
+    /// request that goes to a changed group corrects them. A network of more zones than a client holds is
+    /// not learnt whole.
+    pub async fn learn_some_zones(&self) {
+        let has_learnt = !self.is_network_busy() && self.learn_wave(MAX_ZONES / 8 * 7).await;
+        self.sleep(if has_learnt { WAVE_TIME } else { RETRY_GAP }).await;
     }
 
     /// Learns every zone, if the network is so small that [`save_routes`](Self::save_routes) keeps them

@@ -139,7 +139,7 @@ impl Routes {
     }
 
     /// The known zones, the last one learnt first.
-    fn newest(&self) -> impl Iterator<Item = &Zone> {
+    pub fn newest(&self) -> impl Iterator<Item = &Zone> {
         self.by_age.values().rev().map(|first| &self.zones[first].1)
     }
 

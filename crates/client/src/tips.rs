@@ -95,6 +95,9 @@ impl Client {
             inbox.as_ref().is_none_or(|it| it.count(|key| group.contains(key)) == 0)
         };
         let others = std::iter::from_fn(|| routes.any_group(Position(self.random_u64())));
-        routes.group(position_of(&child)).or_else(|| others.take(CONTACT_TRIES).find(is_apart))
+        // Among few zones, chance may pick the inbox's every time.
+        let newest = routes.newest().map(|zone| zone.group(zone.prefix.first(), self.quorum()));
+        let mut others = others.take(CONTACT_TRIES).chain(newest.take(CONTACT_TRIES));
+        routes.group(position_of(&child)).or_else(|| others.find(is_apart))
     }
 }

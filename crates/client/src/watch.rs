@@ -8,13 +8,13 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
-use thistle_crypto::{PublicKey, SecretKey};
-use thistle_money::Note;
+use futures_util::future::{join, join_all, select};
+use thistle_crypto::{Hash, PublicKey, SecretKey};
+use thistle_money::{Address, Note};
 use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
 use thistle_protocol::limits::{MAX_NOTES_TAKEN, WATCH};
-use thistle_protocol::{Peer, Reply, Request, Time};
+use thistle_protocol::{Peer, Reply, Request, Time, position_of};
 
 use crate::exchange::{Answer, Exchange};
 use crate::listing::{self, Sink};
@@ -123,7 +123,9 @@ impl Client {
         };
         let (pass, pushes, listings) = (self.pass(inbox), feed.clone(), feed.clone());
         let task = self.spawn(async move {
-            select(pin!(pushes.stand_by(pass)), pin!(listings.catch_up(pass))).await;
+            let start_cold = pushes.clone().start_cold(pass);
+            let listings = join(start_cold, listings.catch_up(pass));
+            select(pin!(pushes.stand_by(pass)), pin!(listings)).await;
         });
         self.shared.watches.update(|count| count + 1);
         Watch { feed, task }
@@ -197,7 +199,7 @@ impl Feed {
             {
                 let Err(_) = self.listen(exchange).await;
             }
-            if !self.client.holes().contains(&thistle_money::Address::of(&pass.inbox)) {
+            if !self.client.holes().contains(&Address::of(&pass.inbox)) {
                 backoff = self.client.backoff();
             }
             backoff.wait().await;
@@ -272,6 +274,25 @@ impl Feed {
         if let Ok(Reply::Notes(notes)) = client.call(member, request).await {
             self.hear_notes(notes, None);
         }
+    }
+
+    /// A watch that must look up its group comes late, and its client may know no other. So it asks for
+    /// the first notes beside its first listing, and finds a group that can relay their settles' tips.
+    async fn start_cold(self, pass: Pass) {
+        let (client, inbox) = (&self.client, Address::of(&pass.inbox));
+        if client.routes().zone(position_of(&inbox)).is_some() {
+            return;
+        }
+        let mut elsewhere = Address(Hash(client.random_bytes()));
+        elsewhere.0.0[0] = elsewhere.0.0[0] & 0x7f | !inbox.0.0[0] & 0x80;
+        if client.routes().count() == 0 {
+            client.look_up(elsewhere);
+        }
+        let Ok(group) = client.find_group(inbox).await else { return };
+        // One of them is honest and running.
+        let members = group.members().iter().take(client.quorum().witnesses());
+        let first = || Request::Take { pass, ids: Vec::new() };
+        Box::pin(join_all(members.map(|seat| self.clone().take_from(seat.peer(), first())))).await;
     }
 
     /// Lists the inbox whenever it may hold more than was pushed.

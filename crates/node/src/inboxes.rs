@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use thistle_money::{Address, Note};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::{Clearance, NoteId, toll_subject};
-use thistle_protocol::limits::{MAX_NOTE_IDS, WATCH};
+use thistle_protocol::limits::{FIRST_NOTES_TAKEN, MAX_NOTE_IDS, WATCH};
 use thistle_protocol::{Reply, Time};
 
 use crate::outbox::Asker;
@@ -80,8 +80,12 @@ pub(crate) fn list(shared: &Shared, inbox: &Address, after: Option<NoteId>) -> R
 }
 
 pub(crate) fn take(shared: &Shared, inbox: &Address, ids: &[NoteId]) -> Result<Reply> {
+    let first = match ids {
+        [] => shared.records.note_ids(inbox, None, FIRST_NOTES_TAKEN)?,
+        _ => Vec::new(),
+    };
     let mut notes = Vec::new();
-    for id in ids {
+    for id in ids.iter().chain(&first) {
         notes.extend(shared.records.note(inbox, *id)?.map(|note| *note));
     }
     Ok(Reply::Notes(notes))

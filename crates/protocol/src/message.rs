@@ -154,7 +154,7 @@ pub enum Request {
     Take {
         /// Shows that the sender owns the inbox.
         pass: Pass,
-        /// The notes wanted.
+        /// The notes wanted. None means the inbox's [first few](crate::limits::FIRST_NOTES_TAKEN).
         ids: Vec<NoteId>,
     },
     /// Gets [`Reply::Done`].

@@ -20,6 +20,8 @@ use crate::{Wallet, WalletError};
 pub const MAX_ADDRESSES: u32 = 1000;
 /// How often an idle wallet looks for what other copies have done.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
+/// A wallet that is online for no longer than this would never use the zones that it learnt.
+const LEARN_ZONES_AFTER: Duration = Duration::from_secs(1);
 /// While looking does not help, the pause is a sixteenth of the time since it began, within these bounds.
 const MIN_LOOK_GAP: Duration = Duration::from_millis(100);
 const MAX_LOOK_GAP: Duration = Duration::from_secs(30);
@@ -57,8 +59,9 @@ impl Wallet {
         }
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
-            let learn_zones = async { Ok(wallet.client().keep_zones_known().await) };
-            try_join3(wallet.stay_up_to_date(), wallet.follow_holes(), learn_zones).await.map(drop)
+            try_join3(wallet.stay_up_to_date(), wallet.follow_holes(), wallet.learn_zones())
+                .await
+                .map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();
@@ -99,6 +102,13 @@ impl Wallet {
 
     pub(crate) fn is_online(&self) -> bool {
         self.0.online.rounds.get().is_some()
+    }
+
+    async fn learn_zones(&self) -> Result<(), WalletError> {
+        self.client().sleep(LEARN_ZONES_AFTER).await;
+        loop {
+            self.client().learn_some_zones().await;
+        }
     }
 
     /// Looks at the network whenever there is cause for doubt, and now and then without.

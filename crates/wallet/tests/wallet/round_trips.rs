@@ -109,6 +109,27 @@ fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
 }
 
 #[test]
+fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_four() {
+    let (mut town, payer, _) = served_pair(NODES);
+    let times = [10, 11, 12, 13, 14, 15, 16, 17].map(|name| {
+        let person = town.open(name, thistle_store::MemoryStore::new());
+        person.wallet.go_online();
+        let taken = pay(&mut town, &payer, &person, &payer.wallet.new_id().unwrap());
+        town.crash(&person);
+        taken
+    });
+    assert!(times.iter().all(|taken| *taken <= 4.0), "{times:?}");
+}
+
+#[test]
+fn a_served_wallet_learns_every_zone_with_about_one_lookup_for_two() {
+    let (town, payer, _) = served_pair(250);
+    assert!(town.world.client(payer.id).knows_all_zones());
+    let lookups = town.world.host(payer.id).stats().lookups;
+    assert!(lookups <= 250 / 4, "{lookups}");
+}
+
+#[test]
 fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
     let (mut town, payer, shop) = served_pair(7);
     let nodes = town.world.nodes();
