@@ -26,9 +26,8 @@ const LAST_RETRY: Duration = Duration::from_secs(2);
 /// be copying on the strength of it.
 const RELEASE_PAUSE: Duration = Duration::from_millis(700);
 
-/// Most of those who follow a zone only keep their lists short, and hold nobody up. In a fleet this
-/// large a lost machine changes many zones at once, so they ask at a random time within these bounds.
-const LARGE_FLEET: usize = 256;
+/// Most of those who follow a zone only keep their lists short, and hold nobody up. In a large
+/// fleet a lost machine changes many zones at once, so they ask at a random time within these bounds.
 const BYSTANDER_WAIT: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(12);
 
 /// Judging costs about the square of the views owed. When changes outrun seals, reports are left to
@@ -227,7 +226,7 @@ impl Asking {
             let earlier = interrupted
                 .iter()
                 .filter(|(other, _)| other.cell().intersection(zone.cell()).is_some());
-            let may_wait = context.roster.live().len() > LARGE_FLEET
+            let may_wait = context.roster.live().len() > context.small_fleet
                 && me.since.is_some()
                 && patches.iter().all(Patch::is_bystander);
             let round = self.rounds.entry(zone).or_insert_with(|| Round {

@@ -99,6 +99,8 @@ pub struct Context<'a> {
     pub roster: &'a Roster,
     /// Its copies.
     pub copies: &'a dyn Copies,
+    /// The most members that a fleet can have and not count as large.
+    pub small_fleet: usize,
 }
 
 /// One node's part in all handovers near it.

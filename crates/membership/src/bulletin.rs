@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::debt::Debt;
 use crate::fact::{Certificate, Fact};
 use crate::message::{MAX_FACTS, Message};
-use crate::spread::{LEAF_MEMBERS, target};
+use crate::spread::target;
 
 /// Each new fact adds this much to a debt that time pays off. So four a second is still calm.
 const DEBT_PER_FACT: Duration = Duration::from_millis(250);
@@ -100,7 +100,8 @@ impl Bulletins {
         let Some(own) = context.seat().filter(|_| depth < 64) else { return };
         let leaf = Prefix::of(own.position, depth);
         let members = context.book.roster().live_under(leaf);
-        if members.len() > 2 * LEAF_MEMBERS || members.iter().all(|seat| seat.key != from) {
+        if members.len() > 2 * context.leaf_members() || members.iter().all(|seat| seat.key != from)
+        {
             return;
         }
         for fact in facts {

@@ -30,6 +30,8 @@ pub struct Context {
     pub now: Time,
     /// The time between two rounds of periodic work.
     pub tick: Duration,
+    /// See [`crate::Config::small_fleet`].
+    pub small_fleet: usize,
     pub random: ChaCha8Rng,
     pub actions: VecDeque<Action>,
 }
@@ -37,6 +39,15 @@ pub struct Context {
 impl Context {
     pub fn quorum(&self) -> Quorum {
         self.book.quorum()
+    }
+
+    pub fn is_small_fleet(&self) -> bool {
+        self.book.roster().live().len() <= self.small_fleet
+    }
+
+    /// In a large fleet, a prefix with up to this many members is told directly.
+    pub fn leaf_members(&self) -> usize {
+        (self.small_fleet / 4).max(self.quorum().size())
     }
 
     /// This node's seat.

@@ -25,6 +25,9 @@ pub struct Config {
     /// Where old left facts go. Without it they all stay in memory. It belongs to the store: the two
     /// must be kept, copied and wiped together.
     pub departed: Option<Departed>,
+    /// A fleet up to this size is told each fact directly. A larger one takes trees and bulletins,
+    /// and staggers its returns. A simulator lowers it, to take those paths with few nodes.
+    pub small_fleet: usize,
     /// Only a simulator sets this.
     pub commons: Commons,
 }
@@ -35,6 +38,7 @@ impl Default for Config {
             grace: Duration::from_secs(45),
             contacts: Vec::new(),
             departed: None,
+            small_fleet: 256,
             commons: Commons::default(),
         }
     }

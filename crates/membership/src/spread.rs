@@ -18,10 +18,6 @@ use crate::fact::{Certificate, Fact};
 use crate::message::Message;
 use crate::proof::{Verdict, judge};
 
-/// A fleet up to this size is told directly.
-pub const SMALL_FLEET: usize = 256;
-/// In a larger one, so is a prefix with up to this many members.
-pub const LEAF_MEMBERS: usize = 64;
 /// A prefix is divided by up to this many bits, so 40,000 nodes are three trips away.
 const MAX_FAN_OUT_BITS: u32 = 5;
 /// How many of the relays above tell each relay of a leaf, unless facts are crowding.
@@ -94,18 +90,18 @@ impl Recent {
     /// `rank` is this node's place among the relays of `prefix`.
     fn relay(&self, context: &mut Context, bulletins: &mut Bulletins, prefix: Prefix, rank: usize) {
         let size = context.book.roster().live_under(prefix).len();
-        if size <= LEAF_MEMBERS {
+        if size <= context.leaf_members() {
             return self.tell_leaf(context, bulletins, prefix, rank);
         }
         let lanes = relay_count(context.quorum());
         let copies = if bulletins.is_crowded(context.now) { 1 } else { LEAF_COPIES };
         // Parts of about half a leaf, so that few of them need a further step.
-        let bits = (2 * size / LEAF_MEMBERS).ilog2().min(MAX_FAN_OUT_BITS);
+        let bits = (2 * size / context.leaf_members()).ilog2().min(MAX_FAN_OUT_BITS);
         for part in crate::gossip::parts(prefix, bits as u8) {
             let relays = relays(context.book.roster(), context.network, &self.fact, part, 0);
             // Leaves are many, so the relays above them share the work.
             let is_shared = prefix != Prefix::ROOT
-                && context.book.roster().live_under(part).len() <= LEAF_MEMBERS;
+                && context.book.roster().live_under(part).len() <= context.leaf_members();
             for (lane, seat) in relays.into_iter().enumerate() {
                 if seat.key == context.key {
                     self.relay(context, bulletins, part, lane);
@@ -143,7 +139,7 @@ impl Spread {
         }
         let stands_by_until = Some(context.now + STAND_BY);
         let mut recent = Recent { fact, certificate, relayed: 0, stands_by_until };
-        if context.book.roster().live().len() > SMALL_FLEET {
+        if !context.is_small_fleet() {
             self.bulletins.count(context);
         }
         if context.book.neighbours(fact.position()).iter().any(|seat| seat.key == context.key) {
@@ -155,13 +151,13 @@ impl Spread {
 
     fn start(&mut self, context: &mut Context, recent: &mut Recent) {
         let (quorum, fact) = (context.quorum(), recent.fact);
-        let is_small = context.book.roster().live().len() <= SMALL_FLEET;
+        let is_small = context.is_small_fleet();
         let jury = context.book.nearest_others(fact.position(), quorum.witnesses());
         let Some(rank) = jury.iter().position(|seat| seat.key == context.key) else { return };
         recent.stands_by_until = None;
         let is_put_off = self.bulletins.is_crowded(context.now) && self.put_off.len() < MAX_RECENT;
         let count = match (is_small, is_put_off) {
-            (true, _) => SMALL_FLEET,
+            (true, _) => context.small_fleet,
             (false, true) => 2 * NEIGHBOURHOOD_GROUPS * quorum.size(),
             (false, false) => NEIGHBOURHOOD_GROUPS * quorum.size(),
         };

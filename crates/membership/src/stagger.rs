@@ -8,7 +8,6 @@ use thistle_protocol::Time;
 
 use crate::context::Context;
 use crate::debt::Debt;
-use crate::spread::SMALL_FLEET;
 
 /// Each departure that a node learns of adds this to the time over which returns are spread.
 const PER_DEPARTURE: Duration = Duration::from_millis(500);
@@ -25,7 +24,7 @@ pub struct Stagger {
 
 impl Stagger {
     pub fn note_departure(&mut self, context: &Context) {
-        if context.book.roster().live().len() > SMALL_FLEET {
+        if !context.is_small_fleet() {
             self.departures.add_up_to(context.now, PER_DEPARTURE, LONGEST);
         }
     }

@@ -154,7 +154,16 @@ impl Duties {
         if let Some(handover) = &mut shared.handover {
             let copies = self.replicator.copies(&shared.records);
             let roster = shared.membership.roster();
-            handover.handle(Context { now: shared.now, roster, copies: &copies }, from, message);
+            handover.handle(
+                Context {
+                    now: shared.now,
+                    roster,
+                    copies: &copies,
+                    small_fleet: shared.config.membership.small_fleet,
+                },
+                from,
+                message,
+            );
         }
     }
 
@@ -221,6 +230,7 @@ impl Duties {
             }
             let copies = self.replicator.copies(&shared.records);
             handover.advance(Context {
+                small_fleet: shared.config.membership.small_fleet,
                 now: shared.now,
                 roster: shared.membership.roster(),
                 copies: &copies,

@@ -136,7 +136,10 @@ impl Node {
     }
 
     pub fn act(&mut self, now: Time, call: impl FnOnce(&mut Handover, Context)) {
-        call(&mut self.handover, Context { now, roster: &self.roster, copies: &self.shelf });
+        call(
+            &mut self.handover,
+            Context { now, roster: &self.roster, copies: &self.shelf, small_fleet: 256 },
+        );
     }
 
     pub fn is_sealed(&self, address: Position) -> bool {

@@ -110,6 +110,7 @@ impl Membership {
             book.extend_with(store, config.departed.as_ref())?.resume(store, secret.public())?;
         book.shelve(store)?;
         let mut context = Context {
+            small_fleet: config.small_fleet,
             network: network.id(),
             key: secret.public(),
             // An IPv6 scope means nothing to others, and does not survive encoding.

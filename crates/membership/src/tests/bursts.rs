@@ -9,7 +9,7 @@ use thistle_overlay::Prefix;
 use super::fleet::Fleet;
 use super::wire::{millis, seconds};
 use crate::message::Message;
-use crate::spread::{LEAF_MEMBERS, target};
+use crate::spread::target;
 
 #[test]
 fn a_burst_of_departures_reaches_a_far_node_in_a_bounded_number_of_bulletins() {
@@ -37,7 +37,7 @@ fn a_burst_of_departures_reaches_a_far_node_in_a_bounded_number_of_bulletins() {
     let singly = count(|message| matches!(message, Message::News { relay: None, .. }));
     assert!(singly < leavers.len() / 2, "{singly} messages for {} facts", leavers.len());
     let bulletins = count(|message| matches!(message, Message::Bulletin { .. }));
-    assert!(bulletins <= 3 * LEAF_MEMBERS, "{bulletins} bulletins");
+    assert!(bulletins <= 3 * crate::Config::default().small_fleet / 4, "{bulletins} bulletins");
     leavers.iter().for_each(|leaver| fleet.kill(*leaver));
     fleet.run_until(seconds(60), Fleet::is_settled);
 }
