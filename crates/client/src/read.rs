@@ -65,9 +65,11 @@ impl Client {
     pub async fn marked(&self, key: OneTimeKey, tx: ShortId) -> Result<Option<Marked>, Error> {
         let is_it = |record: &&Record| ShortId::of(record.tx) == tx;
         let quorum = self.quorum();
+        // Quick liars must not hide a mark that `f+1` honest members have, by denying or by varying it.
         let is_enough = |held: &[&Record], unheard: usize| {
-            let marks = held.iter().filter(|record| is_it(record) && record.is_marked()).count();
-            marks >= quorum.majority() || marks + unheard < quorum.majority()
+            let marked = held.iter().filter(|record| is_it(record) && record.is_marked());
+            let alike = commonest(marked.map(|record| record.held.mark())).map_or(0, |it| it.1);
+            alike >= quorum.witnesses() || alike + unheard < quorum.witnesses()
         };
         let records = self.gather(key, Request::ReadSpend(key.address(), tx), is_enough).await?;
         Ok(self.seconded(&Vec::from_iter(records.held.iter().filter(is_it).cloned())))
@@ -76,7 +78,7 @@ impl Client {
     /// The transaction whose spend a majority of one group now speaks for, if there is one. It is a
     /// short read, which finds no burn. The only error is [`Error::Unavailable`].
     pub async fn saved(&self, key: OneTimeKey) -> Result<Option<TxId>, Error> {
-        let request = Request::Check { address: key.address(), wait: false };
+        let (start, request) = (self.now(), Request::Check { address: key.address(), wait: false });
         let mut exchange = Exchange::start(self, request).await?;
         let (quorum, mut marks) = (self.quorum(), Tally::new());
         loop {
@@ -88,8 +90,17 @@ impl Client {
             }
             let (tx, count) = commonest(marks.of(exchange.group()).flatten()).unzip();
             let count = count.unwrap_or(0);
-            if count >= quorum.majority() {
-                return Ok(tx.copied());
+            if let Some(&tx) = tx.filter(|_| count >= quorum.majority()) {
+                let (label, end, group) = (self.label, self.now(), Some(&**exchange.group()));
+                self.report(&Report {
+                    label,
+                    key,
+                    start,
+                    end,
+                    group,
+                    operation: Operation::Saved { tx },
+                });
+                return Ok(Some(tx));
             } else if marks.count(exchange.group()) - count >= quorum.witnesses() {
                 return Ok(None);
             }

@@ -40,4 +40,9 @@ pub enum Operation<'a> {
         /// What the caller was told.
         result: &'a Result<Reading, Error>,
     },
+    /// A short read that found a spend saved.
+    Saved {
+        /// Its transaction.
+        tx: TxId,
+    },
 }

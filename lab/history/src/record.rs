@@ -71,6 +71,11 @@ impl Recorder {
                 }
                 sink(Event::Write(Box::new(write)));
             }
+            Operation::Saved { tx } => {
+                let (start_us, end_us) = (report.start.0, report.end.0);
+                let parents = vec![report.key.0];
+                sink(Event::Verify { start_us, end_us, tx: tx.0, parents, valid: true })
+            }
             Operation::Read { result } => {
                 // A fleet that has shrunk below a whole group can still answer reads.
                 let group = report.group.filter(|group| group.members().len() == self.group_size);
@@ -88,7 +93,7 @@ impl Recorder {
             | Operation::Read { result: Ok(Reading::Burnt { saved: Some(spend), .. }) } => {
                 spend.transaction()
             }
-            Operation::Read { .. } => None,
+            Operation::Read { .. } | Operation::Saved { .. } => None,
         };
         let is_draw = transaction.is_some_and(|it| matches!(it.effect, Effect::Draw(..)));
         if is_draw {

@@ -106,7 +106,9 @@ impl Member {
         vec![match request {
             Request::Write { spend, .. } => return self.write(group, spend),
             Request::Tip(_) | Request::Relay(_) => return Vec::new(),
-            Request::Read(_) => Reply::Record(self.records.get(&address).cloned().map(Box::new)),
+            Request::Read(_) | Request::ReadSpend(..) => {
+                Reply::Record(self.records.get(&address).cloned().map(Box::new))
+            }
             Request::Burn(proof) => {
                 self.records.get_mut(&address).map_or(Reply::Refused(Refusal::NoRecord), |record| {
                     record.rival = [proof.first, proof.second]

@@ -220,6 +220,17 @@ fn four_marks_are_not_valid_and_two_quick_liars_do_not_hide_five() {
 }
 
 #[test]
+fn two_quick_liars_do_not_hide_the_three_honest_marks_of_a_saved_spend() {
+    let (mut stage, spend, _) = warm();
+    each(&mut stage, 4..7, |member| member.hold(&spend, true));
+    each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
+    liars_say(&mut stage, &spend, 2, &Reply::Record(None));
+    let (key, tx) = (spend.key(), thistle_protocol::ShortId::of(spend.signed().unwrap().tx));
+    let marked = stage.run(async move |client| client.marked(key, tx).await).unwrap();
+    assert_eq!(marked.map(|marked| marked.spend), Some(spend.compact()));
+}
+
+#[test]
 fn a_dropped_write_is_reported_as_unknown() {
     let (mut stage, spend, _) = warm();
     each(&mut stage, 0..3, |member| member.is_down = true);
