@@ -36,7 +36,7 @@ use crate::Result;
 /// The layout of all of a node's tables.
 const FORMAT: u32 = 2;
 
-const META: Table = Table(0);
+pub(crate) const META: Table = Table(0);
 const ITEMS: Table = Table(1);
 const LOG: Table = Table(2);
 /// The keys of notes that were cleared, so that no laggard brings them back.

@@ -22,6 +22,10 @@ use crate::records::{DOUBTS, Records};
 use crate::shared::Shared;
 
 const RETRIED_AT_ONCE: usize = 128;
+/// A doubt that is no longer open is kept for a late second, and anyone can leave thousands. So
+/// each pass over the table asks about only this many of them, and passes the others quickly.
+const CLOSED_RETRIED_PER_PASS: usize = 8;
+const READ_AT_ONCE: usize = 16 * RETRIED_AT_ONCE;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// A member that could second a word may never answer. After this many tries, which take a little
@@ -81,6 +85,9 @@ pub(super) struct Testimony {
 pub(super) struct Doubts {
     /// Where the next retry starts in the table.
     resume_at: Vec<u8>,
+    /// The last closed doubt to have had its turn, and how many have had one in this pass.
+    last_closed: Option<Name>,
+    closed_retried: usize,
     retry_at: Time,
     pause: Duration,
     /// The doubts that too few are left to second. A key that is burnt, or whose parent is, gets no
@@ -89,13 +96,18 @@ pub(super) struct Doubts {
 }
 
 impl Doubts {
+    /// Whether a second may still be expected.
+    fn is_open(&self, name: &Name, doubt: &Doubt) -> bool {
+        doubt.tries < MAX_TRIES && !self.lone.contains(name)
+    }
+
     /// Whether `peer` has a mark in `cell` that is lacking here, and may yet be.
     pub fn any_from(&self, records: &Records, peer: &PublicKey, cell: Cell) -> Result<bool> {
         let (mut addresses, mut is_cut_short) = (Vec::new(), false);
         let from = [&peer.0[..], &cell.first().0.to_be_bytes()].concat();
         scan(records, &from, |name @ (speaker, address, _), doubt| {
             let is_in_range = speaker == *peer && cell.prefix().contains(position_of(&address));
-            let is_open = doubt.tries < MAX_TRIES && !self.lone.contains(&name);
+            let is_open = self.is_open(&name, &doubt);
             addresses.extend((is_in_range && is_open).then_some((address, doubt.version)));
             is_cut_short = addresses.len() > 8 * RETRIED_AT_ONCE;
             is_in_range && !is_cut_short
@@ -221,6 +233,34 @@ impl Doubts {
         Ok(has_news)
     }
 
+    /// Moves the pass over the table on, and gives the doubts whose turn it is.
+    fn next_rows(&mut self, shared: &Shared) -> Result<Vec<(Name, Doubt)>> {
+        let (mut rows, mut read) = (Vec::new(), 0);
+        scan(&shared.records, &std::mem::take(&mut self.resume_at), |name, doubt| {
+            if rows.len() == RETRIED_AT_ONCE || read == READ_AT_ONCE {
+                self.resume_at = encode(&name);
+                return false;
+            }
+            read += 1;
+            if self.is_open(&name, &doubt) {
+                rows.push((name, doubt));
+            } else if self.closed_retried < CLOSED_RETRIED_PER_PASS && Some(name) > self.last_closed
+            {
+                (self.last_closed, self.closed_retried) = (Some(name), self.closed_retried + 1);
+                rows.push((name, doubt));
+            }
+            true
+        })?;
+        if self.resume_at.is_empty() {
+            if std::mem::take(&mut self.closed_retried) < CLOSED_RETRIED_PER_PASS {
+                self.last_closed = None;
+            }
+            self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            self.retry_at = shared.now + self.pause;
+        }
+        Ok(rows)
+    }
+
     /// The next few doubts that still stand, by who raised them. The others are deleted.
     pub fn next_retries(
         &mut self,
@@ -231,18 +271,7 @@ impl Doubts {
         if shared.now < self.retry_at {
             return Ok(standing);
         }
-        let mut rows = Vec::new();
-        scan(&shared.records, &std::mem::take(&mut self.resume_at), |name, doubt| {
-            rows.push((name, doubt));
-            rows.len() <= RETRIED_AT_ONCE
-        })?;
-        if let Some((next, _)) = rows.split_off(rows.len().min(RETRIED_AT_ONCE)).pop() {
-            self.resume_at = encode(&next);
-        } else {
-            self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-            self.retry_at = shared.now + self.pause;
-        }
-        for (name @ (speaker, address, tx), mut doubt) in rows {
+        for (name @ (speaker, address, tx), mut doubt) in self.next_rows(shared)? {
             let own = shared.records.spend_version(&address)?;
             let is_held = held.iter().any(|cell| cell.contains(position_of(&address)));
             let is_spent = doubt.tries >= MAX_TRIES;
@@ -306,5 +335,37 @@ impl Backing {
     fn most_in_one_group(&self, may_back: impl Fn(&PublicKey) -> bool) -> usize {
         let counts = |key: &&PublicKey| self.backers.contains(*key) || may_back(key);
         self.groups.iter().map(|group| group.iter().filter(counts).count()).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::Hash;
+    use thistle_money::TxId;
+    use thistle_store::{MemoryStore, Store};
+
+    use super::*;
+    use crate::records::META;
+
+    #[test]
+    fn a_doubt_of_format_1_is_kept_whole_however_often_its_store_is_opened() {
+        let (speaker, address) = (PublicKey([1; 32]), Address(Hash([2; 32])));
+        let (tx, groups) = (TxId(Hash([3; 32])), vec![vec![speaker, PublicKey([4; 32])]]);
+        // The transaction, its detail, and whether it has its witness, is saved and is burnt.
+        let version = (tx, 1_u8, false, true, false);
+        let mut disk = MemoryStore::new();
+        disk.save(META, b"format", &1_u32);
+        disk.save(DOUBTS, &[speaker.0, address.0.0].concat(), &(version, &groups, 5_u8));
+        for _ in 0..2 {
+            let (records, mut found) = (Records::open(Box::new(disk.clone())).unwrap(), Vec::new());
+            let keep = |name, Doubt { version, groups, tries }| {
+                found.push((name, version.tx, version.mark, groups, tries));
+                true
+            };
+            scan(&records, &[], keep).unwrap();
+            let name = (speaker, address, ShortId::of(tx));
+            assert_eq!(found, [(name, tx, Mark::Saved, groups.clone(), 5)]);
+            disk.sync().unwrap();
+        }
     }
 }

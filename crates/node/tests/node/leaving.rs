@@ -129,6 +129,9 @@ fn burn(scene: &mut Scene) {
     let rival = coin(scene).pay(101).0;
     scene.world.group(rival.address()).iter().for_each(|node| scene.send_write(*node, &rival));
     scene.world.run_for(Duration::from_millis(100));
+    let held = |node: &Id| record(&scene.world, *node, rival.address());
+    let records = Vec::from_iter(scene.world.group(rival.address()).iter().filter_map(held));
+    assert!(!records.is_empty() && records.iter().all(crate::is_burnt), "{records:?}");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod holes;
 mod inboxes;
 mod kept;
 mod leaving;
+mod lone_marks;
 mod long_cells;
 mod long_storms;
 mod machines;

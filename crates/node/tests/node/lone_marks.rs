@@ -1,0 +1,70 @@
+//! Marks that too few members hold to pass on. One burnt parent leaves as many as it has outputs.
+
+use std::time::Duration;
+
+use thistle_client::Error;
+use thistle_money::{Amount, Effect, Spend, Transaction};
+use thistle_protocol::{Message, Record};
+use thistle_world::{Id, Purse, Verdict};
+
+use crate::{SOON, Scene, record};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Has the first two nodes mark `count` children of one parent, and burns it before the rest can.
+fn strand(scene: &mut Scene, count: u32) -> Vec<Spend> {
+    let (purse, network) = (scene.world.purse(0), scene.world.network().id());
+    let names = 1000..1000 + u64::from(count);
+    let share = Amount(purse.input.amount.0 / u64::from(count));
+    let effect = Effect::Pay(names.clone().map(|name| Purse::output(name, share)).collect());
+    let parent = Transaction { inputs: vec![purse.input], effect }.assemble(network).unwrap();
+    scene.write(&purse.sign(&parent)).unwrap();
+    let no_copies = scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(_) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    let child = |(name, index)| Purse::paid_by(network, &parent, index, name).pay(1).0;
+    let children = Vec::from_iter(names.zip(0..).map(child));
+    for child in &children {
+        scene.world.nodes()[..2].iter().for_each(|node| scene.send_write(*node, child));
+    }
+    scene.world.run_for(Duration::from_secs(1));
+    assert!(matches!(scene.write(&purse.pay(2).0), Err(Error::Burnt(_))));
+    scene.world.lift(no_copies);
+    children
+}
+
+fn marks(scene: &Scene, node: Id, children: &[Spend]) -> usize {
+    let records = children.iter().filter_map(|child| record(&scene.world, node, child.address()));
+    records.filter(Record::is_marked).count()
+}
+
+fn bytes_in_a_minute(scene: &mut Scene) -> u64 {
+    let before = scene.world.traffic().bytes;
+    scene.world.run_for(MINUTE);
+    scene.world.traffic().bytes - before
+}
+
+#[test]
+fn a_flood_of_lone_marks_does_not_spread_and_costs_little_once_it_is_given_up() {
+    let mut scene = Scene::new(7);
+    scene.world.run_for(MINUTE);
+    let calm = bytes_in_a_minute(&mut scene);
+    let children = strand(&mut scene, 1000);
+    let minutes = Vec::from_iter((0..10).map(|_| bytes_in_a_minute(&mut scene)));
+    println!("bytes a minute: {calm} when calm, and then {minutes:?}");
+    let marks = scene.world.nodes().into_iter().map(|node| marks(&scene, node, &children));
+    assert_eq!(Vec::from_iter(marks), [1000, 1000, 0, 0, 0, 0, 0]);
+    assert!(minutes[9] < 2 * calm, "{calm} bytes a minute when calm, and then {minutes:?}");
+}
+
+#[test]
+fn a_flood_of_lone_marks_does_not_hold_their_marker_when_it_retires() {
+    let mut scene = Scene::new(8);
+    let (children, leaver) = (strand(&mut scene, 1000), scene.world.nodes()[0]);
+    assert!(marks(&scene, leaver, &children) > 0);
+    let start = scene.world.now();
+    scene.world.retire(leaver);
+    assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
+    println!("retired after {:?}", scene.world.now() - start);
+}
