@@ -40,7 +40,17 @@ impl Offers {
 
     /// The last one made at `address`.
     pub fn at(&self, address: Address) -> Option<&Offer> {
-        self.latest.iter().rev().find(|offer| offer.address == address)
+        self.all_at(address).next()
+    }
+
+    /// That of `tx`, or else the last one made at `address`.
+    pub fn of(&self, address: Address, tx: Option<ShortId>) -> Option<&Offer> {
+        let is_it = |offer: &&Offer| Some(ShortId::of(offer.signed.tx)) == tx;
+        self.all_at(address).find(is_it).or(self.at(address))
+    }
+
+    fn all_at(&self, address: Address) -> impl Iterator<Item = &Offer> {
+        self.latest.iter().rev().filter(move |offer| offer.address == address)
     }
 
     /// Those that came after the first `count`.
@@ -50,20 +60,24 @@ impl Offers {
 }
 
 impl Scene<'_> {
-    /// What the tactic has the liar say that it holds at `address`.
-    pub(crate) fn false_record(&self, address: Address) -> Option<Record> {
-        let Offer { signed, spend, .. } = self.offers.at(address)?;
+    /// What the tactic has the liar say that it holds at `address`. Asked for `tx`, it has that too.
+    pub(crate) fn false_record(&self, address: Address, tx: Option<ShortId>) -> Option<Record> {
+        let Offer { signed, spend, .. } = self.offers.of(address, tx)?;
         let (held, rival) = match self.tactic {
             Tactic::ForgeSaved => {
                 // Stripped of its transaction, a spend still verifies.
-                let forms = [spend.compact(), Compact::Other { key: spend.key, signed: *signed }];
-                let source =
-                    spend.origin.summary.as_ref().filter(|_| !spend.inputs()[0].is_of_draw());
-                let parent = source.map(|it| ShortId::of(it.id(self.network)));
-                let false_parent = Some(ShortId::of(signed.tx));
-                let marks = [Mark::Saved, Mark::Passed(parent), Mark::Passed(false_parent)];
+                let stripped = Compact::Other { key: spend.key, signed: *signed };
+                let forms = [spend.compact(), spend.compact(), stripped];
+                let source = spend.origin.summary.as_ref();
+                let source = source.filter(|_| !spend.inputs()[0].is_of_draw());
+                let fitting = Mark::Passed(source.map(|it| ShortId::of(it.id(self.network))));
+                let false_parent = Mark::Passed(Some(ShortId::of(signed.tx)));
+                let marks = [fitting, fitting, Mark::Saved, false_parent, Mark::Passed(None)];
                 let held = Held::Bare(self.plot.pick(&address, &forms));
-                (held.with_mark(self.plot.pick(&signed.tx, &marks)), None)
+                // Any but the last offer lies aside, as a further mark of a burnt key does.
+                let last = self.offers.at(address).map(|offer| offer.signed);
+                let rival = last.filter(|last| last.tx != signed.tx);
+                (held.with_mark(self.plot.pick(&signed.tx, &marks)), rival)
             }
             Tactic::ForgeBurn => {
                 (Held::Whole(Box::new(spend.clone())), Some(self.false_rival(signed)))

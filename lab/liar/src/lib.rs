@@ -6,6 +6,7 @@ mod neighbours;
 mod plot;
 mod requests;
 mod roster;
+mod vouches;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

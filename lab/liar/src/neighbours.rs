@@ -6,8 +6,9 @@ use thistle_protocol::handover::{self, Ask, Claim, PastView, Report};
 use thistle_protocol::replication::{
     self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, SpendVersion,
 };
-use thistle_protocol::{Message, position_of};
+use thistle_protocol::{Message, ShortId, position_of};
 
+use crate::forgery::Offer;
 use crate::{Scene, Tactic};
 
 impl Scene<'_> {
@@ -79,25 +80,29 @@ impl Scene<'_> {
                 let chunk = Chunk { cell, after, through: None, digest: Chunk::digest_of(&[]) };
                 Answer::Chunk { chunk, items: wants_items.then(Vec::new) }
             }
-            Query::Fetch(keys) => Answer::Items(
-                keys.iter().map(|key| self.false_record(key.address).map(Item::Spend)).collect(),
-            ),
-            Query::Describe(addresses) => Answer::Versions(
-                addresses
-                    .iter()
-                    .map(|(address, _)| self.false_record(*address).as_ref().map(SpendVersion::of))
-                    .collect(),
-            ),
+            Query::Fetch(keys) => {
+                let item = |key: &Key| {
+                    let tx = if let Kind::Marked(tx) = key.kind { Some(tx) } else { None };
+                    self.false_record(key.address, tx).map(Item::Spend)
+                };
+                Answer::Items(keys.iter().map(item).collect())
+            }
+            Query::Describe(spends) => {
+                let records = spends.iter().map(|(at, tx)| self.false_record(*at, Some(*tx)));
+                Answer::Versions(records.map(|it| it.as_ref().map(SpendVersion::of)).collect())
+            }
         }
     }
 
     fn false_entries(&self, after: u64, cells: &[Cell]) -> Vec<Entry> {
-        let addresses = self.offers.after(after).map(|offer| offer.address);
-        let asked = addresses
-            .filter(|address| cells.iter().any(|cell| cell.contains(position_of(address))));
-        let entry = |address| {
-            let version = Item::Spend(self.false_record(address)?).version();
-            Some(Entry { key: Key { address, kind: Kind::Spend }, version })
+        let offers = self.offers.after(after);
+        let asked =
+            offers.filter(|it| cells.iter().any(|cell| cell.contains(position_of(&it.address))));
+        let entry = |&Offer { address, signed, .. }: &Offer| {
+            let tx = ShortId::of(signed.tx);
+            let version = Item::Spend(self.false_record(address, Some(tx))?).version();
+            let kind = self.plot.pick(&tx, &[Kind::Spend, Kind::Spend, Kind::Marked(tx)]);
+            Some(Entry { key: Key { address, kind }, version })
         };
         asked.filter_map(entry).collect()
     }

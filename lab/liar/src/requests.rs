@@ -4,10 +4,7 @@
 use thistle_money::Spend;
 use thistle_overlay::GroupId;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{
-    Acknowledgement, Message, Record, Refusal, Reply, Request, SpendState, Statement, Tip, Vouch,
-    position_of,
-};
+use thistle_protocol::{Acknowledgement, Message, Refusal, Reply, Request, Statement, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Share};
 
 use crate::forgery::Offer;
@@ -60,13 +57,19 @@ impl Scene<'_> {
                 self.answer_tip(group, tip);
                 return Some(Vec::new());
             }
-            Request::Relay(_) => return Some(Vec::new()),
-            Request::Read(address) | Request::ReadSpend(address, _) => {
-                Reply::Record(self.false_record(*address).map(Box::new))
+            Request::Relay(tip) => {
+                self.relay_astray(*tip);
+                return Some(Vec::new());
             }
-            Request::Check { address, .. } => Reply::State(
-                self.false_record(*address).as_ref().map_or(SpendState::Absent, Record::state),
-            ),
+            Request::Read(address) => {
+                Reply::Record(self.false_record(*address, None).map(Box::new))
+            }
+            Request::ReadSpend(address, tx) => {
+                Reply::Record(self.false_record(*address, Some(*tx)).map(Box::new))
+            }
+            Request::Check { address, .. } => {
+                return Some(vec![Reply::State(self.false_state(*address)); 2]);
+            }
             Request::Prepare { owner, promise, .. } => {
                 slot(Slot { promised: Some(*promise), ..Slot::empty(*owner) })
             }
@@ -89,22 +92,15 @@ impl Scene<'_> {
     fn write(&mut self, group: GroupId, spend: &Spend) -> Option<Vec<Reply>> {
         let (address, signed) = (spend.address(), spend.signed().ok()?);
         self.offers.add(Offer { address, signed, spend: spend.clone() });
-        if let Some(proof) = self.false_record(address).and_then(|record| record.burn_proof()) {
+        self.vouch_unasked(spend, &signed);
+        if let Some(proof) = self.false_record(address, None).and_then(|record| record.burn_proof())
+        {
             return Some(vec![Reply::Burnt(Box::new(proof))]);
         }
         let statement = Statement { address, tx: signed.tx, group };
         let mut signed =
             Acknowledgement::sign_all(self.network, self.secret, self.own_stage(), &[statement]);
         Some(vec![Reply::Acknowledged(Box::new(signed.remove(0)))])
-    }
-
-    /// Tells the child's group what the tactic has the liar hold.
-    fn answer_tip(&mut self, group: GroupId, &Tip { parent, child, token }: &Tip) {
-        let state = self.false_record(parent).as_ref().map_or(SpendState::Absent, Record::state);
-        let message = Message::Vouch(Vouch { parent, token, group, state });
-        let children = self.roster.group(position_of(&child));
-        let others = children.members().iter().filter(|seat| seat.key != self.secret.public());
-        self.lies.extend(others.map(|seat| (seat.peer(), message.clone())));
     }
 }
 

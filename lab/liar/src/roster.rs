@@ -7,6 +7,9 @@ use thistle_protocol::reach;
 
 use crate::{Scene, Tactic};
 
+/// Bulletins are forged for leaves down to this many bits.
+const FORGED_DEPTHS: u8 = 4;
+
 impl Scene<'_> {
     /// Returns whether it has dealt with the message.
     pub(crate) fn membership(&mut self, bytes: &[u8]) -> bool {
@@ -84,6 +87,9 @@ impl Scene<'_> {
     fn campaign(&self) -> Vec<Message> {
         let facts = self.false_facts();
         let mut lies = vec![Message::Facts(facts.clone())];
+        // Whichever leaf the listener shares with the liars, and twice, as if two had spoken.
+        let depths = (0..FORGED_DEPTHS).chain(0..FORGED_DEPTHS);
+        lies.extend(depths.map(|depth| Message::Bulletin { depth, facts: facts.clone() }));
         for fact in facts {
             let sign = |key: &SecretKey| {
                 Some((

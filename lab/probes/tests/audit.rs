@@ -7,7 +7,7 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::{Amount, Source, Spend};
 use thistle_probes::Scene;
 use thistle_protocol::{
-    Held, Message, Record,
+    Held, Message, Record, Request, position_of,
     replication::{self, Answer, Entry, Item, Key, Kind, Query, SpendVersion, Version},
 };
 use thistle_store::MemoryStore;
@@ -97,6 +97,43 @@ fn the_books_of_real_wallets_balance_whatever_two_liars_do() {
             .iter()
             .for_each(|liar| world.corrupt(*liar, Plot::new(1, secrets.clone()).only(tactic)));
         assert_eq!(Audit { this_run: honest.this_run, ..audit(&mut world) }, honest, "{tactic:?}");
+    }
+}
+
+#[test]
+fn of_two_marked_spends_of_a_burnt_key_the_audit_takes_the_one_that_a_child_names() {
+    for (seed, tactic) in (0..).zip([Tactic::ForgeSaved; 8].into_iter().chain(Tactic::ALL)) {
+        let mut world = World::found(Plan { seed, outputs: Purse::outputs(1), ..Plan::default() });
+        world.settle();
+        let (nodes, purse, cheat) = (world.nodes(), world.purse(0), world.add_client());
+        let plot = Plot::new(seed, vec![world.secret(nodes[6]).clone()]);
+        let ((saved, coin), rival) = (purse.pay(100), purse.pay(200).0);
+        // Two members mark the rival. Then the other five save a spend and its child.
+        world.partition(&nodes[..2], &nodes[2..]);
+        let offer = |world: &mut World, node| {
+            let group = world.roster().group(position_of(&rival.address())).id();
+            let request = Request::write(Box::new(rival.clone()));
+            world.send(cheat, node, Message::request(1, group, request));
+            world.run_for(Duration::from_secs(1));
+        };
+        nodes[..2].iter().for_each(|node| offer(&mut world, *node));
+        for spend in [saved, coin.pay(101).0] {
+            let id = world.add_client();
+            world.cut(&[id], &nodes[..2]);
+            let client = world.client(id);
+            world.block_on(id, async move { client.write(&spend).await }).unwrap();
+        }
+        world.corrupt(nodes[6], plot.only(tactic));
+        offer(&mut world, nodes[6]);
+        world.heal();
+        world.run_for(Duration::from_secs(30));
+        let found = audit(&mut world);
+        assert!(found.is_sound(), "{seed}: {found}");
+        assert_eq!(
+            (found.spends, found.burnt_keys, found.unspent),
+            (2, 1, Amount::TOKEN),
+            "{seed}"
+        );
     }
 }
 

@@ -100,6 +100,17 @@ impl Trial {
         self.fleet().into_iter().for_each(|id| self.restart(id));
     }
 
+    /// A quarter of the nodes lose power, or all that are down return. Either makes a burst of facts.
+    pub fn crash_crowd(&mut self) {
+        let down =
+            Vec::from_iter(self.fleet().into_iter().filter(|id| !self.world.is_running(*id)));
+        if down.len() < self.fleet().len() / 4 {
+            (0..self.fleet().len() / 4).for_each(|_| _ = self.crash());
+        } else {
+            down.into_iter().for_each(|id| self.revive_node(id));
+        }
+    }
+
     pub fn pause(&mut self) -> Option<()> {
         self.running_victim().map(|id| self.world.pause(id))
     }

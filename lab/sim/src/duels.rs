@@ -11,7 +11,7 @@ use thistle_money::{
     Address, Amount, Delivery, Effect, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Request, position_of};
+use thistle_protocol::{Message, Request, Tip, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
@@ -53,6 +53,13 @@ pub struct Duels {
     pub honest_client: Id,
     /// Knows only the groups that it knew when the first duel began.
     stale: Option<Client>,
+}
+
+/// What an honest writer of `child` would send to its parents' groups.
+pub fn tips_of(child: &Spend) -> Vec<Tip> {
+    let token = Tip::token(&child.signed().expect("the sums agree"));
+    let parents = child.origin.summary.iter().flat_map(|summary| &summary.keys);
+    parents.map(|key| Tip { parent: key.address(), child: child.address(), token }).collect()
 }
 
 impl Duels {
@@ -188,6 +195,7 @@ impl Trial {
             self.random.random_range(0..=enough)
         });
         told.iter().for_each(|id| self.offer(*id, &spend));
+        self.offer_to_some(&spend, 0);
         if self.random.random_bool(0.8) {
             self.silence(told);
         }
@@ -226,16 +234,27 @@ impl Trial {
         sealed.map(|(id, _)| id).collect()
     }
 
+    /// Whether it has sent tips or not, it may say so.
     pub fn offer(&mut self, to: Id, spend: &Spend) {
-        let sealed =
-            self.world.node(to).and_then(|node| node.sealed_group(position_of(&spend.address())));
-        let group = sealed.map_or(GroupId::NONE, |group| group.id());
+        let is_tipped = self.random.random();
+        self.offer_as(to, spend, is_tipped);
+    }
+
+    pub fn offer_as(&mut self, to: Id, spend: &Spend, is_tipped: bool) {
         let body = Request::Write {
-            is_tipped: false,
+            is_tipped,
             spend: Box::new(spend.clone()),
             wait_for_parents: self.random.random(),
         };
         self.journal.offer(&self.world, spend);
+        self.request(to, body);
+    }
+
+    /// Sends one request from a cheat, which knows what each node believes.
+    pub fn request(&mut self, to: Id, body: Request) {
+        let position = position_of(&body.address());
+        let sealed = self.world.node(to).and_then(|node| node.sealed_group(position));
+        let group = sealed.map_or(GroupId::NONE, |group| group.id());
         self.world.send(
             self.duels.cheats[0],
             to,
@@ -319,6 +338,53 @@ impl Trial {
         let child = self.some_half()?.child.clone();
         self.write(child);
         Some(())
+    }
+
+    /// Tips some of a half's parents' members, directly or through any node, and perhaps sends their
+    /// vouches astray. The child is written by other events, at any later time.
+    pub fn tip_by_hand(&mut self) -> Option<()> {
+        let (child, other) = (self.some_half()?.child.clone(), self.some_half()?.child.clone());
+        // A token shows that its spend exists, and from then on a parent's burn may come too late.
+        self.journal.offer(&self.world, &child);
+        for mut tip in tips_of(&child) {
+            if self.random.random_ratio(1, 4) {
+                tip.child = other.address();
+            }
+            let (mut nodes, body) = match self.random.random_ratio(1, 3) {
+                true => (self.some_nodes(), Request::Relay(tip)),
+                false => (self.world.group(tip.parent), Request::Tip(tip)),
+            };
+            nodes.retain(|_| self.random.random_bool(0.9));
+            nodes.into_iter().for_each(|id| self.request(id, body.clone()));
+        }
+        if self.random.random() {
+            self.offer_to_some(&child, usize::MAX);
+        }
+        Some(())
+    }
+
+    /// Has a few members mark a child of the latest first half, and burns its parent as they do.
+    pub fn strand_child(&mut self) -> Option<()> {
+        let [first, second] = &self.duels.open.last()?.halves;
+        let (child, rival) = (first.child.clone(), second.spends[0].clone());
+        let count = self.random.random_range(1..=self.shape.quorum.witnesses());
+        self.offer_to_some(&child, count);
+        let (client, pause) = (self.world.client(self.duels.cheats[0]), self.shape.links.delay * 5);
+        self.journal.offer(&self.world, &rival);
+        client.clone().spawn(async move {
+            client.sleep(pause).await;
+            client.with_label(Recorder::CHEAT).write(&rival).await
+        });
+        Some(())
+    }
+
+    /// Offers `spend` to `count` honest members, and to the liars.
+    fn offer_to_some(&mut self, spend: &Spend, count: usize) {
+        let mut nodes = self.sealed_at(spend.address());
+        nodes.shuffle(&mut self.random);
+        nodes.truncate(count);
+        nodes.extend(self.world.nodes().into_iter().filter(|id| self.world.is_lying(*id)));
+        nodes.into_iter().for_each(|id| self.offer(id, spend));
     }
 
     /// Makes a quorum read, for the history.

@@ -25,6 +25,7 @@ mod storm;
 mod ticket_scripts;
 mod tickets;
 mod trial;
+mod vouch_scripts;
 mod weather;
 
 use std::num::NonZeroUsize;
@@ -73,6 +74,9 @@ pub struct Args {
     /// Run only the storms in which nodes share machines.
     #[arg(long)]
     pub machines: bool,
+    /// Run only the storms whose nodes act as in a fleet of over 256.
+    #[arg(long)]
+    pub large: bool,
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
@@ -134,7 +138,8 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     if args.most_founders.is_some_and(|most| shape.is_siege || shape.founders > most) {
         return None;
     }
-    if args.machines && shape.machines == 0 && script.is_none() {
+    if (args.machines && shape.machines == 0 || args.large && !shape.acts_large) && script.is_none()
+    {
         return None;
     }
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));

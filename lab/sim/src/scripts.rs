@@ -17,15 +17,18 @@ use crate::disk_scripts::{
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
-    forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw, unaware_holder,
-    unpaid_draw,
+    burnt_draw, forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw,
+    unaware_holder, unpaid_draw,
 };
 use crate::trial::Trial;
+use crate::vouch_scripts::{
+    borrowed_vouches, parked_vouches, repeated_vouch, split_vouches, strangers_vouch,
+};
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
 pub const EXTRAS: usize = 4;
 /// Time enough for all that can happen to happen, resends included.
-const SCENE: Duration = Duration::from_secs(5);
+pub const SCENE: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct Script {
@@ -53,6 +56,12 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "displaced-empty-start", cast: 8, liar: 2, play: displaced_empty_start },
     Script { name: "crowded-exit", cast: 4, liar: 3, play: crowded_exit },
     Script { name: "retired-backup", cast: 5, liar: 3, play: retired_backup },
+    Script { name: "strangers-vouch", cast: 5, liar: 4, play: strangers_vouch },
+    Script { name: "repeated-vouch", cast: 4, liar: 3, play: repeated_vouch },
+    Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },
+    Script { name: "parked-vouches", cast: 4, liar: 3, play: parked_vouches },
+    Script { name: "borrowed-vouches", cast: 4, liar: 3, play: borrowed_vouches },
+    Script { name: "burnt-draw", cast: 4, liar: 1, play: burnt_draw },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },
     Script { name: "rival-draws", cast: 4, liar: 1, play: rival_draws },
@@ -188,7 +197,7 @@ impl Trial {
     }
 
     /// Tells all nodes but `uninformed`, and lets them act on it.
-    fn announce(&mut self, facts: &[Fact], uninformed: &[Id]) -> Checked {
+    pub fn announce(&mut self, facts: &[Fact], uninformed: &[Id]) -> Checked {
         for id in self.world.nodes().into_iter().filter(|id| !uninformed.contains(id)) {
             self.tell(id, facts);
         }

@@ -25,6 +25,8 @@ pub struct Shape {
     pub founders: usize,
     /// How many machines the nodes share. With 0, each has its own.
     pub machines: usize,
+    /// Whether nodes behave as in a fleet of over 256: trees, bulletins and staggered returns.
+    pub acts_large: bool,
     pub joiners: usize,
     pub liars: usize,
     pub tactics: Vec<Tactic>,
@@ -87,6 +89,7 @@ impl Shape {
             quorum,
             founders,
             machines: 0,
+            acts_large: false,
             joiners: if random.random_bool(0.5) { random.random_range(1..=size.min(5)) } else { 0 },
             liars,
             tactics,
@@ -103,11 +106,21 @@ impl Shape {
             steps: random.random_range(40..=160),
             actions,
         };
-        match seed % 16 {
+        match seed % 32 {
             _ if is_siege => storm.into_siege(&mut random),
+            6 | 22 => storm.into_large(&mut random),
             14 => storm.onto_machines(&mut random),
+            30 => Self { acts_large: true, ..storm.onto_machines(&mut random) },
             _ => storm,
         }
+    }
+
+    /// Enough nodes for a tree of several leaves, which go in crowds, and liars that forge bulletins.
+    fn into_large(mut self, random: &mut ChaCha8Rng) -> Self {
+        self.tactics.push(Tactic::Misreport);
+        let crowds = ACTIONS.iter().filter(|action| action.name == "crash_crowd");
+        self.actions.extend(crowds.map(|action| (*action, 4)));
+        Self { acts_large: true, founders: random.random_range(16..=28), ..self }
     }
 
     pub fn of_script(script: &'static Script) -> Self {
@@ -127,7 +140,7 @@ impl Shape {
     fn onto_machines(mut self, random: &mut ChaCha8Rng) -> Self {
         let (faults, size) = (self.quorum.faults(), self.quorum.size());
         let machines = random.random_range(4..=size + 3);
-        let rare = ACTIONS.iter().filter(|action| action.weights == [0, 0]);
+        let rare = ACTIONS.iter().filter(|action| action.name.ends_with("_machine"));
         self.actions.extend(rare.map(|action| (*action, random.random_range(1..=2))));
         Self {
             machines,

@@ -21,7 +21,7 @@ macro_rules! actions {
 #[derive(Clone, Copy)]
 pub struct Action {
     pub name: &'static str,
-    /// In an open storm, and in a siege. One with neither happens only where nodes share machines.
+    /// In an open storm, and in a siege. One with neither happens only where nodes share machines, or act as a large fleet.
     pub weights: [u32; 2],
     /// No seed turns it off.
     pub is_essential: bool,
@@ -95,6 +95,8 @@ actions! {
     offer_by_hand: [6, 3],
     offer_by_client: [3, 0],
     offer_child: [3, 0],
+    tip_by_hand: [3, 0],
+    strand_child: [3, 1],
     read: [4, 1] essential,
 
     pay: [8, 0] essential,
@@ -103,6 +105,7 @@ actions! {
 
     crash_machine: [0, 0],
     destroy_machine: [0, 0],
+    crash_crowd: [0, 0],
 }
 
 impl Trial {

@@ -135,6 +135,25 @@ pub fn rival_draws(trial: &mut Trial) -> Checked {
     trial.deny_seat(&joiner, &trial.open(&first), "the rival of a saved draw")
 }
 
+/// One member marks a draw, and with the liar's word all do, but only beside a rival. No majority
+/// ever spoke for it, so it must stay shut.
+pub fn burnt_draw(trial: &mut Trial) -> Checked {
+    let group @ [one, liar, other, last] = trial.cast();
+    let joiner = trial.paid_joiner()?;
+    let first = trial.fair_ticket(&joiner, &group);
+    let rival = trial.sign_ticket(&joiner, &joiner.ticket(first.draw.dealings[1..].to_vec()));
+    let spend = trial.sign_ticket(&joiner, &first);
+
+    trial.set_tactic(Tactic::ForgeSaved);
+    let (_, no_shares) = (trial.hush(&[one]), trial.drop_messages(is_about_draw));
+    [other, last].iter().for_each(|id| trial.offer(*id, &rival));
+    [one, liar].iter().for_each(|id| trial.offer(*id, &spend));
+    trial.run_for(SCENE)?;
+    trial.lift(no_shares);
+    trial.deny_shares(&joiner, &first, "a draw that was only marked")?;
+    trial.deny_seat(&joiner, &trial.open(&first), "a draw that was only marked")
+}
+
 /// A draw arrives after half of its group has gone, and the liar will not help to open it.
 pub fn stale_draw(trial: &mut Trial) -> Checked {
     let [one, liar, other, last, next, second_next] = trial.cast();

@@ -64,6 +64,9 @@ impl Trial {
         let owners = Owners::new(shape.owners, &mut random, &mut outputs);
         let mut config = thistle_node::Config::default();
         config.membership.grace = shape.grace;
+        if shape.acts_large {
+            config.membership.small_fleet = 0;
+        }
         if shape.is_rushed {
             config.courtesy = Duration::ZERO;
         }
@@ -124,6 +127,9 @@ impl Trial {
         }
         self.world.trace_nodes();
         let traffic = self.world.traffic();
+        self.outcome.tally.add("large_fleets", u64::from(self.shape.acts_large));
+        self.outcome.tally.add("bulletins", self.oracle.bulletins);
+        self.outcome.tally.add("forged_bulletins", self.oracle.forged_bulletins);
         self.outcome.tally.add("messages", traffic.messages);
         self.outcome.tally.add("roster_changes", self.journal.facts());
         self.outcome.tally.add("virtual_seconds", self.world.now().as_secs());

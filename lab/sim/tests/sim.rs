@@ -15,6 +15,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         script,
         most_founders: None,
         machines: false,
+        large: false,
         safety_only: false,
         shelves: false,
         trace: false,
@@ -58,6 +59,15 @@ fn no_promise_breaks_when_whole_machines_are_lost() {
     let report = run(Args { machines: true, ..args(0..160, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     for event in ["crash_machine", "destroy_machine", "last_machine", "nodes_aside"] {
+        assert!(report.events.0[event] > 0, "{event}");
+    }
+}
+
+#[test]
+fn no_promise_breaks_in_fleets_that_act_large_while_liars_forge_bulletins() {
+    let report = run(Args { large: true, ..args(0..96, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    for event in ["bulletins", "forged_bulletins", "crash_crowd"] {
         assert!(report.events.0[event] > 0, "{event}");
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use thistle_money::{Address, TxId};
 use thistle_node::Node;
 use thistle_overlay::GroupId;
-use thistle_protocol::replication::{Entry, SpendVersion};
+use thistle_protocol::replication::{Detail, Entry, SpendVersion};
 use thistle_protocol::{Mark, ShortId};
 use thistle_world::Id;
 
@@ -50,15 +50,22 @@ impl Oracle {
         sight: Sight,
         id: Id,
         address: Address,
-        SpendVersion { tx, mark, .. }: SpendVersion,
+        SpendVersion { tx, mark, detail, .. }: SpendVersion,
     ) -> Checked {
+        let is_stripped =
+            detail == Detail::Signature && self.tap.borrow().leads.contains(&(address, tx));
         let is_true = match mark {
             _ if sight.premise.is_liar(id) => true,
             Mark::None => true,
             Mark::Saved => self.is_saved_for(sight, id, address, tx)?,
+            Mark::Passed(_) if is_stripped => false,
             Mark::Passed(parent) => self.saved_payers(sight, id, address, tx)?.contains(&parent),
         };
-        require!("false_mark", is_true, "{id:?} has {mark:?} for {tx} at {address}, falsely");
+        require!(
+            "false_mark",
+            is_true,
+            "{id:?} has {mark:?} for the {detail:?} of {tx} at {address}, falsely"
+        );
         Ok(())
     }
 

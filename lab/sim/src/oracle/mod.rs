@@ -47,6 +47,9 @@ pub struct Oracle {
     diaries: BTreeMap<Id, Diary>,
     pub marks: Marks,
     pub halves: Halves,
+    /// How many were sent by honest nodes, and by liars.
+    pub bulletins: u64,
+    pub forged_bulletins: u64,
 }
 
 /// What the oracle looks at.
@@ -65,7 +68,18 @@ impl Oracle {
             Verdict::Pass
         });
         let (groups, open, saved, choices, diaries, marks, halves) = Default::default();
-        Self { tap, groups, open, saved, choices, diaries, marks, halves }
+        Self {
+            tap,
+            groups,
+            open,
+            saved,
+            choices,
+            diaries,
+            marks,
+            halves,
+            bulletins: 0,
+            forged_bulletins: 0,
+        }
     }
 
     /// The transaction that is saved at `address`.
@@ -101,8 +115,11 @@ impl Oracle {
     pub fn hear(&mut self, sight: Sight) -> Checked {
         let words = std::mem::take(&mut self.tap.borrow_mut().words);
         let is_honest = |id: Id| !sight.world.is_lying(id) && !sight.world.is_copy(id);
-        for (id, word) in words.into_iter().filter(|(id, _)| is_honest(*id)) {
+        for (id, word) in words {
             match word {
+                Word::Bulletin if !is_honest(id) => self.forged_bulletins += 1,
+                _ if !is_honest(id) => {}
+                Word::Bulletin => self.bulletins += 1,
                 Word::Vouches(subject, group) => self.count(sight, id, subject, group)?,
                 Word::Betrays(key) => {
                     require!("privacy", false, "{id:?} sent the wallet key {key}");

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::mem::{Discriminant, discriminant};
 
 use thistle_crypto::PublicKey;
+use thistle_membership::wire;
 use thistle_money::{Address, Genesis, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
@@ -19,6 +20,8 @@ pub enum Word {
     Vouches(Subject, GroupId),
     /// It has shown a reader this record, as a sealed member of this group.
     Shows(Address, SpendVersion, GroupId),
+    /// It has sent a bulletin.
+    Bulletin,
     /// It has sent a wallet's public key.
     Betrays(PublicKey),
 }
@@ -26,12 +29,16 @@ pub enum Word {
 pub struct Tap {
     genesis: Genesis,
     wallet_keys: Vec<PublicKey>,
+    /// An encoded bulletin. All begin with the same version and kind.
+    bulletin: Vec<u8>,
     /// Since the oracle last looked.
     pub words: Vec<(Id, Word)>,
     /// What the request with this sender and id is about.
     requests: HashMap<(Id, u64), (Vec<Address>, Option<Subject>)>,
     /// For each well-formed spend that was offered, the parents of each witness that came with it.
     pub parents: BTreeMap<(Address, TxId), BTreeSet<Option<Parents>>>,
+    /// The offered spends that hold their whole transaction.
+    pub leads: BTreeSet<(Address, TxId)>,
     /// Where draws were offered.
     pub draws: BTreeSet<Address>,
     /// Requests that were searched for wallet keys. The copies sent to other members are alike.
@@ -42,14 +49,29 @@ pub struct Tap {
 
 impl Tap {
     pub fn new(genesis: Genesis, wallet_keys: Vec<PublicKey>) -> Self {
-        let (words, requests, parents, draws, searched, cleared) = Default::default();
-        Self { genesis, wallet_keys, words, requests, parents, draws, searched, cleared }
+        let (words, requests, parents, draws, leads, searched, cleared) = Default::default();
+        let bulletin = wire::Message::Bulletin { depth: 0, facts: Vec::new() }.encode();
+        Self {
+            genesis,
+            wallet_keys,
+            bulletin,
+            words,
+            requests,
+            parents,
+            draws,
+            leads,
+            searched,
+            cleared,
+        }
     }
 
     pub fn listen(&mut self, Envelope { from, to, message, .. }: &Envelope) {
         let word = match message {
             Message::Vouch(Vouch { parent, group, state: SpendState::Marked(tx), .. }) => {
                 Word::Vouches(Subject::Spend(*parent, *tx), *group)
+            }
+            Message::Membership(bytes) if bytes.get(..2) == Some(&self.bulletin[..2]) => {
+                Word::Bulletin
             }
             Message::Request { id, body, .. } => return self.note_request(*from, *id, body),
             Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
@@ -106,6 +128,7 @@ impl Tap {
 
     fn note_spend(&mut self, spend: &Spend) {
         if let Ok(checked) = spend.check(&self.genesis) {
+            self.leads.extend(spend.transaction().map(|_| (spend.address(), checked.signed.tx)));
             self.draws.extend(spend.inputs()[0].is_of_draw().then(|| spend.address()));
             self.parents
                 .entry((spend.address(), checked.signed.tx))

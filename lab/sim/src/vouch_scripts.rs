@@ -1,0 +1,117 @@
+//! Schedules in which a child is offered with vouches that must not suffice. The parent's key is the
+//! one that the cast is lined up at. The oracle objects to a mark whose parent is not saved.
+
+use thistle_client::Reading;
+use thistle_liar::Tactic;
+use thistle_money::Spend;
+use thistle_protocol::Request;
+use thistle_world::Id;
+
+use crate::duels::tips_of;
+use crate::failure::{Checked, require};
+use crate::oracle::record;
+use crate::scripts::SCENE;
+use crate::trial::Trial;
+
+/// Two members have marked the parent, and the third vouch comes from outside the group.
+pub fn strangers_vouch(trial: &mut Trial) -> Checked {
+    let [one, other, _, _, _liar] = trial.cast();
+    trial.vouch_short(&[one, other])
+}
+
+/// One member has marked the parent, and a liar in the group vouches again and again.
+pub fn repeated_vouch(trial: &mut Trial) -> Checked {
+    let [one, _, _, _liar] = trial.cast();
+    trial.vouch_short(&[one])
+}
+
+/// One member vouches in the group before a change, another in the one after it, and the liar in both.
+pub fn split_vouches(trial: &mut Trial) -> Checked {
+    let [early, late, _liar, evicted, _] = trial.cast();
+    let (parent, coin) = trial.scripted_purse().pay(1);
+    trial.offer(early, &parent);
+    trial.silence(vec![early]);
+    let left = trial.eviction(evicted);
+    trial.announce(&[left], &[early])?;
+    trial.silence(vec![late]);
+    trial.offer(late, &parent);
+    trial.run_for(SCENE)?;
+    trial.offer_everywhere(&coin.pay(2).0)
+}
+
+/// Vouches are sent while the parent is good, and their write comes well after it has burnt.
+pub fn parked_vouches(trial: &mut Trial) -> Checked {
+    trial.vouch_then_burn(false)
+}
+
+/// They are fresh, but for another spend of the child's key: this one is signed after the burn.
+pub fn borrowed_vouches(trial: &mut Trial) -> Checked {
+    trial.vouch_then_burn(true)
+}
+
+impl Trial {
+    fn vouch_short(&mut self, markers: &[Id]) -> Checked {
+        let (parent, coin) = self.scripted_purse().pay(1);
+        self.silence(markers.to_vec());
+        markers.iter().for_each(|id| self.offer(*id, &parent));
+        self.run_for(SCENE)?;
+        self.offer_everywhere(&coin.pay(2).0)?;
+
+        // Nor is it saved for a reader, although the liar has it too.
+        self.offer(self.cast_liar(), &parent);
+        let client = self.world.client(self.duels.honest_client);
+        let mut reads = client.clone().spawn(async move {
+            client.sleep(SCENE / 5).await;
+            (client.read(parent.key).await, client.saved(parent.key).await)
+        });
+        self.run_for(2 * SCENE)?;
+        let readings = reads.try_take();
+        let is_unsaved = matches!(readings, Some((Ok(Reading::Pending(_)), Ok(None))));
+        require!("false_reading", is_unsaved, "an unsaved spend reads as {readings:?}");
+        Ok(())
+    }
+
+    fn vouch_then_burn(&mut self, is_borrowed: bool) -> Checked {
+        let purse = self.scripted_purse();
+        let (parent, coin) = purse.pay(1);
+        self.offer_to_group(&parent, false);
+        self.run_for(SCENE)?;
+        self.tip(&coin.pay(2).0);
+        self.run_for(SCENE / 50)?;
+        self.offer_to_group(&purse.pay(3).0, false);
+        self.run_for(if is_borrowed { SCENE / 50 } else { SCENE / 4 })?;
+        let child = coin.pay(if is_borrowed { 4 } else { 2 }).0;
+        self.offer_to_group(&child, true);
+        self.run_for(SCENE)?;
+        for (id, node) in self.world.honest_nodes() {
+            let is_marked = record(node, child.address()).is_some_and(|it| it.is_marked());
+            require!("stale_mark", !is_marked, "{id:?} marked the child of a burnt parent");
+        }
+        Ok(())
+    }
+
+    fn cast_liar(&self) -> Id {
+        self.world.id_of(&self.plot.colluders[0].public()).expect("a colluder is a node")
+    }
+
+    fn tip(&mut self, child: &Spend) {
+        for tip in tips_of(child) {
+            let group = self.world.group(tip.parent);
+            group.into_iter().for_each(|id| self.request(id, Request::Tip(tip)));
+        }
+    }
+
+    fn offer_to_group(&mut self, spend: &Spend, is_tipped: bool) {
+        let group = self.world.group(spend.address());
+        group.into_iter().for_each(|id| self.offer_as(id, spend, is_tipped));
+    }
+
+    /// Tips and writes `child`, and shows it to the liar, which does what it can for it.
+    fn offer_everywhere(&mut self, child: &Spend) -> Checked {
+        self.set_tactic(Tactic::ForgeSaved);
+        self.tip(child);
+        self.offer_to_group(child, true);
+        self.offer(self.cast_liar(), child);
+        self.run_for(SCENE)
+    }
+}
