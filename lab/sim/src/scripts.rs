@@ -22,7 +22,8 @@ use crate::ticket_scripts::{
 };
 use crate::trial::Trial;
 use crate::vouch_scripts::{
-    borrowed_vouches, parked_vouches, repeated_vouch, split_vouches, strangers_vouch,
+    borrowed_vouches, false_copies, half_vouched, parked_vouches, repeated_vouch, split_vouches,
+    strangers_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -61,6 +62,8 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },
     Script { name: "parked-vouches", cast: 4, liar: 3, play: parked_vouches },
     Script { name: "borrowed-vouches", cast: 4, liar: 3, play: borrowed_vouches },
+    Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
+    Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },
     Script { name: "burnt-draw", cast: 4, liar: 1, play: burnt_draw },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },

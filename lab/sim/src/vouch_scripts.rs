@@ -4,8 +4,9 @@
 use thistle_client::Reading;
 use thistle_liar::Tactic;
 use thistle_money::Spend;
-use thistle_protocol::Request;
-use thistle_world::Id;
+use thistle_protocol::replication::{self, Answer};
+use thistle_protocol::{Message, Request};
+use thistle_world::{Id, Purse, Verdict};
 
 use crate::duels::tips_of;
 use crate::failure::{Checked, require};
@@ -37,6 +38,33 @@ pub fn split_vouches(trial: &mut Trial) -> Checked {
     trial.offer(late, &parent);
     trial.run_for(SCENE)?;
     trial.offer_everywhere(&coin.pay(2).0)
+}
+
+/// Of a transaction's two inputs, only the first is saved.
+pub fn half_vouched(trial: &mut Trial) -> Checked {
+    let (parents, coin) = Purse::merge(&[trial.scripted_purse(), trial.scripted_purse()], 1);
+    trial.offer_to_group(&parents[0], false);
+    trial.run_for(SCENE)?;
+    trial.offer_everywhere(&coin.pay(2).0)
+}
+
+/// The others copy a spend from the liar, which strips it or raises its mark, and then ask its one
+/// honest marker.
+pub fn false_copies(trial: &mut Trial) -> Checked {
+    let [marker, _, _, liar] = trial.cast();
+    trial.set_tactic(Tactic::ForgeSaved);
+    trial.run_for(2 * SCENE)?;
+    trial.add_filter(move |envelope| match &envelope.message {
+        Message::Replication(replication::Message::Answer { body, .. })
+            if envelope.from == marker && !matches!(body, Answer::Versions(_)) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let spend = trial.scripted_purse().pay(1).0;
+    [marker, liar].into_iter().for_each(|id| trial.offer(id, &spend));
+    trial.run_for(3 * SCENE)
 }
 
 /// Vouches are sent while the parent is good, and their write comes well after it has burnt.

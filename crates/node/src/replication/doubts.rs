@@ -24,7 +24,7 @@ use crate::shared::Shared;
 const RETRIED_AT_ONCE: usize = 128;
 /// A doubt that is no longer open is kept for a late second, and anyone can leave thousands. So
 /// each pass over the table asks about only this many of them, and passes the others quickly.
-const CLOSED_RETRIED_PER_PASS: usize = 8;
+const CLOSED_RETRIED_PER_PASS: usize = 2;
 const READ_AT_ONCE: usize = 16 * RETRIED_AT_ONCE;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
