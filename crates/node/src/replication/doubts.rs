@@ -23,8 +23,8 @@ use crate::shared::Shared;
 
 const RETRIED_AT_ONCE: usize = 128;
 /// A doubt that is no longer open is kept for a late second, and anyone can leave thousands. So
-/// each pass over the table asks about only this many of them, and passes the others quickly.
-const CLOSED_RETRIED_PER_PASS: usize = 2;
+/// each pass over the table attends to only this many of them, and passes the others quickly.
+const CLOSED_RETRIED_PER_PASS: usize = 8;
 const READ_AT_ONCE: usize = 16 * RETRIED_AT_ONCE;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -184,7 +184,10 @@ impl Doubts {
             *key != shared.key && !deniers.contains(key) && !has_exited
         };
         // A first denial may only be early, so it takes a retry to find a word lone.
-        let is_lone = !has_news && backing.most_in_one_group(may_back) < quorum.witnesses();
+        // With enough backers, neighbours may yet confirm that they were one group.
+        let is_lone = !has_news
+            && backing.backers.len() < quorum.witnesses()
+            && backing.most_in_one_group(may_back) < quorum.witnesses();
         for name in words.iter().map(|(speaker, _)| (*speaker, *address, ShortId::of(claim.tx))) {
             if !is_lone {
                 self.lone.remove(&name);
@@ -288,6 +291,10 @@ impl Doubts {
             if !is_spent && shared.sealed_group(&address).is_some() {
                 doubt.tries += 1;
                 shared.records.store_mut().save(DOUBTS, &encode(&name), &doubt);
+            }
+            // All the others have denied it. One that marks it later says so in its log.
+            if self.lone.contains(&name) {
+                continue;
             }
             let key = Key { address, kind: Kind::Spend };
             // Checking the parents again may settle what words cannot.
