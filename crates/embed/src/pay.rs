@@ -72,6 +72,24 @@ impl Handle {
         self.place(payment, false)
     }
 
+    /// A new, random id, whose first payment by this handle is one round trip quicker than with any other.
+    /// Store it before you pay: the wallet does not.
+    pub fn new_id(&self) -> Reply<String> {
+        self.call(async |wallet, _| Ok(wallet.new_id()?))
+    }
+
+    /// Gains the same for an id of your own, by spending that round trip now. It pays and promises nothing.
+    /// False if there is nothing to gain, as when the id has been used.
+    pub fn prepare(&self, id: impl Into<String>) -> Reply<bool> {
+        let (id, patience) = (id.into(), self.patience);
+        self.call(async move |wallet, client| {
+            Ok(client
+                .timeout(patience, wallet.prepare_id(&id))
+                .await
+                .ok_or(Error::Unavailable)??)
+        })
+    }
+
     /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         self.conclude(id.into(), async |wallet, id| is_paid(wallet, id).await)

@@ -310,7 +310,7 @@ impl Fleet {
     /// Whether a node leaves its groups to others on its machine.
     pub fn is_aside(&self, node: &PublicKey) -> bool {
         let state = self.state();
-        state.numbers.get(node).is_some_and(|number| state.members[*number].is_aside)
+        state.numbers.get(node).is_some_and(|number| state.is_aside(*number))
     }
 
     /// Whether no node is joining, recovering or retiring, and all that work are sealed members.

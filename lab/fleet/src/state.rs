@@ -156,11 +156,22 @@ impl State {
         match self.condition(number) {
             Condition::Working => {
                 let Member { is_sealed, is_aside, .. } = self.members[number];
-                is_sealed && self.seat(number).is_some_and(|seat| seat.stage.is_live() != is_aside)
+                let is_live = self.seat(number).is_some_and(|seat| seat.stage.is_live());
+                is_sealed && if is_aside { self.is_aside(number) } else { is_live }
             }
             Condition::Joining | Condition::Recovering | Condition::Retiring => false,
             _ => true,
         }
+    }
+
+    /// Whether it says that it stands aside, and the roster agrees that it would crowd a group.
+    pub fn is_aside(&self, number: Number) -> bool {
+        let (live, quorum) = (self.roster.live(), self.roster.quorum());
+        let would_crowd = |seat: &Seat| {
+            !seat.stage.is_live()
+                && !seat.crowds(&seat.groups_around(live, quorum), quorum).is_empty()
+        };
+        self.members[number].is_aside && self.seat(number).is_some_and(would_crowd)
     }
 
     pub fn is_all_settled(&self) -> bool {

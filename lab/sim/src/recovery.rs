@@ -119,7 +119,7 @@ impl Trial {
             let Some(node) = self.world.node(id) else { return Some(format!("{id:?} is down")) };
             if can_shrink && self.churn.retiring.contains(&id) {
                 return Some(format!("{id:?} has not retired: {}", describe(node)));
-            } else if !node.status().is_at_rest() && !self.churn.retiring.contains(&id) {
+            } else if !self.world.is_at_rest(id) && !self.churn.retiring.contains(&id) {
                 return Some(format!("{id:?} does not serve: {}", describe(node)));
             } else if node.roster().live() != live {
                 return Some(format!("{id:?} has another roster"));

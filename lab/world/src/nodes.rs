@@ -62,7 +62,19 @@ impl World {
     pub fn is_settled(&self) -> bool {
         let mut nodes = self.honest_nodes().peekable();
         let Some(members) = nodes.peek().map(|(_, node)| node.roster().live()) else { return true };
-        nodes.all(|(_, node)| node.roster().live() == members && node.status().is_at_rest())
+        nodes.all(|(id, node)| node.roster().live() == members && self.is_at_rest(id))
+    }
+
+    /// Whether a running node serves, or stands aside from a group in which its machine has `f` members.
+    pub fn is_at_rest(&self, id: Id) -> bool {
+        let Some(node) = self.node(id) else { return false };
+        let (status, roster) = (node.status(), node.roster());
+        let would_crowd = |seat: &thistle_overlay::Seat| {
+            let groups = seat.groups_around(roster.live(), roster.quorum());
+            !seat.crowds(&groups, roster.quorum()).is_empty()
+        };
+        status.is_at_rest()
+            && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(would_crowd))
     }
 
     /// Runs until [`World::is_settled`], for at most [`PATIENCE`].

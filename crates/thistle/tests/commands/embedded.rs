@@ -147,6 +147,14 @@ fn threads_runtimes_and_the_command_line_pay_one_id_once() {
     let line = format!("wallet --dir alice send {} 1 --id rent --memo March", bob.address());
     assert_eq!(scene.folder.json(&line)["repeated"], true);
     assert_eq!(spendable(&bob), TOKEN);
+
+    let alice = scene.open("alice").unwrap();
+    assert!(alice.prepare("early").wait().unwrap() && !alice.prepare("rent").wait().unwrap());
+    for id in ["early".to_owned(), alice.new_id().wait().unwrap()] {
+        let pay = || alice.pay(Pay::new(&id, bob.address(), Amount::TOKEN)).wait().unwrap();
+        assert!(!pay().repeated && pay().repeated);
+    }
+    assert_eq!(spendable(&bob), 3 * TOKEN);
 }
 
 #[test]

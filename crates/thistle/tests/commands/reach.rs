@@ -189,6 +189,18 @@ fn a_mistyped_address_is_named_and_not_used() {
     assert!(advice.contains(&format!("{mistyped} does not lead to this node")), "{advice}");
     assert!(member_addresses(&folder).contains(&real.to_string()));
     assert!(metrics(&nodes[1]).contains("\nthistle_address_changed 1\n"));
+
+    // Once it is corrected, the same setting draws no complaint.
+    nodes[1].kill();
+    folder.write(
+        "n1/node.toml",
+        &folder.read("n1/node.toml").replace(&mistyped.to_string(), &real.to_string()),
+    );
+    nodes[1] = start(&folder, "n1");
+    folder.wait_until_sealed("n1");
+    let advice = folder.run("node status --dir n1");
+    assert!(!advice.contains("does not lead"), "{advice}");
+    assert!(metrics(&nodes[1]).contains("\nthistle_address_changed 0\n"));
 }
 
 #[test]

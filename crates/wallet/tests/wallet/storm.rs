@@ -16,6 +16,7 @@ use thistle_world::Links;
 use crate::town::{Holder, Town, named, seeds, settled};
 
 const START_UNITS: u64 = 100_000;
+const USUAL_SEEDS: u64 = 16;
 const STEPS: u32 = 120;
 
 type Sending = (Payment, Task<Result<Receipt, SendError>>);
@@ -210,7 +211,7 @@ impl Storm {
 }
 
 fn for_each_seed(run: fn(Storm)) {
-    let (seeds, threads) = (seeds("WALLET_SEEDS", 0..16), 4);
+    let (seeds, threads) = (seeds("WALLET_SEEDS", 0..USUAL_SEEDS), 4);
     std::thread::scope(|scope| {
         for first in 0..threads {
             let share = seeds.clone().skip(first).step_by(threads);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use thistle_wallet::Payment;
 
-use super::{START_UNITS, STEPS, Storm, for_each_seed};
+use super::{START_UNITS, STEPS, Storm, USUAL_SEEDS, for_each_seed};
 use crate::town::{named, plain, settled};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -159,7 +159,8 @@ impl Refusals {
         self.storm.town.world.reconnect(machine);
     }
 
-    fn finish(mut self) {
+    /// Returns whether the storm itself, before its scripted end, had an order refused.
+    fn finish(mut self) -> bool {
         let minute = Duration::from_secs(60);
         self.storm.town.world.heal();
         self.storm.town.world.run_for(minute);
@@ -187,19 +188,23 @@ impl Refusals {
                 "seed {seed}: {id} paid {times} times, after {calls:#?}"
             );
         }
-        assert!(record.calls.iter().any(|call| call.told == Told::Refused), "seed {seed}");
+        let refusals = || record.calls.iter().filter(|call| call.told == Told::Refused);
+        assert!(refusals().any(|call| call.id == "last"), "seed {seed}");
         let payer = town.restore(1);
         let left = 2 * START_UNITS - shop.wallet.balance().spendable.0;
         assert_eq!(payer.wallet.balance(), settled(left), "seed {seed}");
+        refusals().any(|call| call.id != "last")
     }
 }
 
 fn run(mut storm: Storm) {
+    let seed = storm.seed;
     storm.town.go_online(&storm.copies[1].holder);
     let (orders, latest, record) = Default::default();
     let mut refusals = Refusals { storm, orders, latest, record };
     (0..STEPS).for_each(|step| refusals.step(step));
-    refusals.finish();
+    // In a search, one seed in 400 can afford all its orders. None of the usual ones may.
+    assert!(refusals.finish() || seed >= USUAL_SEEDS, "seed {seed} tests no refusal of its own");
 }
 
 #[test]
