@@ -319,8 +319,14 @@ impl Fleet {
         self.act(number, |node, now| node.handle_aside(now, from, message, &mut disk).unwrap());
     }
 
-    fn deliver(&mut self, from: Peer, to: Peer, mut bytes: Vec<u8>) {
+    fn deliver(&mut self, mut from: Peer, to: Peer, mut bytes: Vec<u8>) {
         let Some(number) = self.number_at(to) else { return };
+        // What was asked through a relay is answered through it.
+        if let Some(relay) = self.numbers.get(&from.key).and_then(|it| self.nodes[*it].relay)
+            && matches!(Message::decode(&bytes), Some(Message::Located { .. }))
+        {
+            from.address = relay;
+        }
         if let Some((filter, message)) = self.filter.as_mut().zip(Message::decode(&bytes)) {
             let Some(message) = filter(self.numbers[&from.key], number, message) else { return };
             bytes = message.encode();
