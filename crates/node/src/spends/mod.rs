@@ -40,6 +40,8 @@ const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 const HURRY_INTERVAL: Duration = Duration::from_secs(4);
 /// A relayed tip comes `f+1` times, and is served once.
 const REMEMBERED_TIPS: usize = 1024;
+/// A later copy is for a write that was held up, and whose first vouches will be gone.
+const SAME_TIP_WITHIN: Duration = Duration::from_millis(400);
 /// The most tickets that are remembered as saved, although they lie in other groups.
 const REMEMBERED_TICKETS: usize = 64;
 
@@ -50,7 +52,7 @@ pub(crate) struct Spends {
     kept: Kept,
     may_hurry_at: Time,
     forwards: Recent<u64, Address>,
-    tips: Recent<Tip, ()>,
+    tips: Recent<Tip, Time>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
     /// Who last sent each write, and the senders of those whose parents have just failed.
@@ -241,10 +243,10 @@ impl Spends {
 
     /// Vouches for a parent to its child's group, now or once it is marked or burnt.
     pub fn tip(&mut self, shared: &mut Shared, tip: Tip, group: GroupId) -> Result {
-        if self.tips.get(&tip).is_some() {
+        if self.tips.get(&tip).is_some_and(|served| shared.now - *served < SAME_TIP_WITHIN) {
             return Ok(());
         }
-        self.tips.insert(tip, ());
+        self.tips.insert(tip, shared.now);
         match shared.records.spend_state(&tip.parent)? {
             SpendState::Absent | SpendState::Pending => {
                 self.held_checks.hold(shared.now, tip.parent, Waiter::Tip(tip));
@@ -316,7 +318,11 @@ impl Spends {
                     let Ok([vouched]) = verdict.as_deref() else { continue };
                     self.saved_tickets.insert(address, tx);
                     let own = shared.records.spend_of(&address, ShortId::of(tx))?;
-                    if let Some(own) = own.filter(|own| own.tx == tx) {
+                    // A ticket of release 0.1.0 spends a coin, and its mark must go on naming the parent.
+                    let is_draw = |own: &Record| {
+                        own.held.transaction().is_some_and(|it| it.inputs[0].is_of_draw())
+                    };
+                    if let Some(own) = own.filter(|own| own.tx == tx && is_draw(own)) {
                         shared.records.merge_spend(&address, own, Some(Grant::saved(*vouched)))?;
                     }
                 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use thistle_client::{Error, Payer};
 use thistle_money::BurnProof;
-use thistle_protocol::{Message, Record, Refusal, Reply, Request};
+use thistle_protocol::{Mark, Message, Record, Refusal, Reply, Request, ShortId};
+use thistle_ticket::{Draw, DrawRequest, Form, Ticket};
 use thistle_world::{Id, Links, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
@@ -205,4 +206,24 @@ fn a_conflict_that_only_a_cut_off_leaver_heard_burns_the_key() {
     scene.world.heal();
     assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
     scene.await_records(&scene.world.group(first.address()), first.address(), is_burnt);
+}
+
+#[test]
+fn asking_for_the_shares_of_a_coins_ticket_leaves_its_mark_naming_its_parent() {
+    let mut scene = Scene::new(7);
+    let (coin, network) = (scene.paid(100), scene.world.network().id());
+    // The form that release 0.1.0 wrote, which spends the coin itself. An audit needs its parent.
+    let draw = Draw { key: coin.key().0, dealings: Vec::new() };
+    let ticket = Ticket { draw, coin: coin.input, form: Form::Digest };
+    let spend = coin.sign(&ticket.transaction(network).assemble(network).unwrap());
+    scene.write(&spend).unwrap();
+    for node in scene.world.nodes() {
+        scene.ask(node, Request::Draw(Box::new(DrawRequest::Reveal(ticket.clone()))));
+    }
+    scene.world.run_for(SOON);
+    let parent = ShortId::of(coin.origin.summary.unwrap().id(network));
+    for node in scene.world.nodes() {
+        let held = record(&scene.world, node, spend.address()).unwrap().held;
+        assert_eq!(held.mark(), Mark::Passed(Some(parent)));
+    }
 }

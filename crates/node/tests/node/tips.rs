@@ -102,3 +102,15 @@ fn vouches_for_one_spend_do_not_serve_another_of_its_key() {
     assert!(matches!(scene.write(&scene.world.purse(0).pay(200).0), Err(Error::Burnt(_))));
     assert_eq!(scene.write(&coin.pay(102).0), Err(Error::Refused(Refusal::ParentBurnt)));
 }
+
+#[test]
+fn a_tip_that_is_sent_again_for_a_late_write_is_served_again() {
+    let mut scene = Scene::new(20);
+    let (child, checks) = (scene.paid(100).pay(101).0, count(&mut scene, is_check));
+    tip(&mut scene, &child);
+    scene.world.run_for(Duration::from_secs(2));
+    tip(&mut scene, &child);
+    write_tipped(&mut scene, &child);
+    scene.world.run_for(SOON);
+    assert_eq!((checks.get(), holders(&scene, &child)), (0, 7));
+}
