@@ -45,15 +45,16 @@ impl Premise {
 
     /// Notes the groups of an honest node's roster.
     pub fn observe(&mut self, world: &World, roster: &Roster) {
-        let positions: Vec<Position> = roster.live().iter().map(|seat| seat.position).collect();
-        if !self.rosters.insert(positions.clone()) {
-            return;
-        }
+        // A forged seat must not hide the group whose liars have just forged it.
         let ids: BTreeMap<Position, Id> = roster
             .live()
             .iter()
             .filter_map(|seat| Some((seat.position, world.id_of(&seat.key)?)))
             .collect();
+        let positions = Vec::from_iter(ids.keys().copied());
+        if !self.rosters.insert(positions.clone()) {
+            return;
+        }
         let size = self.quorum.size();
         self.was_short |= (1..size).contains(&positions.len());
         let groups = cells(&positions, size, Cell::ALL).into_iter().map(|(_, members)| members);

@@ -48,7 +48,7 @@ pub const SCRIPTS: &[Script] = &[
         play: |trial| missed_group(trial, true),
     },
     Script { name: "empty-hands", cast: 7, liar: 3, play: empty_hands },
-    Script { name: "lone-vote", cast: 5, liar: 1, play: lone_vote },
+    Script { name: "lone-speaker", cast: 5, liar: 1, play: lone_speaker },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
@@ -99,27 +99,27 @@ fn missed_group(trial: &mut Trial, has_farewell: bool) -> Checked {
     trial.announce(&[&left[..], &facts].concat(), &[])
 }
 
-/// `late` hears a successor before that has the spend, and a voter after that has dropped it.
+/// `late` hears a successor before that has the spend, and a speaker after that has dropped it.
 fn empty_hands(trial: &mut Trial) -> Checked {
-    let [one, other, late, _liar, voter, second_voter, bystander] = trial.cast();
+    let [one, other, late, _liar, speaker, second_speaker, bystander] = trial.cast();
     let facts = trial.newcomers(&[one, other, late])?;
-    let gag = trial.save_only_at(&[voter, second_voter])?;
+    let gag = trial.save_only_at(&[speaker, second_speaker])?;
     trial.announce(&facts, &[])?;
 
-    trial.deafen(&[late, bystander], &[one, other, second_voter]);
-    trial.deafen(&[bystander], &[voter]);
-    let pause = trial.deafen(&[late], &[voter]);
+    trial.deafen(&[late, bystander], &[one, other, second_speaker]);
+    trial.deafen(&[bystander], &[speaker]);
+    let pause = trial.deafen(&[late], &[speaker]);
     trial.lift(gag);
     trial.run_for(SCENE)?;
     trial.lift(pause);
     trial.run_for(SCENE)
 }
 
-/// A node that alone has voted is displaced before anyone has copied its vote, and comes back.
-fn lone_vote(trial: &mut Trial) -> Checked {
-    let [newcomer, _liar, _, _, voter] = trial.cast();
+/// A node that alone has marked a spend is displaced before anyone has copied it, and comes back.
+fn lone_speaker(trial: &mut Trial) -> Checked {
+    let [newcomer, _liar, _, _, speaker] = trial.cast();
     let facts = trial.newcomers(&[newcomer])?;
-    trial.save_only_at(&[voter])?;
+    trial.save_only_at(&[speaker])?;
     trial.announce(&facts, &[])?;
     let left = trial.eviction(newcomer);
     trial.announce(&[left], &[])
@@ -207,14 +207,14 @@ impl Trial {
         self.run_for(SCENE)
     }
 
-    /// Has `voters` acknowledge a spend of the contested key, which the returned filter keeps
+    /// Has `speakers` acknowledge a spend of the contested key, which the returned filter keeps
     /// from all others.
-    fn save_only_at(&mut self, voters: &[Id]) -> Checked<Filter> {
+    fn save_only_at(&mut self, speakers: &[Id]) -> Checked<Filter> {
         let spend = self.sign_scripted_duel();
-        voters.iter().for_each(|id| self.offer(*id, &spend));
-        let gag = self.silence(voters.to_vec());
+        speakers.iter().for_each(|id| self.offer(*id, &spend));
+        let gag = self.silence(speakers.to_vec());
         self.run_for(SCENE)?;
-        require!("script", self.knowers() == voters, "{:?} hold the spend", self.knowers());
+        require!("script", self.knowers() == speakers, "{:?} hold the spend", self.knowers());
         Ok(gag)
     }
 

@@ -32,7 +32,7 @@ use crate::premise::Premise;
 /// The honest members that have vouched for one subject in one group, and their views then.
 #[derive(Default)]
 struct Ballots {
-    voters: BTreeSet<Id>,
+    speakers: BTreeSet<Id>,
     views: Vec<View>,
 }
 
@@ -40,7 +40,7 @@ pub struct Oracle {
     tap: Rc<RefCell<Tap>>,
     groups: BTreeMap<GroupId, Vec<Id>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
-    /// With the group that first saved each, and its voters' views.
+    /// With the group that first saved each, and its speakers' views.
     saved: BTreeMap<Subject, (GroupId, Vec<View>)>,
     /// What each node has spoken for since it got its present disk.
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
@@ -175,7 +175,7 @@ impl Oracle {
         // It may have crashed in the turn in which it spoke. Then its view is unknown, and no
         // view is known to be later.
         let roster = sight.world.node(id).map(Node::roster);
-        if ballots.voters.insert(id) {
+        if ballots.speakers.insert(id) {
             ballots.views.extend(roster.map(|roster| roster.view(position)));
         }
         let Some(members) = self.groups.get(&group) else { return Ok(()) };
@@ -184,14 +184,15 @@ impl Oracle {
             members.contains(&id),
             "{id:?} vouched for {subject:?} in {members:?}"
         );
-        let signers =
-            members.iter().filter(|id| ballots.voters.contains(id) || sight.premise.is_liar(**id));
+        let signers = members
+            .iter()
+            .filter(|id| ballots.speakers.contains(id) || sight.premise.is_liar(**id));
         if signers.count() < sight.world.network().quorum().majority() {
             return Ok(());
         }
         sight
             .world
-            .trace(format_args!("{subject:?} is saved by {:?} of {members:?}", ballots.voters));
+            .trace(format_args!("{subject:?} is saved by {:?} of {members:?}", ballots.speakers));
         let views = std::mem::take(&mut ballots.views);
         if let Subject::Spend(address, tx) = subject {
             let earlier = self.saved_at(address);
@@ -287,7 +288,7 @@ impl Oracle {
         let (saving_group, views) = &self.saved[&subject];
         let view = node.roster().view(position);
         let is_later = group.id() != *saving_group
-            && views.iter().all(|voted| view == *voted || view.is_later_than(voted));
+            && views.iter().all(|spoken| view == *spoken || view.is_later_than(spoken));
         require!(
             "blind_successor",
             !is_later,

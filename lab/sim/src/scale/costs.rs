@@ -30,7 +30,7 @@ pub struct Costs {
     pub sent: Sent,
     /// Of nodes, wallets and the simulator.
     pub cpu_us: f64,
-    /// `requests` includes their replies, and the votes that they cause.
+    /// `requests` includes their replies.
     pub by_purpose: BTreeMap<&'static str, Sent>,
 }
 
