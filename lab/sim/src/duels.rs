@@ -98,7 +98,9 @@ impl Trial {
 
     /// Notes which halves an honest node holds at the end of a turn.
     pub fn note_halves(&mut self, id: Id) {
-        let Some(node) = self.world.node(id).filter(|_| !self.premise.is_liar(id)) else { return };
+        // A second copy counts as a liar, and is removed with its disk.
+        let is_honest = !self.premise.is_liar(id) && !self.world.is_copy(id);
+        let Some(node) = self.world.node(id).filter(|_| is_honest) else { return };
         if !self.world.disk(id).is_dirty() {
             for duel in &self.duels.open {
                 self.oracle.halves.note(id, node, duel.key.address());

@@ -17,17 +17,29 @@ use crate::failure::{Checked, require};
 pub struct Diary {
     seen: u64,
     burnt: BTreeSet<Address>,
+    marked: BTreeSet<(Address, TxId)>,
+}
+
+fn is_burnt(node: &Node, address: Address) -> bool {
+    record(node, address).is_some_and(|record| record.rival.is_some())
 }
 
 impl Oracle {
     /// Checks the changes of a node whose turn is complete. Its words of that turn come first.
     pub fn read_changes(&mut self, sight: Sight, id: Id, node: &Node) -> Checked {
-        for Entry { key, version } in node.changes(&mut self.diaries.entry(id).or_default().seen) {
+        let diary = self.diaries.entry(id).or_default();
+        let before = diary.seen;
+        let changes = node.changes(&mut diary.seen);
+        if diary.seen != before {
+            // It may run on another disk now, or have dropped a cell and be copying it again.
+            diary.burnt.retain(|address| is_burnt(node, *address));
+        }
+        for Entry { key, version } in changes {
             let Some(version) = version.spend() else { continue };
             self.check_mark(sight, id, key.address, version)?;
-            if version.is_burnt {
-                self.diaries.entry(id).or_default().burnt.insert(key.address);
-            }
+            let diary = self.diaries.entry(id).or_default();
+            diary.burnt.extend(version.is_burnt.then_some(key.address));
+            diary.marked.extend(version.is_marked().then_some((key.address, version.tx)));
         }
         Ok(())
     }
@@ -35,11 +47,9 @@ impl Oracle {
     /// A node speaks for no spend of a key that it knew to be burnt when its turn began.
     pub(super) fn check_silence(&self, sight: Sight, id: Id, address: Address) -> Checked {
         let was_burnt = self.diaries.get(&id).is_some_and(|diary| diary.burnt.contains(&address));
-        // It may have dropped the cell since, and copied it again.
-        let is_burnt = |node| record(node, address).is_some_and(|record| record.rival.is_some());
         require!(
             "spoke_beside_rival",
-            !(was_burnt && sight.world.node(id).is_some_and(is_burnt)),
+            !(was_burnt && sight.world.node(id).is_some_and(|node| is_burnt(node, address))),
             "{id:?} spoke for a spend at {address}, which it knows to be burnt"
         );
         Ok(())
@@ -54,9 +64,12 @@ impl Oracle {
     ) -> Checked {
         let is_stripped =
             detail == Detail::Signature && self.tap.borrow().leads.contains(&(address, tx));
+        let is_first = self.diaries.get(&id).is_none_or(|it| !it.marked.contains(&(address, tx)));
         let is_true = match mark {
             _ if sight.premise.is_liar(id) => true,
             Mark::None => true,
+            // The mark that is in question must not count as its holder's word for itself.
+            Mark::Saved if is_first => self.saved_at(address) == Some(tx),
             Mark::Saved => self.is_saved_for(sight, id, address, tx)?,
             Mark::Passed(_) if is_stripped => false,
             Mark::Passed(parent) => self.saved_payers(sight, id, address, tx)?.contains(&parent),

@@ -45,8 +45,9 @@ impl Marks {
         mark.speakers.insert(id);
         mark.groups.insert(group.to_vec());
         // With the liars' words, a client could have its certificate or a child its parent.
-        let words =
-            mark.most_in_one_group(|id| mark.speakers.contains(id) || sight.premise.is_liar(*id));
+        // Only in this group: a node may have begun to lie after an earlier one was gone.
+        let speaks = |id: &&Id| mark.speakers.contains(id) || sight.premise.is_liar(**id);
+        let words = group.iter().filter(speaks).count();
         mark.is_firm |= words >= sight.world.network().quorum().majority();
     }
 
