@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Command;
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Barrier, RwLock};
 use std::thread;
 use std::time::Duration;
 
@@ -155,6 +155,33 @@ fn threads_runtimes_and_the_command_line_pay_one_id_once() {
         assert!(!pay().repeated && pay().repeated);
     }
     assert_eq!(spendable(&bob), 3 * TOKEN);
+}
+
+#[test]
+fn a_full_queue_refuses_at_once_and_what_it_took_is_paid() {
+    let scene = Scene::new(7);
+    let ((alice, _), (bob, _)) = (scene.funded("alice"), scene.create("bob"));
+    let gate = Arc::new(Barrier::new(2));
+    let blocked = alice.ask({
+        let gate = Arc::clone(&gate);
+        move |_| _ = (gate.wait(), gate.wait())
+    });
+    gate.wait();
+    let pay = |n: u64| alice.pay(Pay::new(n.to_string(), bob.address(), Amount(1)));
+    let (taken, surplus) = (Vec::from_iter((0..4096).map(pay)), pay(4096).wait());
+    gate.wait();
+    assert!(matches!(surplus, Err(Error::Busy)) && blocked.wait().is_ok());
+    let keys = BTreeSet::from_iter((0..).zip(taken).map(|(n, mut reply)| {
+        loop {
+            match reply.wait() {
+                Ok(receipt) => break receipt.outputs[0].key,
+                Err(Error::Unfinished(_) | Error::Send(SendError::Busy)) => reply = pay(n),
+                Err(error) => panic!("{n}: {error}"),
+            }
+        }
+    }));
+    assert_eq!(BTreeSet::from_iter(take(&bob, Cursor::START, 4096).iter().map(|it| it.key)), keys);
+    assert_eq!(spendable(&bob), 4096);
 }
 
 #[test]
