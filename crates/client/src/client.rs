@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use rand::Rng;
 use thistle_overlay::{GroupId, Quorum};
+use thistle_protocol::pace::back_off;
 use thistle_protocol::{Network, Peer, Reply, Request, Time};
 
 use crate::exchange::Exchange;
@@ -88,7 +89,7 @@ impl Client {
 
     /// Pauses for a retry loop.
     pub fn backoff(&self) -> Backoff {
-        Backoff { client: self.clone(), pause: FIRST_BACKOFF }
+        Backoff { client: self.clone(), tries: 0 }
     }
 
     /// This client, with operations that give up after `limit` rather than 15 seconds. Time spent
@@ -179,6 +180,16 @@ impl Client {
         }
     }
 
+    /// Whether `f+1` nodes have lately refused this host as busy, or the links are full. Work that
+    /// is done only to save time then costs more than it saves.
+    pub fn is_network_busy(&self) -> bool {
+        self.links().strain.were_busy(self.now(), self.quorum().witnesses()) || self.is_strained()
+    }
+
+    pub(crate) fn is_strained(&self) -> bool {
+        self.links().strain.is_strained(self.now())
+    }
+
     pub(crate) fn quorum(&self) -> Quorum {
         self.network().quorum()
     }
@@ -229,21 +240,22 @@ impl OpenCall {
 
 impl Drop for OpenCall {
     fn drop(&mut self) {
-        self.shared.links.borrow_mut().close(self.shared.executor.now(), self.id);
+        self.shared.links.borrow_mut().close(self.id);
     }
 }
 
 /// Pauses that double from 50 ms to 5 s, each cut by up to half at random.
 pub struct Backoff {
     client: Client,
-    pause: Duration,
+    tries: u32,
 }
 
 impl Backoff {
     /// The next pause.
     pub fn wait(&mut self) -> Sleep {
-        let pause = self.pause * (128 + u32::from(self.client.random_bytes::<1>()[0] / 2)) / 256;
-        self.pause = (self.pause * 2).min(LONGEST_BACKOFF);
+        let pause = back_off(FIRST_BACKOFF, self.tries, LONGEST_BACKOFF);
+        self.tries = self.tries.saturating_add(1);
+        let pause = pause * (128 + u32::from(self.client.random_bytes::<1>()[0] / 2)) / 256;
         self.client.sleep(pause)
     }
 }

@@ -3,31 +3,36 @@
 //! An exchange asks each member until it answers as a member of the believed group. It does not
 //! judge answers: an operation tallies them, and ends the exchange by dropping it.
 
-use std::future::{Future, poll_fn};
-use std::pin::Pin;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId, Position, Zone};
-use thistle_protocol::{Peer, Reply, Request, Time, position_of};
+use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off};
+use thistle_protocol::{Peer, Refusal, Reply, Request, Time, position_of};
 
 use crate::client::OpenCall;
 use crate::holes::PROBE;
 use crate::lane::Lane;
 use crate::lookup::is_plausible;
 use crate::mailbox::{Delivery, Mailbox};
-use crate::pace::BUSY_MEMORY;
-use crate::{Client, Error, Sleep};
+use crate::queues::Queue;
+use crate::strain::BUSY_MEMORY;
+use crate::{Client, Error, Place, Sleep};
 
 /// The longest that an exchange without its quorum goes without counting its answers again.
 const LONGEST_TICK: Duration = Duration::from_secs(1);
 
 /// The gap between its searches for a newer route doubles up to this.
 const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(4);
+
+/// From a send that a busy member refused until the next.
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(400);
 
 /// Changes of group that are followed without a pause. While a fact spreads, the members that have
 /// it and those that lack it can each be `f+1`, and would send a client to and fro at full speed.
@@ -49,6 +54,8 @@ struct Member {
     call: OpenCall,
     /// The group that its last answer to this call named. A refusal is no answer.
     named: GroupId,
+    /// Whether its last reply was that it is busy, if it has replied.
+    is_busy: Option<bool>,
     /// It was asked something else than the exchange's own request.
     is_redirected: bool,
     zone: Option<Box<Zone>>,
@@ -61,18 +68,23 @@ pub(crate) struct Exchange {
     group: Rc<Group>,
     members: Vec<Member>,
     mailbox: Mailbox,
+    queue: Rc<Queue>,
+    /// Held until a majority has served the request.
+    place: Option<Place>,
     routes_version: u64,
     regroups: u32,
-    refreshed: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    refreshed: Option<LocalBoxFuture<'static, ()>>,
+    /// The end of the pause after which the busy members are asked again, all together.
+    comeback: Option<LocalBoxFuture<'static, ()>>,
+    /// How often they have been, and when the request last left.
+    comebacks: (u32, Time),
     started: Time,
     deadline: Time,
     alarm: Option<Time>,
     /// When to ask those again who have answered, since another member names a different group.
     doubts_at: Option<Time>,
-    tick: Duration,
-    next_tick: Time,
-    search_gap: Duration,
-    next_search: Time,
+    tick: Retry,
+    search: Retry,
     timer: Option<(Time, Sleep)>,
 }
 
@@ -84,29 +96,39 @@ impl Exchange {
             return Err(Error::Unavailable);
         }
         let client = client.wanted_since(client.wanted_since.unwrap_or(client.now()));
-        let (start, group) = (client.now(), client.find_group(address).await?);
+        let (start, mut group) = (client.now(), client.find_group(address).await?);
+        // Were the wait in our own queue to count, a long enough queue would send every request just
+        // as its caller gave up.
         let patience = client.patience.saturating_sub(client.now() - start);
-        let group = Rc::new(client.await_turn(address, group, Lane::of(&request)).await?);
-        let deadline = client.now() + patience;
-        let tick = client.links().timeout(Lane::of(&request)).min(LONGEST_TICK);
+        let (lane, routes_version) = (Lane::of(&request), client.routes_version());
+        let queue = client.queue(group.id(), lane);
+        let place = client.await_turn(&queue, lane).await?;
+        if client.routes_version() != routes_version {
+            group = client.find_group(address).await?;
+        }
+        let (now, tick) = (client.now(), client.links().timeout(lane).min(LONGEST_TICK));
+        let mut search = Retry::new(now, LONGEST_TICK / 2, LONGEST_SEARCH_GAP);
+        search.due = now + tick;
         let mut exchange = Self {
             client: client.clone(),
             address,
             request: Rc::new(request),
-            group,
+            group: Rc::new(group),
             members: Vec::new(),
             mailbox: Mailbox::default(),
+            queue,
+            place: Some(place),
             routes_version: client.routes_version(),
             regroups: 0,
             refreshed: None,
-            started: client.now(),
-            deadline,
+            comeback: None,
+            comebacks: (0, now),
+            started: now,
+            deadline: now + patience,
             alarm: None,
             doubts_at: None,
-            tick,
-            next_tick: client.now() + tick,
-            search_gap: LONGEST_TICK,
-            next_search: client.now(),
+            tick: Retry::new(now, tick, LONGEST_TICK),
+            search,
             timer: None,
         };
         exchange.restart();
@@ -176,8 +198,8 @@ impl Exchange {
     pub fn renew(&mut self, members: &[PublicKey]) {
         self.extend();
         self.client.wanted_since = Some(self.client.now());
-        self.regroups = 0;
-        self.next_tick = self.client.now() + self.tick;
+        (self.regroups, self.comebacks) = (0, (0, self.client.now()));
+        self.tick.restart(self.client.now());
         for member in self.members.iter_mut().filter(|member| members.contains(&member.peer.key)) {
             member.named = GroupId::NONE;
             self.client.links().make_new(self.client.now(), member.call.id);
@@ -204,6 +226,7 @@ impl Exchange {
                     peer: seat.peer(),
                     call,
                     named,
+                    is_busy: None,
                     is_redirected: false,
                     zone: None,
                 });
@@ -222,16 +245,18 @@ impl Exchange {
                     None => continue,
                 }
             }
-            if self
-                .refreshed
-                .as_mut()
-                .is_some_and(|refreshed| refreshed.poll_unpin(context).is_ready())
-            {
-                self.refreshed = None;
+            if self.refreshed.take_if(|it| it.poll_unpin(context).is_ready()).is_some() {
                 continue;
             }
+            if self.comeback.take_if(|it| it.poll_unpin(context).is_ready()).is_some() {
+                self.comebacks = (self.comebacks.0 + 1, self.client.now());
+                for member in self.members.iter_mut().filter(|it| it.is_busy == Some(true)) {
+                    member.is_busy = None;
+                    member.call.repeat_now();
+                }
+            }
             let is_short = self.answered() < self.client.quorum().majority();
-            let due = [self.alarm, self.doubts_at, is_short.then_some(self.next_tick)]
+            let due = [self.alarm, self.doubts_at, is_short.then_some(self.tick.due)]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Time::min);
@@ -256,30 +281,19 @@ impl Exchange {
         }
         let is_in_vain =
             is_short && now - self.started >= PROBE && self.client.holes().contains(&self.address);
-        if is_short && !is_in_vain && self.is_held_back() {
-            // Were the wait in our own queue to count, a long enough queue would send every
-            // request just as its caller gave up.
-            self.extend();
-        } else if is_in_vain || now >= self.deadline {
+        if is_in_vain || now >= self.deadline {
             return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable
             } else {
                 Error::Unknown
             });
-        } else if is_short
-            && now >= self.next_tick.max(self.next_search)
-            && self.refreshed.is_none()
-            && !self.is_only_busy()
-        {
+        }
+        let may_search = self.tick.fires(now) && is_short && now >= self.search.due;
+        if may_search && self.refreshed.is_none() && !self.is_only_busy() {
             self.refreshed = self.client.refresh(self.address).map(FutureExt::boxed_local);
             if self.refreshed.is_some() {
-                self.next_search = now + self.search_gap;
-                self.search_gap = (self.search_gap * 2).min(LONGEST_SEARCH_GAP);
+                self.search.fires(now);
             }
-        }
-        if now >= self.next_tick {
-            self.tick = (self.tick * 2).min(LONGEST_TICK);
-            self.next_tick = now + self.tick;
         }
         Ok(())
     }
@@ -290,23 +304,38 @@ impl Exchange {
 
     /// Whether the wait is overload, in a group that is still there. No search would help.
     fn is_only_busy(&self) -> bool {
-        let (lane, majority) = (Lane::of(&self.request), self.client.quorum().majority());
         self.client.is_network_busy()
-            && self.client.now() - self.client.links().heard_at(&self.group, lane, majority)
-                < BUSY_MEMORY
+            && self.client.now() - self.queue.worked_at.get() < BUSY_MEMORY
     }
 
-    /// Whether only this host's queues stand between the request and a quorum.
-    fn is_held_back(&self) -> bool {
-        let (links, now) = (self.client.links(), self.client.now());
-        let queued =
-            self.members.iter().filter(|member| links.awaits_its_turn(now, member.call.id)).count();
-        queued + self.answered() >= self.client.quorum().majority()
+    /// Tells the group's queue how the members cope. Liars alone cannot narrow it.
+    fn weigh_load(&mut self) {
+        let count = |is_busy| self.members.iter().filter(|it| it.is_busy == Some(is_busy)).count();
+        let (now, quorum) = (self.client.now(), self.client.quorum());
+        if count(true) >= quorum.witnesses() {
+            self.queue.halve(now);
+        } else if count(false) >= quorum.majority() && self.place.take().is_some() {
+            self.queue.served(now, self.started);
+            self.comeback = None;
+        }
+        if count(true) > 0 && self.comeback.is_none() {
+            let (tries, sent_at) = self.comebacks;
+            let due = sent_at + back_off(FIRST_BUSY_PAUSE, tries, LONGEST_TIMEOUT);
+            self.comeback = Some(match &self.place {
+                Some(place) => {
+                    place.come_back(&self.client, Lane::of(&self.request), due).boxed_local()
+                }
+                None => self.client.sleep_until(due).boxed_local(),
+            });
+        }
     }
 
     fn take(&mut self, Delivery { call, group, reply }: Delivery) -> Option<Answer> {
         let index = self.members.iter().position(|member| member.call.id == call)?;
         self.weigh_holes();
+        let is_busy = reply == Reply::Refused(Refusal::Busy);
+        self.members[index].is_busy = Some(is_busy);
+        self.weigh_load();
         let member = &mut self.members[index];
         match reply {
             Reply::Refused(_) => member.named = GroupId::NONE,
@@ -314,7 +343,9 @@ impl Exchange {
             _ => {}
         }
         let from = member.peer;
-        if member.named != self.group.id() {
+        if is_busy {
+            return None;
+        } else if member.named != self.group.id() {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));

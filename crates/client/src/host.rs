@@ -9,11 +9,10 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
-use crate::entrance::Entrance;
 use crate::executor::Executor;
-use crate::gate::Gates;
 use crate::links::Links;
 use crate::mailbox::Delivery;
+use crate::queues::Queues;
 use crate::signatures::Signatures;
 use crate::toll::Prices;
 use crate::{Client, Report};
@@ -30,8 +29,7 @@ pub(crate) struct Shared {
     pub signatures: RefCell<Signatures>,
     pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
-    pub entrance: Entrance,
-    pub gates: RefCell<Gates>,
+    pub queues: RefCell<Queues>,
     pub watches: Cell<u32>,
     pub observers: RefCell<Vec<Observer>>,
 }
@@ -69,8 +67,7 @@ impl Host {
             signatures: RefCell::default(),
             evidence: RefCell::default(),
             prices: RefCell::default(),
-            entrance: Entrance::default(),
-            gates: RefCell::default(),
+            queues: RefCell::default(),
             watches: Cell::new(0),
             observers: RefCell::default(),
         };

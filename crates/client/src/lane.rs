@@ -2,7 +2,7 @@
 
 use thistle_protocol::Request;
 
-/// Requests that take alike long, and so share a timer and a window at each node.
+/// Requests that take alike long, and so share a timer at each node and a queue for each group.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Lane {
     /// Apart from reads, or a backlog in one zone would keep all others from being found.

@@ -3,7 +3,7 @@
 //! A [`Host`] is a [`Machine`](thistle_protocol::Machine): a socket or the simulator gives it
 //! messages and time. It runs async tasks on one thread, and they reach the network through a
 //! [`Client`]. Operations cancel when dropped. Any number may be started at once, since the host
-//! queues what a node cannot take yet.
+//! queues what a group cannot take yet.
 //!
 //! From the bottom up: `links` sends one request to one node until it is answered, `lookup` finds
 //! the group of an address, `exchange` puts one request to a group and follows that group's
@@ -12,11 +12,9 @@
 mod accuse;
 mod atlas;
 mod client;
-mod entrance;
 mod error;
 mod exchange;
 mod executor;
-mod gate;
 mod holes;
 mod host;
 mod inbox;
@@ -25,7 +23,7 @@ mod links;
 mod listing;
 mod lookup;
 mod mailbox;
-mod pace;
+mod queues;
 mod read;
 mod report;
 mod routes;
@@ -40,12 +38,12 @@ mod watch;
 mod write;
 
 pub use client::{Backoff, Client};
-pub use entrance::Place;
 pub use error::Error;
 pub use executor::{Sleep, Task, yield_now};
 pub use host::{Host, Stats};
 pub use inbox::spare_inbox;
 pub use lookup::Located;
+pub use queues::Place;
 pub use read::{Marked, Reading};
 pub use report::{Operation, Report};
 pub use routes::RoutesError;

@@ -14,12 +14,12 @@ use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId, Position, Prefix, Quorum, Seat, Zone};
 use thistle_protocol::limits::MAX_ZONE_SEATS;
+use thistle_protocol::pace::{LONGEST_TIMEOUT, back_off};
 use thistle_protocol::{Peer, Reply, Request, position_of};
 
 use crate::client::OpenCall;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
-use crate::pace::LONGEST_TIMEOUT;
 use crate::routes::Routes;
 use crate::sync::Notify;
 use crate::{Client, Error};
@@ -187,6 +187,7 @@ impl<'a> Search<'a> {
     async fn run(mut self) {
         let client = self.client;
         let before = client.routes().zone(self.position).cloned();
+        let _place = client.queue(GroupId::NONE, Lane::Lookup).enter(client).await;
         let worked_at = client.routes().working.as_ref().map(|(_, time)| *time);
         let is_in_touch = worked_at.is_some_and(|time| client.now() - time < IN_TOUCH);
         let waves = if is_in_touch { &WAVES_IN_TOUCH[..] } else { &WAVES[..] };
@@ -196,9 +197,10 @@ impl<'a> Search<'a> {
                 return;
             }
             self.widen(wave, anchors, wave == seed_wave);
-            let doublings = if is_in_touch { wave } else { 0 };
-            let timeout = client.links().timeout(Lane::Lookup) * (1 << doublings);
-            let timeout = client.links().strain.stretch(client.now(), timeout.min(LONGEST_TIMEOUT));
+            let doublings = if is_in_touch { wave as u32 } else { 0 };
+            let timeout =
+                back_off(client.links().timeout(Lane::Lookup), doublings, LONGEST_TIMEOUT);
+            let timeout = client.links().strain.stretch(client.now(), timeout);
             let timeout =
                 if wave + 1 == waves.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
             if let Some(zone) = client.timeout(timeout, self.listen()).await {

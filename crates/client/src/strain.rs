@@ -1,21 +1,24 @@
-//! Notices that the network's links are full, which no node can say.
+//! What all nodes' answers together say of the load: that nodes are busy, or that links are full.
 //!
-//! A host meets most nodes only once, so the windows for single nodes never close. This looks at
-//! all nodes together. It counts only calls that are answered in the end, so dead nodes and
-//! partitions do not look like overload.
+//! No node can report a full link, and a host meets most groups only once, so their windows never
+//! close. Only calls that are answered in the end count, so dead nodes and partitions do not look
+//! like overload.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use thistle_crypto::PublicKey;
 use thistle_protocol::Time;
+use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT};
 
-use crate::pace::{BUSY_MEMORY, LONGEST_TIMEOUT};
-
+/// How long a sign of overload is remembered.
+pub(crate) const BUSY_MEMORY: Duration = Duration::from_secs(10);
+/// More than the witnesses of the largest group.
+const REMEMBERED_BUSY_NODES: usize = 32;
 /// Answers are judged together for this long, and until there are this many.
 const PERIOD: Duration = Duration::from_secs(1);
 const LEAST_ANSWERS: u32 = 16;
-/// An answer is late if it needed a resend, or took longer than this.
-const LATE: Duration = Duration::from_millis(800);
-/// A period is bad if one answer in this many is late.
+/// A period is bad if one answer in this many is late, or needed a resend.
 const LATE_ONE_IN: u32 = 3;
 /// One or two bad periods in a row may be a pause of this host, or of one cell.
 const BAD_PERIODS: u32 = 3;
@@ -42,11 +45,13 @@ pub(crate) struct Strain {
     strained_until: Time,
     /// When time will have paid for all resends so far.
     resends_paid_for: Duration,
+    /// The nodes that were last busy, and when, the latest first.
+    busy: VecDeque<(PublicKey, Time)>,
 }
 
 impl Strain {
     /// Takes the first answer to a call that a node serves without asking others, and how long
-    /// it took unless the call was resent.
+    /// it took unless the call was resent. `Busy` counts as late, whatever the call.
     pub fn answered(&mut self, now: Time, took: Option<Duration>) {
         if self.answers == 0 {
             self.period_ends = now + PERIOD;
@@ -74,6 +79,17 @@ impl Strain {
 
     pub fn is_strained(&self, now: Time) -> bool {
         now < self.strained_until
+    }
+
+    pub fn met_busy(&mut self, now: Time, node: PublicKey) {
+        self.busy.retain(|(key, _)| *key != node);
+        self.busy.truncate(REMEMBERED_BUSY_NODES - 1);
+        self.busy.push_front((node, now));
+    }
+
+    /// Whether so many `nodes` have lately been busy.
+    pub fn were_busy(&self, now: Time, nodes: usize) -> bool {
+        self.busy.get(nodes - 1).is_some_and(|(_, time)| now - *time < BUSY_MEMORY)
     }
 
     /// `timeout`, or the longest while resends would only lengthen the queues.

@@ -60,10 +60,6 @@ impl Semaphore {
         Self(Rc::new(Permits { free: Cell::new(permits), waiters: RefCell::default() }))
     }
 
-    pub(crate) fn free(&self) -> usize {
-        self.0.free.get()
-    }
-
     /// Waits for a permit.
     pub async fn acquire(&self) -> Permit {
         if let Some(free) = self.0.free.get().checked_sub(1) {

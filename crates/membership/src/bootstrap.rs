@@ -15,11 +15,12 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_overlay::{Peer, Position, Prefix};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_store::StoreError;
 
 use crate::Departed;
 use crate::book::Book;
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::fact::Fact;
 use crate::message::{Message, Span};
 

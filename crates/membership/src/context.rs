@@ -89,28 +89,3 @@ impl Context {
         self.book.roster().live().choose(&mut self.random).map(Seat::peer)
     }
 }
-
-/// A timer whose wait doubles.
-#[derive(Clone, Copy)]
-pub struct Retry {
-    pub due: Time,
-    wait: Duration,
-    longest: Duration,
-}
-
-impl Retry {
-    /// Due after `first`, and later on never more than `longest` apart.
-    pub fn new(now: Time, first: Duration, longest: Duration) -> Self {
-        Self { due: now + first, wait: first, longest }
-    }
-
-    /// Whether it is due. If so, it is set again.
-    pub fn fires(&mut self, now: Time) -> bool {
-        let is_due = now >= self.due;
-        if is_due {
-            self.wait = (self.wait * 2).min(self.longest);
-            self.due = now + self.wait;
-        }
-        is_due
-    }
-}

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
+use thistle_protocol::pace::Retry;
 use thistle_protocol::{Acknowledgement, Time};
 
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::message::Message;
 use crate::votes::Votes;
 

@@ -6,10 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
 use thistle_overlay::{Position, Seat, Stage};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 use thistle_ticket::Admission;
 
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::fact::Fact;
 use crate::message::Message;
 use crate::votes::Votes;

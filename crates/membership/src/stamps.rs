@@ -8,9 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_overlay::{Peer, Seat, Stage};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::life::Record;
 use crate::message::Message;
 use crate::stamp_schedule::StampSchedule;

@@ -13,9 +13,10 @@ use std::time::Duration;
 use thistle_crypto::{PublicKey, Signature, verify_batch};
 use thistle_overlay::{Position, Seat};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_store::{Store, StoreError, StoreExt};
 
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::fact::{Certificate, Fact};
 use crate::message::Message;
 use crate::tables;

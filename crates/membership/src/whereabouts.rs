@@ -12,9 +12,10 @@ use rand::RngExt;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::Time;
+use thistle_protocol::pace::Retry;
 use thistle_protocol::reach::{Message, Reason};
 
-use crate::context::{Context, Retry};
+use crate::context::Context;
 use crate::watch::LONGEST_KNOCK_GAP_TICKS;
 use crate::{Reach, Whereabouts};
 

@@ -7,9 +7,8 @@
 use std::time::Duration;
 
 use thistle_protocol::Time;
+use thistle_protocol::pace::LATE;
 
-/// An answer is late if it took this long, resends included.
-const LATE: Duration = Duration::from_millis(800);
 /// One that took longer than this tells of an outage that has ended.
 const OUTAGE: Duration = Duration::from_secs(8);
 /// A late answer adds this to the score, and a prompt one takes 1 off. So over a third must be late,

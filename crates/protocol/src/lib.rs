@@ -13,6 +13,7 @@ pub mod limits;
 mod machine;
 mod message;
 mod network;
+pub mod pace;
 pub mod reach;
 mod recent;
 mod record;

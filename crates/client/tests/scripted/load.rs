@@ -194,5 +194,5 @@ fn a_window_that_busy_members_shrank_is_whole_again_once_they_are_calm() {
     stage.run(async |client| read_all(client, 1).await);
     assert!(stage.timed(async |client| read_all(client, 20).await).1 > 4 * ROUND_TRIP);
     stage.pass(Duration::from_secs(10));
-    assert_eq!(stage.timed(async |client| read_all(client, 100).await).1, 2 * ROUND_TRIP);
+    assert_eq!(stage.timed(async |client| read_all(client, 100).await).1, ROUND_TRIP);
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
+use thistle_protocol::pace::Retry;
 use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
@@ -34,8 +35,7 @@ struct Errand {
     holders: BTreeSet<PublicKey>,
     tx: TxId,
     request_id: u64,
-    due: Time,
-    pause: Duration,
+    retry: Retry,
 }
 
 #[derive(Default)]
@@ -46,13 +46,13 @@ pub(crate) struct Openings {
 
 impl Openings {
     pub fn next_deadline(&self) -> Option<Time> {
-        self.errands.values().map(|errand| errand.due).min()
+        self.errands.values().map(|errand| errand.retry.due).min()
     }
 
     /// A view has changed or a cell has sealed, so holders may be about to go.
     pub fn wake(&mut self, now: Time) {
         self.patient_until = now + PATIENCE;
-        self.errands.values_mut().for_each(|errand| errand.hurry(now));
+        self.errands.values_mut().for_each(|errand| errand.retry.hurry(now));
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
@@ -62,13 +62,13 @@ impl Openings {
             }
         }
         let (now, mut finished) = (shared.now, Vec::new());
-        for (address, errand) in self.errands.iter_mut().filter(|(_, it)| it.due <= now) {
+        for (address, errand) in self.errands.iter_mut().filter(|(_, it)| it.retry.due <= now) {
             if shared.is_member(address) && shared.sealed_group(address).is_none() {
                 self.patient_until = shared.now + PATIENCE;
             }
-            let longest = if shared.now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
-            errand.pause = longest.min(errand.pause * 2);
-            errand.due = shared.now + errand.pause;
+            errand.retry.longest =
+                if now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
+            errand.retry.fires(now);
             if !errand.run(shared, address)? {
                 finished.push(*address);
             }
@@ -84,7 +84,7 @@ impl Openings {
     fn follow(&mut self, shared: &mut Shared, address: Address) -> Result<bool> {
         let Some(record) = shared.records.spend(&address)? else { return Ok(false) };
         if let Some(errand) = self.errands.get_mut(&address).filter(|it| it.tx == record.tx) {
-            errand.hurry(shared.now);
+            errand.retry.hurry(shared.now);
             return Ok(true);
         }
         let ticket = record.held.transaction().and_then(|it| ticket_in(&shared.network, it));
@@ -95,8 +95,7 @@ impl Openings {
             opening: Opening::new(ticket),
             tx: record.tx,
             request_id: shared.request_id(),
-            due: shared.now + FIRST_PAUSE,
-            pause: FIRST_PAUSE,
+            retry: Retry::new(shared.now, FIRST_PAUSE, LONGEST_PAUSE),
         };
         self.errands.insert(address, errand);
         Ok(true)
@@ -126,10 +125,6 @@ impl Openings {
 }
 
 impl Errand {
-    fn hurry(&mut self, now: Time) {
-        (self.due, self.pause) = (self.due.min(now + FIRST_PAUSE), FIRST_PAUSE);
-    }
-
     /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
     fn run(&self, shared: &mut Shared, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);

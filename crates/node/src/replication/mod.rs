@@ -56,7 +56,7 @@ fn send(shared: &mut Shared, to: &PublicKey, id: u64, query: Query) {
 
 /// How long to wait for an answer to a question that has been sent `tries` times before.
 fn resend_after(tries: u32) -> Duration {
-    LAST_RESEND.min(FIRST_RESEND * (1 << tries.min(4)))
+    thistle_protocol::pace::back_off(FIRST_RESEND, tries, LAST_RESEND)
 }
 
 /// What the links of one node have in common.

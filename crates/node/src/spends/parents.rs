@@ -11,6 +11,7 @@ use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::limits::HOLD;
+use thistle_protocol::pace::{LATE, RoundTrip};
 use thistle_protocol::{Recent, Refusal, Reply, Time, Vouch};
 use thistle_rules::{Finding, Vouched};
 
@@ -20,7 +21,7 @@ use crate::shared::Shared;
 
 /// A read is given up a second after the last member would have stopped holding it.
 pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1));
-const SHORTEST_RESEND: Duration = Duration::from_millis(200);
+/// So that every read asks more than once.
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
 /// A client may have a lookup to make between its tip and its write, so early vouches are kept this long.
 const EARLY_LIFETIME: Duration = Duration::from_secs(1);
@@ -52,7 +53,7 @@ struct Running {
     purposes: Vec<Purpose>,
     started: Time,
     due: Time,
-    pause: Duration,
+    resends: u32,
 }
 
 pub(crate) struct ParentChecks {
@@ -68,13 +69,13 @@ pub(crate) struct ParentChecks {
     early: Recent<Tipped, (Time, Vec<(Peer, Vouch)>)>,
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
-    /// A moving average of the reads that nobody held.
-    usual_time: Duration,
+    /// For each [`Subject::kind`].
+    round_trips: [RoundTrip; 4],
 }
 
 impl ParentChecks {
     pub fn new() -> Self {
-        let (serial, checks, unstarted, repeats, running, tipped, timers, verdicts, usual_time) =
+        let (serial, checks, unstarted, repeats, running, tipped, timers, verdicts, round_trips) =
             Default::default();
         let early = Recent::new(MAX_EARLY);
         Self {
@@ -87,19 +88,13 @@ impl ParentChecks {
             early,
             timers,
             verdicts,
-            usual_time,
+            round_trips,
         }
     }
 
     pub fn new_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
-    }
-
-    /// How long to wait for a peer before asking again. It grows with the load, so that resends
-    /// do not add to an overload.
-    fn resend_after(&self) -> Duration {
-        (self.usual_time * 3).clamp(SHORTEST_RESEND, LONGEST_RESEND)
     }
 
     /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt. With a
@@ -180,7 +175,10 @@ impl ParentChecks {
 
     pub fn advance(&mut self, shared: &mut Shared) {
         let now = shared.now;
-        self.repeats.is_strained = shared.strain.is_strained(now);
+        if shared.strain.is_strained(now) {
+            self.repeats.halve(now);
+        }
+        self.repeats.begin_turn(now);
         while let Some((purpose, subjects)) = self.repeats.pop() {
             self.begin(purpose, subjects.into_iter());
         }
@@ -189,12 +187,12 @@ impl ParentChecks {
             let pause = if purposes.iter().all(|purpose| self.repeats.is_crowded(purpose)) {
                 PATIENCE
             } else {
-                self.resend_after() * if subject.wait { 2 } else { 1 }
+                self.round_trips[subject.kind()].timeout(0).min(LONGEST_RESEND)
             };
             let read = Read::start(shared, id, subject);
             self.timers.insert((now + pause, id));
             self.running
-                .insert(id, Running { read, purposes, started: now, due: now + pause, pause });
+                .insert(id, Running { read, purposes, started: now, due: now + pause, resends: 0 });
             if let Some(token) = subject.token {
                 self.expect_vouches(shared, (subject.address, token), id);
             }
@@ -208,8 +206,11 @@ impl ParentChecks {
                 continue;
             }
             running.read.ask(shared, running.read.subject.wait && now < held_until);
-            running.pause = LONGEST_RESEND.min(running.pause * 2);
-            running.due = deadline.min(now + running.pause);
+            let round_trip = &mut self.round_trips[running.read.subject.kind()];
+            round_trip.time_out(running.started, now);
+            running.resends += 1;
+            running.due =
+                deadline.min(now + round_trip.timeout(running.resends).min(LONGEST_RESEND));
             self.timers.insert((running.due, id));
         }
     }
@@ -219,15 +220,19 @@ impl ParentChecks {
         let Some(finding) = finding else { return };
         let Some(running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.due, id));
-        let Subject { address, token, wait, .. } = running.read.subject;
+        let Subject { address, token, .. } = running.read.subject;
         if let Some(token) = token {
             self.tipped.remove(&(address, token));
         }
-        if matches!(finding, Finding::Saved(_)) && !wait {
-            // A node may check only one parent a second, and must notice full links sooner than in 16.
+        if matches!(finding, Finding::Saved(_)) {
             let took = shared.now - running.started;
-            let weight = if took > LONGEST_RESEND / 2 { 4 } else { 16 };
-            self.usual_time = (self.usual_time * (weight - 1) + took) / weight;
+            // Lost vouches must not lengthen the wait for the next, which would then count too.
+            if running.resends == 0 || token.is_none() {
+                self.round_trips[running.read.subject.kind()].record(took);
+            }
+            if took > LATE && running.purposes.iter().any(|it| self.repeats.is_crowded(it)) {
+                self.repeats.halve(shared.now);
+            }
         }
         for purpose in running.purposes {
             let Some(check) = self.checks.get_mut(&purpose) else { continue };
@@ -238,7 +243,7 @@ impl ParentChecks {
             }
             if check.unread == 0 || finding >= Finding::Unrelated {
                 self.verdicts.push_back((purpose, check.verdict()));
-                self.repeats.end(&purpose, shared.now - running.started <= LONGEST_RESEND);
+                self.repeats.end(&purpose);
                 self.checks.remove(&purpose);
             }
         }

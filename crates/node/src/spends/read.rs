@@ -24,6 +24,13 @@ pub(super) struct Subject {
     pub token: Option<Hash>,
 }
 
+impl Subject {
+    /// Reads of one kind take alike long. A tip saves half a round trip, and a wait may add more.
+    pub fn kind(&self) -> usize {
+        2 * usize::from(self.token.is_some()) + usize::from(self.wait)
+    }
+}
+
 pub(super) struct Read {
     pub subject: Subject,
     id: u64,

@@ -1,26 +1,37 @@
 //! Turns for parent checks that have failed before.
 //!
 //! If checks fail because a link is full, repeating them all at once keeps it full for good. So they
-//! pass through a window, which halves when one is slow and grows when one is quick.
+//! pass through a window, which halves while this node's link is full, and when a check passes late.
+//! Checks that get no answer leave it alone, so stalled groups do not look like overload.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use foldhash::HashSet;
+use thistle_protocol::Time;
+use thistle_protocol::pace::Window;
 
-use super::Purpose;
 use super::read::Subject;
+use super::{MAX_FLIGHTS, Purpose};
 
-const LEAST_WINDOW: usize = 2;
-/// Unless the link is full, all that wait get a turn within so many checks' time. That leaves half the
+/// All that wait get a turn within so many checks' time, once the window is whole. That leaves half the
 /// promised minute for a burn, however many checks are slow because their groups are stalled.
 const MOST_ROUNDS: usize = 10;
+const LEAST_SHARE: usize = 2;
+const WINDOW: Window = Window::new(MAX_FLIGHTS, Duration::from_secs(4));
 
-#[derive(Default)]
 pub(super) struct Repeats {
     waiting: VecDeque<(Purpose, Vec<Subject>)>,
     running: HashSet<Purpose>,
-    window: usize,
-    pub is_strained: bool,
+    window: Window,
+    /// How many may run, as of this turn.
+    room: usize,
+}
+
+impl Default for Repeats {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), running: HashSet::default(), window: WINDOW, room: 1 }
+    }
 }
 
 impl Repeats {
@@ -28,19 +39,23 @@ impl Repeats {
         self.waiting.push_back((purpose, subjects));
     }
 
-    fn room(&self) -> usize {
-        let all = self.waiting.len() + self.running.len();
-        let share = if self.is_strained { 0 } else { all.div_ceil(MOST_ROUNDS) };
-        self.window.max(LEAST_WINDOW).max(share)
+    /// Takes a sign of a full link.
+    pub fn halve(&mut self, now: Time) {
+        self.window.halve(now, self.running.len());
+    }
+
+    pub fn begin_turn(&mut self, now: Time) {
+        let share = (self.waiting.len() + self.running.len()).div_ceil(MOST_ROUNDS);
+        self.room = self.window.size(now).min(share.max(LEAST_SHARE));
     }
 
     pub fn is_ready(&self) -> bool {
-        !self.waiting.is_empty() && self.running.len() < self.room()
+        !self.waiting.is_empty() && self.running.len() < self.room
     }
 
     pub fn pop(&mut self) -> Option<(Purpose, Vec<Subject>)> {
         let next = self.is_ready().then(|| self.waiting.pop_front())??;
-        self.running.insert(next.0);
+        assert!(self.running.insert(next.0), "each check has a number of its own");
         Some(next)
     }
 
@@ -50,14 +65,7 @@ impl Repeats {
     }
 
     /// Takes the end of any check.
-    pub fn end(&mut self, purpose: &Purpose, was_quick: bool) {
-        let room = self.room();
-        if self.running.remove(purpose) {
-            self.window = if was_quick {
-                (room + usize::from(!self.is_strained)).min(self.waiting.len())
-            } else {
-                room / 2
-            };
-        }
+    pub fn end(&mut self, purpose: &Purpose) {
+        self.running.remove(purpose);
     }
 }

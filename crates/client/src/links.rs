@@ -1,0 +1,264 @@
+//! One request to one node, resent until it is answered.
+//!
+//! Every step costs a lookup in a table, never a pass over the calls.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use thistle_crypto::PublicKey;
+use thistle_overlay::{GroupId, Peer};
+use thistle_protocol::pace::RoundTrip;
+use thistle_protocol::{Message, Refusal, Reply, Request, Time};
+
+use crate::Stats;
+use crate::holes::Belief;
+use crate::lane::Lane;
+use crate::mailbox::{Delivery, Mailbox};
+use crate::strain::Strain;
+
+/// Nodes' round trips are forgotten when there are this many.
+const MAX_ROUND_TRIPS: usize = 16_384;
+/// A larger request may travel in fragments, which only a resend of the same bytes completes.
+const UNFRAGMENTED_BYTES: usize = 1300;
+
+struct Call {
+    peer: Peer,
+    lane: Lane,
+    group: GroupId,
+    request: Rc<Request>,
+    /// `None` once its operation has ended. It is still timed, or only the fastest members would be.
+    mailbox: Option<Mailbox>,
+    /// When its last send left, and the age that it gave, unless that has had a reply.
+    flight: Option<(Time, u32)>,
+    /// When it is sent again. Without that it is idle, but further replies are still delivered.
+    due: Option<Time>,
+    sends: u32,
+    is_answered: bool,
+    wanted_since: Time,
+}
+
+pub(crate) struct Links {
+    pub belief: Belief,
+    calls: HashMap<u64, Call>,
+    timers: BTreeSet<(Time, u64)>,
+    by_node: HashMap<(PublicKey, Lane), RoundTrip>,
+    by_lane: [RoundTrip; Lane::COUNT],
+    outbox: VecDeque<(Peer, Message)>,
+    random: ChaCha8Rng,
+    pub strain: Strain,
+    pub stats: Stats,
+}
+
+impl Links {
+    pub fn new(random: ChaCha8Rng) -> Self {
+        let (belief, calls, timers, by_node, by_lane, outbox, strain, stats) = Default::default();
+        Self { belief, calls, timers, by_node, by_lane, outbox, random, strain, stats }
+    }
+
+    /// How long a request of this kind may take before something seems wrong.
+    pub fn timeout(&self, lane: Lane) -> Duration {
+        self.by_lane[lane as usize].timeout(0)
+    }
+
+    pub fn open(
+        &mut self,
+        now: Time,
+        wanted_since: Option<Time>,
+        peer: Peer,
+        group: GroupId,
+        request: &Rc<Request>,
+        mailbox: &Mailbox,
+    ) -> u64 {
+        let id = loop {
+            let id = self.random.random();
+            if !self.calls.contains_key(&id) {
+                break id;
+            }
+        };
+        let call = Call {
+            peer,
+            lane: Lane::of(request),
+            group,
+            request: Rc::clone(request),
+            mailbox: Some(mailbox.clone()),
+            flight: None,
+            due: None,
+            sends: 0,
+            is_answered: false,
+            wanted_since: wanted_since.unwrap_or(now),
+        };
+        self.calls.insert(id, call);
+        self.send(now, id);
+        id
+    }
+
+    /// Sends a request that gets no reply, and is not resent.
+    pub fn send_once(&mut self, peer: Peer, request: Request) {
+        self.outbox.push_back((peer, Message::request(0, GroupId::NONE, request)));
+        self.stats.requests += 1;
+    }
+
+    pub fn close(&mut self, id: u64) {
+        let call = self.call(id);
+        call.mailbox = None;
+        if call.flight.is_none() {
+            self.forget(id);
+        }
+    }
+
+    /// Whether call `id` is open, and went to `node`.
+    pub fn has_asked(&self, node: &PublicKey, id: u64) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.peer.key == *node)
+    }
+
+    /// Makes the call count as wanted from now on.
+    pub fn make_new(&mut self, now: Time, id: u64) {
+        self.call(id).wanted_since = now;
+    }
+
+    /// Names another group in the call's later sends.
+    pub fn rename(&mut self, id: u64, group: GroupId) {
+        self.call(id).group = group;
+    }
+
+    /// Sends an answered call again after a back-off.
+    pub fn repeat_later(&mut self, now: Time, id: u64) {
+        if self.call(id).due.is_none() {
+            self.wait(now, id);
+        }
+    }
+
+    /// Sends an answered call again at once, with its back-off forgotten.
+    pub fn repeat_now(&mut self, now: Time, id: u64) {
+        let call = self.call(id);
+        if call.flight.is_none() {
+            call.sends = 0;
+            self.send(now, id);
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
+        let id = delivery.call;
+        let Some(call) = self.calls.get_mut(&id).filter(|call| call.peer.key == *from) else {
+            return;
+        };
+        let (lane, sent_at) = (call.lane, call.flight.take().map(|(sent_at, _)| sent_at));
+        let took = sent_at.filter(|_| call.sends == 1).map(|sent_at| now - sent_at);
+        let is_first = !std::mem::replace(&mut call.is_answered, true);
+        let mailbox = call.mailbox.clone();
+        self.strain.earn_resend();
+        match (&delivery.reply, sent_at) {
+            (Reply::Refused(Refusal::Busy), Some(sent_at)) => {
+                // The node held it for as long as it holds any, so the wait is a sample too.
+                self.round_trip(*from, lane).record(now - sent_at);
+                if lane != Lane::Rationed {
+                    self.strain.met_busy(now, *from);
+                    if is_first {
+                        self.strain.answered(now, None);
+                    }
+                }
+            }
+            // These skip the work whose time is being measured.
+            (Reply::Refused(_), _) => {}
+            (Reply::Zone(_), _) if lane != Lane::Lookup => {}
+            _ => {
+                if is_first && matches!(lane, Lane::Lookup | Lane::Read | Lane::Store) {
+                    self.strain.answered(now, took);
+                }
+                if let Some(took) = took {
+                    self.round_trip(*from, lane).record(took);
+                    self.by_lane[lane as usize].record(took);
+                }
+            }
+        }
+        let Some(mailbox) = mailbox else { return self.forget(id) };
+        self.set_timer(id, None);
+        mailbox.deliver(delivery);
+    }
+
+    /// Resends what is due.
+    pub fn advance(&mut self, now: Time) {
+        while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
+            let &mut Call { peer, lane, flight, sends, .. } = self.call(id);
+            if let Some((sent_at, _)) = flight {
+                self.round_trip(peer.key, lane).time_out(sent_at, now);
+            }
+            if self.call(id).mailbox.is_none() {
+                self.forget(id);
+            } else if flight.is_some() && sends > 1 && !self.strain.may_resend(now) {
+                self.wait(now, id);
+            } else {
+                self.send(now, id);
+            }
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    pub fn has_output(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
+        self.outbox.pop_front()
+    }
+
+    fn call(&mut self, id: u64) -> &mut Call {
+        self.calls.get_mut(&id).expect("a call outlives its handle and its timer")
+    }
+
+    /// Most nodes are met only once, so a new one starts from what was seen of the others.
+    fn round_trip(&mut self, node: PublicKey, lane: Lane) -> &mut RoundTrip {
+        if self.by_node.len() >= MAX_ROUND_TRIPS {
+            self.by_node.clear();
+        }
+        self.by_node.entry((node, lane)).or_insert(self.by_lane[lane as usize])
+    }
+
+    fn send(&mut self, now: Time, id: u64) {
+        let digest = self.belief.digest();
+        let call = self.call(id);
+        assert!(call.mailbox.is_some(), "nothing is sent for an operation that has ended");
+        let is_large = || borsh::object_length(&*call.request).unwrap_or(0) > UNFRAGMENTED_BYTES;
+        let waited_ms = match call.flight {
+            Some((_, earlier)) if is_large() => earlier,
+            _ => (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX),
+        };
+        let (peer, group, body) = (call.peer, call.group, Request::clone(&call.request));
+        let is_repeat = call.sends > 0 || call.is_answered;
+        (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
+        // Only a member of a known group is worth hearing on this.
+        let holes = (group != GroupId::NONE).then_some(digest);
+        self.outbox.push_back((peer, Message::Request { id, group, waited_ms, holes, body }));
+        self.stats.requests += 1;
+        self.stats.retransmissions += u64::from(is_repeat);
+        self.wait(now, id);
+    }
+
+    /// Jitter keeps the clients that one outage silenced from all returning at once.
+    fn wait(&mut self, now: Time, id: u64) {
+        let &mut Call { peer, lane, sends, .. } = self.call(id);
+        let timeout = self.round_trip(peer.key, lane).timeout(sends.saturating_sub(1));
+        let timeout = self.strain.stretch(now, timeout);
+        let jitter = timeout * self.random.random_range(0..64) / 256;
+        self.set_timer(id, Some(now + timeout + jitter));
+    }
+
+    fn set_timer(&mut self, id: u64, due: Option<Time>) {
+        if let Some(earlier) = std::mem::replace(&mut self.call(id).due, due) {
+            assert!(self.timers.remove(&(earlier, id)), "a call that is due has a timer");
+        }
+        self.timers.extend(due.map(|due| (due, id)));
+        assert!(self.timers.len() <= self.calls.len(), "a call has one timer at most");
+    }
+
+    fn forget(&mut self, id: u64) {
+        self.set_timer(id, None);
+        self.calls.remove(&id);
+    }
+}

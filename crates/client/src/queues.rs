@@ -1,0 +1,220 @@
+//! Where work waits until there is room for it: a transaction for the host, and a request for its group.
+//!
+//! A request goes to all members at once or to none, since one that only some of them serve is
+//! wasted. And a payment's steps wait for each other for only a few seconds. If a whole backlog
+//! started at once, those waits would run out and most work would be done twice. So a backlog of
+//! payments waits before its first step, where it costs nothing.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+use thistle_overlay::GroupId;
+use thistle_protocol::Time;
+use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, Window};
+
+use crate::lane::Lane;
+use crate::sync::{Notify, Semaphore};
+use crate::{Client, Error, yield_now};
+
+/// One core finishes this many transactions in about a third of a second. It halves on full links,
+/// whose queues take seconds to drain.
+const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
+/// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
+const REQUESTS: Window = Window::new(128, Duration::from_millis(1250));
+/// A group is slow if it takes this much longer than it did at best. Loss causes that too, so it counts
+/// only while more than a few requests are under way.
+const SLOW: Duration = Duration::from_millis(250);
+const FEW_REQUESTS: usize = 16;
+/// No transaction starts while this many steps of others wait for their groups.
+const MAX_STEPS_HELD_UP: usize = 4;
+const LOOK_PERIOD: Duration = Duration::from_millis(5);
+/// Unused queues are forgotten when there are this many.
+const SWEEP_AT_QUEUES: usize = 1024;
+
+/// First come, first served, as far as a window has room.
+pub(crate) struct Queue {
+    /// Held by the first who waits.
+    head: Semaphore,
+    window: Cell<Window>,
+    /// The places that are taken, by number, and when each lapses.
+    places: RefCell<BTreeMap<u64, Time>>,
+    entered: Cell<u64>,
+    freed: Notify,
+    /// When a majority last answered one of its requests.
+    pub worked_at: Cell<Time>,
+    /// Since when it has done so without a long gap, and the least time that it has taken.
+    works_since: Cell<Time>,
+    quickest: Cell<Duration>,
+}
+
+/// Room for one piece of work. It lapses after 3 s, so work that is stuck keeps nobody out for long.
+pub struct Place {
+    queue: Rc<Queue>,
+    number: u64,
+}
+
+impl Queue {
+    fn new(window: Window) -> Rc<Self> {
+        let (places, entered, freed, worked_at, works_since) = Default::default();
+        let (head, window, quickest) = (Semaphore::new(1), Cell::new(window), Duration::MAX.into());
+        Rc::new(Self { head, window, places, entered, freed, worked_at, works_since, quickest })
+    }
+
+    /// Takes a sign of overload.
+    pub fn halve(&self, now: Time) {
+        let mut window = self.window.get();
+        window.halve(now, self.places.borrow().len());
+        self.window.set(window);
+    }
+
+    /// Takes a request that a majority has served.
+    pub fn served(&self, now: Time, sent_at: Time) {
+        if now - self.worked_at.replace(now) > LATE {
+            self.works_since.set(now);
+        }
+        self.quickest.update(|quickest| quickest.min(now - sent_at));
+        // One that has sat out an outage says nothing of the load.
+        let is_slow =
+            sent_at >= self.works_since.get() && now - sent_at > self.quickest.get() + SLOW;
+        if is_slow && self.places.borrow().len() > FEW_REQUESTS {
+            self.halve(now);
+        }
+    }
+
+    /// Counts a step of a payment as held up, until the result is dropped. A stalled or very slow
+    /// group must not keep back the payments that go elsewhere.
+    fn hold_up(&self, client: &Client, lane: Lane) -> Option<Rc<()>> {
+        let counts = matches!(lane, Lane::Store | Lane::Write)
+            && client.now() - self.worked_at.get() < LONGEST_TIMEOUT;
+        counts.then(|| Rc::clone(&client.shared.queues.borrow().held_up))
+    }
+
+    pub async fn enter(self: &Rc<Self>, client: &Client) -> Place {
+        let _head = self.head.acquire().await;
+        self.take_place(client).await
+    }
+
+    async fn take_place(self: &Rc<Self>, client: &Client) -> Place {
+        let number = self.entered.replace(self.entered.get() + 1);
+        self.await_room(client, number).await;
+        Place { queue: Rc::clone(self), number }
+    }
+
+    /// Waits until the older places leave room in the window, and then starts the time of this one.
+    async fn await_room(&self, client: &Client, number: u64) {
+        loop {
+            let (now, size) = (client.now(), self.window.get().size(client.now()));
+            {
+                let mut places = self.places.borrow_mut();
+                if places.len() >= size {
+                    places.retain(|_, lapse| *lapse > now);
+                }
+                if places.len() < size || places.range(..number).count() < size {
+                    places.insert(number, now + LONGEST_TIMEOUT);
+                    return;
+                }
+            }
+            let lapse =
+                self.places.borrow().values().copied().fold(now + LONGEST_TIMEOUT, Time::min);
+            select(self.freed.notified(), client.sleep_until(lapse)).await;
+        }
+    }
+}
+
+impl Place {
+    /// Keeps the place of a refused request until `time`, so that no younger one goes ahead, and ends
+    /// once the window has room for it again.
+    pub(crate) fn come_back(
+        &self,
+        client: &Client,
+        lane: Lane,
+        time: Time,
+    ) -> impl Future<Output = ()> + use<> {
+        let (queue, number, client) = (Rc::clone(&self.queue), self.number, client.clone());
+        queue.places.borrow_mut().insert(number, Time(u64::MAX));
+        let held_up = queue.hold_up(&client, lane);
+        async move {
+            client.sleep_until(time).await;
+            queue.await_room(&client, number).await;
+            drop(held_up);
+        }
+    }
+
+    /// Runs `work`, and then gives the place up.
+    pub async fn hold_for<T>(self, work: impl Future<Output = T>) -> T {
+        work.await
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.queue.places.borrow_mut().remove(&self.number);
+        self.queue.freed.notify_all();
+    }
+}
+
+pub(crate) struct Queues {
+    transactions: Rc<Queue>,
+    requests: HashMap<(GroupId, Lane), Rc<Queue>>,
+    sweep_at: usize,
+    /// Cloned by each step of a payment that has lately begun to wait for a group that works.
+    held_up: Rc<()>,
+}
+
+impl Default for Queues {
+    fn default() -> Self {
+        let (requests, held_up) = Default::default();
+        Self {
+            transactions: Queue::new(TRANSACTIONS),
+            requests,
+            sweep_at: SWEEP_AT_QUEUES,
+            held_up,
+        }
+    }
+}
+
+impl Client {
+    /// Waits until the host and the network have room for one more transaction. If nothing is
+    /// backed up, it takes no time.
+    pub async fn await_place(&self) -> Place {
+        let queue = Rc::clone(&self.shared.queues.borrow().transactions);
+        let _head = queue.head.acquire().await;
+        if self.is_strained() {
+            queue.halve(self.now());
+        }
+        // The one before may be about to find that its groups are full.
+        yield_now().await;
+        while Rc::strong_count(&self.shared.queues.borrow().held_up) > MAX_STEPS_HELD_UP {
+            self.sleep(LOOK_PERIOD).await;
+        }
+        queue.take_place(self).await
+    }
+
+    pub(crate) fn queue(&self, group: GroupId, lane: Lane) -> Rc<Queue> {
+        let Queues { requests, sweep_at, .. } = &mut *self.shared.queues.borrow_mut();
+        if requests.len() >= *sweep_at {
+            let now = self.now();
+            requests.retain(|_, it| Rc::strong_count(it) > 1 || !it.window.get().is_whole(now));
+            *sweep_at = SWEEP_AT_QUEUES.max(2 * requests.len());
+        }
+        Rc::clone(requests.entry((group, lane)).or_insert_with(|| Queue::new(REQUESTS)))
+    }
+
+    /// Waits for a place in a group's queue, for as long as the group keeps answering others.
+    pub(crate) async fn await_turn(&self, queue: &Rc<Queue>, lane: Lane) -> Result<Place, Error> {
+        let (start, mut place) = (self.now(), pin!(queue.enter(self)));
+        let mut held_up = queue.hold_up(self, lane);
+        loop {
+            let left = queue.worked_at.get().max(start) + self.patience - self.now();
+            match self.timeout(left.min(LONGEST_TIMEOUT), &mut place).await {
+                Some(place) => return Ok(place),
+                None if left.is_zero() => return Err(Error::Unavailable),
+                None => drop(held_up.take()),
+            }
+        }
+    }
+}
