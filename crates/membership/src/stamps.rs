@@ -47,29 +47,16 @@ pub struct Keeper {
     stamps: BTreeMap<PublicKey, Stamp>,
     is_dirty: bool,
     saved_at: Time,
-    /// Who has asked in this turn, and in which run.
-    recalls: Vec<(Peer, u64)>,
 }
 
 impl Keeper {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let stamps = store.load(tables::STAMPS, &[])?.unwrap_or_default();
-        Ok(Self { stamps, is_dirty: false, saved_at: Time(0), recalls: Vec::new() })
+        Ok(Self { stamps, is_dirty: false, saved_at: Time(0) })
     }
 
-    fn get(&self, key: &PublicKey) -> Option<Stamp> {
+    pub fn get(&self, key: &PublicKey) -> Option<Stamp> {
         self.stamps.get(key).copied()
-    }
-
-    pub fn recall(&mut self, from: Peer, run: u64) {
-        self.recalls.push((from, run));
-    }
-
-    /// Comes at the end of a turn, since stamps that did not wake the node are read after all else.
-    pub fn answer_recalls(&mut self, context: &mut Context) {
-        for (from, run) in std::mem::take(&mut self.recalls) {
-            context.send(from, &Message::Recalled { run, stamp: self.get(&from.key) });
-        }
     }
 
     pub fn keep(&mut self, context: &Context, key: PublicKey, stamp: Stamp) {

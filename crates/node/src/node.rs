@@ -408,8 +408,4 @@ impl Machine for Node {
     fn trusts(&self, peer: &Peer) -> bool {
         self.shared.is_node(peer)
     }
-
-    fn can_wait(&self, message: &Message) -> bool {
-        matches!(message, Message::Membership(bytes) if Membership::can_wait(bytes))
-    }
 }

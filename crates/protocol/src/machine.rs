@@ -54,11 +54,6 @@ pub trait Machine {
 
     /// Whether `peer` is known to be at its address, so that replies to it need no limit.
     fn trusts(&self, peer: &Peer) -> bool;
-
-    /// Whether `message` is of no use to its recipient before that has a turn for another reason.
-    fn can_wait(&self, _message: &Message) -> bool {
-        false
-    }
 }
 
 impl<M: Machine + ?Sized> Machine for Box<M> {
@@ -84,9 +79,5 @@ impl<M: Machine + ?Sized> Machine for Box<M> {
 
     fn trusts(&self, peer: &Peer) -> bool {
         (**self).trusts(peer)
-    }
-
-    fn can_wait(&self, message: &Message) -> bool {
-        (**self).can_wait(message)
     }
 }

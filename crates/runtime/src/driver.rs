@@ -57,9 +57,7 @@ impl Driver {
         secret: SecretKey,
         network: NetworkId,
     ) -> Result<Self, RuntimeError> {
-        let mut driver = Self::new(address, secret, network, Role::Node)?;
-        driver.socket.open_letterbox();
-        Ok(driver)
+        Self::new(address, secret, network, Role::Node)
     }
 
     /// Listens as a client, whose address no node knows in advance.
@@ -169,7 +167,9 @@ impl Driver {
         let is_readable =
             self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(now()))?;
         let (woken, received) = (now(), self.statistics.datagrams_received);
-        self.receive(machine, is_readable)?;
+        if is_readable {
+            self.receive(machine)?;
+        }
         self.deliver(machine);
         let start = now();
         machine.advance(start);
@@ -181,12 +181,8 @@ impl Driver {
         Ok(())
     }
 
-    fn receive(
-        &mut self,
-        machine: &(impl Machine + ?Sized),
-        is_readable: bool,
-    ) -> std::io::Result<()> {
-        self.socket.receive(is_readable, |address, asked, time, datagram| {
+    fn receive(&mut self, machine: &(impl Machine + ?Sized)) -> std::io::Result<()> {
+        self.socket.receive(|address, asked, time, datagram| {
             self.statistics.datagrams_received += 1;
             self.statistics.bytes_received += datagram.len() as u64;
             match claimed_sender(datagram) {
@@ -258,12 +254,7 @@ impl Driver {
             } else {
                 let trusted = machine.trusts(&peer);
                 let to = Remote { key: peer.key, address: peer.address, trusted };
-                let send = if machine.can_wait(&message) {
-                    Endpoint::send_quietly
-                } else {
-                    Endpoint::send
-                };
-                send(&mut self.endpoint, now.0, to, &self.encoded)
+                self.endpoint.send(now.0, to, &self.encoded)
             };
             if let Err(error) = outcome {
                 self.statistics.send_failures += 1;

@@ -4,7 +4,6 @@ mod driver;
 mod error;
 mod host;
 mod intake;
-mod letterbox;
 mod pacing;
 mod singles;
 mod socket;

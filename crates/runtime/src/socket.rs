@@ -3,7 +3,6 @@
 use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr, UdpSocket},
-    os::fd::OwnedFd,
     time::{Duration, SystemTime},
 };
 
@@ -16,7 +15,7 @@ use rustix::{
 use thistle_protocol::Time;
 use thistle_transport::{Transmit, limits::DATAGRAM_BYTES};
 
-use crate::{Statistics, Waker, letterbox::Letterbox, now, singles::Singles};
+use crate::{Statistics, Waker, now, singles::Singles};
 
 /// Asked of the kernel for each direction, which caps it at `net.core.rmem_max` and `wmem_max`.
 /// It holds what arrives during an fsync, and takes no memory while it is empty.
@@ -28,18 +27,13 @@ const BUFFER_BYTES: usize = 64 * 1024;
 const CALLS_PER_TURN: usize = 256;
 
 /// A socket of `address`'s family alone, whatever the system's default is.
-pub(crate) fn unbound(address: SocketAddr) -> io::Result<OwnedFd> {
+fn open(address: SocketAddr) -> io::Result<UdpSocket> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let socket = rustix::net::socket(family, SocketType::DGRAM, None)?;
     rustix::io::fcntl_setfd(&socket, rustix::io::FdFlags::CLOEXEC)?;
     if address.is_ipv6() {
         sockopt::set_ipv6_v6only(&socket, true)?;
     }
-    Ok(socket)
-}
-
-fn open(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = unbound(address)?;
     rustix::net::bind(&socket, &address)?;
     Ok(socket.into())
 }
@@ -52,7 +46,6 @@ pub(crate) struct Socket {
     home: Option<(IpAddr, bool)>,
     /// Only ever sends, so that no firewall is opened for it. Made when first needed.
     back_door: Option<UdpSocket>,
-    letterbox: Option<Letterbox>,
     buffers: Vec<u8>,
     singles: Singles,
 }
@@ -78,16 +71,9 @@ impl Socket {
             state,
             home: None,
             back_door: None,
-            letterbox: None,
             singles: Singles::default(),
             buffers: vec![0; BUFFERS * BUFFER_BYTES],
         })
-    }
-
-    /// Where the system refuses, every datagram wakes the node.
-    pub fn open_letterbox(&mut self) {
-        let explain = |error: &_| tracing::info!(%error, "stamps will wake this node");
-        self.letterbox = Letterbox::beside(&self.udp).inspect_err(explain).ok();
     }
 
     /// Waits for a wake, a signal, the timeout or, if `is_listening`, a datagram. Says whether to
@@ -96,19 +82,14 @@ impl Socket {
         if timeout.is_zero() {
             return Ok(true);
         }
-        let letterbox = self.letterbox.as_ref().filter(|letterbox| letterbox.is_watched());
-        let mut sources = [
-            PollFd::new(waker.chime(), PollFlags::IN),
-            PollFd::new(&self.udp, PollFlags::IN),
-            PollFd::new(letterbox.map_or(&self.udp, |letterbox| &letterbox.udp), PollFlags::IN),
-        ];
-        let sockets = usize::from(is_listening) * (1 + usize::from(letterbox.is_some()));
-        let watched = &mut sources[..1 + sockets];
+        let mut sources =
+            [PollFd::new(waker.chime(), PollFlags::IN), PollFd::new(&self.udp, PollFlags::IN)];
+        let watched = &mut sources[..1 + usize::from(is_listening)];
         match poll(watched, Timespec::try_from(timeout).ok().as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        let [is_woken, is_readable, _] = sources.map(|source| !source.revents().is_empty());
+        let [is_woken, is_readable] = sources.map(|source| !source.revents().is_empty());
         if is_woken {
             waker.silence();
         }
@@ -119,36 +100,14 @@ impl Socket {
     /// this socket has several, and the time the kernel got it.
     pub fn receive(
         &mut self,
-        is_readable: bool,
         mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
     ) -> io::Result<()> {
-        let is_wildcard = self.address.ip().is_unspecified();
-        if is_readable {
-            Self::drain(&self.udp, &self.state, &mut self.buffers, is_wildcard, &mut take)?;
-        }
-        // Last, so that this turn has all that came before any datagram in it.
-        if let Some(letterbox) = &mut self.letterbox {
-            let (udp, state) = (&letterbox.udp, &letterbox.state);
-            let count = Self::drain(udp, state, &mut self.buffers, is_wildcard, &mut take)?;
-            letterbox.note_emptied(count);
-        }
-        Ok(())
-    }
-
-    /// Returns how many buffers were filled.
-    fn drain(
-        udp: &UdpSocket,
-        state: &UdpSocketState,
-        buffers: &mut [u8],
-        is_wildcard: bool,
-        take: &mut impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
-    ) -> io::Result<usize> {
-        let (mut chunks, mut total) = (buffers.chunks_mut(BUFFER_BYTES), 0);
+        let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
         let mut buffers: [IoSliceMut; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut details = [RecvMeta::default(); BUFFERS];
         for _ in 0..CALLS_PER_TURN {
-            let count = match state.recv(udp.into(), &mut buffers, &mut details) {
+            let count = match self.state.recv((&self.udp).into(), &mut buffers, &mut details) {
                 Ok(count) => count,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
@@ -159,17 +118,16 @@ impl Socket {
                     detail.timestamp.map_or(Duration::ZERO, |at| wall_clock.saturating_sub(at));
                 let arrival = Time(now.0.saturating_sub(age.as_micros() as u64));
                 let source = SocketAddr::new(detail.addr.ip(), detail.addr.port());
-                let asked = detail.dst_ip.filter(|_| is_wildcard);
+                let asked = detail.dst_ip.filter(|_| self.address.ip().is_unspecified());
                 for datagram in buffer[..detail.len].chunks(detail.stride.max(1)) {
                     take(source, asked, arrival, datagram);
                 }
             }
-            total += count;
             if count < BUFFERS.min(quinn_udp::BATCH_SIZE) {
                 break;
             }
         }
-        Ok(total)
+        Ok(())
     }
 
     /// Makes `ip` the source for peers that have asked no other, if it is this host's.

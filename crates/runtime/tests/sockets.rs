@@ -24,7 +24,6 @@ struct Echo {
     is_client: bool,
     member: Option<SocketAddr>,
     is_disk_broken: bool,
-    is_quiet: bool,
     deadline: Option<Time>,
     received: Vec<(Time, Message)>,
     uncommitted: Vec<(Peer, Message)>,
@@ -61,10 +60,6 @@ impl Machine for Echo {
 
     fn trusts(&self, peer: &Peer) -> bool {
         self.is_client || self.member == Some(peer.address)
-    }
-
-    fn can_wait(&self, _message: &Message) -> bool {
-        self.is_quiet
     }
 }
 
@@ -121,51 +116,6 @@ fn a_stranger_gets_messages_of_all_sizes_echoed() {
         });
         assert!(client.machine.received[0].1 == sent, "{bytes} bytes");
     }
-}
-
-/// A node with this key sends one message to `server`, and exits.
-fn send_once(seed: u8, server: &mut Side, is_quiet: bool, message: &Message) {
-    let address = server.machine.member.unwrap_or(SocketAddr::from(([127, 0, 0, 1], 0)));
-    let driver = Driver::bind(address, SecretKey::from_seed(&[seed; 32]), NETWORK).unwrap();
-    server.machine.member = Some(driver.local_address());
-    let mut sender =
-        Side { driver, machine: Echo { is_client: true, is_quiet, ..Echo::default() } };
-    sender.send(server, message);
-    sender.turn(Duration::ZERO);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_quiet_datagram_wakes_nobody_and_is_in_the_turn_of_any_later_one() {
-    let (mut server, wait) = (Side::new(false), Duration::from_millis(200));
-    send_once(1, &mut server, true, &message(1));
-    let start = now();
-    server.turn(wait);
-    assert!(now() - start >= wait && server.machine.received.len() == 1);
-
-    send_once(1, &mut server, true, &message(2));
-    send_once(1, &mut server, false, &message(3));
-    server.turn(PATIENCE);
-    assert!(now() - start < PATIENCE && server.machine.received.len() == 3);
-}
-
-#[test]
-fn a_flood_of_quiet_datagrams_wakes_the_node_from_then_on() {
-    let mut server = Side::new(false);
-    (0..40).for_each(|_| send_once(1, &mut server, true, &message(1)));
-    server.turn_until(|server| server.machine.received.len() == 40);
-    send_once(1, &mut server, true, &message(2));
-    let start = now();
-    server.turn(PATIENCE);
-    assert!(now() - start < PATIENCE && server.machine.received.len() == 41);
-}
-
-#[test]
-fn a_nodes_port_is_not_shared_with_a_second_node() {
-    let first = Side::new(false);
-    let second =
-        Driver::bind(first.driver.local_address(), SecretKey::from_seed(&[1; 32]), NETWORK);
-    assert!(matches!(second, Err(RuntimeError::Bind { .. })));
 }
 
 #[test]

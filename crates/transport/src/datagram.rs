@@ -16,8 +16,6 @@ use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
 /// The wire version. It covers everything that travels, and two versions share nothing but the box.
 pub const VERSION: u8 = 3;
-/// The first byte of a datagram of this version that need not wake its recipient.
-pub const QUIET_VERSION: u8 = VERSION | 0x80;
 /// No version has had longer datagrams.
 const LONGEST_BYTES: usize = 1_452;
 const TAG_BYTES: usize = 16;
@@ -52,7 +50,6 @@ pub(crate) struct Header {
 impl Header {
     pub fn read(datagram: &[u8]) -> Result<Self, ReceiveError> {
         let (&version, rest) = datagram.split_first().ok_or(ReceiveError::Malformed)?;
-        let version = if version == QUIET_VERSION { VERSION } else { version };
         let longest = if version == VERSION { DATAGRAM_BYTES } else { LONGEST_BYTES };
         if !(OVERHEAD_BYTES..=longest).contains(&datagram.len()) {
             return Err(ReceiveError::Malformed);

@@ -117,27 +117,6 @@ impl Endpoint {
     ///
     /// A message for an untrusted peer goes to the address at which its key was last validated.
     pub fn send(&mut self, now_micros: u64, to: Remote, message: &[u8]) -> Result<(), SendError> {
-        self.queue(now_micros, to, message, false)
-    }
-
-    /// The same, for a message that can wait for a trusted peer's next turn. A datagram with nothing
-    /// else in it starts with [`QUIET_VERSION`](crate::QUIET_VERSION).
-    pub fn send_quietly(
-        &mut self,
-        now_micros: u64,
-        to: Remote,
-        message: &[u8],
-    ) -> Result<(), SendError> {
-        self.queue(now_micros, to, message, true)
-    }
-
-    fn queue(
-        &mut self,
-        now_micros: u64,
-        to: Remote,
-        message: &[u8],
-        is_quiet: bool,
-    ) -> Result<(), SendError> {
         if message.len() > MESSAGE_BYTES {
             return Err(SendError::TooLarge(message.len()));
         }
@@ -153,9 +132,7 @@ impl Endpoint {
         let rotation = || u64::from_le_bytes(self.identity.random());
         let write = |frames: &mut Vec<u8>| frame::write_message(message, rotation, frames);
         let is_heard_there = !link.path.is_unheard() && link.path.address == to.address;
-        if to.trusted && is_quiet {
-            self.outbox.queue_quietly((slot, link), to.address, Warrant::Known, write);
-        } else if to.trusted {
+        if to.trusted {
             self.outbox.queue((slot, link), to.address, Warrant::Known, write);
         } else if link.path.is_validated() || is_heard_there {
             let (address, warrant) = route(&link.path);

@@ -9,7 +9,7 @@ use thistle_crypto::PublicKey;
 
 use crate::{
     Role,
-    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES, QUIET_VERSION, VERSION},
+    datagram::{HEADER_BYTES, Header, OVERHEAD_BYTES, VERSION},
     frame::{self, Frame},
     limits::{
         COLD_REQUEST_BYTES, DATAGRAM_BYTES, HELD_BYTES, HELD_MICROS, MESSAGE_BYTES,
@@ -61,15 +61,13 @@ pub(crate) enum Warrant {
 }
 
 /// The frames for one peer at one address.
-pub(crate) struct Batch {
+struct Batch {
     slot: usize,
     peer: PublicKey,
     address: SocketAddr,
     warrant: Warrant,
     frames: Vec<u8>,
     sent_bytes: usize,
-    /// All of it can wait for the peer's next turn.
-    is_quiet: bool,
 }
 
 pub(crate) struct Outbox {
@@ -98,22 +96,11 @@ impl Outbox {
     /// Lets `write` append frames for the peer in `slot`. A datagram goes out even if it adds none.
     pub fn queue(
         &mut self,
-        peer: (usize, &mut Link),
-        address: SocketAddr,
-        warrant: Warrant,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) {
-        self.queue_quietly(peer, address, warrant, write).is_quiet = false;
-    }
-
-    /// The same, for frames that need not wake the peer.
-    pub fn queue_quietly(
-        &mut self,
         (slot, link): (usize, &mut Link),
         address: SocketAddr,
         warrant: Warrant,
         write: impl FnOnce(&mut Vec<u8>),
-    ) -> &mut Batch {
+    ) {
         let open = link.batch.and_then(|serial| serial.checked_sub(self.first_serial));
         let index = open.map(|index| index as usize).filter(|&index| {
             let batch = &self.batches[index];
@@ -124,22 +111,13 @@ impl Outbox {
         let index = index.unwrap_or_else(|| {
             let (peer, frames) = (link.peer, self.spare.pop().unwrap_or_default());
             link.batch = Some(self.first_serial + self.batches.len() as u64);
-            self.batches.push_back(Batch {
-                slot,
-                peer,
-                address,
-                warrant,
-                frames,
-                sent_bytes: 0,
-                is_quiet: true,
-            });
+            self.batches.push_back(Batch { slot, peer, address, warrant, frames, sent_bytes: 0 });
             self.batches.len() - 1
         });
         let frames = &mut self.batches[index].frames;
         let before = frames.len();
         write(frames);
         self.queued_bytes += frames.len() - before;
-        &mut self.batches[index]
     }
 
     pub fn poll(
@@ -287,8 +265,7 @@ impl Packer<'_> {
         let Self { now_micros, identity, link, batch, train } = self;
         let start = train.len();
         let nonce = link.next_nonce(identity);
-        let version = if batch.is_quiet { QUIET_VERSION } else { VERSION };
-        Header { version, sender: identity.secret.public(), nonce }.write(train);
+        Header { version: VERSION, sender: identity.secret.public(), nonce }.write(train);
         // Beside a challenge and a full load, the proof waits for the next datagram.
         let has_room = challenge.is_none() || frame_bytes + frame::CONTROL_BYTES <= ROOM_BYTES;
         if let Some(token) = link.proof.take_if(|_| has_room) {

@@ -139,8 +139,4 @@ impl Machine for Liar {
     fn trusts(&self, peer: &Peer) -> bool {
         self.node.trusts(peer)
     }
-
-    fn can_wait(&self, message: &Message) -> bool {
-        self.node.can_wait(message)
-    }
 }

@@ -15,12 +15,6 @@ use crate::watch::Watch;
 use crate::{Standing, bootstrap, proof, references, sightings};
 
 impl Membership {
-    /// Whether a message need not wake its recipient. It must reach [`Self::handle`] before the
-    /// [`Self::advance`] that follows any later message.
-    pub fn can_wait(bytes: &[u8]) -> bool {
-        matches!(Message::decode(bytes), Some(Message::Stamp(_)))
-    }
-
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
     pub fn handle(
         &mut self,
@@ -54,7 +48,7 @@ impl Membership {
                 }
             }
             (Message::Recall { run }, _) => {
-                self.keeper.recall(from, run);
+                context.send(from, &Message::Recalled { run, stamp: self.keeper.get(&from.key) });
                 // It was probably down when this node asked it the same.
                 self.stamper.ask(context, |key| *key == from.key);
             }

@@ -368,7 +368,6 @@ impl Membership {
         if let Some(bootstrap) = &mut self.bootstrap {
             bootstrap.advance(context);
         }
-        self.keeper.answer_recalls(context);
         self.reports.advance(context, &mut self.votes);
         self.inquiries.advance(context);
         self.spread.advance(context);

@@ -111,7 +111,7 @@ fn a_juror_saves_a_stamp_within_a_tick_with_or_without_writes_of_its_own() {
             fleet.run_for(millis(50));
             if round % 2 == 0 {
                 let mut disk = fleet.nodes[jury[0]].disk.clone();
-                disk.put(thistle_store::Table(0), b"own", vec![round]);
+                disk.put(thistle_store::Table(0), b"own", &[round]);
                 fleet.act(jury[0], |node, _| node.save_roster(&mut disk));
             }
         }
@@ -122,28 +122,6 @@ fn a_juror_saves_a_stamp_within_a_tick_with_or_without_writes_of_its_own() {
             assert_eq!(saved[&key].progress.1, fleet.nodes[9].counter);
         }
     }
-}
-
-#[test]
-fn a_stamp_that_is_read_after_a_recall_in_one_turn_is_in_the_answer() {
-    let mut fleet = Fleet::found(20, 3);
-    let (juror, from) = (fleet.jury(9)[0], fleet.nodes[9].peer);
-    let stamp = Stamp { progress: (Stage::FOUNDER, 99), run: 1, seal: Hash([7; 32]) };
-    let (answer, mut disk) = (Rc::new(RefCell::new(None)), fleet.nodes[juror].disk.clone());
-    let seen = answer.clone();
-    fleet.filter = Some(Box::new(move |_, _, message| {
-        if let Message::Recalled { run: 2, stamp } = message {
-            seen.replace(stamp);
-        }
-        Some(message)
-    }));
-    fleet.act(juror, |node, now| {
-        for message in [Message::Recall { run: 2 }, Message::Stamp(stamp)] {
-            node.handle(now, from, &message.encode(), &mut disk).unwrap();
-        }
-    });
-    fleet.run_for(millis(50));
-    assert_eq!(answer.take(), Some(stamp));
 }
 
 #[test]
