@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use thistle_membership::wire;
 use thistle_node::Phase;
 use thistle_protocol::{Message, position_of};
 use thistle_store::MemoryStore;
@@ -85,6 +86,42 @@ pub fn retired_backup(trial: &mut Trial) -> Checked {
     trial.run_for(WHILE)?;
     require!("forged_seat", !trial.is_live(leaver), "{leaver:?} is back without a ticket");
     trial.world.crash(leaver);
+    Ok(())
+}
+
+/// A node goes back to a disk that lacks a write of a second ago. Only jurors without a stamp of that
+/// write are heard, and by then the liar must be the only one.
+pub fn recent_rollback(trial: &mut Trial) -> Checked {
+    let [victim, _liar, _, _] = trial.cast();
+    trial.raise_siege()?;
+    trial.run_for(WHILE)?;
+    let (disk, mut later) = (trial.world.snapshot(victim), Vec::new());
+    let censor = trial.add_filter(move |envelope| {
+        let Message::Membership(bytes) = &envelope.message else { return Verdict::Pass };
+        match wire::Message::decode(bytes) {
+            Some(wire::Message::Stamp(stamp)) if envelope.from == victim => later.push(stamp),
+            Some(wire::Message::Recalled { stamp: Some(stamp), .. }) if later.contains(&stamp) => {
+                return Verdict::Drop;
+            }
+            _ => {}
+        }
+        Verdict::Pass
+    });
+    let spend = trial.sign_scripted_duel();
+    trial.offer(victim, &spend);
+    let limit = trial.world.now() + WHILE;
+    while !trial.knowers().contains(&victim) {
+        require!("script", trial.world.now() < limit, "{victim:?} does not take the spend");
+        trial.run_for(Duration::from_millis(1))?;
+    }
+    trial.run_for(Duration::from_secs(1))?;
+    trial.world.crash(victim);
+    trial.run_for(Duration::from_secs(1))?;
+    trial.replace_disk(victim, disk);
+    trial.run_for(WHILE / 5)?;
+    let waits = trial.world.node(victim).is_some_and(|it| it.status().phase == Phase::Starting);
+    require!("unseen_rollback", waits, "{victim:?} goes on from its old disk");
+    trial.lift(censor);
     Ok(())
 }
 

@@ -12,7 +12,8 @@ use thistle_protocol::position_of;
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::disk_scripts::{
-    crowded_exit, displaced_empty_start, empty_starts, late_empty_start, retired_backup,
+    crowded_exit, displaced_empty_start, empty_starts, late_empty_start, recent_rollback,
+    retired_backup,
 };
 use crate::failure::{Checked, require};
 use crate::recovery::REPAIR_LIMIT;
@@ -52,6 +53,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
+    Script { name: "recent-rollback", cast: 4, liar: 1, play: recent_rollback },
     Script { name: "empty-starts", cast: 6, liar: 3, play: empty_starts },
     Script { name: "late-empty-start", cast: 4, liar: 3, play: late_empty_start },
     Script { name: "displaced-empty-start", cast: 8, liar: 2, play: displaced_empty_start },

@@ -111,7 +111,7 @@ fn a_juror_saves_a_stamp_within_a_tick_with_or_without_writes_of_its_own() {
             fleet.run_for(millis(50));
             if round % 2 == 0 {
                 let mut disk = fleet.nodes[jury[0]].disk.clone();
-                disk.put(thistle_store::Table(0), b"own", &[round]);
+                disk.put(thistle_store::Table(0), b"own", vec![round]);
                 fleet.act(jury[0], |node, _| node.save_roster(&mut disk));
             }
         }
