@@ -1,6 +1,6 @@
 //! Passes cells from one group to the next without consensus.
 //!
-//! A node may vote at an address only while it is *sealed* there. Any change of view unseals it,
+//! A node may *vote* (acknowledge, vouch or answer) at an address only while it is *sealed* there. Any change of view unseals it,
 //! and it seals again by hearing enough members of every view that could have been in use.
 //! `docs/handover.md` gives the rules and why they are safe. This crate decides who must be heard
 //! and when that is done. The node copies the records, and says how far it is through [`Copies`].

@@ -185,6 +185,11 @@ impl<'a> Journey<'a> {
                 Standing::Pending(tx) | Standing::Saved(tx) if tx != paid => {
                     self.orders.with_ticket(tx).ok_or(JoinError::KeyUsed)?
                 }
+                // Marks do not show which spend of a burnt key was saved, but a draw that rests on it does.
+                Standing::Burnt(_) if is_apart && !is_paid => {
+                    is_paid = true;
+                    continue;
+                }
                 // A saved mark can take a while to reach enough members to show.
                 Standing::Burnt(proof) => {
                     if self.client.now() - *burnt_since.get_or_insert(self.client.now()) > MARKING {
@@ -236,7 +241,7 @@ impl<'a> Journey<'a> {
         }
     }
 
-    /// An honest holder would have passed the draw on, and the others would then vote for it.
+    /// An honest holder would have passed the draw on, and the others would then mark it.
     fn is_shown_only_by_liars(&self, draw: &TxId) -> bool {
         self.refused.borrow().get(draw).is_some_and(|(first, last)| *last - *first >= COPYING)
     }

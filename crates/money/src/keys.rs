@@ -31,7 +31,7 @@ pub struct Coin {
 pub struct Settle {
     /// One input, one output.
     pub assembled: Assembled,
-    /// Spendable once the settle is committed.
+    /// Spendable once the settle is saved.
     pub coin: Coin,
 }
 

@@ -74,7 +74,7 @@ impl Duties {
         stage.zip(since).is_some_and(|(stage, since)| stage.is_live() && stage >= since)
     }
 
-    /// Must follow every call that may change the roster, so that no vote is cast in an old view.
+    /// Must follow every call that may change the roster, so that nothing is acknowledged in an old view.
     pub fn follow_membership(&mut self, shared: &mut Shared) -> Result {
         let standing = shared.membership.standing();
         let current = Some((standing, shared.roster().version()));

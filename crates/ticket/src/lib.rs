@@ -6,8 +6,8 @@
 //! 2. **Approve.** Each member says which [`Dealing`]s gave it a good share. The joiner keeps those
 //!    that `2f+1` approve, as its [`Draw`]: `f` faulty members cannot stop them from opening.
 //! 3. **Pay.** The node key signs the [`payment`], which destroys the price and names the draw's key.
-//! 4. **Fix.** That key signs the draw, as a spend that holds no money: see [`Ticket`]. Members vote
-//!    for it only if it is paid for and fair.
+//! 4. **Fix.** That key signs the draw, as a spend that holds no money: see [`Ticket`]. Members mark
+//!    it only if it is paid for and fair.
 //! 5. **Reveal.** A member that knows the draw is saved gives up its shares. Each member collects
 //!    them in an [`Opening`], and keeps the [`Admission`]. The position is a hash of the secrets.
 //!

@@ -153,6 +153,24 @@ fn a_draw_that_reached_nobody_is_replaced_and_its_late_copy_costs_nothing() {
 }
 
 #[test]
+fn a_ticket_that_burns_after_its_draw_was_saved_keeps_its_seat() {
+    let mut operator = operator(4);
+    let (bought, _) = operator.join();
+    let (client, secret) = (operator.world.client(operator.machine), operator.secret.clone());
+    operator.world.block_on(operator.machine, async move {
+        let (key, network) = (thistle_money::OneTimeKey(secret.public()), client.network().id());
+        let Ok(Reading::Valid(ticket)) = client.read(key).await else { panic!("no ticket") };
+        let other = thistle_ticket::payment(ticket.transaction().unwrap().inputs[0], &key.0);
+        let second = thistle_money::Signed::new(network, other.id(network).unwrap(), &secret);
+        let proof = thistle_money::BurnProof { key, first: ticket.signed(network), second };
+        client.report_burn(&proof).await.unwrap();
+    });
+    operator.node_disk = thistle_store::MemoryStore::new();
+    let resumed = operator.start();
+    assert_eq!(operator.world.finish(resumed).unwrap().0, bought);
+}
+
+#[test]
 fn a_stale_draw_that_only_two_liars_show_is_replaced() {
     let mut operator = operator(4);
     let stale = operator.stop_at(operator.draw_key(), 0);

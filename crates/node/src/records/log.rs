@@ -48,7 +48,7 @@ impl Log {
     }
 }
 
-/// The entries of a page. An intent, a vote and its saved mark are usually in one page, and the last
+/// The entries of a page. An intent and its spend are usually in one page, and the last
 /// says it all, so the others take no room.
 #[derive(Default)]
 struct Latest {
