@@ -89,3 +89,7 @@ plain check's answer, and no reader can tell the two apart. So safety does not r
   107 ms where 45 were allowed, on 2 ms links. The client now clears the flag when it turns to another group.
 - **"The witness can go at the mark."** A member that missed the write then has one word and nothing to check. Members keep their latest 512 KiB of
   witnesses in memory and hand them to a copier.
+- **"Only the audit and proofs follow a burnt key."** A resumed join did too, and gave up a paid seat whose ticket had burnt after its draw was saved.
+  It now goes on to the draw, whose mark shows that the ticket passed.
+- **"A majority of answers means that the route is good."** That held while a valid reading took 3 marks. With 5, one liar and one member at a stale
+  address kept a saved spend pending for ever, and its payment was never credited (seed 506742, one in a search of 20,000).
