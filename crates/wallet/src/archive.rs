@@ -29,6 +29,8 @@ use crate::{MAX_ADDRESSES, Wallet, WalletError};
 /// A page costs a lasting slot however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
+/// Up to this much is taken off each wait, or wallets that one payout paid would all archive at once.
+const BATCH_SPREAD_MS: u64 = 20_000;
 const MAX_CHORES_PER_PAGE: u64 = 2048;
 const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES
     - SEAL_BYTES
@@ -223,7 +225,8 @@ impl Wallet {
             && !archive.timer_is_set.replace(true)
         {
             self.spawn(async |wallet| {
-                wallet.client().sleep(BATCH_WAIT).await;
+                let early = Duration::from_millis(wallet.client().random_u64() % BATCH_SPREAD_MS);
+                wallet.client().sleep(BATCH_WAIT - early).await;
                 wallet.0.archive.timer_is_set.set(false);
                 if wallet.is_online() {
                     wallet.write(|books| {
