@@ -15,9 +15,10 @@ use thistle_transport::{
 
 use crate::{
     Link, RuntimeError, Statistics, Waker,
+    crowding::System,
     intake::{Arrival, Intake, STRANGERS_PER_TURN, TRUSTED_PER_TURN},
     now,
-    pacing::{Pacing, total_wait},
+    pacing::Pacing,
     random_seed,
     socket::Socket,
     versions::Versions,
@@ -177,7 +178,7 @@ impl Driver {
         machine.commit().map_err(RuntimeError::Machine)?;
         self.transmit(machine);
         (self.last_start, self.last_work) = (start, now() - start);
-        self.pacing.note_turn(woken, self.statistics.datagrams_received - received, total_wait);
+        self.pacing.note_turn(woken, self.statistics.datagrams_received - received, &System);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Drives a [`Machine`](thistle_protocol::Machine) on a real socket and clock, on one thread.
 
+mod crowding;
 mod driver;
 mod error;
 mod host;

@@ -2,12 +2,14 @@
 //!
 //! A turn costs a wake-up, cold caches, an fsync and a signature, however little it does. While
 //! turns must queue for a core anyway, they are spaced by a multiple of that wait. A process that
-//! gets a core when it asks, or that takes few turns, never pauses.
+//! gets a core when it asks, whose cores are often idle, or that takes few turns, never pauses.
 
-use std::{fs::File, os::unix::fs::FileExt, time::Duration};
+use std::time::Duration;
 
 use thistle_protocol::Time;
 use thistle_transport::Role;
+
+use crate::crowding::{Gauges, Ticks};
 
 /// From the start of one turn to the next, as a multiple of a turn's usual wait for a core.
 const SPACING_PER_WAIT: u32 = 24;
@@ -21,16 +23,28 @@ const BURST_TURNS: u32 = 32;
 /// A turn with this many datagrams is large enough, and a pause could overflow the socket's buffer.
 const FULL_TURN_DATAGRAMS: u64 = 256;
 const TURNS_PER_SAMPLE: u32 = 16;
+/// Pauses make bursts, and bursts make waits, so waits alone would keep a half-idle machine pausing.
+/// Cores that are idle for the first share of the time get no spacing, and for the second all of it.
+const ROOMY_PERCENT: u64 = 35;
+const FULL_PERCENT: u64 = 15;
+/// A look at the cores costs about a turn, and their clock ticks only 100 times a second.
+const TURNS_PER_LOOK: u32 = 64;
+const SHORTEST_LOOK: Duration = Duration::from_millis(250);
 
 /// Decides when the next turn may begin.
 pub(crate) struct Pacing {
     longest_spacing: Duration,
     /// A moving average, for one turn.
     usual_wait: Duration,
-    /// The total wait at the last sample, and the turns since.
+    /// The total wait at the last sample.
     sampled_wait: Option<Duration>,
     turns: u32,
     next_turn: Time,
+    /// When the present run of [`TURNS_PER_LOOK`] turns began.
+    run_began: Time,
+    last_look: Option<(Time, Ticks)>,
+    /// How much of the spacing applies, in percent.
+    fullness: u32,
 }
 
 impl Pacing {
@@ -45,6 +59,9 @@ impl Pacing {
             sampled_wait: None,
             turns: 0,
             next_turn: Time(0),
+            run_began: Time(0),
+            last_look: None,
+            fullness: 0,
         }
     }
 
@@ -53,59 +70,84 @@ impl Pacing {
         self.next_turn - now
     }
 
-    /// Counts a turn. `total_wait` tells how long this thread has ever waited for a core.
-    pub fn note_turn(
-        &mut self,
-        start: Time,
-        datagrams: u64,
-        total_wait: impl FnOnce() -> Option<Duration>,
-    ) {
-        self.turns += 1;
-        if self.turns == TURNS_PER_SAMPLE {
-            self.turns = 0;
-            let total = total_wait();
+    /// Counts a turn.
+    pub fn note_turn(&mut self, start: Time, datagrams: u64, gauges: &impl Gauges) {
+        self.turns = (self.turns + 1) % TURNS_PER_LOOK;
+        if self.turns.is_multiple_of(TURNS_PER_SAMPLE) {
+            let total = gauges.total_wait();
             let waited = total.zip(self.sampled_wait).map(|(new, old)| new.saturating_sub(old));
             // One long stall must not slow the next hundreds of turns.
             let each = (waited.unwrap_or_default() / TURNS_PER_SAMPLE).min(self.longest_spacing);
             (self.usual_wait, self.sampled_wait) = ((self.usual_wait * 3 + each) / 4, total);
         }
+        if self.turns == 0 {
+            let run = start - std::mem::replace(&mut self.run_began, start);
+            // A slower process does not pause, however full its cores are.
+            if self.usual_wait > NEGLIGIBLE_WAIT && run < self.longest_spacing * TURNS_PER_LOOK * 2
+            {
+                self.look_at_cores(start, gauges);
+            }
+        }
         if datagrams < FULL_TURN_DATAGRAMS {
             let spacing = self.usual_wait.saturating_sub(NEGLIGIBLE_WAIT) * SPACING_PER_WAIT;
-            let spacing = spacing.min(self.longest_spacing);
+            let spacing = spacing.min(self.longest_spacing) * self.fullness / 100;
             let credit_micros = (self.longest_spacing * BURST_TURNS).as_micros() as u64;
             let earliest = Time(start.0.saturating_sub(credit_micros));
             self.next_turn = self.next_turn.clamp(earliest, start) + spacing;
         }
     }
-}
 
-/// How long the calling thread has been ready to run but without a core. Only Linux tells.
-pub(crate) fn total_wait() -> Option<Duration> {
-    thread_local!(static FILE: Option<File> = File::open("/proc/thread-self/schedstat").ok());
-    let mut text = [0; 64];
-    let length = FILE.with(|file| file.as_ref()?.read_at(&mut text, 0).ok())?;
-    let nanos = str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(Duration::from_nanos(nanos))
+    fn look_at_cores(&mut self, now: Time, gauges: &impl Gauges) {
+        if self.last_look.is_some_and(|(time, _)| now - time < SHORTEST_LOOK) {
+            return;
+        }
+        let Some(new) = gauges.ticks() else { return };
+        if let Some((_, old)) = self.last_look.replace((now, new))
+            && let Some(idle_percent) = (100 * new.idle.saturating_sub(old.idle))
+                .checked_div(new.all.saturating_sub(old.all))
+        {
+            let lack = ROOMY_PERCENT - idle_percent.clamp(FULL_PERCENT, ROOMY_PERCENT);
+            self.fullness = (100 * lack / (ROOMY_PERCENT - FULL_PERCENT)) as u32;
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The pauses before 1,000 turns that are each wanted `gap` after the last.
-    fn pauses(gap: Duration, wait: Option<Duration>, datagrams: u64) -> Vec<Duration> {
+    /// Each turn's wait for a core, and the percentage of the time that the cores are idle.
+    type Load = Option<(Duration, u64)>;
+
+    /// A machine under a steady load, after so many turns.
+    struct After(u32, Load);
+
+    impl Gauges for After {
+        fn total_wait(&self) -> Option<Duration> {
+            self.1.map(|(wait, _)| wait * self.0)
+        }
+
+        fn ticks(&self) -> Option<Ticks> {
+            let turns = u64::from(self.0);
+            self.1.map(|(_, idle)| Ticks { idle: idle * turns, all: 100 * turns })
+        }
+    }
+
+    /// The pauses before 5,000 turns that are each wanted `gap` after the last.
+    fn pauses(gap: Duration, load: Load, datagrams: u64) -> Vec<Duration> {
         let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
         let turn = |number: u32| {
             let pause = pacing.pause(now + gap);
             now = now + gap + pause;
-            pacing.note_turn(now, datagrams, || wait.map(|wait| wait * number));
+            pacing.note_turn(now, datagrams, &After(number, load));
             pause
         };
-        (0..1000).map(turn).collect()
+        (0..5000).map(turn).collect()
     }
 
     const BUSY: Duration = Duration::from_micros(100);
-    const CROWDED: Option<Duration> = Some(Duration::from_millis(20));
+    const LONG_WAIT: Duration = Duration::from_millis(20);
+    const CROWDED: Load = Some((LONG_WAIT, 0));
 
     #[test]
     fn a_busy_node_on_a_crowded_machine_spaces_its_turns_up_to_a_limit() {
@@ -116,10 +158,17 @@ mod tests {
     }
 
     #[test]
+    fn a_nearly_full_machine_gets_part_of_the_spacing() {
+        let pauses = pauses(BUSY, Some((LONG_WAIT, ROOMY_PERCENT.midpoint(FULL_PERCENT))), 1);
+        assert_eq!(pauses.last(), Some(&(LONGEST_NODE_SPACING / 2 - BUSY)));
+    }
+
+    #[test]
     fn nothing_waits_at_an_idle_node_on_a_free_machine_or_after_a_full_turn() {
         let cases = [
             pauses(Duration::from_millis(20), CROWDED, 1),
-            pauses(BUSY, Some(NEGLIGIBLE_WAIT), 1),
+            pauses(BUSY, Some((NEGLIGIBLE_WAIT, 0)), 1),
+            pauses(BUSY, Some((LONG_WAIT, ROOMY_PERCENT)), 1),
             pauses(BUSY, None, 1),
             pauses(BUSY, CROWDED, FULL_TURN_DATAGRAMS),
         ];
@@ -129,10 +178,11 @@ mod tests {
     #[test]
     fn one_payments_turns_follow_at_once_on_a_crowded_machine() {
         let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
+        pacing.fullness = 100;
         for number in 0..1000 {
             now = now + if number % 20 == 0 { Duration::from_millis(300) } else { BUSY };
             assert_eq!(pacing.pause(now), Duration::ZERO);
-            pacing.note_turn(now, 1, || CROWDED.map(|wait| wait * number));
+            pacing.note_turn(now, 1, &After(number, CROWDED));
         }
     }
 }
