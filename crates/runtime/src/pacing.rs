@@ -25,8 +25,8 @@ const FULL_TURN_DATAGRAMS: u64 = 256;
 const TURNS_PER_SAMPLE: u32 = 16;
 /// Pauses make bursts, and bursts make waits, so waits alone would keep a half-idle machine pausing.
 /// Cores that are idle for the first share of the time get no spacing, and for the second all of it.
-const ROOMY_PERCENT: u64 = 35;
-const FULL_PERCENT: u64 = 15;
+const ROOMY_PERCENT: u64 = 45;
+const FULL_PERCENT: u64 = 25;
 /// A look at the cores costs about a turn, and their clock ticks only 100 times a second.
 const TURNS_PER_LOOK: u32 = 64;
 const SHORTEST_LOOK: Duration = Duration::from_millis(250);
