@@ -1,10 +1,13 @@
 //! What each way of paying and being paid costs, in round trips and requests.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use thistle_crypto::hash;
+use thistle_liar::Plot;
+use thistle_money::Address;
 use thistle_world::{Id, PATIENCE, Verdict};
 
 use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
@@ -147,6 +150,27 @@ fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
 }
 
 #[test]
+fn nor_do_as_many_dead_and_lying_nodes_as_the_groups_can_bear() {
+    let (mut town, payer, shop) = served_pair(NODES);
+    let groups: BTreeSet<_> =
+        (0..4000).map(|number| town.world.group(Address(hash("sample", &number)))).collect();
+    let mut faulty = Vec::new();
+    for node in town.world.nodes() {
+        let has_room = |group: &Vec<Id>| group.iter().filter(|it| faulty.contains(*it)).count() < 2;
+        if groups.iter().filter(|group| group.contains(&node)).all(has_room) {
+            faulty.push(node);
+        }
+    }
+    assert!(faulty.len() > NODES / 8, "{}", faulty.len());
+    let (liars, dead) = faulty.split_at(faulty.len() / 3);
+    let secrets: Vec<_> = liars.iter().map(|id| town.world.secret(*id).clone()).collect();
+    liars.iter().for_each(|id| town.world.corrupt(*id, Plot::new(1, secrets.clone())));
+    dead.iter().for_each(|id| town.world.crash(*id));
+    let times = [(); 30].map(|()| pay(&mut town, &payer, &shop, &payer.wallet.new_id().unwrap()));
+    assert_eq!(times, [3.0; 30]);
+}
+
+#[test]
 fn a_served_wallet_archives_in_one_round_trip() {
     let (mut town, _, shop) = served_pair(NODES);
     let times = ["a", "b", "c"].map(|name| {
@@ -187,6 +211,26 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_in_five_with_few() {
             }
         }
     }
+}
+
+#[test]
+fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
+    let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
+    let payer = town.create(1);
+    payer.wallet.flush().unwrap();
+    town.crash(&payer);
+    let times = [2, 3, 4, 5].map(|name| {
+        let shop = town.create(name);
+        town.go_online(&shop);
+        town.world.run_for(Duration::from_secs(5));
+        // It has no routes at all.
+        let command = town.open(1, payer.disk.clone());
+        let taken = pay(&mut town, &command, &shop, &name.to_string());
+        town.crash(&command);
+        taken
+    });
+    // A tip to a parent whose zone is unknown goes through a relay.
+    assert!(times.iter().all(|taken| *taken <= 5.5), "{times:?}");
 }
 
 #[test]
