@@ -37,6 +37,7 @@ nodes, whose caches are warm. On 12 busy nodes we measured −2, −11 and −1%
 Fat LTO shrinks the lab's code from 24 to 19 MB. Its price is the build, whose last step runs on one core: the lab took 12.5 minutes of CPU, and
 8 to 11 minutes by the clock, against 3.5. Setting `CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16` gives the quick build back.
 A node's peak memory fell from 17 to 12 MiB in that trial, but that binary was also linked with 2 MiB alignment, which alone saved 1 MiB.
+In the last runs below, a node peaked at 15 MiB against `bec82f2`'s 14.
 
 **Not built: skipping the idle parts of `advance`.** By the profile, the walk over a node's parts is at most 7%, and only turns that bring
 them nothing could skip it. But stamps now leave early when a node is awake anyway, which needs the walk, and saves whole turns.
