@@ -57,6 +57,11 @@ Judged on paper:
 - **Checking only a leaver's own successors.** Between a loss and its eviction, any departure can draw in a third dead node, and that view
   is owed for ever. The simulator found three leavers that were each harmless alone. A leaver now also waits while over `f` nodes
   of one machine are silent within two groups' worth of it.
+- **Requiring a spread fleet in the first moment that all nodes rest.** Two seeds failed so, and both looked like a node that never goes. In one,
+  a sibling's proofs were lost until the healing. The check came 1.3 s after that, and the node asked again 0.4 s later. In the other, a far
+  departure took a machine from 5 members to 4, which made it small enough to spread, and the crowding node left 2.9 s later. Both waited for the
+  review that comes every 3 s. Quicker resends would only narrow the race, and a node cannot count as restless while it lacks a proof, since a stranger
+  never sends one. So the node is unchanged, and a settled fleet may be crowded for one review and a round trip. Merely waiting out the 10 minutes would have hidden a slow node.
 
 ## The evictions
 

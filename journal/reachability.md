@@ -40,6 +40,9 @@ An idle node needs up to about 25 s, as nothing tells it until its own pings fai
 
 Only the process that is reached at the seat's address objects. Otherwise a liar could carry each one's greeting to the other, and stop both.
 
+One seed in 20,000 did report that both had stopped. The copy had given way, and 0.4 s later the original finished a retirement that it had been
+told to make, while the check still waited for another pair. The check was wrong. It now excuses that exit alone: a retirement that was asked for and completed.
+
 ## One address family
 
 A seat has one address, and it is stored and signed. Two would have changed every fact, and an IPv4-only wallet would still need every

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use thistle_overlay::{Cell, MachineShare, Seat, cells, crowding_machines};
 use thistle_world::Id;
 
-use crate::failure::{Checked, require};
+use crate::failure::Checked;
 use crate::trial::Trial;
 
 /// How many payments, reads and departures meet the last loss.
 const LAST_STEPS: usize = 12;
+/// Time for two nodes to show each other that they share a machine.
+const PROOF_TRIP: Duration = Duration::from_secs(1);
 
 impl Trial {
     fn nodes_on(&self, machine: IpAddr) -> Vec<Id> {
@@ -59,17 +62,29 @@ impl Trial {
         self.nodes_on(machine).into_iter().for_each(|id| self.lose(id));
     }
 
-    /// In a settled network, no machine that can be spread has over `f` honest members in a group.
-    pub fn require_spread(&self) -> Checked {
+    /// A machine that can be spread, and has over `f` honest members in a group.
+    fn crowding(&self) -> Option<String> {
         let (roster, quorum) = (self.world.roster(), self.shape.quorum);
         let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
         let is_honest =
             |seat: &&Seat| self.world.id_of(&seat.key).is_some_and(|id| !self.world.is_lying(id));
-        for (cell, members) in cells(&positions, quorum.size(), Cell::ALL) {
+        cells(&positions, quorum.size(), Cell::ALL).into_iter().find_map(|(cell, members)| {
             let honest = members.iter().filter_map(|it| roster.at(*it)).filter(is_honest);
-            for machine in crowding_machines(honest.map(Seat::peer), quorum) {
-                require!("crowded", !self.can_be_spread(machine), "{machine} crowds {cell}");
-            }
+            let mut machines = crowding_machines(honest.map(Seat::peer), quorum).into_iter();
+            machines.find(|it| self.can_be_spread(*it)).map(|it| format!("{it} crowds {cell}"))
+        })
+    }
+
+    /// Requires a settled network to be spread, and settled again, within `limit`. A node makes up
+    /// for a lost proof or a far change at its next review, so it may rest that long and no longer.
+    pub fn require_spread(&mut self, limit: Duration) -> Checked {
+        let end = self.world.now() + limit;
+        let review = thistle_node::Config::default().poll_interval + PROOF_TRIP;
+        while self.crowding().is_some() {
+            self.wait_until("crowded", review.min(end - self.world.now()), |trial| {
+                trial.crowding().filter(|_| trial.unsettled().is_none())
+            })?;
+            self.wait_until("stuck", end - self.world.now(), Self::unsettled)?;
         }
         Ok(())
     }
@@ -97,5 +112,48 @@ impl Trial {
             self.run_for(pause)?;
         }
         self.require_progress()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_overlay::Quorum;
+    use thistle_protocol::{Message, Notice};
+    use thistle_world::{Filter, Verdict};
+
+    use super::*;
+    use crate::failure::Stop;
+    use crate::recovery::REPAIR_LIMIT;
+    use crate::shape::Shape;
+
+    /// A fleet that is at rest and crowded, since every proof of a shared machine is lost.
+    fn without_proofs() -> (Trial, Filter) {
+        let quorum = Quorum::new(1).unwrap();
+        let shape = Shape { quorum, founders: 28, machines: 7, ..Shape::draw(0) };
+        let mut trial = Trial::new(0, shape, false);
+        let filter = trial.world.filter(|envelope| match envelope.message {
+            Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        trial.wait_until("stuck", REPAIR_LIMIT, Trial::unsettled).unwrap();
+        assert!(trial.crowding().is_some());
+        (trial, filter)
+    }
+
+    #[test]
+    fn a_fleet_whose_proofs_were_lost_until_now_gets_one_review_to_spread() {
+        let (mut trial, filter) = without_proofs();
+        trial.world.lift(filter);
+        trial.require_spread(REPAIR_LIMIT).unwrap();
+        assert_eq!((trial.crowding(), trial.unsettled()), (None, None));
+    }
+
+    #[test]
+    fn a_fleet_that_stays_crowded_fails_after_one_review() {
+        let (mut trial, _) = without_proofs();
+        let start = trial.world.now();
+        let result = trial.require_spread(REPAIR_LIMIT);
+        assert!(matches!(result, Err(Stop::Failed(failure)) if failure.check == "crowded"));
+        assert_eq!(trial.world.now() - start, Duration::from_secs(4));
     }
 }

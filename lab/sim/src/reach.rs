@@ -49,6 +49,13 @@ impl Trial {
         Some(())
     }
 
+    /// Whether one of the two still runs, or ran until it had retired as its operator asked.
+    fn has_kept_one(&self, (original, copy): (Id, Id)) -> bool {
+        let may_retire = self.churn.retiring.contains(&original);
+        let is_kept = |id| self.world.is_running(id) || may_retire && self.world.has_retired(id);
+        is_kept(original) || is_kept(copy)
+    }
+
     /// Requires that one of each pair gives way. The copies are then removed.
     pub fn remove_copies(&mut self) -> Checked {
         let pairs = std::mem::take(&mut self.copies);
@@ -62,7 +69,7 @@ impl Trial {
             pair.filter(|_| trial.premise.promises_progress()).map(|it| format!("{it:?} both run"))
         })?;
         for pair in rivals {
-            require!("copy", running(self, pair) > 0, "{pair:?} both stopped");
+            require!("copy", self.has_kept_one(pair), "{pair:?} both stopped");
         }
         for (original, copy) in pairs {
             self.world.crash(copy);
@@ -71,5 +78,40 @@ impl Trial {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shape::Shape;
+
+    /// A node whose copy has given way.
+    fn after_a_copy() -> (Trial, (Id, Id)) {
+        let mut trial = Trial::new(0, Shape { founders: 12, ..Shape::draw(0) }, false);
+        trial.world.settle();
+        let original = trial.world.nodes()[11];
+        let copy = trial.world.start_copy(original, true);
+        assert!(trial.world.run_until(COPY_LIMIT, |world| !world.is_running(copy)));
+        assert!(trial.has_kept_one((original, copy)));
+        (trial, (original, copy))
+    }
+
+    #[test]
+    fn the_survivor_may_exit_only_by_a_retirement_that_was_asked_for() {
+        let (mut trial, pair) = after_a_copy();
+        trial.retire_node(pair.0);
+        assert!(trial.world.run_until(COPY_LIMIT, |world| world.has_retired(pair.0)));
+        assert!(trial.has_kept_one(pair));
+        trial.churn.retiring.clear();
+        assert!(!trial.has_kept_one(pair));
+    }
+
+    #[test]
+    fn a_survivor_that_stops_before_it_has_retired_is_not_excused() {
+        let (mut trial, pair) = after_a_copy();
+        trial.retire_node(pair.0);
+        trial.world.crash(pair.0);
+        assert!(!trial.has_kept_one(pair));
     }
 }

@@ -93,7 +93,7 @@ impl Trial {
             while trial.join().is_some() {}
             trial.unsettled().or_else(|| trial.tickets.unfinished())
         })?;
-        self.require_spread()?;
+        self.require_spread(remaining(self))?;
         let is_aside = |(_, node): &(Id, &Node)| node.status().phase == Phase::Aside;
         self.outcome
             .tally

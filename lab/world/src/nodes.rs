@@ -6,7 +6,7 @@ use thistle_crypto::{SecretKey, hash};
 use thistle_liar::{Liar, Plot};
 use thistle_money::Address;
 use thistle_node::{Node, Setup};
-use thistle_overlay::{Prefix, Roster};
+use thistle_overlay::{MachineShare, Prefix, Roster, Seat};
 use thistle_protocol::{Peer, position_of};
 use thistle_store::{MemoryStore, Store};
 use thistle_ticket::Admission;
@@ -65,16 +65,20 @@ impl World {
         nodes.all(|(id, node)| node.roster().live() == members && self.is_at_rest(id))
     }
 
-    /// Whether a running node serves, or stands aside from a group in which its machine has `f` members.
+    /// Whether a running node serves, or stands aside from a group in which its machine has `f`
+    /// members, in a fleet that can do without it.
     pub fn is_at_rest(&self, id: Id) -> bool {
         let Some(node) = self.node(id) else { return false };
         let (status, roster) = (node.status(), node.roster());
-        let would_crowd = |seat: &thistle_overlay::Seat| {
+        let may_stay_aside = |seat: &Seat| {
+            let mut share = MachineShare::of(seat.machine(), roster.live());
+            share.here += 1;
             let groups = seat.groups_around(roster.live(), roster.quorum());
             !seat.crowds(&groups, roster.quorum()).is_empty()
+                && share.can_be_spread(roster.quorum(), true)
         };
         status.is_at_rest()
-            && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(would_crowd))
+            && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(may_stay_aside))
     }
 
     /// Runs until [`World::is_settled`], for at most [`PATIENCE`].

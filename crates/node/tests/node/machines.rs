@@ -111,6 +111,22 @@ fn strangers_at_the_same_address_push_nobody_out() {
 }
 
 #[test]
+fn lost_proofs_are_asked_for_again_at_the_next_review() {
+    let mut world = World::found(crowded());
+    let loss = world.filter(|envelope| match envelope.message {
+        Message::Notice(Notice::SameMachine { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.run_for(6 * SOON);
+    assert!(world.is_settled() && !is_spread(&world));
+    world.lift(loss);
+    let review = thistle_node::Config::default().poll_interval + Duration::from_millis(500);
+    assert!(world.run_until(review, |world| !world.is_settled()));
+    world.settle();
+    assert!(is_spread(&world) && aside(&world).len() == 1);
+}
+
+#[test]
 fn too_few_machines_keep_all_their_members_and_say_so() {
     for machines in 1..=3 {
         let mut world = Scene::of(Plan { nodes: 18, machines, ..Plan::default() }).world;
