@@ -31,6 +31,9 @@ const LONGEST_TICK: Duration = Duration::from_secs(1);
 /// The gap between its searches for a newer route doubles up to this.
 const LONGEST_SEARCH_GAP: Duration = Duration::from_secs(4);
 
+/// A request that is not worth sending fails only after this long, so that no retry loop can spin.
+const FUTILE_PAUSE: Duration = Duration::from_millis(100);
+
 /// From a send that a busy member refused until the next.
 const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(400);
 
@@ -92,7 +95,10 @@ impl Exchange {
     /// Finds the group, and sends to it. An error means that nothing was sent.
     pub async fn start(client: &Client, request: Request) -> Result<Self, Error> {
         let address = request.address();
-        if !client.may_try(&address) {
+        let is_unroutable =
+            client.routes().frozen && client.routes().zone(position_of(&address)).is_none();
+        if is_unroutable || !client.may_try(&address) {
+            client.sleep(FUTILE_PAUSE).await;
             return Err(Error::Unavailable);
         }
         let client = client.wanted_since(client.wanted_since.unwrap_or(client.now()));
@@ -255,8 +261,7 @@ impl Exchange {
                     member.call.repeat_now();
                 }
             }
-            let is_short = self.answered() < self.client.quorum().majority();
-            let due = [self.alarm, self.doubts_at, is_short.then_some(self.tick.due)]
+            let due = [self.alarm, self.doubts_at, self.may_be_stale().then_some(self.tick.due)]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Time::min);
@@ -267,11 +272,22 @@ impl Exchange {
             {
                 return Poll::Pending;
             }
-            return Poll::Ready(self.wake(is_short).map(|()| None));
+            return Poll::Ready(self.wake().map(|()| None));
         }
     }
 
-    fn wake(&mut self, is_short: bool) -> Result<(), Error> {
+    fn is_short(&self) -> bool {
+        self.answered() < self.client.quorum().majority()
+    }
+
+    /// Whether a newer route could help. An operation that goes on after a majority has answered needs
+    /// the rest, and nobody corrects a member's old address, since the group is the same.
+    fn may_be_stale(&self) -> bool {
+        let is_watch = matches!(*self.request, Request::List { watch: true, .. });
+        self.is_short() || !is_watch && self.members.iter().any(|member| member.is_busy.is_none())
+    }
+
+    fn wake(&mut self) -> Result<(), Error> {
         let now = self.client.now();
         self.weigh_holes();
         self.alarm = self.alarm.filter(|alarm| *alarm > now);
@@ -279,8 +295,9 @@ impl Exchange {
             let answered = self.members.iter().filter(|member| member.named == self.group.id());
             answered.for_each(|member| member.call.repeat_now());
         }
-        let is_in_vain =
-            is_short && now - self.started >= PROBE && self.client.holes().contains(&self.address);
+        let is_in_vain = self.is_short()
+            && now - self.started >= PROBE
+            && self.client.holes().contains(&self.address);
         if is_in_vain || now >= self.deadline {
             return Err(if matches!(Lane::of(&self.request), Lane::Read | Lane::Rationed) {
                 Error::Unavailable
@@ -288,7 +305,7 @@ impl Exchange {
                 Error::Unknown
             });
         }
-        let may_search = self.tick.fires(now) && is_short && now >= self.search.due;
+        let may_search = self.tick.fires(now) && self.may_be_stale() && now >= self.search.due;
         if may_search && self.refreshed.is_none() && !self.is_only_busy() {
             self.refreshed = self.client.refresh(self.address).map(FutureExt::boxed_local);
             if self.refreshed.is_some() {

@@ -156,7 +156,8 @@ impl Links {
                 self.round_trip(*from, lane).record(now - sent_at);
                 if lane != Lane::Rationed {
                     self.strain.met_busy(now, *from);
-                    if is_first {
+                    // One that the others have outrun has delayed nothing.
+                    if is_first && mailbox.is_some() {
                         self.strain.answered(now, None);
                     }
                 }

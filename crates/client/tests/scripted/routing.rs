@@ -202,3 +202,29 @@ fn one_members_word_of_a_new_group_has_the_others_asked_again_at_once() {
     assert!(stage.finish(task).0);
     assert!(stage.now - start < ROUND_TRIP * 4, "{:?}", stage.now - start);
 }
+
+#[test]
+fn a_read_that_needs_a_member_who_has_moved_finds_it_although_a_majority_has_answered() {
+    let (mut stage, spend, _) = warm();
+    let mut seats = Vec::from_iter((0..7).map(seat));
+    seats[0].address.set_port(9);
+    stage.roster = Rc::new(Roster::new(Quorum::default(), seats.clone()));
+    for (index, seat) in seats.iter().enumerate() {
+        let member = stage.members.get_mut(&seat.key).unwrap();
+        member.roster = Rc::clone(&stage.roster);
+        if index < 5 {
+            member.hold(&spend, true);
+        }
+    }
+    let (reading, took) = stage.timed(async move |client| client.read(spend.key()).await);
+    assert!(matches!(reading, Ok(Reading::Valid(_))), "{reading:?}");
+    assert!(took < Duration::from_secs(1), "{took:?}");
+}
+
+#[test]
+fn a_read_with_no_route_takes_time_to_fail() {
+    let mut stage = Stage::new(7);
+    let key = stage.spend(0, 1).key();
+    let (reading, took) = stage.timed(async move |client| client.pinned().read(key).await);
+    assert!(reading == Err(Error::Unavailable) && !took.is_zero(), "{reading:?}, {took:?}");
+}

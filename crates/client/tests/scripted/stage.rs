@@ -166,7 +166,8 @@ impl Stage {
             match next.remove() {
                 (to, Message::Request { id, group, body, .. }) => {
                     let Some(member) = self.members.get_mut(&to.key) else { continue };
-                    if member.is_down || member.busy_until - self.now > LONGEST_QUEUE {
+                    let has_moved = self.roster.get(&to.key).is_some_and(|it| it.peer() != to);
+                    if member.is_down || has_moved || member.busy_until - self.now > LONGEST_QUEUE {
                         continue;
                     }
                     member.busy_until = member.busy_until.max(self.now) + member.service;

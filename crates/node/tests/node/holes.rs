@@ -55,6 +55,13 @@ fn a_long_stall_reaches_every_node_and_a_new_client_and_is_taken_back_when_it_en
     let start = scene.world.now();
     assert_eq!(scene.read(client, key), Err(Error::Unavailable));
     assert!(scene.world.now() - start < Duration::from_secs(3));
+    let (reader, start) = (scene.world.client(client), scene.world.now());
+    scene.world.block_on(client, async move {
+        for _ in 0..10 {
+            assert_eq!(reader.read(key).await, Err(Error::Unavailable));
+        }
+    });
+    assert!(scene.world.now() - start >= Duration::from_secs(1), "a retry loop would spin");
 
     scene.world.crash(restarted);
     scene.world.restart(restarted);
