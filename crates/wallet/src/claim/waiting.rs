@@ -1,6 +1,6 @@
 //! Settles that wait at the nodes for the payer's spends, which is how a payment overlaps its settle.
 //!
-//! A client has few places for them at each node, and a note that is never paid keeps its place for
+//! A client has few places for them in each group, and a note that is never paid keeps its place for
 //! the whole of [`HOLD`]. A few hundred such notes would keep honest ones out for minutes. So one
 //! refusal sends all that have waited as long to read instead, and after many of those a wallet reads
 //! first for a while, which costs an honest payment about two round trips.
@@ -64,8 +64,8 @@ impl Waiting {
             Some(finding) => finding,
             None => read().await?,
         };
-        // Under overload honest payers are late too, and reading would add to it.
-        if finding == Finding::Unpaid && !client.is_network_busy() {
+        // Busy nodes are no excuse: they ration a wallet for this very junk.
+        if finding == Finding::Unpaid {
             self.unpaid.update(|count| count.saturating_add(1));
             self.forget_at.set(Some(client.now() + FLOOD_MEMORY));
             if written.is_some() {
