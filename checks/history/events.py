@@ -69,6 +69,12 @@ class Seat(TypedDict):
     stage: int
 
 
+class Saved(TypedDict):
+    at_us: int
+    key: str
+    tx: str
+
+
 class Verify(TypedDict):
     end_us: int
     tx: str
@@ -152,6 +158,7 @@ class History:
         self.reads: list[Read] = sorted(events.pop("read", []), key=lambda read: read["start_us"])
         self.faults: list[Fault] = sorted(events.pop("fault", []), key=lambda fault: fault["at_us"])
         self.verifications: list[Verify] = events.pop("verify", [])
+        self.short_reads: list[Saved] = events.pop("saved", [])
         self.credits: list[Credit] = events.pop("credit", [])
         self.payments: list[Payment] = events.pop("payment", [])
         self.balances: list[Balance] = events.pop("balance", [])
@@ -186,6 +193,8 @@ class History:
             self.reads_of[read["key"]].append(read)
             if read["result"] in ("valid", "burnt") and (tx := read.get("tx")):
                 self._accept(read["key"], tx, read["end_us"])
+        for saved in self.short_reads:
+            self._accept(saved["key"], saved["tx"], saved["at_us"])
 
     def _accept(self, key: str, tx: str, at_us: int) -> None:
         self.accepted_us[key][tx] = min(at_us, self.accepted_us[key].get(tx, at_us))

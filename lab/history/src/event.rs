@@ -24,6 +24,8 @@ pub enum Event {
     Read(Box<Read>),
     /// A recipient without caches checked that `parents` are all valid spends of `tx`.
     Verify { start_us: u64, end_us: u64, tx: Hash, parents: Vec<PublicKey>, valid: bool },
+    /// A short read found that a majority speaks for this spend.
+    Saved { at_us: u64, key: PublicKey, tx: Hash },
     /// A wallet showed the coin `key` as received.
     Credit { at_us: u64, wallet: u32, key: PublicKey, amount: u64 },
     /// An honest payment. `owed` says that the payer had the money.

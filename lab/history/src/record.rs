@@ -72,9 +72,7 @@ impl Recorder {
                 sink(Event::Write(Box::new(write)));
             }
             Operation::Saved { tx } => {
-                let (start_us, end_us) = (report.start.0, report.end.0);
-                let parents = vec![report.key.0];
-                sink(Event::Verify { start_us, end_us, tx: tx.0, parents, valid: true })
+                sink(Event::Saved { at_us: report.end.0, key: report.key.0, tx: tx.0 })
             }
             Operation::Read { result } => {
                 // A fleet that has shrunk below a whole group can still answer reads.

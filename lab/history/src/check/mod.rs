@@ -79,6 +79,7 @@ impl Checker {
                     parents.into_iter().for_each(|parent| self.keys.accept(parent, tx, end_us));
                 }
             }
+            Event::Saved { at_us, key, tx } => self.keys.accept(key, tx, at_us),
             Event::Credit { at_us, wallet, key, amount } => {
                 self.value.credit(at_us, wallet, key, amount, verdict)
             }

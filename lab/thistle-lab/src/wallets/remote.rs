@@ -59,6 +59,7 @@ impl Clock {
                 write.certificate.as_mut().map(|it| &mut it.at_us),
             ),
             Event::Read(read) => (&mut read.start_us, &mut read.end_us, None),
+            Event::Saved { at_us, .. } => return *at_us = self.latest_us(*at_us),
             _ => return,
         };
         *start_us = self.run_us(*start_us).saturating_sub(self.doubt_us(*start_us));
