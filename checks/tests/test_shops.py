@@ -70,6 +70,14 @@ class Trade(Story):
         self.order("late", 1, KILLED)
         self.add("proof", {"order": "late"}, {"amount": 1, "final": True})
 
+    def id_is_minted_twice(self) -> None:
+        for folder in ("ann", "ann-copy"):
+            self.add("mint", {"folder": folder}, {"id": "m1"})
+
+    def clash(self, *codes: int) -> None:
+        for number, code in enumerate(codes):
+            self.order(f"side-{number}", 1, code, f"k{7 + number}")["about"].update(id="m1", may_clash=True)
+
     def fresh_address_repeats(self) -> None:
         for folder in ("bob", "bob-copy"):
             self.add("address", {"folder": folder}, {"address": "a1"})
@@ -90,6 +98,9 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("balance_below", lambda t: t.served.update(spendable=0)),
     ("paid_twice", lambda t: t.order(MEMO, 10, 0, "k9")),
     ("paid_twice", lambda t: t.listed.append(t.event | {"sequence": 2, "id": "e2", "key": "k9"})),
+    ("paid_twice", Trade.id_is_minted_twice),
+    ("paid_twice", lambda t: t.clash(0, 0)),
+    ("paid_twice", lambda t: t.clash(409, 409)),
     ("event_id", lambda t: t.post["about"].update(webhook_id="page-1")),
     ("event_id", lambda t: t.listed[0].update(id="e2")),
     ("event_id", lambda t: t.listed[0].update(type="sent")),
@@ -110,6 +121,9 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("key_reuse", Trade.fresh_address_repeats),
     ("progress", lambda t: t.order("big", 25, 500)),
     ("progress", lambda t: t.order("big", 25, 409)),
+    ("progress", lambda t: t.order("big", 25, 404)),
+    ("progress", lambda t: t.add("mint", {}, None, 404)),
+    ("progress", lambda t: t.add("served_balance", {}, None, 422)),
 ]
 
 
@@ -131,3 +145,9 @@ def test_a_refused_order_may_pay_if_it_is_asked_for_again() -> None:
     trade = Trade()
     trade.order("big", 25, 0, "k3")
     assert "refused_but_paid" not in trade.rules()
+
+
+def test_one_of_two_payments_under_one_id_may_pay() -> None:
+    trade = Trade()
+    trade.clash(0, 409)
+    assert not {"paid_twice", "progress"} & trade.rules()

@@ -1,22 +1,29 @@
 """Checks a record of commands and answers: no money is made, lost or paid twice."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from user import answers, events
 from user.books import Books, name_of, trace
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
 
-DOCUMENTED_CODES = (0, 1, KILLED, 404, 422, 503, 504)
+USUAL_CODES = (0, 1, KILLED, 503)
+FURTHER_CODES: dict[str, tuple[int, ...]] = {
+    "send": (422, 504),
+    "find": (404, 422, 504),
+    "cancel": (504,),
+    "prove": (404,),
+    "invoice": (404,),
+}
 CONFLICT = 409
 
 
 def commands(books: Books) -> Violations:
     """Nothing crashes or hangs, a used id pays nothing else, and the last commands all succeed."""
     for entry in books.record:
-        is_documented = entry["code"] in DOCUMENTED_CODES or (
-            entry["code"] == CONFLICT and entry["about"].get("must_fail")
+        is_documented = entry["code"] in USUAL_CODES + FURTHER_CODES.get(entry["kind"], ()) or (
+            entry["code"] == CONFLICT and entry["about"].keys() & {"must_fail", "may_clash"}
         )
         if entry["kind"] == "failure":
             yield Violation("progress", entry["about"]["what"])
@@ -41,6 +48,24 @@ def payments(books: Books) -> Violations:
     for key, count in Counter(key for payment in books.payments.values() for key in payment.keys).items():
         if count > 1:
             yield Violation("key_reuse", f"{key} served {count} payments")
+
+
+def ids(books: Books) -> Violations:
+    """No id is minted twice, none pays two different payments, and a 409 needs one that it paid."""
+    for name, count in Counter(entry["answer"]["id"] for entry in books.answers("mint")).items():
+        if count > 1:
+            yield Violation("paid_twice", f"{name} was minted {count} times")
+    paid: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
+    for name, payment in books.payments.items():
+        for ask in payment.asks if payment.paid_s < math.inf else []:
+            paid[payment.payer, ask["about"].get("id", name)].add(name)
+    for (_, name), names in paid.items():
+        if len(names) > 1:
+            yield Violation("paid_twice", f"the id {name} paid {sorted(names)}")
+    for entry in (entry for entry in books.record if entry["code"] == CONFLICT):
+        about = entry["about"]
+        if about.get("may_clash") and not paid[about["owner"], about["id"]] - {trace(about["pays"][0])}:
+            yield Violation("paid_twice", f"{name_of(entry)} blames a payment that was never made")
 
 
 def histories(books: Books) -> Violations:
@@ -104,7 +129,7 @@ def audits(books: Books) -> Violations:
 
 def check(record: list[Entry]) -> Verdict:
     books = Books(record)
-    rules = [commands, payments, histories, balances, audits, *answers.RULES, *events.RULES]
+    rules = [commands, payments, ids, histories, balances, audits, *answers.RULES, *events.RULES]
     counts = {
         "commands": sum(bool(entry["arguments"]) for entry in record),
         "killed": sum(entry["code"] == KILLED for entry in record),
@@ -113,6 +138,7 @@ def check(record: list[Entry]) -> Verdict:
         "audits": len(books.answers("audit")),
         "faults": len(books.answers("fault")),
         "refusals": sum(bool(payment.refusals) for payment in books.payments.values()),
+        "early_ids": len(books.answers("mint", "prepare")),
         "complete_balances": len(answers.complete_balances(books)),
         "webhooks": len(books.answers("webhook")),
     }

@@ -33,18 +33,33 @@ class Session:
     """How long each partition lasts. With any, the holders are bunglers, and the run needs root."""
     shops: int = 0
     """Further owners, who each serve two copies of their wallet. All but the last trade."""
+    has_early_ids: bool = False
+    """The shops mint or prepare their ids, and nodes also come back with old disks, which forget them."""
 
 
 SHORT = [
     Session("users", nodes=10, owners=3, rounds=1, outage_s=1),
     Session("partitions", nodes=10, owners=3, rounds=1, outage_s=1, partition_s=3),
     Session("shops", nodes=10, owners=1, rounds=1, outage_s=1, partition_s=3, shops=3),
+    Session(
+        "early-ids", nodes=10, owners=1, rounds=1, outage_s=1, partition_s=3, shops=3, has_early_ids=True
+    ),
 ]
 LONG = [
     Session("users-many-faults", nodes=16, owners=4, rounds=5, outage_s=2),
     Session("users-evictions", nodes=12, owners=3, rounds=1, outage_s=60),
     Session("shops-many-faults", nodes=16, owners=2, rounds=3, outage_s=2, partition_s=5, shops=4),
     Session("shops-evictions", nodes=12, owners=1, rounds=1, outage_s=60, partition_s=55, shops=3),
+    Session(
+        "early-ids-evictions",
+        12,
+        owners=1,
+        rounds=1,
+        outage_s=60,
+        partition_s=55,
+        shops=3,
+        has_early_ids=True,
+    ),
 ]
 
 
@@ -57,7 +72,7 @@ def play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
 def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
     program = Program(path, folder, Wires() if session.partition_s else None)
     fleet = Fleet(program, random.Random(seed))
-    market = Market(program, seed)
+    market = Market(program, seed, session.has_early_ids)
     try:
         fleet.found(session.nodes)
         program.note("genesis", {"owner": "treasury", "amount": SUPPLY_TOKENS * 10**6})
@@ -132,6 +147,8 @@ def _strike(fleet: Fleet, session: Session, wallets: list[str]) -> None:
         faults.insert(1, lambda: fleet.strand(wallets, for_s))
         faults.insert(6, lambda: fleet.split(FAULTS, wallets, for_s))
         faults.append(lambda: fleet.split(session.nodes // 2, wallets, for_s))
+    if session.has_early_ids:
+        faults.insert(4, lambda: fleet.roll_back(4))
     for fault in faults:
         time.sleep(1)
         fault()

@@ -74,6 +74,25 @@ class Fleet:
         self._start(victims)
         self.settle()
 
+    def roll_back(self, by_s: float) -> None:
+        """Some nodes return with their disks of `by_s` earlier. Like a wipe, it waits for calm."""
+        self.settle()
+        victims = self._pick(FAULTS)
+        stores = [self._program.folder / _folder(number) / "store" for number in victims]
+        self._kill(victims)
+        for store in stores:
+            shutil.copytree(store, store.with_name("old-store"))
+        self._start(victims)
+        self.settle()
+        time.sleep(by_s)
+        self._kill(victims)
+        for store in stores:
+            shutil.rmtree(store)
+            store.with_name("old-store").rename(store)
+        self._hold("rollback", victims, 0)
+        self._start(victims)
+        self.settle()
+
     def split(self, count: int, wallets: list[str], for_s: float) -> None:
         """Cuts some nodes off from the rest. Each wallet is on one side, or reaches both."""
         victims = self._pick(count)

@@ -23,12 +23,25 @@ STRANDED_ORDERS = 80
 
 def order(till: Till, row: Row, **about: object) -> Entry:
     memo, payee, amount = row
-    body = {"id": _id(row), "to": payee.address, "amount": amount, "memo": memo}
-    return till.request("send", "payments", body, **(about or {"pays": paying([row])}))
+    body = {"id": _id(till, row), "to": payee.address, "amount": amount, "memo": memo}
+    return till.request("send", "payments", body, id=body["id"], **(about or {"pays": paying([row])}))
 
 
 def cancel(till: Till, row: Row) -> Entry:
-    return till.request("cancel", f"payments/{quote(_id(row))}/cancel", {}, order=_id(row))
+    return till.request("cancel", f"payments/{quote(_id(till, row))}/cancel", {}, order=_name(row))
+
+
+def find(till: Till, row: Row) -> Entry:
+    return till.request("find", f"payments/{quote(_id(till, row))}", order=_name(row))
+
+
+def prepare(till: Till, row: Row) -> None:
+    till.request("prepare", f"payments/{quote(_id(till, row))}/prepare", {})
+
+
+def mint(till: Till, row: Row) -> None:
+    if answer := till.request("mint", "payment-ids", {})["answer"]:
+        till.minted[_name(row)] = answer["id"]
 
 
 def until_answered(ask: Callable[[], Entry]) -> Entry:
@@ -42,7 +55,11 @@ def until_answered(ask: Callable[[], Entry]) -> Entry:
     return answers[-1]
 
 
-def _id(row: Row) -> str:
+def _id(till: Till, row: Row) -> str:
+    return till.minted.get(_name(row), _name(row))
+
+
+def _name(row: Row) -> str:
     return trace({"memo": row[0], "amount": row[2]})
 
 
@@ -78,7 +95,7 @@ class Clerk:
 
     def _pay(self, row: Row) -> None:
         """An order that gets no verdict is repeated, or now and then cancelled."""
-        first = order(self._own(), row)
+        first = order(self._ready(row), row)
         if first["code"] not in (0, REFUSED) and self._draw.random() < 0.3:
             self._find(row)
             self._insist(cancel, row)
@@ -88,6 +105,10 @@ class Clerk:
             self._prove(row, receipt["keys"][0])
             if self._draw.random() < 0.2 and not row[0].startswith(INVOICE):
                 order(self._own(), (row[0], row[1], row[2] + 1), must_fail=True)
+
+    def _ready(self, row: Row) -> Till:
+        """The copy that gets the order first."""
+        return self._own()
 
     def _race(self, row: Row, rival: Callable[[Till, Row], Entry]) -> None:
         first, second = self._draw.sample(self._copies(self._owner), 2)
@@ -101,11 +122,11 @@ class Clerk:
         until_answered(lambda: ask(self._own(), row))
 
     def _find(self, row: Row) -> Entry:
-        return self._own().request("find", f"payments/{quote(_id(row))}", order=_id(row))
+        return find(self._own(), row)
 
     def _prove(self, row: Row, key: str) -> None:
         if proof := self._own().request("prove", f"proofs/{key}")["answer"]:
-            self._draw.choice(self._tills).request("proof", "proofs", proof, order=_id(row))
+            self._draw.choice(self._tills).request("proof", "proofs", proof, order=_name(row))
 
     def _bill(self, reference: str, seller: Owner, amount: int) -> None:
         """Two parts pay the invoice, and the first may come before it is made."""
@@ -131,8 +152,59 @@ class Clerk:
         return [till for till in self._tills if till.holder.owner == owner]
 
 
+class EarlyClerk(Clerk):
+    """Mints or prepares each id ahead, at one copy or both, and may give two payments the same one."""
+
+    def __init__(self, name: str, owner: Owner, tills: list[Till], seed: int) -> None:
+        super().__init__(name, owner, tills, seed)
+        self._last: Row | None = None
+
+    def _ready(self, row: Row) -> Till:
+        till = self._own()
+        if row != self._last and self._draw.random() < 0.5:
+            mint(till, row)
+            prepared = self._draw.choice([[], [t for t in self._copies(self._owner) if t is not till]])
+        else:
+            prepared = self._draw.choice([[till], self._draw.sample(self._copies(self._owner), 2)])
+        self._last = row
+        for each in prepared:
+            prepare(each, row)
+        # A long pause lets a crash or a change of group come between.
+        time.sleep(self._draw.choices([0, 0.05, 1.5], [6, 3, 1])[0])
+        return till
+
+    def _race(self, row: Row, rival: Callable[[Till, Row], Entry]) -> None:
+        """Either copy may have ended the order before the other uses its head start."""
+        first = self._ready(row)
+        second = next(till for till in self._copies(self._owner) if till is not first)
+        if rival is order and self._draw.random() < 0.5:
+            self._clash(first, second, row)
+        with ThreadPoolExecutor(1) as thread:
+            placed = thread.submit(rival, second, row)
+            if self._draw.random() < 0.3:
+                placed.result()
+            order(first, row)
+            placed.result()
+
+    def _clash(self, first: Till, second: Till, row: Row) -> None:
+        """Each copy is asked for a different payment under one id."""
+        one, other = ((f"{row[0]}-{side}", row[1], row[2]) for side in "ab")
+        self._draw.choice([mint, prepare])(first, one)
+        first.minted[_name(other)] = _id(first, one)
+        if self._draw.random() < 0.5:
+            prepare(second, other)
+
+        def insist(till: Till, row: Row) -> None:
+            until_answered(partial(order, till, row, pays=paying([row]), may_clash=True))
+
+        with ThreadPoolExecutor(2) as threads:
+            list(threads.map(insist, [first, second], [one, other]))
+
+
 class Market:
-    def __init__(self, program: Program, seed: int) -> None:
+    def __init__(self, program: Program, seed: int, has_early_ids: bool) -> None:
+        self._has_early_ids = has_early_ids
+        self._minted: dict[str, str] = {}
         self.tills: list[Till] = []
         self._quiet: list[Till] = []
         self._program = program
@@ -143,7 +215,7 @@ class Market:
         for holder in holders:
             holder.back_up()
             tills = self._quiet if holder.owner == holders[-1].owner else self.tills
-            tills.append(Till(holder, f"{self._seed} {holder.folder}"))
+            tills.append(Till(holder, f"{self._seed} {holder.folder}", self._minted))
         for till in self._all():
             till.await_start()
 
@@ -153,10 +225,11 @@ class Market:
     def jobs(self, stop: threading.Event, treasury: Holder, nodes: list[str]) -> list[Callable[[], None]]:
         jobs: list[Callable[[], None]] = [partial(till.suffer, stop) for till in self.tills]
         jobs += [partial(self._strand, treasury, nodes)] if self._quiet else []
+        kind = EarlyClerk if self._has_early_ids else Clerk
         for owner in dict.fromkeys(till.holder.owner for till in self.tills):
             for number in range(CLERKS_PER_SHOP):
                 jobs.append(
-                    partial(Clerk(f"{owner.name}-clerk{number}", owner, self.tills, self._seed).work, stop)
+                    partial(kind(f"{owner.name}-clerk{number}", owner, self.tills, self._seed).work, stop)
                 )
         return jobs
 
@@ -201,6 +274,8 @@ class Market:
         assert self._program.wires
         (stray, other), payee = self._quiet, self.tills[-1].holder.owner
         rows = [(f"stranded-{number}", payee, STAKE // 100) for number in range(STRANDED_ORDERS)]
+        for row, ready in zip(rows if self._has_early_ids else [], itertools.cycle([mint, prepare])):
+            ready(stray, row)
 
         def place(number: int) -> None:
             time.sleep(number * 0.002)
@@ -221,7 +296,7 @@ class Market:
             self._await_payments(other, {"windfall"})
         self._program.note("fault", {"fault": "stray", "no_quorum": False}, start_s)
         for row in rows:
-            until_answered(partial(stray.request, "find", f"payments/{_id(row)}", order=_id(row)))
+            until_answered(partial(find, stray, row))
 
     def _all(self) -> list[Till]:
         return [*self.tills, *self._quiet]

@@ -24,8 +24,10 @@ PORTS = itertools.count(7420)
 
 
 class Till:
-    def __init__(self, holder: Holder, seed: str) -> None:
+    def __init__(self, holder: Holder, seed: str, minted: dict[str, str]) -> None:
         self.holder = holder
+        self.minted = minted
+        """The shop's own database: the id of each order that does not go by its name."""
         self._program = holder.program
         self._shop = holder.program.folder / holder.folder / "shop"
         self._draw = random.Random(seed)
