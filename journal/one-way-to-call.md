@@ -6,7 +6,8 @@ their own. Several of these had been built for votes, which are gone. Nobody cou
 **Method.** `cargo run -p thistle-sim --example calls -- SCENE [SEED]` plays 13 scenes in virtual time; its `--help` describes
 them. Runs repeat exactly, but the overloaded ones are chaotic: another seed, or any change of code, moves `choke` by up to a
 quarter. Each figure is seed 0 unless it says otherwise. A node there pays for a message when it arrives, so refusing is no
-cheaper than serving, and `Busy` helps less than on real nodes. The real-process flood and `saturate` were not run again.
+cheaper than serving, and `Busy` helps less than on real nodes. On real processes, only a small surge and flood were run, on a crowded
+machine and with no baseline.
 
 ## What there was, and what each gained
 
@@ -57,10 +58,10 @@ The same code with and without the change:
 | `surge-crowd`: end; p50; p99; messages | 67; 35; 59 s; 440 | 67; 43; 57 s; 481 |
 | `pile`, `big-pile` | 13, 434 s | 13, 437 s |
 | `outage`: datagrams a node; worst p99 | 3,243; 6.2 s | 3,288; 7.3 s |
-| `choke`, seeds 0 to 2: datagrams a node | 7,391; 9,368; 11,271 | 8,872; 8,515; 10,437 |
+| `choke`, seeds 0 to 2: datagrams a node | 7,391; 9,368; 11,271 | 8,725; 8,732; 10,420 |
 
 That is about even, and worse for the median of a crowd. The client lost 304 lines. The node gained 14, membership lost 19, and the
-shared module has 184, of which 45 are tests.
+shared module has 184, with its tests.
 
 ## The wait for vouches
 
@@ -84,7 +85,8 @@ that wait. Tips now leave with their write.
 - **No strain at the node,** with late checks as the only sign (`experiments/calls/without-node-strain.patch`). A first trial drained
   `big-pile` in 247 s. But on a link that is full enough no check passes at all: the built form never drained, and `choke` cost 13,851.
 - **That a wallet should not suspect junk while nodes are busy.** Nodes ration it for that very junk, so it never noticed, and
-  payments waited 3 to 6 s. Without the exception `surge-crowd` went from 73 to 67 s.
+  payments waited 3 to 6 s. Without the exception `surge-crowd` went from 73 to 67 s. The price is that wallets read first for a
+  while after an overload: in `choke`, p99 is 450 ms for 280 in the next half minute.
 
 ## Still open
 
