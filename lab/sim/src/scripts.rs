@@ -24,7 +24,7 @@ use crate::ticket_scripts::{
 use crate::trial::Trial;
 use crate::vouch_scripts::{
     borrowed_vouches, false_copies, half_vouched, parked_vouches, repeated_vouch, split_vouches,
-    strangers_vouch,
+    strangers_vouch, unsynced_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -66,6 +66,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "borrowed-vouches", cast: 4, liar: 3, play: borrowed_vouches },
     Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
     Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },
+    Script { name: "unsynced-vouch", cast: 4, liar: 3, play: unsynced_vouch },
     Script { name: "burnt-draw", cast: 4, liar: 1, play: burnt_draw },
     Script { name: "own-dealers", cast: 4, liar: 1, play: own_dealers },
     Script { name: "second-pick", cast: 7, liar: 1, play: second_pick },

@@ -67,6 +67,19 @@ pub fn false_copies(trial: &mut Trial) -> Checked {
     trial.run_for(3 * SCENE)
 }
 
+/// A member that holds a tip marks the parent, and loses power before that is on its disk.
+pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
+    let [marker, _, _, _liar] = trial.cast();
+    let (parent, coin) = trial.scripted_purse().pay(1);
+    trial.tip(&coin.pay(2).0);
+    trial.run_for(SCENE / 50)?;
+    trial.world.crash_before_commit(marker);
+    trial.offer(marker, &parent);
+    trial.run_for(SCENE / 5)?;
+    trial.restart(marker);
+    trial.run_for(SCENE)
+}
+
 /// Vouches are sent while the parent is good, and their write comes well after it has burnt.
 pub fn parked_vouches(trial: &mut Trial) -> Checked {
     trial.vouch_then_burn(false)
