@@ -58,6 +58,10 @@ Storms catch a wrong parent in seed 0, and a mark copied on `f` words in seed 10
 must be the first source, and the honest marker only a witness. Vouches from two groups need one member to speak just before a change and another just
 after. These, parked and borrowed vouches, and three ways to a second pick of seat are scripts.
 
+Two older mutants turned out to be caught by luck. A vouch that skips the fsync fell in seed 38, and after unrelated changes in none of the first
+several hundred, so it has a script too. `only-newcomers-catch-up` fails `blind_successor` in over a quarter of seeds, which ends them before the
+worse checks that it must fail: those came at seed 1,542 in one build and 4,578 in another. Its hunt now has 20,000 seeds.
+
 ## Large fleets
 
 Trees, bulletins and staggered returns began at 256 nodes, which no storm reached. The size is now a setting, and 3 seeds in 32 set it to 0.
