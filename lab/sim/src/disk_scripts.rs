@@ -117,10 +117,13 @@ pub fn recent_rollback(trial: &mut Trial) -> Checked {
     trial.run_for(Duration::from_secs(1))?;
     trial.world.crash(victim);
     trial.run_for(Duration::from_secs(1))?;
-    trial.replace_disk(victim, disk);
+    let real = trial.world.snapshot(victim);
+    trial.start_on(victim, disk);
     trial.run_for(WHILE / 5)?;
     let waits = trial.world.node(victim).is_some_and(|it| it.status().phase == Phase::Starting);
     require!("unseen_rollback", waits, "{victim:?} goes on from its old disk");
+    // Beside the liar, a lost disk would end the promise of progress.
+    trial.start_on(victim, real);
     trial.lift(censor);
     Ok(())
 }
