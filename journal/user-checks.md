@@ -29,6 +29,14 @@ that lay unread in a socket would count as asking again.
   the cut never passed their first step. With 80 orders 2 ms apart and the cut among them, 4 were refused and then paid.
 - **That waiting 180 s for a verdict checks progress.** The first run passed with one copy unable to pay for 75 s on a whole
   network, because the clerk in the end asked the other copy. The rule `stall` now fails any 504 after 20 s of calm.
+- **That every audit's `unspent` and `destroyed` make the supply.** Since audits go on around stalled cells, one that waited 30 s in an even
+  split said `incomplete`, and rightly put the rest under `unverified_value`. The rule now adds that sum, and fails an incomplete
+  audit unless it exits non-zero and spent 15 s in one outage. The same record then passes.
+
+## Early ids
+
+`early-ids` is `shops` with every id minted or prepared, at the paying copy, the other or both. Some ids are asked to pay two things at once,
+and two nodes return with disks 4 s old. It is a run of its own, so that `shops` keeps the workload that its seeds stand for.
 
 ## What the runs found
 

@@ -132,6 +132,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("durability", lambda s: s.read(PAYEE, 500, "absent")),
     ("durability", lambda s: s.read(PAYEE, 500, "pending", tx=s.pay["tx"])),
     ("double_spend", lambda s: s.write(PAYER, None, (OTHER, 100), 400)),
+    ("double_spend", lambda s: s.add("saved", at_us=500, key=PAYER, tx=s.conflict(400)["tx"])),
     ("honest_burn", lambda s: s.conflict(400).update(honest=True)),
     ("burn", lambda s: s.conflict(400)),
     ("burn", lambda s: s.burn(500)),
@@ -192,6 +193,16 @@ def test_a_quorum_must_be_within_its_clients_reach(kind: str, far: bool, at_us: 
     story.fault("heal", at_us + 100, nearest(PAYER)[:3])
     is_lost = kind != ("deafen" if far else "mute")
     assert len(list(outages.sides(History(map(json.dumps, story.events))))) == is_lost
+
+
+def test_a_short_read_is_the_only_ground_that_a_credit_needs_and_binds_later_reads() -> None:
+    story = Story()
+    story.settle.update(result="unknown", certificate=None)
+    assert story.rules() == {"finality"}
+    story.add("saved", at_us=250, key=PAYEE, tx=story.settle["tx"])
+    assert story.rules() == set()
+    story.read(PAYEE, 400, "absent")
+    assert story.rules() == {"durability"}
 
 
 def test_balances_are_worked_out_from_the_trace_and_not_taken_from_the_lab() -> None:

@@ -21,6 +21,7 @@ class Story:
         self.balance = {"spendable": 30, "pending": 0, "complete": True}
         self.add("balance", {"owner": "ann", "last": True}, self.balance)
         self.audit = {"faults": [], "unspent": 100, "destroyed": 0, "unfinished": 0, "burnt_keys": 0}
+        self.audit |= {"unverified": [], "unverified_value": 0}
         self.add("audit", {"last": True}, self.audit)
 
     def add(self, kind: str, about: dict[str, Any], answer: object, code: int = 0) -> Entry:
@@ -37,6 +38,11 @@ class Story:
         )
         self.record.append(entry)
         return entry
+
+    def audit_in_split(self, for_s: float, unverified_value: int, code: int = 1) -> None:
+        self.add("fault", {"fault": "split", "no_quorum": False}, None)["end_s"] += for_s
+        answer = self.audit | {"unspent": 60, "unverified": ["01*"], "unverified_value": unverified_value}
+        self.add("audit", {}, answer, code)["end_s"] += 30
 
     def pay(self, key: str) -> Entry:
         pays = [{"memo": "rent", "to": "ann", "amount": 30}]
@@ -61,6 +67,10 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("money_lost", lambda s: s.audit.update(unspent=99, destroyed=1)),
     ("history", lambda s: s.history.append({"kind": "sent", "amount": 1})),
     ("supply", lambda s: s.audit.update(unspent=101)),
+    ("supply", lambda s: s.audit.update(unspent=60, unverified_value=40)),
+    ("supply", lambda s: s.audit_in_split(55, 41)),
+    ("supply", lambda s: s.audit_in_split(5, 40)),
+    ("supply", lambda s: s.audit_in_split(55, 40, code=0)),
     ("honest_burn", lambda s: s.audit.update(burnt_keys=1)),
     ("quorum", lambda s: s.add("fault", {"no_quorum": True}, None).update({"start_s": 0.7})),
     ("progress", lambda s: s.add("sync", {}, None, code=101)),
@@ -79,4 +89,10 @@ def test_a_broken_record_is_refused_by_its_rule(rule: str, damage: Callable[[Sto
 def test_a_repeat_that_names_the_same_key_breaks_nothing() -> None:
     story = Story()
     story.pay("k1")
+    assert story.rules() == set()
+
+
+def test_an_audit_may_leave_out_what_a_long_partition_hides() -> None:
+    story = Story()
+    story.audit_in_split(55, 40)
     assert story.rules() == set()

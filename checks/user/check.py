@@ -17,6 +17,7 @@ FURTHER_CODES: dict[str, tuple[int, ...]] = {
     "invoice": (404,),
 }
 CONFLICT = 409
+AUDIT_PATIENCE_S = 15
 
 
 def commands(books: Books) -> Violations:
@@ -119,12 +120,24 @@ def audits(books: Books) -> Violations:
     for entry in books.record:
         if entry["kind"] != "audit" or (answer := entry["answer"]) is None:
             continue
-        if answer["faults"] or answer["unspent"] + answer["destroyed"] != supply:
+        unverified = answer["unverified_value"] if answer["unverified"] else 0
+        if answer["faults"] or answer["unspent"] + answer["destroyed"] + unverified != supply:
             yield Violation("supply", f"{name_of(entry)} gave {answer}")
+        if answer["unverified"] and not (entry["code"] and _met_long_outage(books, entry)):
+            yield Violation("supply", f"{name_of(entry)} left out {answer['unverified']} with no excuse")
         if answer["burnt_keys"]:
             yield Violation("honest_burn", f"{name_of(entry)} found {answer['burnt_keys']} burnt keys")
         if entry["about"].get("last") and (answer["destroyed"] != tickets or answer["unfinished"]):
             yield Violation("money_lost", f"{name_of(entry)} gave {answer}, with {tickets} paid for tickets")
+
+
+def _met_long_outage(books: Books, entry: Entry) -> bool:
+    """Whether one fault that can stop a group lasted as long as an audit waits for it."""
+    return any(
+        min(fault["end_s"], entry["end_s"]) - max(fault["start_s"], entry["start_s"]) >= AUDIT_PATIENCE_S
+        for fault in books.answers("fault")
+        if fault["about"]["no_quorum"] or fault["about"].get("fault") == "split"
+    )
 
 
 def check(record: list[Entry]) -> Verdict:
