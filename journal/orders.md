@@ -73,6 +73,8 @@ These are release builds under `experiments/recovery/run.py`, on 32 cores with a
 | And coins are prepared anew (below) | 7.8, 9.6, 15.7, 8.1, 9.1, 10.7 |
 | And a transaction is read once for all its orders | 9.2, 11.9, 10.3; 5.7, 5.6, 4.5 |
 
+With the protocol without votes and one way to call (`cbf1b79`, load average 55), three runs took 3.8, 3.9 and 4.0 s.
+
 Runs went three at a time, and the last three were started 7 s apart. One build gave both 4.5 and 11.9, so the last four rows cannot be
 told apart, and the aim of 10 s needs a quiet machine to confirm. Not tried: keeping the ballots while a backlog tries them all anyway.
 
