@@ -43,6 +43,20 @@ violation in any run. "No tips" is the chosen code with `Client::tip` returning 
 
 Dropping the votes gains a round trip and 104 messages by itself, and tips half a round trip and 65 more.
 
+On real processes and 32 quiet cores, `322b402` and `d98ef13` ran alternately three times, at 80 ms and with coins that have parents. Sparse is 1,000 nodes and 75 payments a second
+for 20 s, and Distant 200 nodes and 1,000 a second for 8 s.
+
+| Load | Design | Final, ms: p50 | p99 | Node CPU, ms | Messages | fsyncs | Turns |
+|---|---|---|---|---|---|---|---|
+| Sparse | Votes | 368 | 372–373 | 55.2–56.4 | 527–533 | 53.3 | 444–449 |
+| | No votes, no tips | 286 | 326 | 50.8–51.3 | 426–430 | 39.3 | 406 |
+| | Tips | 246–247 | 324–325 | 48.9–51.6 | 361–362 | 39.3 | 381 |
+| Distant | Votes | 495–548 | 552–619 | 15.1–17.5 | 399–400 | 13–17 | 24–32 |
+| | No votes, no tips | 317–401 | 379–444 | 14.1–15.6 | 301 | 14–23 | 30–67 |
+| | Tips | 277–305 | 337–358 | 13.4–15.8 | 234 | 19–23 | 40–57 |
+
+A third of the messages went, but only a tenth of the CPU: it follows the turns. Tips save time, and no CPU that we can see.
+
 The model of one key (`experiments/one-mark`) passes its 30 runs, of up to 52 million states, and fails its 13 mutant runs.
 
 ## What a mark no longer means
