@@ -107,3 +107,6 @@ plain check's answer, and no reader can tell the two apart. So safety does not r
   It now goes on to the draw, whose mark shows that the ticket passed.
 - **"A majority of answers means that the route is good."** That held while a valid reading took 3 marks. With 5, one liar and one member at a stale
   address kept a saved spend pending for ever, and its payment was never credited (seed 506742, one in a search of 20,000).
+- **"Each member has one word for each group."** A parent read remembers 4 groups. Once an older one was forgotten, a member's repeated word replaced its word
+  for that group, and stood beside the one that it had already given. Four members then made five (seed 1044002, one in 100,000, with no liar). The fault was in 0.2.0 too, where
+  members seldom spoke twice. With vouches and checks both, they do. The rule's own tests had never changed the known groups between two words.

@@ -81,14 +81,11 @@ impl Words {
     /// Takes a word from a member of one of the `known` groups. One that names another group is
     /// kept, one for each member, and counts if that group becomes known.
     pub fn hear(&mut self, known: &[Group], from: PublicKey, named: GroupId, word: Word) {
-        let is_replaced = |(key, earlier, _): &&mut (PublicKey, GroupId, Word)| {
-            *key == from && (*earlier == named || known.iter().all(|group| group.id() != *earlier))
-        };
-        match self.words.iter_mut().find(is_replaced) {
-            Some(entry) if entry.1 == named => entry.2 = entry.2.max(word),
-            Some(entry) => *entry = (from, named, word),
-            None => self.words.push((from, named, word)),
-        }
+        let same = self.words.iter().find(|(key, earlier, _)| (*key, *earlier) == (from, named));
+        let word = same.map_or(word, |(.., said)| word.max(*said));
+        let stays = |earlier| earlier != named && known.iter().any(|group| group.id() == earlier);
+        self.words.retain(|(key, earlier, _)| *key != from || stays(*earlier));
+        self.words.push((from, named, word));
     }
 
     /// Whether `member` has vouched as a member of `group`.

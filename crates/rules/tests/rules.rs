@@ -245,3 +245,16 @@ fn a_stripped_copy_never_replaces_a_whole_one() {
         }
     }
 }
+
+#[test]
+fn a_member_counts_once_although_its_earlier_group_has_been_forgotten() {
+    let Scene { quorum, keys, groups, spend, .. } = Scene::new();
+    let mut words = Words::new(spend.address(), tx(&spend), quorum);
+    for key in &keys[1..5] {
+        groups.iter().for_each(|named| words.hear(&groups, *key, named.id(), Word::Vouches));
+        words.hear(&groups[1..], *key, groups[1].id(), Word::Vouches);
+    }
+    assert_eq!(words.finding(quorum, &groups[1]), None);
+    words.hear(&groups[1..], keys[5], groups[1].id(), Word::Vouches);
+    assert!(matches!(words.finding(quorum, &groups[1]), Some(Finding::Saved(_))));
+}
