@@ -31,7 +31,9 @@ that lay unread in a socket would count as asking again.
   network, because the clerk in the end asked the other copy. The rule `stall` now fails any 504 after 20 s of calm.
 - **That every audit's `unspent` and `destroyed` make the supply.** Since audits go on around stalled cells, one that waited 30 s in an even
   split said `incomplete`, and rightly put the rest under `unverified_value`. The rule now adds that sum, and fails an incomplete
-  audit unless it exits non-zero and spent 15 s in one outage. The same record then passes.
+  audit unless it exits non-zero and spent 15 s in one outage. The same record then passes. That
+  rule was wrong in turn: 54 s into a split the stalled cells were listed, and an audit gave them up in 0.3 s. So an outage that is 30 s old
+  excuses it too, until 20 s after its end.
 
 ## Early ids
 

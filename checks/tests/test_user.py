@@ -44,6 +44,11 @@ class Story:
         answer = self.audit | {"unspent": 60, "unverified": ["01*"], "unverified_value": unverified_value}
         self.add("audit", {}, answer, code)["end_s"] += 30
 
+    def quick_audit(self, after_s: float) -> None:
+        """It begins `after_s` into a split of 55 s."""
+        self.audit_in_split(55, 40)
+        self.record[-1].update({"start_s": (at_s := self.record[-2]["start_s"] + after_s), "end_s": at_s + 1})
+
     def pay(self, key: str) -> Entry:
         pays = [{"memo": "rent", "to": "ann", "amount": 30}]
         return self.add("send", {"owner": "treasury", "pays": pays}, {"key": key})
@@ -71,6 +76,8 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("supply", lambda s: s.audit_in_split(55, 41)),
     ("supply", lambda s: s.audit_in_split(5, 40)),
     ("supply", lambda s: s.audit_in_split(55, 40, code=0)),
+    ("supply", lambda s: s.quick_audit(25)),
+    ("supply", lambda s: s.quick_audit(76)),
     ("honest_burn", lambda s: s.audit.update(burnt_keys=1)),
     ("quorum", lambda s: s.add("fault", {"no_quorum": True}, None).update({"start_s": 0.7})),
     ("progress", lambda s: s.add("sync", {}, None, code=101)),
@@ -95,4 +102,5 @@ def test_a_repeat_that_names_the_same_key_breaks_nothing() -> None:
 def test_an_audit_may_leave_out_what_a_long_partition_hides() -> None:
     story = Story()
     story.audit_in_split(55, 40)
+    story.quick_audit(54)
     assert story.rules() == set()

@@ -18,6 +18,10 @@ FURTHER_CODES: dict[str, tuple[int, ...]] = {
 }
 CONFLICT = 409
 AUDIT_PATIENCE_S = 15
+LISTED_AFTER_S = 30
+"""A cell that has stalled for this long is listed, and requests to it are given up quickly."""
+RELISTED_S = 20
+"""How long a list may be out of date."""
 
 
 def commands(books: Books) -> Violations:
@@ -132,12 +136,18 @@ def audits(books: Books) -> Violations:
 
 
 def _met_long_outage(books: Books, entry: Entry) -> bool:
-    """Whether one fault that can stop a group lasted as long as an audit waits for it."""
-    return any(
-        min(fault["end_s"], entry["end_s"]) - max(fault["start_s"], entry["start_s"]) >= AUDIT_PATIENCE_S
-        for fault in books.answers("fault")
-        if fault["about"]["no_quorum"] or fault["about"].get("fault") == "split"
-    )
+    """Whether it ran out of patience in one fault that can stop a group, or met cells that were listed."""
+    for fault in books.answers("fault"):
+        until_s = min(fault["end_s"], entry["end_s"])
+        has_waited = until_s - max(fault["start_s"], entry["start_s"]) >= AUDIT_PATIENCE_S
+        is_listed = (
+            until_s - fault["start_s"] >= LISTED_AFTER_S and entry["start_s"] < fault["end_s"] + RELISTED_S
+        )
+        if (fault["about"]["no_quorum"] or fault["about"].get("fault") == "split") and (
+            has_waited or is_listed
+        ):
+            return True
+    return False
 
 
 def check(record: list[Entry]) -> Verdict:
