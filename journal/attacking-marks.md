@@ -76,3 +76,15 @@ liars 30,822. A mutant that believes one relay falls in the first such seed.
 - **Marks of 0.2.0 and new marks of one spend do not add up** to three words if the new ones name a parent. That takes a write that straddles the upgrade, two liars and a burnt parent.
 - **One relayed tip makes 7 tips and 49 vouches,** aimed at any group. Each node serves at most 10,000 relayed tips a second. We did not measure this as a flood.
 - **An audit does not count a saved spend of a burnt key that has no child.** Its coin counts as burnt either way, so the sums agree.
+
+## The search of 100,000 seeds
+
+Seeds 1,000,000 to 1,100,000 at `609425f` took 19 core-hours, and 14 failed. An earlier 20,000 had found a payment that was never credited, and a join
+that spun for ever on a listed cell and took 32 GB. Neither had shown in the several thousand seeds that were run by hand.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 1044002 | `parents` | The product: [a member counted twice](no-votes.md#wrong-guesses). Fixed |
+| 1026428 | `forged_seat` | Outside the premise. With `f = 1`, a true eviction put both liars in one group. In that same turn they forged a seat and one liar's departure, so the oracle never saw that group. It still cannot see a roster that lasts less than a turn |
+| 6 | `slow_burn`, `unrepaired` | See [conflicts](conflicts.md) |
+| 6 | `stuck`, `unavailable` | See [the simulator](simulator.md) |
