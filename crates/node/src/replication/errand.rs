@@ -161,12 +161,12 @@ impl Errand {
         common.has_fetched = true;
     }
 
-    /// Stores what came, and returns the entries that the source's answer had no room for.
+    /// Stores what came, and returns the entries whose items have yet to be fetched.
     pub fn finish(mut self, shared: &mut Shared, common: &mut Common) -> Result<Vec<Entry>> {
         self.release(common);
         shared.pacer.charge(shared.now, self.entries.len() + self.to_fetch.len() * ITEM_COST);
         let items = self.items.take().unwrap_or_default();
-        let unsent = self.to_fetch.split_off(items.len());
+        let mut unsent = self.to_fetch.split_off(items.len());
         let is_held =
             |address: &Address| common.held.iter().any(|cell| cell.contains(position_of(address)));
         // Another lane may have brought the same, and then it need not be verified again.
@@ -206,6 +206,9 @@ impl Errand {
             };
             if let Some(record) = record.filter(|record| record.tx == claim.tx) {
                 common.doubts.weigh(shared, address, group, record, &testimony)?;
+            } else if claim.is_marked() && !self.to_fetch.contains(key) {
+                // It was held, unmarked, when the errand began. A marked rival has displaced it.
+                unsent.push(*key);
             }
         }
         // These came in place of slots or other spends. Their own entries lie further on, and bring their marks.

@@ -1,13 +1,16 @@
 //! Marks that too few members hold to pass on. One burnt parent leaves as many as it has outputs.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Error;
 use thistle_money::{Amount, Effect, Spend, Transaction};
-use thistle_protocol::{Message, Record};
-use thistle_world::{Id, Purse, Verdict};
+use thistle_protocol::replication::{Answer, Item, Kind, Message as Replication, Query};
+use thistle_protocol::{Message, Record, ShortId};
+use thistle_world::{Id, Purse, Verdict, World};
 
-use crate::{SOON, Scene, record};
+use crate::{SOON, Scene, is_burnt, item, record};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -67,4 +70,53 @@ fn a_flood_of_lone_marks_does_not_hold_their_marker_when_it_retires() {
     scene.world.retire(leaver);
     assert!(scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
     println!("retired after {:?}", scene.world.now() - start);
+}
+
+#[test]
+fn a_mark_is_copied_although_its_rival_displaces_the_spend_in_the_same_errand() {
+    let mut scene = Scene::new(7);
+    let (nodes, purse) = (scene.world.nodes(), scene.paid(1));
+    let (first, second) = (purse.pay(2).0, purse.pay(3).0);
+    let (address, speaker, source, late) = (first.address(), nodes[0], nodes[1], nodes[6]);
+    scene.hush(&nodes[..6]);
+    // Three members mark each spend. The last copies the first spend on one word, and burns it.
+    let apart = scene.world.filter(move |envelope| {
+        let is_pair = [envelope.from, envelope.to].iter().all(|id| [speaker, late].contains(id));
+        match envelope.message {
+            Message::Replication(_) if !is_pair => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    });
+    nodes[..3].iter().for_each(|node| scene.send_write(*node, &first));
+    nodes[3..6].iter().for_each(|node| scene.send_write(*node, &second));
+    scene.await_records(&nodes[..6], address, Record::is_marked);
+    scene.await_records(&[late], address, |record| !record.is_marked());
+    scene.send_write(late, &second);
+    scene.await_records(&[late], address, is_burnt);
+
+    let is_heard = Rc::new(Cell::new(false));
+    let (hears, mut has_fetched) = (is_heard.clone(), false);
+    // Later it reads one log only, and hears witnesses once it has fetched from there.
+    scene.world.filter(move |envelope| {
+        let Message::Replication(message) = &envelope.message else { return Verdict::Pass };
+        let is_fetch = matches!(message, Replication::Query(_, Query::Fetch(_)));
+        has_fetched |= is_fetch && (envelope.from, envelope.to) == (late, source);
+        let may_pass = match message {
+            _ if envelope.to != late => envelope.from != late || hears.get(),
+            Replication::Answer { body: Answer::Versions(_), .. } => has_fetched,
+            _ => hears.get() && envelope.from == source,
+        };
+        if may_pass { Verdict::Pass } else { Verdict::Drop }
+    });
+    scene.world.lift(apart);
+    let marks = |world: &World, node| {
+        let tx = |spend: &Spend| spend.check(world.network().genesis()).unwrap().signed.tx;
+        let aside = [&first, &second].map(|spend| Kind::Marked(ShortId::of(tx(spend))));
+        let items = aside.into_iter().chain([Kind::Spend]);
+        let items = items.filter_map(|kind| item(world, node, address, kind));
+        items.filter(|item| matches!(item, Item::Spend(record) if record.is_marked())).count()
+    };
+    assert!(scene.world.run_until(SOON, |world| marks(world, source) == 2));
+    is_heard.set(true);
+    assert!(scene.world.run_until(MINUTE, |world| marks(world, late) == 2));
 }
