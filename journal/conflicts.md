@@ -102,3 +102,19 @@ node that had raised it. They now ask everyone who was in a group with it, and s
 second it. A shorter timer would have been simpler, but a silent member may hold the second word of a mark that a final
 payment rests on. For the same reason, a burnt key's word is no longer deleted while a second may come: the audit needs
 the mark of a burnt ancestor.
+
+## After the votes went
+
+A search of 100,000 seeds failed five with `slow_burn` and one with `unrepaired`. We guessed that the votes had been carrying
+conflicts between members. No trace showed that.
+
+| Seeds | What happened | Wrong | Now |
+|---|---|---|---|
+| 1033244, 1047712, 1060296, 1094556 | Only nodes on empty stand-in disks had kept one half. The healing put their real disks back, and the oracle held those to it. | The oracle | A stand-in disk binds nobody. What the real disk kept before still counts. |
+| 1046959 | A newcomer held one spend of a burnt key unmarked, so its errands asked only for that spend's mark. Meanwhile the rival was marked and displaced it. Each errand then had no record to mark, and dropped its entry. The one doubt on disk named a node that had dropped the cell. | The node | Such an entry goes back to its page, and is fetched. |
+| 1007154 | A liar showed one half only to a node that was copying ahead. That node stood down before it copied the other half, so it burnt nothing. No member fetched the half from it, and it passes on only burns as it drops a cell. | The node | **Open** |
+
+The open case is the standby's lost half again, but with no burn to send. No honest member ever held that half, and the other stays
+the only saved spend, so no money is at risk. It still breaks the promise that `slow_burn` checks, and the check stays as it is.
+A copied record may lack its witness, so it cannot always be passed on as a write. Two ways are left, and neither was built: a standby
+hands its cells back, or it asks the group to describe each unmarked spend before dropping it, and burns those that differ.

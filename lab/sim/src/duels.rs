@@ -101,7 +101,8 @@ impl Trial {
         // A second copy counts as a liar, and is removed with its disk.
         let is_honest = !self.premise.is_liar(id) && !self.world.is_copy(id);
         let Some(node) = self.world.node(id).filter(|_| is_honest) else { return };
-        if !self.world.disk(id).is_dirty() {
+        // A stand-in disk is thrown away when the real one comes back, which answers only for its own.
+        if !self.world.disk(id).is_dirty() && !self.mounts.is_away(id) {
             for duel in &self.duels.open {
                 self.oracle.halves.note(id, node, duel.key.address());
             }
