@@ -85,6 +85,10 @@ impl Context {
         seats.choose(&mut self.random).map(Seat::peer)
     }
 
+    pub fn any_contact(&mut self) -> Option<Peer> {
+        self.contacts.concat().choose(&mut self.random).copied()
+    }
+
     pub fn any_member(&mut self) -> Option<Peer> {
         self.book.roster().live().choose(&mut self.random).map(Seat::peer)
     }

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::fact::Fact;
 use crate::message::Message;
 use crate::votes::Votes;
+use crate::watch::GRACE_TICKS;
 use crate::{Standing, sightings, tables};
 
 /// The version of everything in [`tables`].
@@ -54,6 +55,7 @@ struct Petition {
     fact: Fact,
     jury: Vec<Seat>,
     retry: Retry,
+    since: Time,
 }
 
 pub struct Life {
@@ -200,9 +202,16 @@ impl Life {
         let jury = context.book.jury(fact.position());
         if self.petition.as_ref().is_none_or(|sent| sent.fact != fact || sent.jury != jury) {
             let retry = Retry::new(context.now, FIRST_RETRY, context.tick.max(FIRST_RETRY));
-            self.petition = Some(Petition { fact, jury, retry });
+            self.petition = Some(Petition { fact, jury, retry, since: context.now });
             self.send(context, votes);
         }
+    }
+
+    /// Whether the node is no member, and one jury has ignored it for a whole grace period.
+    pub fn is_ignored(&self, context: &Context) -> bool {
+        let is_old = |sent: &Petition| context.now >= sent.since + context.tick * GRACE_TICKS;
+        self.petition.as_ref().is_some_and(is_old)
+            && context.seat().is_some_and(|seat| !seat.stage.is_live())
     }
 
     /// Drops the petition, until the next [`Self::plead`].

@@ -20,6 +20,16 @@ pub fn spread(context: &mut Context, position: Position, peer: Peer) {
     context.send_seats(&nearby, &Message::Sighted(peer));
 }
 
+/// If this node has moved, has one contact pass that on. Its neighbours may all have moved too.
+pub fn tell_contact(context: &mut Context) {
+    if context.seat().is_some_and(|own| context.has_moved(&own))
+        && let Some(contact) = context.any_contact()
+    {
+        let own = Peer { key: context.key, address: context.address };
+        context.send(contact, &Message::Sighted(own));
+    }
+}
+
 /// Needs no memory, and differs from one start to the next.
 fn nonce(context: &Context, peer: Peer) -> u64 {
     Position::of(&context.secret.derive("thistle/locate", &(context.run, peer))).0

@@ -12,7 +12,7 @@ use crate::inquiry::Leeway;
 use crate::message::Message;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{Standing, bootstrap, proof, references, sightings};
+use crate::{bootstrap, proof, references, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -188,7 +188,7 @@ impl Membership {
             }
         }
         let in_bulk = self.gossip.expects_bulk(self.context.now, from.key);
-        let with_contacts = self.standing == Standing::Starting;
+        let with_contacts = self.needs_contacts();
         self.inquiries.open(
             &mut self.context,
             from,

@@ -8,7 +8,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
@@ -429,6 +428,9 @@ impl Membership {
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
         sightings::tick(&mut self.context);
+        if is_unanswered || self.needs_contacts() {
+            sightings::tell_contact(&mut self.context);
+        }
         // Neighbours need no new session key, and others carry facts from afar.
         if self.standing != Standing::Starting && self.context.random.random() {
             self.compare_with_neighbour();
@@ -466,14 +468,20 @@ impl Membership {
         }
     }
 
+    /// Whether the roster may be too old for any of its groups to answer. A node that serves never
+    /// takes the contacts' word, since old seeds may have passed into other hands.
+    fn needs_contacts(&self) -> bool {
+        self.standing == Standing::Starting || self.life.is_ignored(&self.context)
+    }
+
     fn compare_with_anyone(&mut self) {
         if !self.may_compare_all() {
             return;
         }
         let member = self.context.any_member();
         self.compare(member, Prefix::ROOT);
-        if self.standing == Standing::Starting {
-            let contact = self.context.contacts.concat().choose(&mut self.context.random).copied();
+        if self.needs_contacts() {
+            let contact = self.context.any_contact();
             self.compare(contact, Prefix::ROOT);
         }
     }

@@ -58,6 +58,24 @@ fn a_node_that_knows_no_living_member_returns_through_fresh_seeds() {
 }
 
 #[test]
+fn an_evicted_node_whose_members_have_all_gone_returns_through_the_seeds_without_a_restart() {
+    let mut fleet = Fleet::found(16, 9);
+    fleet.step_out((0..7).chain([15]));
+    fleet.cut(|from, to| from == 15 || to == 15);
+    (0..7).for_each(|seed| fleet.step_in(seed));
+    fleet.run_until(seconds(60), |fleet| (0..7).all(|seed| fleet.stage_at(0, seed).is_live()));
+    for leaver in 7..15 {
+        fleet.act(leaver, |node, now| node.retire(now));
+        fleet.run_until(seconds(60), |fleet| !fleet.stage_at(0, leaver).is_live());
+        fleet.run_for(seconds(1));
+        fleet.kill(leaver);
+    }
+    fleet.filter = None;
+    fleet.step_in(15);
+    fleet.run_until(seconds(120), Fleet::is_settled);
+}
+
+#[test]
 fn a_wiped_node_returns_through_its_saved_neighbours_when_the_seeds_are_gone() {
     let mut fleet = Fleet::found(30, 3);
     for seed in 0..7 {

@@ -216,6 +216,21 @@ impl Fleet {
         self.act(number, |_, _| {});
     }
 
+    /// One after another, the nodes stop being members. They keep running, and stay out.
+    pub fn step_out(&mut self, numbers: impl IntoIterator<Item = usize>) {
+        self.run_for(seconds(2));
+        for number in numbers {
+            self.nodes[number].is_eager = false;
+            self.act(number, |node, now| node.step_out(now));
+            self.run_until(seconds(60), |fleet| fleet.all_see(number, |stage| !stage.is_live()));
+        }
+    }
+
+    pub fn step_in(&mut self, number: usize) {
+        self.nodes[number].is_eager = true;
+        self.act(number, |node, now| node.announce(now));
+    }
+
     pub fn kill(&mut self, number: usize) {
         self.nodes[number].running = None;
         self.nodes[number].disk.crash();

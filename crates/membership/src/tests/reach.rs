@@ -249,3 +249,24 @@ fn a_liars_answer_does_not_keep_a_node_from_asking_other_groups() {
     forge(&mut fleet, liar, 20, Message::Seen { run, address: address(600) });
     fleet.run_until(seconds(7), |fleet| fleet.node(20).whereabouts().address == address(500));
 }
+
+#[test]
+fn members_that_all_change_address_find_each_other_through_seeds_that_are_no_members() {
+    for restarts in [true, false] {
+        let mut fleet = Fleet::found(15, 21);
+        fleet.step_out(0..7);
+        for number in 7..15 {
+            renumber(&mut fleet, number, address(100 + number));
+        }
+        if restarts {
+            (7..15).for_each(|number| fleet.kill(number));
+            (7..15).for_each(|number| fleet.start(number));
+        }
+        fleet.run_for(seconds(120));
+        (0..7).for_each(|seed| fleet.step_in(seed));
+        fleet.run_until(seconds(60), Fleet::is_settled);
+        for number in 7..15 {
+            assert_eq!(fleet.seat(number).address, address(100 + number), "restarts: {restarts}");
+        }
+    }
+}
