@@ -107,6 +107,7 @@ So the spacing now also follows how idle the thread's own cores are: all of it a
 and should keep its spacing. The alternative was a shorter limit everywhere, which that run has no room for. A process that is throttled by a quota, on idle cores, no longer pauses.
 
 **The gain was not measured with this change,** since the machine at hand had no idle core. It passed the runtime's tests and a run with crashes on full cores.
+[Single runs afterwards](real-wallets.md#the-last-runs) were better in Peak and worse in Shops, on hosts that were not equally busy.
 
 ## AVX-512 outside a checkout
 

@@ -50,6 +50,19 @@ We suspect the host, and have not shown it.
 
 The shop's API has slowed since `f6fb458`, from a p50 of 17 ms and a p99 of 27 to 38–41 and 93–321. Invoices and payments now wait for the archive, which is the likely cause.
 
+## The last runs
+
+One each, of `5c002e8`, which [spaces turns only on full cores](a-turn.md#spacing-turns-only-on-full-cores). The last column is how long the VM's processors waited for the host's.
+
+| Load | p50; p99, ms | Turns | Before that change | Host's delay |
+|---|---|---|---|---|
+| Peak | 262; 348 | 75 | 295; 4,256, on a busy host | 4 s in 122 |
+| Shops | 356; 450 | 18 | 271; 385, with 47 turns on a quiet host | 238 s in 95 |
+| Long, 5 minutes | 63; 166 | 3.8 | 39; 87 over 72 s, on a quiet host | 161 s in 397 |
+
+So these runs cannot tell the change from the host. In Shops the turns were spaced widely, though most of it needs only half the cores.
+Long's windows had p99s of 66 to 263 ms, with no jump each minute.
+
 ## The jump once a minute
 
 A wallet archived exactly 60 s after its first change. Long's 10,000 wallets all become busy in its first seconds, so all wrote a page together. At 0.2.0 the p99 of 5 s windows was
