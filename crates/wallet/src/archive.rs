@@ -272,17 +272,26 @@ impl Wallet {
     }
 
     /// Takes the next address's number. Only one copy's page can follow the last, so only one gets it.
+    /// A place that was passed over may hold another copy's number, so none is taken until it is read.
     pub(crate) async fn take_address_number(&self) -> Result<u32, WalletError> {
         let _turn = self.0.archive.turn.acquire().await;
-        loop {
+        let has_gap = || self.read(|books| Ok(!books.frost.skipped_pages.is_empty()));
+        if has_gap()? {
+            self.read_pages(Until::FirstEmptyPlace).await?;
+        }
+        while !has_gap()? {
             let number = self.address_numbers()?.end() + 1;
             if number >= MAX_ADDRESSES {
                 return Err(WalletError::TooManyAddresses);
             }
             if self.try_page(&[Record::Addresses(number)]).await? {
-                return self.take_in_record(Record::Addresses(number)).map(|()| number);
+                self.take_in_record(Record::Addresses(number))?;
+                if !has_gap()? {
+                    return Ok(number);
+                }
             }
         }
+        Err(WalletError::Unavailable)
     }
 
     fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {

@@ -318,3 +318,33 @@ fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
     town.reopen(&lost);
     town.wait_for(&restored, 30);
 }
+
+#[test]
+fn no_fresh_address_is_given_over_a_page_in_a_hole() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let (one, other) = (town.create(1), town.restore(1));
+    let fresh = |town: &mut Town, copy: &Holder| {
+        let wallet = copy.wallet.clone();
+        town.world.block_on(copy.id, async move { wallet.fresh_address().await })
+    };
+    let wallet = one.wallet.clone();
+    town.world.block_on(one.id, async move { wallet.archive().await.unwrap() });
+    town.sync(&other);
+    let written = std::rc::Rc::new(std::cell::Cell::new(None));
+    let seen = written.clone();
+    town.world.filter(move |envelope| {
+        if let thistle_protocol::Message::Request { body, .. } = &envelope.message
+            && matches!(body, thistle_protocol::Request::Accept { .. })
+        {
+            seen.set(Some(body.address()));
+        }
+        thistle_world::Verdict::Pass
+    });
+    let first = fresh(&mut town, &one).unwrap();
+    let (lost, _) = town.make_hole(written.get().unwrap());
+    _ = town.try_sync(&other);
+    assert_eq!(fresh(&mut town, &other), Err(thistle_wallet::WalletError::Unavailable));
+    town.reopen(&lost);
+    town.sync(&other);
+    assert_ne!(fresh(&mut town, &other).unwrap(), first);
+}
