@@ -88,3 +88,13 @@ that spun for ever on a listed cell and took 32 GB. Neither had shown in the sev
 | 1026428 | `forged_seat` | Outside the premise. With `f = 1`, a true eviction put both liars in one group. In that same turn they forged a seat and one liar's departure, so the oracle never saw that group. It still cannot see a roster that lasts less than a turn |
 | 6 | `slow_burn`, `unrepaired` | See [conflicts](conflicts.md) |
 | 6 | `stuck`, `unavailable` | See [the simulator](simulator.md) |
+
+A second search, of seeds 2,000,000 to 2,100,000 at `cfda1c8`, came after those fixes. One of its 64 parts (2087500 to 2089062) ran out of time with no
+failure printed. Of the other 98,438 seeds, 8 failed, and all are open:
+
+| Seeds | Check | What the trace shows |
+|---|---|---|
+| 2047738 | `blind_successor` | `f = 1`, liars #3 and #9. A spend was saved by #6, #8 and the liar #3. After #2, #3, #6 and #9 had left, #4 restarted and sealed without it. It may be a real fault of the handover, or a group with both liars that lasted less than a turn |
+| 2059008 | `parents` | The last word before the mark came from a running copy of a member. The oracle does not count copies' words |
+| 2068196 | `spoke_beside_rival` | The node's disk had been swapped twice in the second before |
+| 2000190, 2003756, 2021774, 2057214, 2082878 | `stuck` | Not read. Two of them print what the members that could not stand aside printed in the first search |
