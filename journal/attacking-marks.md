@@ -94,7 +94,7 @@ failure printed. Of the other 98,438 seeds, 8 failed, and all are open:
 
 | Seeds | Check | What the trace shows |
 |---|---|---|
-| 2047738 | `blind_successor` | `f = 1`, liars #3 and #9. A spend was saved by #6, #8 and the liar #3. After #2, #3, #6 and #9 had left, #4 restarted and sealed without it. It may be a real fault of the handover, or a group with both liars that lasted less than a turn |
+| 2047738 | `blind_successor` | `f = 1`, liars #3 and #9. A spend was saved by #6, #8 and the liar #3. After #2, #3, #6 and #9 had left, #4 restarted and sealed without it. With only #2 and #6 gone, the group at that address would hold both liars, and #4 sealed in just those cells. So #4 may have believed in that group for less than a turn while it caught up. A real fault of the handover is not ruled out |
 | 2059008 | `parents` | The last word before the mark came from a running copy of a member. The oracle does not count copies' words |
 | 2068196 | `spoke_beside_rival` | The node's disk had been swapped twice in the second before |
 | 2000190, 2003756, 2021774, 2057214, 2082878 | `stuck` | Not read. Two of them print what the members that could not stand aside printed in the first search |
