@@ -121,10 +121,11 @@ async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>
     Ok(invoice.await?.map(|invoice| (invoice, backed_up)))
 }
 
-/// Whether the wallet now has every invoice that any copy of it has archived.
+/// Whether the wallet now has every invoice that any copy of it has archived. A stalled cell may hide some.
 async fn read_archive(shop: &Shop) -> Result<bool, Failure> {
     let read = shop.wallet.run(async |wallet, client| {
         matches!(client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await, Some(Ok(())))
+            && !wallet.balance().has_stalled_records
     });
     Ok(read.await?)
 }

@@ -24,7 +24,12 @@ pub(crate) async fn make(
             let read = client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await;
             read.unwrap_or(Err(thistle_wallet::WalletError::Unavailable))?;
         }
-        wallet.prove(&key)
+        match wallet.prove(&key)? {
+            None if wallet.balance().has_stalled_records => {
+                Err(thistle_wallet::WalletError::Unavailable)
+            }
+            proof => Ok(proof),
+        }
     });
     let unknown = "this wallet knows of no payment to an address with this key. If a copy that is \
                    lost made it, repeat that payment's request, which pays nothing, and ask again";
