@@ -43,36 +43,53 @@ pub struct Marked {
 struct Records {
     group: Rc<Group>,
     held: Vec<Record>,
+    /// False if time ran out while the unheard could still have changed the answer.
+    is_enough: bool,
 }
 
 impl Client {
     /// A quorum read. The only error is [`Error::Unavailable`].
     pub async fn read(&self, key: OneTimeKey) -> Result<Reading, Error> {
-        self.read_records(key).await.map(|(reading, _)| reading)
+        let start = self.now();
+        let majority = self.quorum().majority();
+        // Quick liars must not make a saved spend read as pending, so this waits for a majority's
+        // marks or for `f+1` denials.
+        let is_enough = |held: &[&Record], unheard: usize| {
+            let marks = held.iter().filter(|record| record.is_marked()).count();
+            let is_burnt =
+                held.iter().any(|record| record.rival.is_some() || record.tx != held[0].tx);
+            is_burnt || marks >= majority || marks + unheard < majority
+        };
+        let (result, records) =
+            match self.gather(key, Request::Read(key.address()), is_enough).await {
+                Ok(records) => (self.judge(key, &records).await, Some(records)),
+                Err(error) => (Err(error), None),
+            };
+        let group = records.as_ref().map(|records| &*records.group);
+        let operation = Operation::Read { result: &result };
+        self.report(&Report { label: self.label, key, start, end: self.now(), group, operation });
+        result
     }
 
-    /// [`Self::read`], with the parent that the mark of a valid spend names.
-    pub async fn read_with_parent(
-        &self,
-        key: OneTimeKey,
-    ) -> Result<(Reading, Option<ShortId>), Error> {
-        let (reading, records) = self.read_records(key).await?;
-        Ok((reading, self.seconded(&records.held).and_then(|marked| marked.parent)))
+    /// The transaction that paid `key`, if `f+1` members' marks name it. That shows it saved.
+    /// `None` shows that no saved spend of `key` names one.
+    pub async fn parent_of(&self, key: OneTimeKey) -> Result<Option<ShortId>, Error> {
+        let parent = |record: &Record| parent_in(record.held.mark());
+        let seconded = self.seconded(key, Request::Read(key.address()), parent).await?;
+        Ok(seconded.map(|(parent, _)| parent))
     }
 
     /// The spend of `key` in transaction `tx`, if `f+1` members have marked it, burnt or not. That
     /// alone does not make it saved, but a marked child that names it does.
     pub async fn marked(&self, key: OneTimeKey, tx: ShortId) -> Result<Option<Marked>, Error> {
-        let is_it = |record: &&Record| ShortId::of(record.tx) == tx;
-        let quorum = self.quorum();
-        // Quick liars must not hide a mark that `f+1` honest members have, by denying or by varying it.
-        let is_enough = |held: &[&Record], unheard: usize| {
-            let marked = held.iter().filter(|record| is_it(record) && record.is_marked());
-            let alike = commonest(marked.map(|record| record.held.mark())).map_or(0, |it| it.1);
-            alike >= quorum.witnesses() || alike + unheard < quorum.witnesses()
+        let mark = |record: &Record| {
+            (ShortId::of(record.tx) == tx && record.is_marked()).then(|| record.held.mark())
         };
-        let records = self.gather(key, Request::ReadSpend(key.address(), tx), is_enough).await?;
-        Ok(self.seconded(&Vec::from_iter(records.held.iter().filter(is_it).cloned())))
+        let seconded = self.seconded(key, Request::ReadSpend(key.address(), tx), mark).await?;
+        Ok(seconded.and_then(|(seconded, held)| {
+            let spend = best_form(held.iter().filter(|record| mark(record).is_some()))?;
+            Some(Marked { spend, parent: parent_in(seconded) })
+        }))
     }
 
     /// The transaction whose spend a majority of one group now speaks for, if there is one. It is a
@@ -142,28 +159,6 @@ impl Client {
         first.tx != second.tx && self.has_signed(key, first) && self.has_signed(key, second)
     }
 
-    async fn read_records(&self, key: OneTimeKey) -> Result<(Reading, Records), Error> {
-        let start = self.now();
-        let majority = self.quorum().majority();
-        // Quick liars must not make a saved spend read as pending, so this waits for a majority's
-        // marks or for `f+1` denials.
-        let is_enough = |held: &[&Record], unheard: usize| {
-            let marks = held.iter().filter(|record| record.is_marked()).count();
-            let is_burnt =
-                held.iter().any(|record| record.rival.is_some() || record.tx != held[0].tx);
-            is_burnt || marks >= majority || marks + unheard < majority
-        };
-        let (result, records) =
-            match self.gather(key, Request::Read(key.address()), is_enough).await {
-                Ok(records) => (self.judge(key, &records).await, Some(records)),
-                Err(error) => (Err(error), None),
-            };
-        let group = records.as_ref().map(|records| &*records.group);
-        let operation = Operation::Read { result: &result };
-        self.report(&Report { label: self.label, key, start, end: self.now(), group, operation });
-        Ok((result?, records.ok_or(Error::Unavailable)?))
-    }
-
     /// The answers of a majority, and of more until `is_enough` holds of their records and of how
     /// many members are unheard.
     async fn gather(
@@ -211,7 +206,7 @@ impl Client {
             }
             let held: Vec<&Record> = answers.of(&group).flatten().map(Box::as_ref).collect();
             let is_enough = is_enough(&held, group.members().len() - count);
-            let records = Records { held: held.into_iter().cloned().collect(), group };
+            let records = Records { held: held.into_iter().cloned().collect(), group, is_enough };
             if is_enough {
                 return Ok(records);
             }
@@ -221,13 +216,26 @@ impl Client {
         }
     }
 
-    /// The spend whose mark `f+1` of `held` share.
-    fn seconded(&self, held: &[Record]) -> Option<Marked> {
-        let marks = held.iter().filter(|it| it.is_marked()).map(|it| (it.tx, it.held.mark()));
-        let ((tx, mark), _) =
-            commonest(marks).filter(|(_, count)| *count >= self.quorum().witnesses())?;
-        let spend = best_form(held.iter().filter(|record| record.tx == tx && record.is_marked()))?;
-        Some(Marked { spend, parent: if let Mark::Passed(parent) = mark { parent } else { None } })
+    /// What `f+1` members' records say alike, with all the records. Liars must not hide what `f+1`
+    /// honest members have, so `None` needs enough answers to rule that out.
+    async fn seconded<T: Copy + Eq>(
+        &self,
+        key: OneTimeKey,
+        request: Request,
+        says: impl Fn(&Record) -> Option<T>,
+    ) -> Result<Option<(T, Vec<Record>)>, Error> {
+        let witnesses = self.quorum().witnesses();
+        let alike = |held: &[&Record]| commonest(held.iter().filter_map(|record| says(record)));
+        let is_enough = |held: &[&Record], unheard: usize| {
+            let count = alike(held).map_or(0, |(_, count)| count);
+            count >= witnesses || count + unheard < witnesses
+        };
+        let records = self.gather(key, request, is_enough).await?;
+        if !records.is_enough {
+            return Err(Error::Unavailable);
+        }
+        let seconded = alike(&Vec::from_iter(&records.held)).filter(|it| it.1 >= witnesses);
+        Ok(seconded.map(|(said, _)| (said, records.held)))
     }
 
     /// Whether `key` really signed all that the record says it did.
@@ -268,6 +276,10 @@ impl Client {
         let present = agreed(1, |_| true);
         Ok(saved.map(Reading::Valid).or(present.map(Reading::Pending)).unwrap_or(Reading::Absent))
     }
+}
+
+fn parent_in(mark: Mark) -> Option<ShortId> {
+    if let Mark::Passed(parent) = mark { parent } else { None }
 }
 
 /// One spend from records of the same transaction. A liar can leave out the outputs of a first

@@ -4,7 +4,7 @@
 //! members may never mark it. A majority is what the coin's next spend needs, so a payment is final
 //! exactly when its money can move on. A write's acknowledgements are such a majority.
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use thistle_client::{Client, Error};
 use thistle_money::{Assembled, OneTimeKey, TxId};
 use thistle_protocol::ShortId;
@@ -33,6 +33,9 @@ pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
 /// that the transaction was saved first.
 pub(crate) async fn has_moved_on(client: &Client, assembled: &Assembled) -> Result<bool, Error> {
     let outputs = assembled.transaction().outputs().iter();
-    let children = try_join_all(outputs.map(|output| client.read_with_parent(output.key))).await?;
-    Ok(children.iter().any(|(_, parent)| *parent == Some(ShortId::of(assembled.id()))))
+    let parents = join_all(outputs.map(|output| client.parent_of(output.key))).await;
+    if parents.contains(&Ok(Some(ShortId::of(assembled.id())))) {
+        return Ok(true);
+    }
+    parents.into_iter().try_for_each(|parent| parent.map(drop)).map(|()| false)
 }

@@ -150,8 +150,8 @@ impl PaymentProof {
         client: &Client,
         lead: OneTimeKey,
     ) -> Result<Compact, ProofError> {
-        let child = client.read_with_parent(self.output.key).await;
-        let paying = child.map_err(|_| ProofError::Unavailable)?.1.ok_or(ProofError::Burnt)?;
+        let child = client.parent_of(self.output.key).await;
+        let paying = child.map_err(|_| ProofError::Unavailable)?.ok_or(ProofError::Burnt)?;
         let marked = client.marked(lead, paying).await.map_err(|_| ProofError::Unavailable)?;
         Ok(marked.ok_or(ProofError::Unpaid)?.spend)
     }

@@ -223,11 +223,28 @@ fn four_marks_are_not_valid_and_two_quick_liars_do_not_hide_five() {
 fn two_quick_liars_do_not_hide_the_three_honest_marks_of_a_saved_spend() {
     let (mut stage, spend, _) = warm();
     each(&mut stage, 4..7, |member| member.hold(&spend, true));
-    each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
     liars_say(&mut stage, &spend, 2, &Reply::Record(None));
+    each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
     let (key, tx) = (spend.key(), thistle_protocol::ShortId::of(spend.signed().unwrap().tx));
     let marked = stage.run(async move |client| client.marked(key, tx).await).unwrap();
     assert_eq!(marked.map(|marked| marked.spend), Some(spend.compact()));
+}
+
+#[test]
+fn two_liars_do_not_hide_the_parent_of_a_saved_spend_whether_its_holders_are_slow_or_down() {
+    let (mut stage, spend, _) = warm();
+    let (key, tx) = (spend.key(), spend.signed().unwrap().tx);
+    let parent = Some(thistle_protocol::ShortId::of(tx));
+    let held = thistle_protocol::Held::Marked(spend.compact(), parent);
+    let record = thistle_protocol::Record { tx, held, rival: None };
+    let ask = |stage: &mut Stage| stage.run(async move |client| client.parent_of(key).await);
+    assert_eq!(ask(&mut stage), Ok(None));
+    liars_say(&mut stage, &spend, 2, &Reply::Record(None));
+    each(&mut stage, 4..7, |member| drop(member.records.insert(spend.address(), record.clone())));
+    each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
+    assert_eq!(ask(&mut stage), Ok(parent));
+    each(&mut stage, 5..7, |member| member.is_down = true);
+    assert_eq!(ask(&mut stage), Err(Error::Unavailable));
 }
 
 #[test]
