@@ -8,9 +8,11 @@ use thistle_daemon::{Founders, Founding};
 use thistle_money::{Amount, WalletKeys};
 use thistle_overlay::{Peer, Quorum};
 use thistle_program::files::NETWORK_FILE;
-use thistle_program::output::Format;
+use thistle_program::output::{Format, notice};
 use thistle_wallet::Seed;
 use thistle_wallet_cli::{Passphrase, choose_passphrase};
+
+use crate::outlook::{self, Plan};
 
 pub const TREASURY_FOLDER: &str = "treasury";
 
@@ -18,10 +20,11 @@ const EXAMPLES: &str = "\
 Example:
   thistle node init --dir node --listen 192.0.2.1:7400 > one.toml    (each founder)
   cat one.toml two.toml ... > all.toml
-  thistle genesis --founders all.toml --supply 21000000 --ticket-price 500 --dir launch
+  thistle genesis --founders all.toml --supply 21000000 --ticket-price 0.02 --dir launch
   thistle node found --dir node --network launch/network.toml        (each founder)
 
-It asks for the treasury's passphrase, unless THISTLE_PASSPHRASE gives it.";
+It shows what the ticket price means, then asks for the treasury's passphrase,
+unless THISTLE_PASSPHRASE gives it.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -34,6 +37,8 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     terms: Terms,
+    #[command(flatten)]
+    plan: Plan,
     #[command(flatten)]
     format: Format,
 }
@@ -80,16 +85,21 @@ fn positive(text: &str) -> Result<Amount> {
 pub fn run(args: &Args) -> Result<()> {
     check_vacant(&args.dir)?;
     let (founders, terms) = (Founders::read(&args.founders)?, &args.terms);
-    let (founding, seed) = create(&args.dir, &founders, terms, choose_passphrase)?;
-    let tickets = terms.supply.0 / terms.ticket_price.0;
+    let mut outlooks = Vec::new();
+    // The founders see the figures while they can still stop with nothing written.
+    let (founding, seed) = create(&args.dir, &founders, terms, || {
+        outlooks = args.plan.outlooks(terms, founders.len())?;
+        notice!("{}", outlook::describe(terms, &args.plan, &outlooks));
+        choose_passphrase()
+    })?;
     let (id, words) = (founding.network.id(), thistle_wallet_cli::seed_words(&seed));
     let (network, treasury) = (args.dir.join(NETWORK_FILE), args.dir.join(TREASURY_FOLDER));
     args.format.print(
         &json!({"network_id": id, "network": network, "treasury": treasury, "seed_words": words,
-            "ticket_price": terms.ticket_price}),
+            "ticket_price": terms.ticket_price, "outlook": outlooks}),
         format_args!(
             "Made network {id}.\n\
-             A ticket costs {} tokens, for good. The supply pays for {tickets} of them.\n\
+             A ticket costs {} tokens, for good.\n\
              Publish network.toml, founders.toml and genesis.bin from {}.\n\
              Keep the wallet {} private: it holds all {} tokens.\n\
              Write down its seed words:\n\n{words}\n\n\

@@ -5,6 +5,7 @@ mod demo;
 mod devnet;
 mod genesis;
 mod node;
+mod outlook;
 
 use std::process::ExitCode;
 

@@ -1,13 +1,11 @@
 //! `thistle-lab odds`: the tables of `docs/threat-model.md`.
 
-mod capture;
 mod stall;
 
 use clap::value_parser;
 use serde::Serialize;
+use thistle_capture::{Model, Tickets};
 use thistle_overlay::Quorum;
-
-pub use capture::Tickets;
 
 /// Compute, for each f, how many tickets capture a group and how often churn stalls one.
 #[derive(clap::Args, Debug)]
@@ -22,10 +20,10 @@ pub struct Args {
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(1..=15))]
     churn_percent: u8,
     /// How long a patient attacker waits for honest neighbours to leave.
-    #[arg(long, default_value_t = 365, value_parser = value_parser!(u32).range(..=3_650))]
+    #[arg(long, default_value_t = Model::DAYS, value_parser = value_parser!(u32).range(..=3_650))]
     days: u32,
     /// How many honest neighbours an attacker can keep offline until they are evicted.
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = Model::FORCED_OUT)]
     forced_out: u8,
     /// Times from an unannounced loss to full repair, in seconds.
     #[arg(long, value_delimiter = ',', default_value = "30,120,600")]
@@ -62,11 +60,11 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
     let quorums =
         args.faults.iter().map(|&faults| Quorum::new(faults)).collect::<Result<Vec<_>, _>>()?;
     let churn_per_hour = f64::from(args.churn_percent) / 100.0;
-    let model = capture::Model {
+    let model = Model {
         nodes: args.nodes as usize,
         churn_per_hour,
         days: args.days,
-        forced_out: args.forced_out.into(),
+        forced_out: args.forced_out,
     };
     let row = |(&quorum, tickets): (&Quorum, Tickets)| {
         let groups = stall::distinct_groups(model.nodes, quorum);
@@ -83,11 +81,14 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
 
 fn print_table(args: &Args, rows: &[Row]) {
     let Args { days, forced_out, repair_seconds, .. } = args;
-    print!("| f | Groups | Tickets: at once | within {days} days | forcing out {forced_out} |");
+    print!(
+        "| f | Groups | Tickets: at once | within {days} days | forcing out {forced_out} | both |"
+    );
     repair_seconds.iter().for_each(|seconds| print!(" Stalls a day: {seconds} s |"));
-    println!("\n{}|", "|---".repeat(5 + repair_seconds.len()));
-    for Row { f, groups, tickets: Tickets { at_once, patient, forcing }, stalls_per_day } in rows {
-        print!("| {f} | {groups} | {at_once} | {patient} | {forcing} |");
+    println!("\n{}|", "|---".repeat(6 + repair_seconds.len()));
+    for Row { f, groups, tickets, stalls_per_day } in rows {
+        let Tickets { at_once, patient, forcing, both } = tickets;
+        print!("| {f} | {groups} | {at_once} | {patient} | {forcing} | {both} |");
         stalls_per_day.iter().for_each(|stalls| print!(" {stalls:.1e} |"));
         println!();
     }

@@ -4,9 +4,8 @@ use std::collections::HashSet;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use thistle_capture::{positions, sorted};
 use thistle_overlay::{Cell, Position, Quorum, cells};
-
-use crate::capture::{positions, sorted};
 
 /// The number of different groups in one random network.
 pub fn distinct_groups(nodes: usize, quorum: Quorum) -> usize {

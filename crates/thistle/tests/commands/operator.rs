@@ -185,3 +185,21 @@ fn a_newcomer_joins_in_two_commands_and_a_founder_retires() {
     let audit = folder.json(&format!("audit --network {NETWORK}"));
     assert_eq!(audit["destroyed"], 100 * TOKEN);
 }
+
+#[test]
+fn genesis_shows_how_long_the_supply_lasts_and_what_a_capture_costs() {
+    let folder = Folder::new();
+    let entry = |n| folder.run(&format!("node init --dir n{n} --listen 127.0.0.{n}:7400"));
+    folder.write("all.toml", &(1..=7).map(entry).collect::<String>());
+    let terms = "--supply 21000000 --ticket-price 500 --expect-nodes 2007 --expect-churn 1";
+    let genesis = format!("genesis --founders all.toml {terms} --dir launch --json");
+    let output = folder.command(&genesis).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    // 42,000 tickets, less 2,000 to grow, at 20.07 an hour.
+    assert!(said.contains("With 2007 nodes, the supply lasts 83 days"), "{said}");
+    assert!(said.contains("With 7 nodes, the supply lasts 68 years, and about 3 tickets (1500 "));
+    let json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let tickets = json["outlook"][1]["capture_tickets"].as_u64().unwrap();
+    assert!((10..60).contains(&tickets), "{tickets}");
+    assert!(said.contains(&format!("about {tickets} tickets ({} tokens)", tickets * 500)));
+}

@@ -27,6 +27,7 @@ fn bad_terms_and_founders_make_no_network() {
     folder.write("all.toml", &(1..=7).map(entry).collect::<String>());
     let genesis = "genesis --founders all.toml --dir launch";
     folder.refuses(&format!("{genesis} --supply 100"), "more than the supply");
+    folder.refuses(&format!("{genesis} --expect-churn NaN"), "from 0.001 to 100");
     let unprotected = folder.command(genesis).env_remove("THISTLE_PASSPHRASE").output().unwrap();
     assert!(String::from_utf8(unprotected.stderr).unwrap().contains("set THISTLE_PASSPHRASE"));
     assert!(!folder.path("launch").exists());

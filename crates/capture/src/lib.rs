@@ -17,16 +17,28 @@ pub struct Tickets {
     pub patient: usize,
     /// At once, by also getting some honest neighbours evicted.
     pub forcing: usize,
+    /// By waiting and by force together: the fewest.
+    pub both: usize,
 }
 
+/// A network, and what its attacker can do.
 pub struct Model {
+    /// Honest nodes: at least one group.
     pub nodes: usize,
+    /// The share of them that is replaced each hour.
     pub churn_per_hour: f64,
+    /// How long the attacker waits for honest neighbours to leave.
     pub days: u32,
-    pub forced_out: usize,
+    /// How many honest neighbours it can keep offline until they are evicted.
+    pub forced_out: u8,
 }
 
 impl Model {
+    /// The patience that the threat model assumes.
+    pub const DAYS: u32 = 365;
+    /// The force that it assumes.
+    pub const FORCED_OUT: u8 = 10;
+
     /// For each quorum, the medians over `trials` random networks.
     pub fn medians(&self, quorums: &[Quorum], trials: u64) -> Vec<Tickets> {
         let outcomes: Vec<Vec<Tickets>> = std::thread::scope(|scope| {
@@ -47,6 +59,7 @@ impl Model {
             at_once: median(row, |tickets| tickets.at_once),
             patient: median(row, |tickets| tickets.patient),
             forcing: median(row, |tickets| tickets.forcing),
+            both: median(row, |tickets| tickets.both),
         };
         (0..quorums.len()).map(medians).collect()
     }
@@ -56,10 +69,11 @@ impl Model {
         let mut honest = sorted(&positions(&mut random, self.nodes));
         // With as many seats as the honest nodes, some group is at least half the attacker's.
         let bought = positions(&mut random, self.nodes);
+        let forced = |quorum: &Quorum| quorum.size() + usize::from(self.forced_out);
         let start = |quorum: &Quorum| {
             let fewest = |size| fewest_tickets(&honest, &bought, size, quorum.witnesses());
-            let at_once = fewest(quorum.size());
-            Tickets { at_once, patient: at_once, forcing: fewest(quorum.size() + self.forced_out) }
+            let (at_once, forcing) = (fewest(quorum.size()), fewest(forced(quorum)));
+            Tickets { at_once, patient: at_once, forcing, both: forcing }
         };
         let mut outcomes: Vec<Tickets> = quorums.iter().map(start).collect();
         let staying = (-self.churn_per_hour * f64::from(LOOK_HOURS)).exp();
@@ -68,19 +82,22 @@ impl Model {
             honest.extend(sorted(&positions(&mut random, self.nodes - honest.len())));
             // A stable sort only merges the two runs.
             honest.sort();
-            for (Tickets { patient, .. }, quorum) in outcomes.iter_mut().zip(quorums) {
-                *patient =
-                    fewest_tickets(&honest, &bought[..*patient], quorum.size(), quorum.witnesses());
+            for (Tickets { patient, both, .. }, quorum) in outcomes.iter_mut().zip(quorums) {
+                for (fewest, size) in [(patient, quorum.size()), (both, forced(quorum))] {
+                    *fewest = fewest_tickets(&honest, &bought[..*fewest], size, quorum.witnesses());
+                }
             }
         }
         outcomes
     }
 }
 
+/// Random positions.
 pub fn positions(random: &mut ChaCha8Rng, count: usize) -> Vec<u64> {
     (0..count).map(|_| random.random()).collect()
 }
 
+/// A sorted copy.
 pub fn sorted(positions: &[u64]) -> Vec<u64> {
     let mut positions = positions.to_vec();
     positions.sort_unstable();
@@ -157,6 +174,8 @@ mod tests {
         let model = Model { nodes: 2_000, churn_per_hour: 0.03, days: 30, forced_out: 10 };
         let rows = model.medians(&[2, 4].map(|faults| Quorum::new(faults).unwrap()), 9);
         assert!(rows.iter().all(|row| row.patient < row.at_once && row.forcing < row.at_once));
+        assert!(rows.iter().all(|row| row.both <= row.patient.min(row.forcing)));
+        assert!(rows[1].both < rows[1].patient.min(rows[1].forcing));
         assert!(rows[0].at_once < rows[1].at_once);
     }
 }
