@@ -12,7 +12,7 @@ use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, Peer, Position, Roster, Seat};
 use thistle_protocol::holes::Holes;
-use thistle_protocol::replication::{Entry, Item, Key, Kind, Version};
+use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
 use thistle_protocol::{Fatal, Machine, Message, Network, Reply, Time};
 use thistle_store::{Store, StoreError};
 
@@ -23,6 +23,7 @@ use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
+use crate::replication::Strays;
 use crate::requests::Requests;
 use crate::shared::Shared;
 use crate::spends::{Purpose, Spends};
@@ -56,6 +57,7 @@ pub struct Node {
     duties: Duties,
     requests: Requests,
     spends: Spends,
+    strays: Strays,
     inboxes: Inboxes,
     openings: Openings,
     holes: HoleList,
@@ -106,6 +108,7 @@ impl Node {
             shared,
             duties: Duties::default(),
             requests: Requests::new(),
+            strays: Strays::default(),
             inboxes: Inboxes::default(),
             openings: Openings::default(),
             holes: HoleList::new(),
@@ -178,7 +181,9 @@ impl Node {
     /// Whether it has handed everything over, and may exit.
     pub fn has_retired(&self) -> bool {
         let has_waited = |since: Time| self.shared.now - since >= FORWARDING_PATIENCE;
-        self.released_at.is_some_and(|since| self.spends.in_flight() == 0 || has_waited(since))
+        let is_empty_handed =
+            || self.spends.in_flight() == 0 && Strays::are_left(&self.shared.records) == Ok(false);
+        self.released_at.is_some_and(|since| has_waited(since) || is_empty_handed())
     }
 
     /// Totals since it started.
@@ -233,6 +238,9 @@ impl Node {
             }
             Message::Holes(message) => self.holes.hear(shared, from, message),
             Message::Vouch(vouch) => spends.parents.hear_vouch(shared, from, vouch),
+            Message::Replication(replication::Message::Answer { id, body: Answer::Kept(kept), .. }) => {
+                self.strays.hear(shared, from.key, id, &kept)?
+            }
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
@@ -334,6 +342,7 @@ impl Node {
         for Entry { key, version } in &changes {
             match (key.kind, version) {
                 (Kind::Spend, Version::Spend(version)) => {
+                    Strays::note(&mut self.shared, &key.address, *version)?;
                     self.spends.on_change(&mut self.shared, key.address, *version)?;
                 }
                 (Kind::Note(id), _) => self.inboxes.push(&mut self.shared, &key.address, id)?,
@@ -353,6 +362,7 @@ impl Node {
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
+        self.strays.offer(&mut self.shared)?;
         self.duties.tick(&mut self.shared)
     }
 

@@ -272,6 +272,8 @@ pub enum Query {
         /// Send the items too, and not only their digest.
         wants_items: bool,
     },
+    /// Unmarked spends and burns that the asker copied without answering for them. Gets [`Answer::Kept`].
+    Keep(Vec<Record>),
 }
 
 /// What a neighbour can answer.
@@ -309,4 +311,6 @@ pub enum Answer {
         /// Its items as in [`Chunk::digest_of`], if they were wanted.
         items: Option<Vec<u8>>,
     },
+    /// Where the sender is sealed, and has stored what was offered.
+    Kept(Vec<Address>),
 }

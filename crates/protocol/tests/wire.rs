@@ -179,6 +179,7 @@ impl Samples {
             Query::Fetch(keys.to_vec()),
             Query::Describe(vec![(address, ShortId::of(self.record.tx))]),
             Query::Chunk { cell, after: Some(keys[0]), wants_items: true },
+            Query::Keep(vec![self.record.clone()]),
         ];
         let answers = [
             Answer::Start(cursor),
@@ -187,6 +188,7 @@ impl Samples {
             Answer::Tail { entries, chunks: vec![chunk], end: cursor, more: true },
             Answer::Items(items.map(Some).to_vec()),
             Answer::Chunk { chunk, items: Some(vec![5, 6]) },
+            Answer::Kept(vec![address]),
         ];
         let answers =
             answers.map(|body| replication::Message::Answer { id: 1, log: 3, drops: 2, body });

@@ -222,7 +222,7 @@ impl Trial {
             let forged = seats.find(|seat| self.world.id_of(&seat.key).is_none());
             require!("forged_seat", forged.is_none(), "{id:?} believes in {forged:?}");
         }
-        let sight = Sight { world: &self.world, premise: &self.premise };
+        let sight = Sight { world: &self.world, premise: &self.premise, mounts: &self.mounts };
         self.oracle.hear(sight)?;
         if let Some(node) = node.filter(|_| !self.world.disk(id).is_dirty()) {
             self.oracle.read_changes(sight, id, node)?;

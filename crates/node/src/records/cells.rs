@@ -169,13 +169,13 @@ impl Records {
         Ok(passed_keys / 2)
     }
 
-    /// Deletes up to `limit` items of `cell` above `after`. Returns them, and where to go on.
+    /// Deletes up to `limit` items of `cell` above `after`. Returns how many, and where to go on.
     pub fn purge_items(
         &mut self,
         cell: Cell,
         after: Option<Key>,
         limit: usize,
-    ) -> Result<(Vec<Item>, Option<Key>)> {
+    ) -> Result<(usize, Option<Key>)> {
         let mut found = Vec::new();
         let through = self.walk(cell, after, |key, item| {
             found.push((key, item));
@@ -196,6 +196,6 @@ impl Records {
                 Item::Spend(_) | Item::Slot(_) | Item::Admission(_) => {}
             }
         }
-        Ok((found.into_iter().map(|(_, item)| item).collect(), through))
+        Ok((found.len(), through))
     }
 }

@@ -47,6 +47,7 @@ pub(crate) const LINKS: Table = Table(5);
 pub(crate) const DOUBTS: Table = Table(6);
 pub(crate) const PAST_VIEWS: Table = Table(7);
 pub(crate) const KEPT_SPENDS: Table = Table(8);
+pub(crate) const STRAYS: Table = Table(12);
 
 /// An address, a kind and an id.
 const INBOX_KEY_BYTES: usize = 32 + 1 + 16;

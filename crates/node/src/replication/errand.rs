@@ -23,7 +23,7 @@ pub(super) const MAX_ENTRIES: usize = 128;
 const WITNESS_PATIENCE: Duration = Duration::from_millis(300);
 /// What verifying and storing one item costs, in listed entries. Were it set too low, each turn
 /// would earn more work for the next than it did itself, and payments would wait ever longer.
-const ITEM_COST: usize = 24;
+pub(super) const ITEM_COST: usize = 24;
 
 pub(super) struct Errand {
     pub id: u64,

@@ -16,6 +16,7 @@ mod page;
 mod scan;
 mod schedule;
 mod serve;
+mod strays;
 mod sweep;
 mod window;
 
@@ -33,6 +34,7 @@ use self::doubts::Doubts;
 use self::hauls::Hauls;
 use self::link::Link;
 use self::serve::Server;
+pub(crate) use self::strays::Strays;
 pub(crate) use self::sweep::Sweeper;
 use crate::Result;
 use crate::records::{LINKS, Records};

@@ -10,6 +10,7 @@ use thistle_protocol::{Held, Message, Time};
 
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
+use super::strays;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -48,7 +49,8 @@ impl Server {
             }
             Query::Fetch(keys) => keys.len(),
             Query::Describe(addresses) => addresses.len(),
-            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } => return Ok(()),
+            Query::Keep(records) if records.len() <= strays::MAX_OFFERED => MAX_PAGE_ENTRIES,
+            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } | Query::Keep(_) => return Ok(()),
         };
         if matches!(query, Query::Tail { is_urgent: true, .. }) {
             self.urgent.push((from, id, query));
@@ -151,6 +153,7 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
             let versions = addresses.iter().map(|(at, tx)| shared.records.version_of(at, *tx));
             (Answer::Versions(versions.collect::<Result<_>>()?), 2 * addresses.len())
         }
+        Query::Keep(ref records) => (Answer::Kept(strays::keep(shared, records)?), 2 * records.len()),
     };
     shared.pacer.charge(shared.now, cost);
     Ok(body)

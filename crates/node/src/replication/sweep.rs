@@ -4,15 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Item, Key};
-use thistle_protocol::{Request, Time};
+use thistle_protocol::replication::Key;
+use thistle_protocol::Time;
 
 use crate::Result;
 use crate::shared::Shared;
 
 const STEP_ITEMS: usize = 256;
-/// A node that only copied ahead hands nothing over, yet a liar may have shown it alone half of a
-/// conflict. So its copy stays for as long as its members take to read a quiet log three times.
+/// A cell that was only copied ahead stays this long, since a neighbour that was silent once often is again.
 const LINGER: Duration = Duration::from_secs(20);
 
 /// A cell that may still hold something.
@@ -20,7 +19,6 @@ struct Unswept {
     cell: Cell,
     start: Time,
     swept_through: Option<Key>,
-    is_handed_over: bool,
 }
 
 #[derive(Default)]
@@ -44,7 +42,6 @@ impl Sweeper {
             cell,
             start,
             swept_through: None,
-            is_handed_over,
         }));
         self.unswept.make_contiguous().sort_by_key(|it| it.start);
         self.unwanted = unwanted;
@@ -54,12 +51,9 @@ impl Sweeper {
         if self.next_deadline(shared).is_some_and(|due| due <= shared.now)
             && let Some(next) = self.unswept.pop_front()
         {
-            let (items, swept_through) =
+            let (count, swept_through) =
                 shared.records.purge_items(next.cell, next.swept_through, STEP_ITEMS)?;
-            shared.pacer.charge(shared.now, 4 * items.len());
-            if !next.is_handed_over {
-                items.iter().for_each(|item| pass_on_burn(shared, item));
-            }
+            shared.pacer.charge(shared.now, 4 * count);
             if swept_through.is_some() {
                 self.unswept.push_front(Unswept { swept_through, ..next });
             }
@@ -70,12 +64,4 @@ impl Sweeper {
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
         self.unswept.front().map(|it| shared.pacer.free_at().max(it.start))
     }
-}
-
-/// Members that were down while this node copied ahead do not know to read its log.
-fn pass_on_burn(shared: &mut Shared, item: &Item) {
-    let Item::Spend(record) = item else { return };
-    let Some(proof) = record.burn_proof() else { return };
-    let id = shared.request_id();
-    shared.pass_on(id, &Request::Burn(Box::new(proof)));
 }

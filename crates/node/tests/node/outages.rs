@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use thistle_money::{Address, Spend};
+use thistle_protocol::replication::Query;
 use thistle_protocol::{Message, position_of, replication};
 use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 
@@ -74,52 +75,96 @@ fn conflicts_burn_within_seconds_of_the_return_of_9_evicted_nodes_in_30() {
     assert!(waited < LIMIT, "{waited:?}");
 }
 
-/// A standby that has just stood down holds a burn, and no member can read its log until `Filter` is lifted.
-fn burn_at_a_standby() -> (Scene, Vec<Id>, Address, Filter) {
+/// A standby that has stood down. It alone holds one spend of a key, and no member reads its log.
+struct Stray {
+    scene: Scene,
+    members: Vec<Id>,
+    standby: Id,
+    /// The key's other spend.
+    rival: Spend,
+    /// Keeps the standby from giving its spend back.
+    gag: Filter,
+}
+
+fn stray(is_rival_saved: bool) -> Stray {
     let mut scene = Scene::new(20);
-    let [first, second] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
-    let address = first.address();
+    let [rival, shown] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let address = rival.address();
     let nearest = scene.world.roster().nearest(position_of(&address), 8);
     let nearest: Vec<Id> =
         nearest.iter().map(|seat| scene.world.id_of(&seat.key).unwrap()).collect();
     let (source, napper, standby) = (nearest[0], nearest[6], nearest[7]);
-    scene.write(&first).unwrap();
-    scene.world.pause(napper);
-    assert!(scene.world.run_until(4 * SOON, |world| record(world, standby, address).is_some()));
-    // The source does as a liar would: it shows the burn to the standby alone, and then denies it.
+    if is_rival_saved {
+        scene.write(&rival).unwrap();
+    }
+    // The source does as a liar would: it shows its spend to the standby alone, and then denies it.
     scene.world.filter(move |envelope| match envelope.message {
         Message::Replication(_) if envelope.from == source && envelope.to != standby => {
             Verdict::Drop
         }
-        _ => Verdict::Pass,
-    });
-    let gag = scene.world.filter(move |envelope| match envelope.message {
         Message::Replication(replication::Message::Answer { .. }) if envelope.from == standby => {
             Verdict::Drop
         }
         _ => Verdict::Pass,
     });
-    scene.send_write(source, &second);
-    scene.await_records(&[standby], address, is_burnt);
+    let gag = scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(replication::Message::Query(_, Query::Keep(_))) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.send_write(source, &shown);
+    scene.world.pause(napper);
+    let has_copied = |world: &World| {
+        record(world, standby, address).is_some_and(|it| is_burnt(&it) == is_rival_saved)
+    };
+    assert!(scene.world.run_until(4 * SOON, has_copied));
     scene.world.resume(napper);
     scene.world.run_for(SOON);
-    let knows = |node: &Id| record(&scene.world, *node, address).is_some_and(|it| is_burnt(&it));
+    let knows = |node: &Id| {
+        record(&scene.world, *node, address).is_some_and(|it| is_burnt(&it) || !is_rival_saved)
+    };
     assert!(!nearest[1..7].iter().any(knows));
-    (scene, nearest[..7].to_vec(), address, gag)
+    Stray { scene, members: nearest[1..7].to_vec(), standby, rival, gag }
 }
 
 #[test]
-fn a_burn_that_only_a_standby_knows_reaches_the_group_after_it_stands_down() {
-    let (mut scene, members, address, gag) = burn_at_a_standby();
+fn a_burn_that_only_a_standby_knows_reaches_the_group_before_it_drops_its_copy() {
+    let Stray { mut scene, members, standby, rival, gag } = stray(true);
     scene.world.lift(gag);
-    scene.await_records(&members, address, is_burnt);
+    scene.await_records(&members, rival.address(), is_burnt);
+    assert!(record(&scene.world, standby, rival.address()).is_some());
+}
+
+/// Keeps the standby from its group until it has dropped its copy, and restarts it.
+fn drop_the_copy(scene: &mut Scene, standby: Id, address: Address) {
+    assert!(scene.world.run_until(4 * SOON, |world| record(world, standby, address).is_none()));
+    scene.world.run_for(SOON);
+    scene.world.restart(standby);
 }
 
 #[test]
-fn a_standby_whose_log_nobody_reads_passes_a_burn_on_as_it_drops_its_copy() {
-    let (mut scene, members, address, _) = burn_at_a_standby();
+fn a_burn_outlasts_a_standbys_copy_and_a_restart() {
+    let Stray { mut scene, members, standby, rival, gag } = stray(true);
+    drop_the_copy(&mut scene, standby, rival.address());
+    scene.world.lift(gag);
+    scene.await_records(&members, rival.address(), is_burnt);
+}
+
+#[test]
+fn a_half_that_only_a_standby_copied_burns_the_key_when_the_other_comes() {
+    let Stray { mut scene, members, standby, rival, gag } = stray(false);
+    drop_the_copy(&mut scene, standby, rival.address());
+    scene.world.lift(gag);
     scene.world.run_for(SOON);
-    scene.await_records(&members, address, is_burnt);
+    scene.send_write(members[0], &rival);
+    scene.await_records(&members, rival.address(), is_burnt);
+
+    scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(replication::Message::Query(_, Query::Keep(_))) => {
+            panic!("a spend that its group has taken is offered again")
+        }
+        _ => Verdict::Pass,
+    });
+    scene.world.run_for(SOON);
 }
 
 #[test]

@@ -37,6 +37,9 @@ impl Oracle {
         for Entry { key, version } in changes {
             let Some(version) = version.spend() else { continue };
             self.check_mark(sight, id, key.address, version)?;
+            if !sight.premise.is_liar(id) && !sight.mounts.is_away(id) {
+                self.halves.note_record(id, key.address, version);
+            }
             let diary = self.diaries.entry(id).or_default();
             diary.burnt.extend(version.is_burnt.then_some(key.address));
             diary.marked.extend(version.is_marked().then_some((key.address, version.tx)));

@@ -27,6 +27,7 @@ pub use subject::{Subject, has_mark, record};
 use tap::{Tap, Word};
 
 use crate::failure::{Checked, require};
+use crate::mounts::Mounts;
 use crate::premise::Premise;
 
 /// The honest members that have vouched for one subject in one group, and their views then.
@@ -57,6 +58,7 @@ pub struct Oracle {
 pub struct Sight<'a> {
     pub world: &'a World,
     pub premise: &'a Premise,
+    pub mounts: &'a Mounts,
 }
 
 impl Oracle {
