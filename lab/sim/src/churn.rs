@@ -171,6 +171,7 @@ impl Trial {
 
     pub fn start_on(&mut self, id: Id, disk: MemoryStore) {
         self.world.rollback(id, disk);
+        self.oracle.change_disk(id, self.world.node(id).expect("it has just started"));
         self.after_start(id);
     }
 

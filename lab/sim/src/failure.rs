@@ -15,9 +15,15 @@ impl Failure {
         Self { check: check.to_owned(), detail }
     }
 
+    /// Whether it is what a node does that believes `f+1` liars.
+    pub fn is_of_belief(&self) -> bool {
+        ["forged_seat", "blind_successor", "blind_quorum", "false_mark"]
+            .contains(&self.check.as_str())
+    }
+
     /// Whether something failed to happen, as opposed to something wrong happening.
     pub fn is_of_progress(&self) -> bool {
-        ["slow_burn", "stuck", "unrepaired", "unavailable", "unpaid", "balance"]
+        ["slow_burn", "stuck", "unrepaired", "stale_hole", "unavailable", "unpaid", "balance"]
             .contains(&self.check.as_str())
     }
 }

@@ -4,6 +4,7 @@
 //! The [`oracle`] sees every message and every node meanwhile. Then the network heals, and must
 //! make progress.
 
+mod aside;
 mod churn;
 mod disk_scripts;
 mod duels;
@@ -80,6 +81,9 @@ pub struct Args {
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
+    /// Go on after `blind_successor`, to see what harm it leads to.
+    #[arg(long)]
+    pub past_blind_successors: bool,
     /// Have nodes move each left fact to disk at once, as real ones do only after thousands.
     #[arg(long)]
     pub shelves: bool,
@@ -145,6 +149,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
     shape.shelves = args.shelves;
+    shape.checks_successors = !args.past_blind_successors;
     let trial = || Trial::new(seed, shape, args.trace).run();
     Some(catch_unwind(AssertUnwindSafe(trial)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -10,6 +10,7 @@ use thistle_overlay::{Cell, MachineShare, Seat, cells, crowding_machines};
 use thistle_world::Id;
 
 use crate::failure::Checked;
+use crate::recovery::REPAIR_LIMIT;
 use crate::trial::Trial;
 
 /// How many payments, reads and departures meet the last loss.
@@ -66,8 +67,12 @@ impl Trial {
     fn crowding(&self) -> Option<String> {
         let (roster, quorum) = (self.world.roster(), self.shape.quorum);
         let positions = Vec::from_iter(roster.live().iter().map(|seat| seat.position));
-        let is_honest =
-            |seat: &&Seat| self.world.id_of(&seat.key).is_some_and(|id| !self.world.is_lying(id));
+        let can_go = |(id, _): &(Id, _)| !self.is_hemmed_in(*id, &roster);
+        let free = Vec::from_iter(self.world.honest_nodes().filter(can_go).map(|(id, _)| id));
+        let is_honest = |seat: &&Seat| {
+            let id = self.world.id_of(&seat.key);
+            id.is_some_and(|id| free.contains(&id) || self.churn.gone.contains(&id))
+        };
         cells(&positions, quorum.size(), Cell::ALL).into_iter().find_map(|(cell, members)| {
             let honest = members.iter().filter_map(|it| roster.at(*it)).filter(is_honest);
             let mut machines = crowding_machines(honest.map(Seat::peer), quorum).into_iter();
@@ -75,13 +80,14 @@ impl Trial {
         })
     }
 
-    /// Requires a settled network to be spread, and settled again, within `limit`. A node makes up
-    /// for a lost proof or a far change at its next review, so it may rest that long and no longer.
-    pub fn require_spread(&mut self, limit: Duration) -> Checked {
-        let end = self.world.now() + limit;
-        let review = thistle_node::Config::default().poll_interval + PROOF_TRIP;
+    /// Requires a settled network to be spread, and settled again. It may rest crowded only while
+    /// proofs travel. Those that were lost before the healing are asked for at the next review.
+    pub fn require_spread(&mut self, healed: Duration) -> Checked {
+        let end = healed + REPAIR_LIMIT;
+        let reviewed = healed + thistle_node::Config::default().poll_interval;
         while self.crowding().is_some() {
-            self.wait_until("crowded", review.min(end - self.world.now()), |trial| {
+            let shown = reviewed.max(self.world.now()) + PROOF_TRIP;
+            self.wait_until("crowded", shown.min(end) - self.world.now(), |trial| {
                 trial.crowding().filter(|_| trial.unsettled().is_none())
             })?;
             self.wait_until("stuck", end - self.world.now(), Self::unsettled)?;
@@ -95,7 +101,7 @@ impl Trial {
         let fits = |trial: &Self, it| trial.can_do_without(it) && trial.can_be_spread(it);
         let is_due = self.shape.machines > 0 && self.shape.liars == 0;
         let Some(machine) = is_due.then(|| self.any_machine(fits)).flatten() else { return Ok(()) };
-        self.wait_until("stuck", crate::recovery::REPAIR_LIMIT, Self::unsettled)?;
+        self.wait_until("stuck", REPAIR_LIMIT, Self::unsettled)?;
         self.oracle.marks.make_firm(self.shape.quorum);
         let moment = self.random.random_range(0..LAST_STEPS / 2);
         for step in 0..LAST_STEPS {
@@ -123,7 +129,6 @@ mod tests {
 
     use super::*;
     use crate::failure::Stop;
-    use crate::recovery::REPAIR_LIMIT;
     use crate::shape::Shape;
 
     /// A fleet that is at rest and crowded, since every proof of a shared machine is lost.
@@ -144,7 +149,7 @@ mod tests {
     fn a_fleet_whose_proofs_were_lost_until_now_gets_one_review_to_spread() {
         let (mut trial, filter) = without_proofs();
         trial.world.lift(filter);
-        trial.require_spread(REPAIR_LIMIT).unwrap();
+        trial.require_spread(trial.world.now()).unwrap();
         assert_eq!((trial.crowding(), trial.unsettled()), (None, None));
     }
 
@@ -152,8 +157,18 @@ mod tests {
     fn a_fleet_that_stays_crowded_fails_after_one_review() {
         let (mut trial, _) = without_proofs();
         let start = trial.world.now();
-        let result = trial.require_spread(REPAIR_LIMIT);
+        let result = trial.require_spread(start);
         assert!(matches!(result, Err(Stop::Failed(failure)) if failure.check == "crowded"));
         assert_eq!(trial.world.now() - start, Duration::from_secs(4));
+    }
+
+    #[test]
+    fn long_after_the_healing_it_gets_only_the_time_for_a_proof() {
+        let (mut trial, _) = without_proofs();
+        trial.run_for(Duration::from_secs(3)).unwrap();
+        let start = trial.world.now();
+        let result = trial.require_spread(Duration::ZERO);
+        assert!(matches!(result, Err(Stop::Failed(failure)) if failure.check == "crowded"));
+        assert_eq!(trial.world.now() - start, PROOF_TRIP);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use thistle_overlay::{Cell, Position, Quorum, Roster, cells};
+use thistle_overlay::{Cell, Position, Prefix, Quorum, Roster, cells};
 use thistle_world::{Id, World};
 
 pub struct Premise {
@@ -18,22 +18,37 @@ pub struct Premise {
     groups: BTreeSet<Vec<Id>>,
     /// The sets of live members that they came from.
     rosters: BTreeSet<Vec<Position>>,
+    /// Each node with the groups that it had only between two facts of one turn.
+    fleeting: BTreeSet<(Id, Vec<Id>)>,
     /// They are trusted as one group, for ever.
     seeds: Vec<Id>,
     was_stalled: bool,
     was_short: bool,
 }
 
+/// The live members that exist.
+fn members(world: &World, roster: &Roster) -> BTreeMap<Position, Id> {
+    let live = roster.live().iter();
+    live.filter_map(|seat| Some((seat.position, world.id_of(&seat.key)?))).collect()
+}
+
+fn groups(members: &BTreeMap<Position, Id>, quorum: Quorum) -> impl Iterator<Item = Vec<Id>> {
+    let positions = Vec::from_iter(members.keys().copied());
+    let found = cells(&positions, quorum.size(), Cell::ALL).into_iter();
+    found.map(|(_, group)| group.iter().map(|position| members[position]).collect())
+}
+
 impl Premise {
     pub fn new(world: &World) -> Self {
         let seeds =
             world.network().seeds.iter().filter_map(|seed| world.id_of(&seed.key)).collect();
-        let (liars, lost, groups, rosters) = Default::default();
+        let (liars, lost, groups, fleeting, rosters) = Default::default();
         let mut premise = Self {
             quorum: world.network().quorum(),
             liars,
             lost,
             groups,
+            fleeting,
             rosters,
             seeds,
             was_stalled: false,
@@ -45,23 +60,35 @@ impl Premise {
 
     /// Notes the groups of an honest node's roster.
     pub fn observe(&mut self, world: &World, roster: &Roster) {
-        // A forged seat must not hide the group whose liars have just forged it.
-        let ids: BTreeMap<Position, Id> = roster
-            .live()
-            .iter()
-            .filter_map(|seat| Some((seat.position, world.id_of(&seat.key)?)))
-            .collect();
-        let positions = Vec::from_iter(ids.keys().copied());
-        if !self.rosters.insert(positions.clone()) {
-            return;
+        let members = members(world, roster);
+        if self.rosters.insert(members.keys().copied().collect()) {
+            self.was_short |= (1..self.quorum.size()).contains(&members.len());
+            self.groups.extend(groups(&members, self.quorum));
         }
-        let size = self.quorum.size();
-        self.was_short |= (1..size).contains(&positions.len());
-        let groups = cells(&positions, size, Cell::ALL).into_iter().map(|(_, members)| members);
-        let name = |members: Vec<Position>| {
-            members.iter().filter_map(|position| ids.get(position).copied()).collect()
-        };
-        self.groups.extend(groups.map(name));
+    }
+
+    /// Notes the groups that the roster of `node` had amid its last `count` changes. Those that came
+    /// after a forged seat excuse nothing.
+    pub fn observe_between(&mut self, world: &World, node: Id, roster: &Roster, count: usize) {
+        let (mut members, mut found) = (members(world, roster), Vec::new());
+        for (before, undone) in roster.changes_under(Prefix::ROOT).take(count).zip(1..) {
+            match world.id_of(&before.key) {
+                Some(id) if before.stage.is_live() => _ = members.insert(before.position, id),
+                Some(_) => _ = members.remove(&before.position),
+                None => found.clear(),
+            }
+            if undone < count {
+                found.extend(groups(&members, self.quorum));
+            }
+        }
+        self.fleeting.extend(found.into_iter().map(|group| (node, group)));
+    }
+
+    /// Whether `node` has had a group with over `f` liars, if only for part of a turn. It believes
+    /// `f+1` members of any group that it has had.
+    pub fn is_misled(&self, node: Id) -> bool {
+        let mut own = self.fleeting.iter().filter(|(id, _)| *id == node);
+        own.any(|(_, group)| !self.is_sound(group, |id| self.is_liar(id)))
     }
 
     fn is_sound(&self, members: &[Id], is_faulty: impl Fn(Id) -> bool) -> bool {

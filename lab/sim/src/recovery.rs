@@ -18,6 +18,8 @@ use crate::trial::Trial;
 
 const BURN_LIMIT: Duration = Duration::from_micros(BURN_LIMIT_US);
 pub const REPAIR_LIMIT: Duration = Duration::from_micros(REPAIR_LIMIT_US);
+/// A node checks its list of stalled cells every 20 s, and a member looks at its own every second.
+const UNLISTING_LIMIT: Duration = Duration::from_secs(22);
 
 fn describe(node: &Node) -> String {
     let Status { phase, members, unsealed, unreleased, waiting_for, .. } = node.status();
@@ -93,7 +95,10 @@ impl Trial {
             while trial.join().is_some() {}
             trial.unsettled().or_else(|| trial.tickets.unfinished())
         })?;
-        self.require_spread(remaining(self))?;
+        self.require_spread(healed)?;
+        let roster = self.world.roster();
+        let hemmed_in = self.world.honest_nodes().filter(|(id, _)| self.is_hemmed_in(*id, &roster));
+        self.outcome.tally.add("nodes_hemmed_in", hemmed_in.count() as u64);
         let is_aside = |(_, node): &(Id, &Node)| node.status().phase == Phase::Aside;
         self.outcome
             .tally
@@ -119,7 +124,10 @@ impl Trial {
             let Some(node) = self.world.node(id) else { return Some(format!("{id:?} is down")) };
             if can_shrink && self.churn.retiring.contains(&id) {
                 return Some(format!("{id:?} has not retired: {}", describe(node)));
-            } else if !self.world.is_at_rest(id) && !self.churn.retiring.contains(&id) {
+            } else if !self.world.is_at_rest(id)
+                && !self.churn.retiring.contains(&id)
+                && !self.is_hemmed_in(id, &roster)
+            {
                 return Some(format!("{id:?} does not serve: {}", describe(node)));
             } else if node.roster().live() != live {
                 return Some(format!("{id:?} has another roster"));
@@ -190,6 +198,15 @@ impl Trial {
 
     /// A client that knows only the seeds gets an answer for every key. The history judges it.
     fn read_every_duel(&mut self, conflicts: &[OneTimeKey]) -> Checked {
+        self.wait_until("stale_hole", UNLISTING_LIMIT, |trial| {
+            let (id, node) = trial.world.honest_nodes().find(|(_, it)| !it.holes().is_empty())?;
+            Some(format!("{id:?} lists {:?} as stalled", node.holes()))
+        })?;
+        // A host that was told of a stall tries that cell once in 3 s, until it hears better.
+        if !self.world.client(self.duels.honest_client).holes().is_empty() {
+            self.duels.honest_client = self.world.add_client();
+            self.journal.follow(&self.world, self.duels.honest_client);
+        }
         let client = self.world.client(self.duels.honest_client).cold();
         let keys: Vec<OneTimeKey> = self.duels.open.iter().map(|duel| duel.key).collect();
         let read = |key: &OneTimeKey| {

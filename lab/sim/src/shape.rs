@@ -43,6 +43,7 @@ pub struct Shape {
     pub owners: usize,
     pub duels: usize,
     pub has_recovery: bool,
+    pub checks_successors: bool,
     pub shelves: bool,
     pub steps: usize,
     /// Each with its share.
@@ -102,6 +103,7 @@ impl Shape {
             owners: if random.random_bool(0.5) { random.random_range(2..=3) } else { 0 },
             duels: random.random_range(2..=8),
             has_recovery: true,
+            checks_successors: true,
             shelves: false,
             steps: random.random_range(40..=160),
             actions,

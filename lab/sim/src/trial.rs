@@ -48,8 +48,16 @@ pub struct Trial {
     pub filters: Vec<Filter>,
     pub plot: Plot,
     pub outcome: Outcome,
-    /// Each running node's roster version and count of seals, when they were last looked at.
-    pub looked_at: BTreeMap<Id, (u64, u64)>,
+    /// Each running node, when it was last looked at.
+    pub looked_at: BTreeMap<Id, Look>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Look {
+    roster_version: u64,
+    /// How many of those changes were of a stage.
+    facts: usize,
+    seals: u64,
 }
 
 impl Trial {
@@ -94,7 +102,7 @@ impl Trial {
         let journal = Journal::new(world.network());
         Self {
             premise: Premise::new(&world),
-            oracle: Oracle::new(&mut world, owners.public_keys()),
+            oracle: Oracle::new(&mut world, owners.public_keys(), shape.checks_successors),
             churn: Churn::default(),
             mounts: Mounts::default(),
             copies: Vec::new(),
@@ -181,7 +189,17 @@ impl Trial {
     pub fn run_for(&mut self, duration: Duration) -> Checked {
         let end = self.world.now() + duration;
         while let Some(id) = self.world.step_before(end) {
-            self.after_turn(id)?;
+            match self.after_turn(id) {
+                Err(Stop::Failed(failure))
+                    if failure.is_of_belief() && self.premise.is_misled(id) =>
+                {
+                    self.world
+                        .trace(format_args!("{id:?} had too many liars in a group: {failure}"));
+                    self.outcome.tally.add("misled_within_a_turn", 1);
+                    return Err(Stop::TooManyLiars);
+                }
+                result => result?,
+            }
         }
         Ok(())
     }
@@ -205,22 +223,27 @@ impl Trial {
         self.note_takeover(id);
         let node =
             self.world.node(id).filter(|_| !self.world.is_lying(id) && !self.world.is_copy(id));
-        let state = node.map(|node| (node.roster().version(), node.counters().seals));
-        let before = match state {
-            Some(state) => self.looked_at.insert(id, state),
-            None => self.looked_at.remove(&id),
-        };
-        if let Some(node) =
-            node.filter(|_| before.map(|before| before.0) != state.map(|state| state.0))
-        {
-            self.premise.observe(&self.world, node.roster());
-            self.journal.observe(&self.world, node.roster());
-            if !self.premise.promises_safety() {
-                return Err(Stop::TooManyLiars);
+        let (before, mut state) = (self.looked_at.remove(&id), None);
+        if let Some(node) = node {
+            let (roster, seals) = (node.roster(), node.counters().seals);
+            let mut facts = before.map_or(0, |before| before.facts);
+            if before.is_none_or(|before| before.roster_version != roster.version()) {
+                let seen =
+                    std::mem::replace(&mut facts, roster.changes_under(Prefix::ROOT).count());
+                self.premise.observe_between(&self.world, id, roster, facts.saturating_sub(seen));
+                let mut seats = roster.seats_under(Prefix::ROOT);
+                let forged = seats.find(|seat| self.world.id_of(&seat.key).is_none());
+                if forged.is_none() {
+                    self.premise.observe(&self.world, roster);
+                }
+                self.journal.observe(&self.world, roster);
+                if !self.premise.promises_safety() {
+                    return Err(Stop::TooManyLiars);
+                }
+                require!("forged_seat", forged.is_none(), "{id:?} believes in {forged:?}");
             }
-            let mut seats = node.roster().seats_under(Prefix::ROOT);
-            let forged = seats.find(|seat| self.world.id_of(&seat.key).is_none());
-            require!("forged_seat", forged.is_none(), "{id:?} believes in {forged:?}");
+            state = Some(Look { roster_version: roster.version(), facts, seals });
+            self.looked_at.extend(state.map(|state| (id, state)));
         }
         let sight = Sight { world: &self.world, premise: &self.premise, mounts: &self.mounts };
         self.oracle.hear(sight)?;

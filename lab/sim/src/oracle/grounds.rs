@@ -25,13 +25,22 @@ fn is_burnt(node: &Node, address: Address) -> bool {
 }
 
 impl Oracle {
+    /// The node has started on another disk, and knows of the burns on that one.
+    pub fn change_disk(&mut self, id: Id, node: &Node) {
+        let tap = self.tap.borrow();
+        let offered = tap.parents.keys().map(|(address, _)| *address);
+        let diary = self.diaries.entry(id).or_default();
+        diary.burnt = offered.filter(|address| is_burnt(node, *address)).collect();
+        diary.seen = 0;
+    }
+
     /// Checks the changes of a node whose turn is complete. Its words of that turn come first.
     pub fn read_changes(&mut self, sight: Sight, id: Id, node: &Node) -> Checked {
         let diary = self.diaries.entry(id).or_default();
         let before = diary.seen;
         let changes = node.changes(&mut diary.seen);
         if diary.seen != before {
-            // It may run on another disk now, or have dropped a cell and be copying it again.
+            // It may have dropped a cell, and be copying it again.
             diary.burnt.retain(|address| is_burnt(node, *address));
         }
         for Entry { key, version } in changes {

@@ -12,6 +12,7 @@ mod tap;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
@@ -48,6 +49,9 @@ pub struct Oracle {
     diaries: BTreeMap<Id, Diary>,
     pub marks: Marks,
     pub halves: Halves,
+    /// When each node last answered another's notice of leaving.
+    pub notices_answered: BTreeMap<(Id, Id), Duration>,
+    checks_successors: bool,
     /// How many were sent by honest nodes, and by liars.
     pub bulletins: u64,
     pub forged_bulletins: u64,
@@ -62,7 +66,7 @@ pub struct Sight<'a> {
 }
 
 impl Oracle {
-    pub fn new(world: &mut World, wallet_keys: Vec<PublicKey>) -> Self {
+    pub fn new(world: &mut World, wallet_keys: Vec<PublicKey>, checks_successors: bool) -> Self {
         let tap = Rc::new(RefCell::new(Tap::new(*world.network().genesis(), wallet_keys)));
         let listener = tap.clone();
         world.filter(move |envelope| {
@@ -79,6 +83,8 @@ impl Oracle {
             diaries,
             marks,
             halves,
+            notices_answered: BTreeMap::new(),
+            checks_successors,
             bulletins: 0,
             forged_bulletins: 0,
         }
@@ -120,6 +126,18 @@ impl Oracle {
         for (id, word) in words {
             match word {
                 Word::Bulletin if !is_honest(id) => self.forged_bulletins += 1,
+                Word::StandsBy(leaver) => {
+                    self.notices_answered.insert((id, leaver), sight.world.now());
+                }
+                // Like a node on an old disk, it is held to nothing, but may complete a quorum.
+                Word::Vouches(subject, group) if sight.world.is_copy(id) => {
+                    self.cast(sight, id, subject, group)?;
+                }
+                Word::Shows(address, version, group) if sight.world.is_copy(id) => {
+                    if version.is_marked() && !version.is_burnt {
+                        self.cast(sight, id, Subject::Spend(address, version.tx), group)?;
+                    }
+                }
                 _ if !is_honest(id) => {}
                 Word::Bulletin => self.bulletins += 1,
                 Word::Vouches(subject, group) => self.count(sight, id, subject, group)?,
@@ -177,6 +195,8 @@ impl Oracle {
         // It may have crashed in the turn in which it spoke. Then its view is unknown, and no
         // view is known to be later.
         let roster = sight.world.node(id).map(Node::roster);
+        // A second copy speaks for the seat of the first.
+        let id = sight.world.id_of(&sight.world.peer(id).key).unwrap_or(id);
         if ballots.speakers.insert(id) {
             ballots.views.extend(roster.map(|roster| roster.view(position)));
         }
@@ -293,7 +313,7 @@ impl Oracle {
             && views.iter().all(|spoken| view == *spoken || view.is_later_than(spoken));
         require!(
             "blind_successor",
-            !is_later,
+            !(is_later && self.checks_successors),
             "{id:?} sealed in a later view without the saved {subject:?}"
         );
         Ok(())

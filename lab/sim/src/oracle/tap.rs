@@ -9,7 +9,7 @@ use thistle_money::{Address, Genesis, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::SpendVersion;
-use thistle_protocol::{Message, Reply, Request, SpendState, Vouch};
+use thistle_protocol::{Message, Notice, Reply, Request, SpendState, Vouch};
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -20,6 +20,8 @@ pub enum Word {
     Vouches(Subject, GroupId),
     /// It has shown a reader this record, as a sealed member of this group.
     Shows(Address, SpendVersion, GroupId),
+    /// It has answered this node's notice of leaving.
+    StandsBy(Id),
     /// It has sent a bulletin.
     Bulletin,
     /// It has sent a wallet's public key.
@@ -73,6 +75,7 @@ impl Tap {
             Message::Membership(bytes) if bytes.get(..2) == Some(&self.bulletin[..2]) => {
                 Word::Bulletin
             }
+            Message::Notice(Notice::StandingBy { .. }) => Word::StandsBy(*to),
             Message::Request { id, body, .. } => return self.note_request(*from, *id, body),
             Message::Reply { id, group, body } => match (body, self.requests.get(&(*to, *id))) {
                 (Reply::Acknowledged(signed), _) => {
