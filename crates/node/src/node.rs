@@ -238,9 +238,11 @@ impl Node {
             }
             Message::Holes(message) => self.holes.hear(shared, from, message),
             Message::Vouch(vouch) => spends.parents.hear_vouch(shared, from, vouch),
-            Message::Replication(replication::Message::Answer { id, body: Answer::Kept(kept), .. }) => {
-                self.strays.hear(shared, from.key, id, &kept)?
-            }
+            Message::Replication(replication::Message::Answer {
+                id,
+                body: Answer::Kept(kept),
+                ..
+            }) => self.strays.hear(shared, from.key, id, &kept)?,
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),

@@ -91,7 +91,9 @@ impl Scene<'_> {
                 let records = spends.iter().map(|(at, tx)| self.false_record(*at, Some(*tx)));
                 Answer::Versions(records.map(|it| it.as_ref().map(SpendVersion::of)).collect())
             }
-            Query::Keep(records) => Answer::Kept(records.iter().map(|it| it.held.key().address()).collect()),
+            Query::Keep(records) => {
+                Answer::Kept(records.iter().map(|it| it.held.key().address()).collect())
+            }
         }
     }
 

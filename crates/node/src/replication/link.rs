@@ -222,7 +222,8 @@ impl Link {
         drops: u64,
         answer: Answer,
     ) {
-        let is_from_new_disk = self.follows_another_log(log);
+        // An older copy of a disk has the same log. None of its reports would count under the newer one's drops.
+        let is_from_new_disk = self.follows_another_log(log) || drops < self.coverage.drops;
         let Some(lane) = self.lanes.iter_mut().find(|lane| lane.awaits(id)) else { return };
         if is_from_new_disk && !matches!(answer, Answer::Start(_)) {
             // Its empty hands would pass for a copy of the old disk, whose report may yet count.

@@ -50,7 +50,9 @@ impl Server {
             Query::Fetch(keys) => keys.len(),
             Query::Describe(addresses) => addresses.len(),
             Query::Keep(records) if records.len() <= strays::MAX_OFFERED => MAX_PAGE_ENTRIES,
-            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } | Query::Keep(_) => return Ok(()),
+            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } | Query::Keep(_) => {
+                return Ok(());
+            }
         };
         if matches!(query, Query::Tail { is_urgent: true, .. }) {
             self.urgent.push((from, id, query));
@@ -153,7 +155,9 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
             let versions = addresses.iter().map(|(at, tx)| shared.records.version_of(at, *tx));
             (Answer::Versions(versions.collect::<Result<_>>()?), 2 * addresses.len())
         }
-        Query::Keep(ref records) => (Answer::Kept(strays::keep(shared, records)?), 2 * records.len()),
+        Query::Keep(ref records) => {
+            (Answer::Kept(strays::keep(shared, records)?), 2 * records.len())
+        }
     };
     shared.pacer.charge(shared.now, cost);
     Ok(body)

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use thistle_overlay::Cell;
-use thistle_protocol::replication::Key;
 use thistle_protocol::Time;
+use thistle_protocol::replication::Key;
 
 use crate::Result;
 use crate::shared::Shared;
@@ -38,11 +38,7 @@ impl Sweeper {
         let new = unwanted.iter().filter(|cell| !self.unwanted.contains(cell));
         let is_handed_over = std::mem::take(&mut self.has_handed_over);
         let start = if is_handed_over { now } else { now + LINGER };
-        self.unswept.extend(new.map(|&cell| Unswept {
-            cell,
-            start,
-            swept_through: None,
-        }));
+        self.unswept.extend(new.map(|&cell| Unswept { cell, start, swept_through: None }));
         self.unswept.make_contiguous().sort_by_key(|it| it.start);
         self.unwanted = unwanted;
     }
