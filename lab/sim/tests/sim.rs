@@ -17,6 +17,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         machines: false,
         large: false,
         safety_only: false,
+        past_blind_successors: false,
         shelves: false,
         trace: false,
     }
