@@ -100,6 +100,8 @@ impl Copier<'_> {
         loop {
             match self.wallet.read_archive().await {
                 Err(WalletError::Unavailable) => backoff.wait().await,
+                // Waiting would not help. An invoice that is found later makes a `matched` event.
+                Err(WalletError::UnreadPages) => return Ok(()),
                 result => return result,
             }
         }

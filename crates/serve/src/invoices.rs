@@ -6,12 +6,13 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
-use thistle_wallet::{InvalidPayment, PaymentUri, WalletError};
+use thistle_wallet::{InvalidPayment, PaymentUri, Wallet, WalletError};
 
 use crate::access::Access;
 use crate::copying::adopt_all;
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, MEMO_PREFIX, Status, Terms, memo_of};
+use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
 const MAX_REFERENCE_BYTES: usize = 64;
@@ -121,17 +122,38 @@ async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>
     Ok(invoice.await?.map(|invoice| (invoice, backed_up)))
 }
 
-/// Whether the wallet now has every invoice that any copy of it has archived. A stalled cell may hide some.
-async fn read_archive(shop: &Shop) -> Result<bool, Failure> {
-    let read = shop.wallet.run(async |wallet, client| {
-        matches!(client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await, Some(Ok(())))
-            && !wallet.balance().has_stalled_records
-    });
-    Ok(read.await?)
+/// `Ok` if the wallet now has every invoice that any copy of it has archived.
+async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
+    let read = shop
+        .wallet
+        .run(async |wallet, client| client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await);
+    Ok(read.await?.unwrap_or(Err(WalletError::Unavailable)))
 }
 
-fn not_found() -> Failure {
-    Code::NotFound.because("no invoice has this reference")
+/// Has the archive decide the terms of a reference that this server has no invoice for. Returns whether
+/// this server's won. No answer may name them sooner, since another copy may be offering others.
+async fn agree_on(wallet: &Wallet, name: String, asked: Terms) -> Result<bool, WalletError> {
+    if wallet.is_watch_only() {
+        // It has no say in the archive, and can only give way.
+        match wallet.read_archive().await {
+            Ok(()) | Err(WalletError::UnreadPages) => {}
+            Err(error) => return Err(error),
+        }
+        return Ok(wallet.attach(name, asked.to_bytes())? == asked.to_bytes());
+    }
+    let offered = wallet.attach(name.clone(), asked.to_bytes())?;
+    wallet.await_archived(&name).await?;
+    Ok(wallet.attachment(&name)?.is_some_and(|it| it.value == offered))
+}
+
+/// The answer for a reference that is still unknown after this reading of the archive.
+fn missing(archive: &Result<(), WalletError>) -> Failure {
+    match archive {
+        Ok(()) => Code::NotFound.because("no invoice has this reference"),
+        Err(error) => Code::Unavailable.because(format!(
+            "this server has no such invoice, but could not read all of the archive: {error}"
+        )),
+    }
 }
 
 pub(crate) async fn create(
@@ -151,19 +173,20 @@ pub(crate) async fn create(
     let (name, own_reference) = (memo_of(&reference), reference.clone());
     let booked = shop.clerk.ask(move |books| books.terms(&own_reference)).await?;
     let attached = shop.wallet.run(async move |wallet, client| {
-        let is_new = booked.is_none() && wallet.attachment(&name)?.is_none();
-        wallet.attach(name.clone(), booked.unwrap_or(asked).to_bytes())?;
-        // A shop must be able to bill while the archive is out of reach, so the answer says how this ended.
-        client.timeout(NETWORK_PATIENCE, wallet.await_archived(&name)).await;
+        if booked.is_some() || wallet.attachment(&name)?.is_some() {
+            return Ok((false, None));
+        }
+        let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
+        let is_new = agreed.unwrap_or(Err(WalletError::Unavailable))?;
         // Writing a page has read all before it, which is what a look at the network would do.
-        let is_written = is_new && wallet.attachment(&name)?.is_some_and(|it| it.is_archived);
-        let is_current = is_written && wallet.balance().complete;
+        let is_current = is_new && !wallet.is_watch_only() && wallet.balance().complete;
         wallet.durable().await?;
-        // A restore that has not read the archive cannot tell a new invoice from one that is paid.
-        let is_unseen = is_written || !wallet.is_restoring();
-        Ok::<_, WalletError>((is_new, is_unseen, is_current.then(|| wallet.last_sequence())))
+        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.last_sequence())))
     });
-    let (is_new, is_unseen, last_entry) = attached.await??;
+    let (is_new, last_entry) = attached.await?.map_err(|error| {
+        Code::Unavailable
+            .because(format!("the invoice may not be made yet, so repeat this request: {error}"))
+    })?;
     let has_all_payments = match last_entry {
         Some(last_entry) => shop.has_copied(last_entry).await,
         None => shop.has_all_payments().await?,
@@ -178,8 +201,7 @@ pub(crate) async fn create(
             "this reference has an invoice for {amount}, with {expiry}; choose another"
         )));
     }
-    let is_new = is_new && terms == asked;
-    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new && is_unseen);
+    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new);
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(bill)))
 }
 
@@ -194,15 +216,14 @@ pub(crate) async fn find(
         Some((invoice, backed_up)) if invoice.progress() == Status::Paid => {
             return Ok(Json(Moment::new(&shop, false).bill(invoice, backed_up, false)));
         }
-        None if !read_archive(&shop).await? => {
-            return Err(Code::Unavailable.because(
-                "this server has no such invoice, but could not read the wallet's archive; ask again",
-            ));
+        Some(_) => {}
+        None => {
+            let archive = read_archive(&shop).await?;
+            look_up(&shop, &reference).await?.ok_or_else(|| missing(&archive))?;
         }
-        _ => {}
     }
     let has_all_payments = shop.has_all_payments().await?;
-    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(not_found)?;
+    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
     Ok(Json(Moment::new(&shop, has_all_payments).bill(invoice, backed_up, false)))
 }
 
@@ -246,11 +267,13 @@ pub(crate) async fn list(
     let ListQuery { after, limit, status, overpaid } = query?.0;
     let limit = page_limit(limit)?;
     after.as_deref().map(check_reference).transpose()?;
-    let (has_all_invoices, has_all_payments) =
+    let (archive, has_all_payments) =
         tokio::try_join!(read_archive(&shop), shop.has_all_payments())?;
     copy_terms(&shop).await?;
     let after = match after {
-        Some(reference) => Some(look_up(&shop, &reference).await?.ok_or_else(not_found)?.0),
+        Some(reference) => {
+            Some(look_up(&shop, &reference).await?.ok_or_else(|| missing(&archive))?.0)
+        }
         None => None,
     };
     let moment = Moment::new(&shop, has_all_payments);
@@ -270,6 +293,6 @@ pub(crate) async fn list(
     Ok(Json(List {
         invoices: invoices.await??,
         next: last.map(|invoice| invoice.reference),
-        complete: has_all_invoices && has_all_payments,
+        complete: archive.is_ok() && has_all_payments,
     }))
 }

@@ -110,7 +110,8 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
     let ask_network = async {
         let may_be_paid = wallet.may_be_paid(id).await?;
         if may_be_paid {
-            wallet.read_archive().await?;
+            // It may bring the receipt. The slot has said whether there is one.
+            let _ = wallet.read_archive().await;
         }
         Ok::<_, WalletError>(may_be_paid)
     };

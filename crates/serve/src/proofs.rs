@@ -6,7 +6,7 @@ use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_money::OneTimeKey;
-use thistle_wallet::{PaymentProof, ProofError};
+use thistle_wallet::{PaymentProof, ProofError, WalletError};
 
 use crate::access::{Access, Owner};
 use crate::failure::{Code, Failure};
@@ -22,14 +22,11 @@ pub(crate) async fn make(
     let proof = shop.wallet.run(async move |wallet, client| {
         if wallet.prove(&key)?.is_none() {
             let read = client.timeout(NETWORK_PATIENCE, wallet.read_archive()).await;
-            read.unwrap_or(Err(thistle_wallet::WalletError::Unavailable))?;
-        }
-        match wallet.prove(&key)? {
-            None if wallet.balance().has_stalled_records => {
-                Err(thistle_wallet::WalletError::Unavailable)
+            if wallet.prove(&key)?.is_none() {
+                read.unwrap_or(Err(WalletError::Unavailable))?;
             }
-            proof => Ok(proof),
         }
+        wallet.prove(&key)
     });
     let unknown = "this wallet knows of no payment to an address with this key. If a copy that is \
                    lost made it, repeat that payment's request, which pays nothing, and ask again";

@@ -59,14 +59,22 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     Ok(())
 }
 
+fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {
+    if of_payment.is_none() {
+        session.wallet.check_archive().context("no payment with that key was found")?;
+    }
+    of_payment.context(NO_SUCH_PAYMENT)
+}
+
 pub fn prove(session: &Session, args: &ProveArgs, format: Format) -> Result<()> {
-    let proof = session.wallet.prove(&args.key)?.context(NO_SUCH_PAYMENT)?;
+    let proof = known(session, session.wallet.prove(&args.key)?)?;
     format.print(&json!({ "proof": proof.to_string() }), &proof)
 }
 
 pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<()> {
     let wallet = session.wallet.clone();
-    let note = session.block_on(wallet.note(&args.key))??.context(NO_SUCH_PAYMENT)?;
+    let note = session.block_on(wallet.note(&args.key))??;
+    let note = known(session, note)?;
     format.print(&json!({ "note": note.to_string() }), &note)
 }
 

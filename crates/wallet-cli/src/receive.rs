@@ -68,11 +68,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
 
 /// Prints what it knows even if the sync fails. Counts that it could not learn are `null`.
 pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
-    let known = session.wallet.last_sequence();
     let synced = session.sync(patience.for_sync());
-    if synced.is_ok() {
-        crate::payout::learn_names(session, known)?;
-    }
     let report = synced.as_ref().ok();
     let mut balance = session.wallet.balance();
     balance.complete &= report.is_some();

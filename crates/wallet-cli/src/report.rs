@@ -185,8 +185,11 @@ fn each_row(
 }
 
 pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<()> {
+    let is_partial = session.wallet.balance().has_stalled_records;
     if session.wallet.is_restoring() {
         notice!("{INCOMPLETE}");
+    } else if is_partial {
+        notice!("INCOMPLETE: {STALLED_RECORDS}.");
     }
     let mut out = BufWriter::new(io::stdout().lock());
     if args.csv {
@@ -222,7 +225,7 @@ pub fn history(session: &Session, args: &HistoryArgs, format: Format) -> Result<
             is_empty = false;
             Ok(writeln!(out, "{}", row.line())?)
         })?;
-        if is_empty {
+        if is_empty && !is_partial {
             writeln!(out, "No payments. `sync` collects any that are waiting.")?;
         }
     }

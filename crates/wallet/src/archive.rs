@@ -1,8 +1,8 @@
 //! The archive: numbered, encrypted pages in slots that the seed leads to.
 //!
 //! A note is cleared only after a page holds what it brought. Each page is decided once, so copies of
-//! a wallet append to one log, and learn of each other from it. A record is true whichever page it is
-//! on and however often, and what the pages lack is found by walking forward from their coins.
+//! a wallet append to one log, and learn of each other from it. A record of a payment is true whichever
+//! page it is on and however often, and what the pages lack is found by walking forward from their coins.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::Letter;
 use crate::pages::{MAX_SKIPPED, Until};
-use crate::{MAX_ADDRESSES, Wallet, WalletError};
+use crate::{Wallet, WalletError};
 
 /// A page costs a lasting slot however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
@@ -32,11 +32,11 @@ const BATCH_WAIT: Duration = Duration::from_secs(60);
 /// Up to this much is taken off each wait, or wallets that one payout paid would all archive at once.
 const BATCH_SPREAD_MS: u64 = 20_000;
 const MAX_CHORES_PER_PAGE: u64 = 2048;
-const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES
+pub(crate) const MAX_RECORDS_BYTES: usize = MAX_SLOT_VALUE_BYTES
     - SEAL_BYTES
     - size_of::<u32>()
     - (1 + size_of::<Hash>())
-    - MAX_SKIPPED as usize * (1 + size_of::<u64>());
+    - (MAX_SKIPPED as usize + 1) * (1 + size_of::<u64>());
 
 /// What a page is a list of. Pages stay for ever: add variants at the end, and change nothing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -70,8 +70,14 @@ pub(crate) enum Record {
     },
     /// Tells two copies' pages apart, when they are otherwise the same and only one may succeed.
     Nonce(Hash),
-    /// This place was in a stalled cell, and the copy that passed over it knew of no page there.
-    Skipped(u64),
+    /// Nothing depends on what this place holds, and nobody who has read this writes there.
+    Closed(u64),
+    /// Only the run that wrote this may put records in this later place.
+    Leased(u64),
+    /// The address that is named after this page's place has been given out.
+    PlacedAddress,
+    /// A page of the register of payouts.
+    Register(Vec<u8>),
 }
 
 impl Record {
@@ -82,6 +88,19 @@ impl Record {
             (Some(_), NoteVersion::One) => Self::Settled(arrival),
             (Some(_), NoteVersion::Two) => Self::Steered(arrival, received.coin.tweak),
         }
+    }
+
+    /// Whether it is true only once a page has it. The others tell of what has happened already.
+    fn needs_a_page(&self) -> bool {
+        matches!(
+            self,
+            Self::Addresses(_)
+                | Self::Attachment(..)
+                | Self::Closed(_)
+                | Self::Leased(_)
+                | Self::PlacedAddress
+                | Self::Register(_)
+        )
     }
 
     /// The unpaid note that this holds, and its date, which is `undated` if it has none.
@@ -124,9 +143,11 @@ pub(crate) enum Chore {
 
 pub(crate) struct Archive {
     /// Held while pages are read or written.
-    turn: Semaphore,
+    pub turn: Semaphore,
     /// A place, and a ballot that may go straight to Accept there. It is taken once, for one page.
     pub opening: Cell<Option<(u64, Ballot)>>,
+    /// The place that this run's last page has leased. It is never stored, since folders get copied.
+    pub lease: Cell<Option<u64>>,
     is_writing: Cell<bool>,
     timer_is_set: Cell<bool>,
 }
@@ -136,6 +157,7 @@ impl Archive {
         Self {
             turn: Semaphore::new(1),
             opening: Cell::new(None),
+            lease: Cell::new(None),
             is_writing: Cell::new(false),
             timer_is_set: Cell::new(false),
         }
@@ -267,36 +289,14 @@ impl Wallet {
     }
 
     async fn append_page(&self, records: &[Record]) -> Result<(), WalletError> {
-        while !self.try_page(records).await? {}
+        while self.try_page(records).await?.is_none() {}
         Ok(())
-    }
-
-    /// Takes the next address's number. Only one copy's page can follow the last, so only one gets it.
-    /// A place that was passed over may hold another copy's number, so none is taken until it is read.
-    pub(crate) async fn take_address_number(&self) -> Result<u32, WalletError> {
-        let _turn = self.0.archive.turn.acquire().await;
-        let has_gap = || self.read(|books| Ok(!books.frost.skipped_pages.is_empty()));
-        if has_gap()? {
-            self.read_pages(Until::FirstEmptyPlace).await?;
-        }
-        while !has_gap()? {
-            let number = self.address_numbers()?.end() + 1;
-            if number >= MAX_ADDRESSES {
-                return Err(WalletError::TooManyAddresses);
-            }
-            if self.try_page(&[Record::Addresses(number)]).await? {
-                self.take_in_record(Record::Addresses(number))?;
-                if !has_gap()? {
-                    return Ok(number);
-                }
-            }
-        }
-        Err(WalletError::Unavailable)
     }
 
     fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {
         let now_unix_ms = self.unix_ms();
         self.write(|books| {
+            books.mark_read(number);
             books.index_page(number, records, now_unix_ms);
             Ok(())
         })
@@ -311,7 +311,20 @@ impl Wallet {
         }
     }
 
-    /// Takes in the pages that other copies have written.
+    /// Takes in what other copies, and earlier lives of this one, have archived. Only `Ok` says that
+    /// this is all: [`WalletError::UnreadPages`] comes after taking in every page that can be read.
+    pub async fn read_archive(&self) -> Result<(), WalletError> {
+        self.run(async |wallet| wallet.catch_up(Until::FirstEmptyPlace).await).await?;
+        self.check_archive()
+    }
+
+    /// Fails if this copy's readings have left a place unread, so that what it lacks may yet exist.
+    pub fn check_archive(&self) -> Result<(), WalletError> {
+        let is_whole = self.read(|books| Ok(books.places.unread.is_empty()))?;
+        is_whole.then_some(()).ok_or(WalletError::UnreadPages)
+    }
+
+    /// Takes in the pages that other copies have written, and notes the places that it cannot read.
     pub(crate) async fn catch_up(&self, until: Until) -> Result<(), WalletError> {
         let _turn = self.0.archive.turn.acquire().await;
         self.read_pages(until).await
@@ -339,20 +352,20 @@ impl Wallet {
     /// The books have most of what this copy has just written.
     pub(crate) fn take_in_own(&self, number: u64, records: Vec<Record>) -> Result<(), WalletError> {
         self.index_page(number, &records)?;
-        let is_news = |it: &Record| matches!(it, Record::Attachment(..) | Record::Skipped(_));
-        records.into_iter().filter(is_news).try_for_each(|record| self.take_in_record(record))
+        let mut news = records.into_iter().filter(Record::needs_a_page);
+        news.try_for_each(|record| self.take_in_record(number, record))
     }
 
     pub(crate) fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
         let owner = self.0.keys.public_owner(&Lasting::Page(number));
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
         self.index_page(number, &records)?;
-        records.into_iter().try_for_each(|record| self.take_in_record(record))?;
+        records.into_iter().try_for_each(|record| self.take_in_record(number, record))?;
         self.coins_changed();
         Ok(())
     }
 
-    pub(crate) fn take_in_record(&self, record: Record) -> Result<(), WalletError> {
+    fn take_in_record(&self, place: u64, record: Record) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let credit = |arrival: &Arrival, coin: &Coin| {
             self.write(|books| books.record_received(arrival.posting(), coin, true)).map(drop)
@@ -380,27 +393,19 @@ impl Wallet {
                 Collector(self).adopt(claim, since_unix_ms)
             }
             Record::Nonce(_) => Ok(()),
-            Record::Skipped(number) => self.write(|books| {
-                if books.frost.skipped_pages.contains_key(&number) {
-                    books.skip_page(number, true);
-                }
-                Ok(())
-            }),
+            Record::Closed(number) => self.change(|books| books.close_place(number)),
+            Record::Leased(number) => self.change(|books| books.lease_place(number)),
+            Record::Register(page) => self.change(|books| books.record_register_page(place, &page)),
             Record::Unposted(_) if keys.is_watch_only() => Ok(()),
             Record::Unposted(letter) => self.write(|books| {
                 books.keep_letter(&letter);
                 Ok(())
             }),
             Record::Attachment(name, value) => {
-                self.write(|books| books.record_attachment(name, value))
+                self.write(|books| books.record_attachment(place, name, value))
             }
-            Record::Addresses(count) => {
-                self.write(|books| {
-                    books.totals.fresh_addresses = books.totals.fresh_addresses.max(count);
-                    Ok(())
-                })?;
-                self.watch_inboxes()
-            }
+            Record::Addresses(count) => self.count_addresses(count),
+            Record::PlacedAddress => self.add_placed_address(place),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Small named values that an application keeps with the wallet, such as the terms of its invoices.
 //!
 //! They go into the archive, so the seed restores them and every copy learns them. The first value in
-//! the archive is a name's value for good. Until then, this copy's own may still give way to another's.
+//! the archive is a name's value for good. Until then this copy's own is only offered, and is not shown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{StoreError, StoreExt, Table};
@@ -14,6 +14,8 @@ use crate::{Wallet, WalletError};
 const ATTACHMENTS: Table = Table(30);
 /// Serial to name, for each time that a name got a value. The last serial is under `last`.
 const CHANGES: Table = Table(31);
+/// Name to the place of the page that gave it its value.
+const PLACES: Table = Table(32);
 
 /// The most that a name and its value hold together, far below what fits on a page.
 pub const MAX_ATTACHMENT_BYTES: usize = 1024;
@@ -25,7 +27,7 @@ pub struct Attachment {
     pub name: String,
     /// The wallet does not look into it.
     pub value: Vec<u8>,
-    /// The seed restores it, and it can no longer change.
+    /// The seed restores it. Only a watch-only wallet shows values that are not archived.
     pub is_archived: bool,
 }
 
@@ -38,61 +40,65 @@ impl Books {
         Ok(self.store.load(CHANGES, b"last")?.unwrap_or(0))
     }
 
-    fn put_attachment(&mut self, new: &Attachment) -> Result<(), StoreError> {
-        if self.attachment(&new.name)?.is_none_or(|old| old.value != new.value) {
-            let serial = self.last_attachment_change()? + 1;
-            self.store.save(CHANGES, b"last", &serial);
-            self.store.save(CHANGES, &serial.to_be_bytes(), &new.name);
-        }
+    fn show_attachment(&mut self, new: &Attachment) -> Result<(), StoreError> {
+        let serial = self.last_attachment_change()? + 1;
+        self.store.save(CHANGES, b"last", &serial);
+        self.store.save(CHANGES, &serial.to_be_bytes(), &new.name);
         self.store.save(ATTACHMENTS, new.name.as_bytes(), new);
         Ok(())
     }
 
-    /// Notes that a decided page holds this value, which counts unless an earlier one had the name.
-    pub fn record_attachment(&mut self, name: String, value: Vec<u8>) -> Result<(), StoreError> {
-        if self.attachment(&name)?.is_some_and(|known| known.is_archived) {
+    /// Notes that a decided page holds this value, which counts unless an earlier one has the name. That
+    /// one may be read later, if its cell was stalled.
+    pub fn record_attachment(
+        &mut self,
+        place: u64,
+        name: String,
+        value: Vec<u8>,
+    ) -> Result<(), StoreError> {
+        if self.store.load::<u64>(PLACES, name.as_bytes())?.is_some_and(|known| known <= place) {
             return Ok(());
         }
-        self.put_attachment(&Attachment { name, value, is_archived: true })
+        self.store.save(PLACES, name.as_bytes(), &place);
+        self.show_attachment(&Attachment { name, value, is_archived: true })
     }
 }
 
 impl Wallet {
-    /// Gives `name` this value unless it has one, and has it archived at once. A watch-only wallet
-    /// keeps it in its store alone.
+    /// Offers this value for `name` unless this copy has one, and has it archived at once. A watch-only
+    /// wallet keeps it in its store alone. Returns the value that this copy holds or has offered.
     ///
     /// # Panics
     /// If the two exceed [`MAX_ATTACHMENT_BYTES`].
-    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<(), WalletError> {
+    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<Vec<u8>, WalletError> {
         assert!(name.len() + value.len() <= MAX_ATTACHMENT_BYTES, "an attachment is small");
-        if self.attachment(&name)?.is_some() {
-            return Ok(());
+        if let Some(known) = self.read(|books| books.attachment(&name))? {
+            return Ok(known.value);
         }
+        let offer = Attachment { name: name.clone(), value: value.clone(), is_archived: false };
         self.write(|books| {
-            let attachment = Attachment { name, value, is_archived: false };
-            books.put_attachment(&attachment)?;
-            books.add_chore(&Chore::Archive(Record::Attachment(attachment.name, attachment.value)));
+            if self.is_watch_only() {
+                return books.show_attachment(&offer);
+            }
+            books.store.save(ATTACHMENTS, name.as_bytes(), &offer);
+            books.add_chore(&Chore::Archive(Record::Attachment(offer.name, offer.value)));
             books.hurry_chores();
             Ok(())
         })?;
         self.archive_soon();
-        Ok(())
+        Ok(value)
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.
     pub fn attachment(&self, name: &str) -> Result<Option<Attachment>, WalletError> {
-        self.read(|books| books.attachment(name))
+        let known = self.read(|books| books.attachment(name))?;
+        Ok(known.filter(|it| it.is_archived || self.is_watch_only()))
     }
 
     /// Waits until `name` is archived, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.spending()?;
-        self.until(|| Ok(self.attachment(name)?.is_some_and(|known| known.is_archived))).await
-    }
-
-    /// Takes in what other copies, and earlier lives of this one, have archived.
-    pub async fn read_archive(&self) -> Result<(), WalletError> {
-        self.run(async |wallet| wallet.catch_up(crate::pages::Until::FirstEmptyPlace).await).await
+        self.until(|| Ok(self.attachment(name)?.is_some())).await
     }
 
     /// How often a name has got a value in this store.

@@ -35,7 +35,7 @@ impl Wallet {
             ),
             pending: Amount(returning.saturating_add(totals.unsettled_units)),
             frozen: Amount(frozen),
-            has_stalled_records: books.frost.hides_records(),
+            has_stalled_records: books.hides_records(),
             complete,
         }
     }

@@ -14,6 +14,11 @@ pub enum WalletError {
     /// Too few nodes answered.
     #[error("too few nodes answered. Nothing is lost; check the connection and try again")]
     Unavailable,
+    /// The answer may be on a page of the archive that this copy could not read.
+    #[error(
+        "a stalled cell of the network holds part of this wallet's archive, so this is unknown until it reopens"
+    )]
+    UnreadPages,
     /// [`Wallet::close`](crate::Wallet::close) was called.
     #[error("the wallet was closed; open it again")]
     Closed,

@@ -155,6 +155,16 @@ fn pages_of_waiting_notes_and_nonces_keep_their_encodings() {
 }
 
 #[test]
+fn records_of_places_and_of_the_register_keep_their_encodings() {
+    let page =
+        [Record::Closed(1), Record::Leased(2), Record::PlacedAddress, Record::Register(vec![3])];
+    assert_eq!(
+        hex::encode(borsh::to_vec(&page).unwrap()),
+        "0a01000000000000000b02000000000000000c0d0100000003"
+    );
+}
+
+#[test]
 fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
     let mut books = Books::open(Box::new(MemoryStore::new()), &keys(), false).unwrap();
     let (coin, output) = (coin(), coin().input.output());

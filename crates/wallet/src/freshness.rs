@@ -137,7 +137,7 @@ impl Wallet {
     fn knows(&self, scope: Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
-            && !self.0.books.borrow().frost.hides_records()
+            && !self.0.books.borrow().hides_records()
             && self.0.claims.are_all_answered()
             && (scope == Scope::Receipts || are_coins_checked() == Ok(true))
     }
@@ -172,8 +172,7 @@ impl Wallet {
         }
         let is_confirmed =
             || looks.ended.get() >= number && self.knows(scope, freshness.knows_the_past());
-        let is_hopeless =
-            || looks.ended.get() >= number && self.0.books.borrow().frost.hides_records();
+        let is_hopeless = || looks.ended.get() >= number && self.0.books.borrow().hides_records();
         let has_ended = self.until(|| Ok(is_confirmed() || is_hopeless()));
         client.timeout(patience, has_ended).await == Some(Ok(())) && is_confirmed()
     }
@@ -185,9 +184,8 @@ impl Wallet {
             looks.begun.update(|count| count + 1);
             let (search, coins) =
                 (Search::new(self), self.read(|books| Ok(books.totals.unspent_coins))?);
-            let mut items = self.read(|books| {
-                Ok(books.count(PARKED, u64::MAX)? + u64::from(books.totals.fresh_addresses))
-            })?;
+            let mut items = self.read(|books| books.count(PARKED, u64::MAX))?
+                + self.address_numbers()?.skip(1).len() as u64;
             let looked = match scope {
                 Scope::Receipts => search.find_receipts().await,
                 Scope::Coins => {

@@ -27,8 +27,6 @@ pub(crate) enum Lasting<'a> {
     Id(&'a str),
     /// A page of the archive.
     Page(u64),
-    /// A page of the register of payouts.
-    Register(u64),
 }
 
 pub(crate) struct Keyring {

@@ -17,6 +17,7 @@
 //!
 //! `finality` says what is final, `freshness` what is up to date, and `search` gets a copy there.
 
+mod addresses;
 mod archive;
 mod attachments;
 mod balance;
@@ -51,6 +52,7 @@ mod transfer;
 mod uri;
 mod wallet;
 
+pub use addresses::MAX_ADDRESSES;
 pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
 pub use balance::Balance;
 pub use claim::treasury_delivery;
@@ -58,11 +60,10 @@ pub use error::{InvalidPayment, SendError, WalletError};
 pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
-pub use online::MAX_ADDRESSES;
 pub use order::{MAX_EARLY_IDS, OpenOrder, OrderState, Waiting};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
-pub use register::MAX_REGISTER_PAGE_BYTES;
+pub use register::{MAX_REGISTER_PAGE_BYTES, RegisterEnd};
 pub use sync::SyncReport;
 pub use uri::{PaymentUri, UriError};
 pub use wallet::{Config, Wallet};

@@ -1,13 +1,13 @@
-//! Running continuously, and the wallet's addresses, each of which has an inbox to watch.
+//! Running continuously, with a watch on each address's inbox.
 
 use std::cell::{Cell, RefCell};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all, try_join3};
 use thistle_client::Watch;
-use thistle_money::{Address, Note, WalletAddress};
+use thistle_money::{Address, Note};
 use thistle_protocol::Time;
 
 use crate::books::Totals;
@@ -16,8 +16,6 @@ use crate::inboxes::spare_of;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
-/// The most addresses of one wallet, the main one included.
-pub const MAX_ADDRESSES: u32 = 1000;
 /// How often an idle wallet looks for what other copies have done.
 const CATCH_UP_INTERVAL: Duration = Duration::from_secs(600);
 /// A wallet that is online for no longer than this would never use the zones that it learnt.
@@ -30,7 +28,7 @@ pub(crate) struct Online {
     /// The task that catches up now and then, while the wallet is online.
     rounds: Cell<Option<u64>>,
     /// One task for each address, and how many of their watches stand.
-    watchers: RefCell<Vec<u64>>,
+    watchers: RefCell<BTreeMap<u32, u64>>,
     standing: Cell<usize>,
     /// When the wallet last caught up, or was made. Going online again is no reason to do it sooner.
     caught_up_at: Cell<Time>,
@@ -83,7 +81,7 @@ impl Wallet {
         online
             .watchers
             .take()
-            .into_iter()
+            .into_values()
             .chain(online.rounds.take())
             .for_each(|task| self.abort(task));
         online.standing.set(0);
@@ -160,17 +158,14 @@ impl Wallet {
         Collector(self).wake_dormant().await
     }
 
-    pub(crate) fn address_numbers(&self) -> Result<RangeInclusive<u32>, WalletError> {
-        self.read(|books| Ok(0..=books.totals.fresh_addresses))
-    }
-
     /// Starts a watch on each inbox that has none, if the wallet is online.
     pub(crate) fn watch_inboxes(&self) -> Result<(), WalletError> {
         if self.is_online() {
             let numbers = self.address_numbers()?;
             let mut watchers = self.0.online.watchers.borrow_mut();
-            for number in numbers.skip(watchers.len()) {
-                watchers.push(self.spawn(async move |wallet| wallet.watch_inbox(number).await));
+            for number in numbers {
+                let watch = || self.spawn(async move |wallet| wallet.watch_inbox(number).await);
+                watchers.entry(number).or_insert_with(watch);
             }
         }
         Ok(())
@@ -210,19 +205,5 @@ impl Wallet {
                 Collector(&wallet).take(&receiver, claim, Cue::Watch { pushed_at }).await
             });
         }
-    }
-
-    /// The address with this index. The main one is 0, and the others come from [`Wallet::fresh_address`].
-    pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>, WalletError> {
-        let address = || self.0.keys.view.receiver(index).address(self.0.keys.network);
-        Ok(self.address_numbers()?.contains(&index).then(address))
-    }
-
-    /// A new address, which no copy has given out and nobody can link to the wallet's others. It is archived before it is
-    /// returned, so that a restore looks in its inbox.
-    pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError> {
-        self.0.keys.spending()?;
-        let number = self.run(async |wallet| wallet.take_address_number().await).await?;
-        Ok(self.0.keys.view.receiver(number).address(self.0.keys.network))
     }
 }

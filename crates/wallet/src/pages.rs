@@ -2,6 +2,13 @@
 //!
 //! A writer passes over at most [`MAX_SKIPPED`] such places in a row. They may reopen empty, so a whole
 //! search reads that far beyond an empty place. A place that was passed over is read when it reopens.
+//!
+//! Until then it is *unread*: another copy may have written there just before the stall, and cleared the
+//! notes. No copy's ignorance changes that. A place is *closed*, and so hides nothing, only if
+//!
+//! - the page before it says so, which every writer reads first; or
+//! - that page *leased* it to its own run, and that run says so. Anyone else puts only an empty page in a
+//!   leased place. Without this, a busy server would walk into each new hole before it is listed.
 
 use std::time::Duration;
 
@@ -9,7 +16,8 @@ use futures_util::future::join_all;
 use thistle_client::{Client, Decision, Peeked, Prepared};
 use thistle_crypto::Hash;
 
-use crate::archive::Record;
+use crate::archive::{Chore, Record};
+use crate::books::Books;
 use crate::keyring::Lasting;
 use crate::{Wallet, WalletError};
 
@@ -38,6 +46,17 @@ impl Wallet {
         self.read(|books| Ok(books.totals.next_page))
     }
 
+    fn is_closed(&self, number: u64) -> Result<bool, WalletError> {
+        self.read(|books| Ok(books.places.closed.contains(&number)))
+    }
+
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Books)) -> Result<(), WalletError> {
+        self.write(|books| {
+            change(books);
+            Ok(())
+        })
+    }
+
     async fn peek_place(&self, client: Client, number: u64) -> Place {
         let (page, keys) = (Lasting::Page(number), &self.0.keys);
         let peek = client.peek(keys.public_owner(&page));
@@ -60,7 +79,8 @@ impl Wallet {
 
     /// Prepares the next place, unless it is open already. Returns whether that has shown it empty.
     pub(crate) async fn open_next_page(&self) -> Result<bool, WalletError> {
-        let (number, opening) = (self.next_page()?, &self.0.archive.opening);
+        let (number, opening) =
+            (self.read(|books| Ok(books.next_place()))?, &self.0.archive.opening);
         let Ok(owner) = self.0.keys.owner(&Lasting::Page(number)) else { return Ok(false) };
         if opening.get().is_some_and(|(place, _)| place == number) {
             return Ok(false);
@@ -81,21 +101,43 @@ impl Wallet {
         }
     }
 
-    /// Offers the records as the next page. If another copy's came first, catches up instead.
-    pub(crate) async fn try_page(&self, records: &[Record]) -> Result<bool, WalletError> {
-        let (first, keys) = (self.next_page()?, &self.0.keys);
-        let number =
-            (first..=first + MAX_SKIPPED).find(|it| !self.is_slot_stalled(&Lasting::Page(*it)));
-        let number = number.ok_or(WalletError::Unavailable)?;
-        let mut records = records.to_vec();
-        records.push(Record::Nonce(Hash(self.client().random_bytes())));
-        self.read(|books| {
-            let is_blank = |place: &u64| {
-                !books.totals.restoring && !books.frost.skipped_pages.contains_key(place)
-            };
-            records.extend((first..number).filter(is_blank).map(Record::Skipped));
-            Ok(())
+    /// Offers the records as the next page, and returns its place. `None` says to think again, since
+    /// another copy's page came first or a place was passed over.
+    pub(crate) async fn try_page(&self, records: &[Record]) -> Result<Option<u64>, WalletError> {
+        if !self.client().has_had_quorum() {
+            // The page needs a Prepare anyway, and the answers bring the list of stalled cells.
+            self.open_next_page().await?;
+        }
+        let (first, archive) = (self.next_page()?, &self.0.archive);
+        let is_stalled = |number: &u64| self.is_slot_stalled(&Lasting::Page(*number));
+        let number = self.read(|books| {
+            let is_open = |it: &u64| !books.places.closed.contains(it) && !is_stalled(it);
+            Ok((first..=first + MAX_SKIPPED).find(is_open))
         })?;
+        let number = number.ok_or(WalletError::Unavailable)?;
+        self.pass_over(first..number)?;
+        // An unread page may have leased the place too.
+        let is_anothers = archive.lease.get() != Some(number)
+            && self.read(|Books { places, .. }| {
+                Ok(places.leased == Some(number) || places.unread.range(first..number).count() > 0)
+            })?;
+        let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
+        records.push(Record::Nonce(Hash(self.client().random_bytes())));
+        let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
+        records.extend((number + 1..=number + closing).map(Record::Closed));
+        // The holder of this place's lease may never read this page, so it must not grant another.
+        let lease = (self.is_online() && !is_anothers).then_some(number + closing + 1);
+        records.extend(lease.map(Record::Leased));
+        if !self.offer_page(number, records).await? {
+            return Ok(None);
+        }
+        archive.lease.set(lease);
+        Ok(Some(number).filter(|_| !is_anothers))
+    }
+
+    /// Whether the page became the place's. If another copy's came first, catches up instead.
+    async fn offer_page(&self, number: u64, records: Vec<Record>) -> Result<bool, WalletError> {
+        let keys = &self.0.keys;
         let page = keys.seal(&keys.public_owner(&Lasting::Page(number)), &records);
         let address = || self.address_of(&Lasting::Page(number));
         let Some(decided) = self.unless_stalled(address, self.decide_page(number, &page)).await
@@ -103,7 +145,6 @@ impl Wallet {
             return Ok(false);
         };
         let decided = decided?;
-        self.skip_pages(first..number)?;
         if decided != page {
             self.take_in(number, &decided)?;
             self.turn_page(number)?;
@@ -116,26 +157,34 @@ impl Wallet {
         self.turn_page(number).map(|()| true)
     }
 
-    pub(crate) async fn has_unread_pages(&self) -> Result<bool, WalletError> {
-        let places = self.peek_places(self.next_page()?, MAX_SKIPPED + 1).await;
+    /// Whether a reading would find a page. It notes the places that it cannot read.
+    pub(crate) async fn has_new_pages(&self) -> Result<bool, WalletError> {
+        let first = self.next_page()?;
+        let places = self.peek_places(first, MAX_SKIPPED + 1).await;
         if places.iter().any(|place| matches!(place, Place::Page { .. })) {
             return Ok(true);
         }
-        let hidden = self.read(|books| Ok(books.frost.skipped_pages.clone()))?;
-        let has_reopened = |number: &u64| !self.is_slot_stalled(&Lasting::Page(*number));
-        match places.iter().find(|place| !matches!(place, Place::Stalled)) {
-            Some(Place::Empty) => Ok(!self.is_watch_only() && hidden.keys().any(has_reopened)),
-            _ => Err(WalletError::Unavailable),
+        for (number, place) in (first..).zip(places) {
+            match place {
+                _ if self.is_closed(number)? => {}
+                Place::Stalled => {}
+                Place::Empty => return self.pass_over(first..number).map(|()| false),
+                _ => break,
+            }
         }
+        Err(WalletError::Unavailable)
     }
 
     /// Takes in the pages that other copies have written.
     pub(crate) async fn read_pages(&self, until: Until) -> Result<(), WalletError> {
         self.read_new_pages(until).await?;
-        let skipped =
-            self.read(|books| Ok(Vec::from_iter(books.frost.skipped_pages.keys().copied())))?;
-        for number in skipped.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
-            self.read_skipped_page(number).await?;
+        let passed: Vec<u64> = self.read(|Books { places, .. }| {
+            // A closed place has a page only from a writer that could not read the page which closed it.
+            let closed = (until == Until::NoPageCanFollow).then_some(&places.closed);
+            Ok(places.unread.iter().chain(closed.into_iter().flatten()).copied().collect())
+        })?;
+        for number in passed.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
+            self.read_passed_place(number).await?;
         }
         Ok(())
     }
@@ -156,13 +205,14 @@ impl Wallet {
                         } else if !is_decided {
                             sealed = self.decide_page(number, &sealed).await?;
                         }
-                        self.skip_pages(end..number)?;
+                        self.pass_over(end..number)?;
                         self.take_in(number, &sealed)?;
                         if all_decided {
                             self.turn_page(number)?;
                         }
                         (end, first_empty) = (number + 1, None);
                     }
+                    _ if self.is_closed(number)? => {}
                     Place::Empty => first_empty = first_empty.or(Some(number)),
                     Place::Stalled => {}
                     Place::Silent if first_empty.is_some() => {}
@@ -173,13 +223,7 @@ impl Wallet {
                 if number - end > MAX_SKIPPED
                     || (first_empty.is_some() && until == Until::FirstEmptyPlace)
                 {
-                    let first_empty = first_empty.ok_or(WalletError::Unavailable)?;
-                    // A restore has no other copy's word that the last page is not among these.
-                    return if self.is_restoring() {
-                        self.skip_pages(end..first_empty)
-                    } else {
-                        Ok(())
-                    };
+                    return self.pass_over(end..first_empty.ok_or(WalletError::Unavailable)?);
                 }
             }
             ahead = (ahead * 4).min(MAX_PAGES_READ_AHEAD);
@@ -190,12 +234,15 @@ impl Wallet {
     }
 
     /// An empty page closes the place, so that no copy writes there after the others have gone on.
-    async fn read_skipped_page(&self, number: u64) -> Result<(), WalletError> {
+    async fn read_passed_place(&self, number: u64) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let sealed = if self.is_watch_only() {
             match self.peek_place(self.client(), number).await {
                 Place::Page { sealed, .. } => sealed,
-                Place::Empty => return self.take_in_record(Record::Skipped(number)),
+                Place::Empty if number < self.next_page()? || self.is_closed(number)? => {
+                    return self.change(|books| books.close_place(number));
+                }
+                Place::Empty => return self.change(|books| books.mark_read(number)),
                 Place::Stalled => return Ok(()),
                 Place::Silent => return Err(WalletError::Unavailable),
             }
@@ -204,11 +251,7 @@ impl Wallet {
                 keys.seal(&keys.public_owner(&Lasting::Page(number)), &Vec::<Record>::new());
             self.decide_page(number, &blank).await?
         };
-        self.take_in(number, &sealed)?;
-        self.write(|books| {
-            books.unskip_page(number);
-            Ok(())
-        })
+        self.take_in(number, &sealed)
     }
 
     async fn decide_page(&self, number: u64, page: &[u8]) -> Result<Vec<u8>, WalletError> {
@@ -220,19 +263,26 @@ impl Wallet {
         }
     }
 
-    fn skip_pages(&self, mut numbers: std::ops::Range<u64>) -> Result<(), WalletError> {
-        numbers.try_for_each(|number| {
-            self.write(|books| {
-                books.skip_page(number, false);
-                Ok(())
-            })
-        })
+    /// Every place that a reader or a writer goes past without a page comes through here.
+    fn pass_over(&self, numbers: std::ops::Range<u64>) -> Result<(), WalletError> {
+        for number in numbers {
+            if self.0.archive.lease.get() == Some(number) {
+                // What this run may have offered there has had no effect, and is offered again.
+                self.0.archive.lease.set(None);
+                self.change(|books| {
+                    books.close_place(number);
+                    books.add_chore(&Chore::Archive(Record::Closed(number)));
+                    books.hurry_chores();
+                })?;
+                self.archive_soon();
+            } else {
+                self.change(|books| books.leave_unread(number))?;
+            }
+        }
+        Ok(())
     }
 
     fn turn_page(&self, number: u64) -> Result<(), WalletError> {
-        self.write(|books| {
-            books.totals.next_page = number + 1;
-            Ok(())
-        })
+        self.change(|books| books.totals.next_page = number + 1)
     }
 }

@@ -1,89 +1,83 @@
-//! The register of payouts: numbered, encrypted pages in slots that the seed leads to.
+//! The register of payouts: records in the archive, each written by a copy that has seen all before it.
 //!
-//! The archive tells of a payment after it was made, so a killed run leaves it short. A page of the
-//! register is decided before the payments that it announces. Its writer has read all the earlier
-//! pages, so two copies never plan in ignorance of each other.
+//! The rest of the archive tells of a payment after it was made, so a killed run leaves it short. A page
+//! of the register is decided before the payments that it announces, and a writer that another has
+//! overtaken must plan again. So two copies never plan in ignorance of each other.
 
-use futures_util::future::join_all;
-use thistle_client::{Decision, Peeked};
+use thistle_client::Peeked;
 use thistle_money::TxId;
-use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
-use thistle_store::{StoreExt, Table};
+use thistle_store::{StoreError, StoreExt, Table};
 
-use crate::books::Fate;
+use crate::archive::{MAX_RECORDS_BYTES, Record};
+use crate::books::{Books, Fate};
 use crate::intent::SlotValue;
-use crate::keyring::{Lasting, SEAL_BYTES};
+use crate::keyring::Lasting;
 use crate::{Wallet, WalletError};
 
 /// The most that a page of the register holds.
-pub const MAX_REGISTER_PAGE_BYTES: usize = MAX_SLOT_VALUE_BYTES - SEAL_BYTES - size_of::<u32>();
-const PAGES_READ_AHEAD: u64 = 8;
+pub const MAX_REGISTER_PAGE_BYTES: usize = MAX_RECORDS_BYTES - (1 + size_of::<u32>());
 
-/// Number to contents, for the decided pages that this copy has read.
-const REGISTER: Table = Table(40);
+/// Place in the archive to contents.
+const REGISTER: Table = Table(41);
 
-impl Wallet {
-    /// The pages of the register that this copy has read, oldest first.
-    pub fn register(&self) -> Result<Vec<Vec<u8>>, WalletError> {
-        let pages = self.read(|books| books.range(REGISTER, &[], usize::MAX))?;
-        Ok(pages.into_iter().map(|(_, page)| page).collect())
+/// How much of the register a copy knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RegisterEnd {
+    pages: u64,
+    /// A stalled cell holds a later place of the archive than these pages', and so may hide another.
+    pub may_be_hidden: bool,
+}
+
+impl Books {
+    pub fn record_register_page(&mut self, place: u64, page: &Vec<u8>) {
+        self.store.save(REGISTER, &place.to_be_bytes(), page);
     }
 
-    /// Reads the pages that other copies have written. It waits while the network is unavailable.
-    pub async fn read_register(&self) -> Result<(), WalletError> {
-        let keys = &self.0.keys;
-        self.persist(async |client| {
-            let mut ahead = 1;
-            loop {
-                let first = self.read(|books| books.count(REGISTER, u64::MAX))?;
-                let peek = |number| client.peek(keys.public_owner(&Lasting::Register(number)));
-                let peeks = join_all((first..first + ahead).map(peek)).await;
-                for (number, peeked) in (first..).zip(peeks) {
-                    match peeked? {
-                        Peeked::Value { value, decided: true, .. } => {
-                            self.keep_page(number, &value)
-                        }
-                        Peeked::Value { value, .. } if !keys.is_watch_only() => {
-                            self.decide_register_page(number, &value).await
-                        }
-                        _ => return Ok(()),
-                    }?;
-                }
-                ahead = PAGES_READ_AHEAD;
-            }
+    fn register_end(&self) -> Result<RegisterEnd, StoreError> {
+        let may_be_hidden = match self.places.unread.last() {
+            Some(place) => self.range::<Vec<u8>>(REGISTER, &place.to_be_bytes(), 1)?.is_empty(),
+            None => false,
+        };
+        Ok(RegisterEnd { pages: self.count(REGISTER, u64::MAX)?, may_be_hidden })
+    }
+}
+
+impl Wallet {
+    /// The pages of the register that this copy has read, oldest first. A sync reads the rest.
+    pub fn register(&self) -> Result<(Vec<Vec<u8>>, RegisterEnd), WalletError> {
+        self.read(|books| {
+            let pages = books.range(REGISTER, &[], usize::MAX)?;
+            Ok((pages.into_iter().map(|(_, page)| page).collect(), books.register_end()?))
+        })
+    }
+
+    /// Adds a page if the register still ends at `end`, and returns its new end. It waits while the
+    /// network is unavailable.
+    pub async fn extend_register(
+        &self,
+        end: RegisterEnd,
+        page: Vec<u8>,
+    ) -> Result<Option<RegisterEnd>, WalletError> {
+        assert!(page.len() <= MAX_REGISTER_PAGE_BYTES, "a page fits in a slot");
+        let records = [Record::Register(page)];
+        self.run(async move |wallet| {
+            let _turn = wallet.0.archive.turn.acquire().await;
+            wallet.persist(async |_| wallet.extend_from(end, &records).await).await
         })
         .await
     }
 
-    /// Writes the page with this number, which must follow those in [`Wallet::register`]. False if
-    /// another copy's page took its place. It waits while the network is unavailable.
-    pub async fn extend_register(&self, number: u64, page: Vec<u8>) -> Result<bool, WalletError> {
-        assert!(page.len() <= MAX_REGISTER_PAGE_BYTES, "a page fits in a slot");
-        let keys = &self.0.keys;
-        let sealed = keys.seal(&keys.public_owner(&Lasting::Register(number)), &page);
-        Ok(self.persist(async |_| self.decide_register_page(number, &sealed).await).await? == page)
-    }
-
-    async fn decide_register_page(
+    async fn extend_from(
         &self,
-        number: u64,
-        sealed: &[u8],
-    ) -> Result<Vec<u8>, WalletError> {
-        let owner = self.0.keys.owner(&Lasting::Register(number))?;
-        let Decision::Decided(decided) = self.client().decide(&owner, 0, None, sealed).await?
-        else {
-            return Err(WalletError::NewerFormat);
-        };
-        self.keep_page(number, &decided)
-    }
-
-    fn keep_page(&self, number: u64, sealed: &[u8]) -> Result<Vec<u8>, WalletError> {
-        let keys = &self.0.keys;
-        let page = keys.unseal(&keys.public_owner(&Lasting::Register(number)), sealed)?;
-        self.write(|books| {
-            books.store.save(REGISTER, &number.to_be_bytes(), &page);
-            Ok(page)
-        })
+        end: RegisterEnd,
+        records: &[Record],
+    ) -> Result<Option<RegisterEnd>, WalletError> {
+        while self.read(Books::register_end)? == end {
+            if self.try_page(records).await?.is_some() {
+                return self.read(Books::register_end).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Whether this is a saved transaction of ours whose maker has not archived whom it paid.

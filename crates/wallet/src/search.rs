@@ -159,7 +159,7 @@ impl<'a> Search<'a> {
     pub async fn glance(&self) -> Result<bool, WalletError> {
         let wallet = self.wallet;
         let (listings, has_pages, surveyed) =
-            join3(self.list(0), wallet.has_unread_pages(), self.survey()).await;
+            join3(self.list(&BTreeSet::new()), wallet.has_new_pages(), self.survey()).await;
         surveyed?;
         wallet.heed_holes()?;
         for (_, receiver, (notes, listed)) in listings? {
@@ -173,31 +173,32 @@ impl<'a> Search<'a> {
         Ok(!has_pages? && !wallet.is_restoring())
     }
 
-    /// Lists the inboxes of the addresses from number `first` on.
-    async fn list(&self, first: u32) -> Result<Vec<Listing>, WalletError> {
+    /// Lists the inboxes of the addresses whose numbers are not in `done`.
+    async fn list(&self, done: &BTreeSet<u32>) -> Result<Vec<Listing>, WalletError> {
         let keys = &self.wallet.0.keys;
         let list = async |number| {
             let receiver = Rc::new(keys.view.receiver(number));
             (number, receiver, self.wallet.list_notes(number).await)
         };
-        Ok(join_all((first..=*self.wallet.address_numbers()?.end()).map(list)).await)
+        Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the archive or parked.
     async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         // The archive comes before any claim, so that the history keeps its order and dates.
+        let mut done = BTreeSet::new();
         let (mut listings, mut result) =
-            join(self.list(0), wallet.catch_up(Until::NoPageCanFollow)).await;
+            join(self.list(&done), wallet.catch_up(Until::NoPageCanFollow)).await;
         if result.is_ok() {
             collector.find_treasury()?;
         }
         let mut tried = BTreeSet::new();
         // The archive may tell of more addresses.
-        while let Some((last, ..)) = listings.as_ref().map_err(Clone::clone)?.last() {
-            let next = last + 1;
+        while !listings.as_ref().map_err(Clone::clone)?.is_empty() {
             let mut claims = Vec::new();
             for (number, receiver, (notes, listed)) in listings? {
+                done.insert(number);
                 result = result.and(listed);
                 for note in notes {
                     tried.insert(note.id());
@@ -221,7 +222,7 @@ impl<'a> Search<'a> {
             let (claimed, reread) = join(try_join_all(claims), reread).await;
             claimed?;
             result = result.and(reread);
-            listings = self.list(next).await;
+            listings = self.list(&done).await;
         }
         if result.is_ok() {
             collector.wake_dormant().await?;

@@ -45,7 +45,6 @@ use crate::patience::Patience;
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
 const READS_IN_FLIGHT: usize = 512;
-const NAMES_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
@@ -106,16 +105,6 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     }
 }
 
-/// After a sync, reads the register if the entries after `sequence` are of payouts that it lacks.
-/// If the network is slow they go without a name, until the next `payout` reads it.
-pub fn learn_names(session: &mut Session, sequence: u64) -> Result<()> {
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    if register::lacks_any_after(&wallet, sequence)? {
-        session.block_on(client.timeout(NAMES_PATIENCE, wallet.read_register()))?.transpose()?;
-    }
-    Ok(())
-}
-
 /// One run of the command.
 struct Run<'a> {
     session: Session,
@@ -166,8 +155,13 @@ impl<'a> Run<'a> {
     fn show_status(mut self, results: &Results) -> Result<()> {
         let past = self.learn_past()?;
         let plan = Plan::new(&self.file, &past);
+        let is_whole = self.session.wallet.check_archive().is_ok();
         ensure!(
-            plan.batches.iter().any(|it| it.place.is_some() && it.present().next().is_some()),
+            !is_whole
+                || plan
+                    .batches
+                    .iter()
+                    .any(|it| it.place.is_some() && it.present().next().is_some()),
             "no row of this file is part of {}; give the file and the --id that were paid",
             plan.payout
         );
@@ -175,8 +169,8 @@ impl<'a> Run<'a> {
         // Repeating an id that has paid only fetches its receipt. Without one, its rows are unknown.
         self.send(&mut outcomes, |it| it.batch.is_paid)?;
         for Outcome { batch, status } in &mut outcomes {
-            if matches!(status, Status::Unpaid) && batch.place.is_some() && !past.untold.is_empty()
-            {
+            let may_be_paid = !is_whole || (batch.place.is_some() && !past.untold.is_empty());
+            if matches!(status, Status::Unpaid) && may_be_paid {
                 *status = Status::Unknown;
             }
         }
@@ -234,9 +228,11 @@ impl<'a> Run<'a> {
                 "the unpaid rows need {needed} tokens, but the wallet has {funds}. Nothing new \
                  was paid; add funds and run it again"
             );
-            for (number, page) in (past.pages..).zip(register::pages(&plan.to_register(&past))?) {
-                if !self.ask(async |wallet| wallet.extend_register(number, page).await)? {
-                    continue 'plan;
+            let mut end = past.end;
+            for page in register::pages(&plan.to_register(&past))? {
+                match self.ask(async |wallet| wallet.extend_register(end, page).await)? {
+                    Some(new_end) => end = new_end,
+                    None => continue 'plan,
                 }
             }
             return Ok(plan);
@@ -263,7 +259,6 @@ impl<'a> Run<'a> {
             !self.session.wallet.is_restoring(),
             "this wallet has not found all its past payments yet; run `sync` until it has"
         );
-        self.ask(async |wallet| wallet.read_register().await)?;
         let wallet = self.session.wallet.clone();
         let mut past = Past::load(&wallet, self.args.id.as_deref())?;
         if past.untold.is_empty() {

@@ -4,12 +4,13 @@
 //! nothing.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, TxId, WalletAddress};
-use thistle_wallet::{Entry, Kind, MAX_REGISTER_PAGE_BYTES, Wallet};
+use thistle_wallet::{Entry, Kind, MAX_REGISTER_PAGE_BYTES, RegisterEnd, Wallet};
 
 use super::months::month_before;
 
@@ -69,9 +70,27 @@ impl Mark {
         Mark {
             payee: start_of(hash("thistle/payout-payee", &address).0),
             units: amount.0,
-            memo: start_of(hash("thistle/payout-memo", &memo).0),
+            memo: memo_mark(memo),
         }
     }
+
+    /// A row that shares one of these may be the same payment, with one cell corrected.
+    pub fn likenesses(self) -> impl Iterator<Item = Likeness> + Clone {
+        static NO_MEMO: LazyLock<[u8; 4]> = LazyLock::new(|| memo_mark(""));
+        let by_memo = (self.memo != *NO_MEMO).then_some(Likeness::Memo(self.payee, self.memo));
+        by_memo.into_iter().chain([Likeness::Amount(self.payee, self.units)])
+    }
+}
+
+fn memo_mark(memo: &str) -> [u8; 4] {
+    start_of(hash("thistle/payout-memo", &memo).0)
+}
+
+/// An address, with one other cell of its row.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Likeness {
+    Amount([u8; 12], u64),
+    Memo([u8; 12], [u8; 4]),
 }
 
 /// Which payout a batch is part of.
@@ -80,7 +99,7 @@ pub enum Name {
     Given(String),
     /// It had no `--id`, and goes by its first file.
     Unnamed(Digest),
-    /// Release 0.2.0 paid it, and kept only the digest.
+    /// The history has only its digest: release 0.2.0 paid it, or its page of the register is unread.
     Forgotten(Digest),
 }
 
@@ -99,7 +118,10 @@ impl std::fmt::Display for Name {
         match self {
             Name::Given(id) => write!(formatter, "the payout with --id {id:?}"),
             Name::Unnamed(_) => write!(formatter, "a payout without --id"),
-            Name::Forgotten(_) => write!(formatter, "a payout made with Thistle 0.2.0 or earlier"),
+            Name::Forgotten(_) => write!(
+                formatter,
+                "a payout made with Thistle 0.2.0 or earlier, or booked in a stalled cell"
+            ),
         }
     }
 }
@@ -123,16 +145,17 @@ pub fn pages(bookings: &[Booking]) -> Result<Vec<Vec<u8>>> {
     bookings.chunks(BATCHES_PER_PAGE).map(page).collect()
 }
 
-/// The bookings on the pages that this copy has read, and how many pages those are.
-fn registered(wallet: &Wallet) -> Result<(Vec<Booking>, u64)> {
-    let (pages, mut all) = (wallet.register()?, Vec::new());
+/// The bookings on the pages that this copy has read, and where those end.
+fn registered(wallet: &Wallet) -> Result<(Vec<Booking>, RegisterEnd)> {
+    let ((pages, end), mut all, mut ids) = (wallet.register()?, Vec::new(), HashSet::new());
     for page in &pages {
         let Page::Bookings(bookings) = borsh::from_slice(page)
             .ok()
             .context("a newer release has made a payout from this wallet; upgrade Thistle")?;
-        all.extend(bookings);
+        // A batch is booked again by a copy from which a stalled cell hid its page.
+        all.extend(bookings.into_iter().filter(|it| ids.insert(it.id.clone())));
     }
-    Ok((all, pages.len() as u64))
+    Ok((all, end))
 }
 
 /// The `--id` of the payout that each payment's id belongs to.
@@ -144,26 +167,8 @@ pub fn names(wallet: &Wallet) -> Result<HashMap<String, String>> {
     Ok(named.collect())
 }
 
-/// Whether the history after `sequence` has a batch that the pages read so far do not.
-pub fn lacks_any_after(wallet: &Wallet, sequence: u64) -> Result<bool> {
-    let mut ids = HashSet::new();
-    each_entry(wallet, sequence, |entry| {
-        if let Kind::Sent { id: Some(id), .. } = entry.kind {
-            ids.extend(Digest::in_id(&id).and(Some(id)));
-        }
-        Ok(())
-    })?;
-    if !ids.is_empty() {
-        registered(wallet)?.0.iter().for_each(|booking| _ = ids.remove(&booking.id));
-    }
-    Ok(!ids.is_empty())
-}
-
-fn each_entry(
-    wallet: &Wallet,
-    mut after: u64,
-    mut visit: impl FnMut(Entry) -> Result<()>,
-) -> Result<()> {
+fn each_entry(wallet: &Wallet, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+    let mut after = 0;
     loop {
         let entries = wallet.history(after, ENTRIES_PER_READ)?;
         let Some(last) = entries.last() else { return Ok(()) };
@@ -175,10 +180,11 @@ fn each_entry(
 /// All earlier payouts.
 #[derive(Default)]
 pub struct Past {
-    /// Oldest first. The first `unregistered` are those of 0.2.0, which kept no register.
+    /// Oldest first. The first `unregistered` are known from the history alone: those of 0.2.0,
+    /// which kept no register, and those whose pages are in a stalled cell.
     pub bookings: Vec<Booking>,
     pub unregistered: usize,
-    pub pages: u64,
+    pub end: RegisterEnd,
     /// The ids that are known to have paid.
     pub paid: HashSet<String>,
     /// The amounts of transactions for which neither the recipients nor an id are known.
@@ -188,11 +194,11 @@ pub struct Past {
 impl Past {
     /// What this copy knows. `id` is the one given now, by which payouts of 0.2.0 may be recognised.
     pub fn load(wallet: &Wallet, id: Option<&str>) -> Result<Past> {
-        let (registered, pages) = registered(wallet)?;
+        let (registered, end) = registered(wallet)?;
         let known: HashSet<&str> = registered.iter().map(|booking| &booking.id[..]).collect();
-        let mut past = Past { pages, ..Past::default() };
+        let mut past = Past { end, ..Past::default() };
         let mut old = Vec::new();
-        each_entry(wallet, 0, |entry| {
+        each_entry(wallet, |entry| {
             match entry.kind {
                 Kind::Sent { to: Some(to), id: Some(id), .. } => {
                     let Some(digest) = Digest::in_id(&id) else { return Ok(()) };

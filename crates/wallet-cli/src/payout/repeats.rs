@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use thistle_crypto::Hash;
 use thistle_money::Amount;
 
 use super::months::month_before;
 use super::plan::{Batch, File, Plan};
-use super::register::{Digest, Mark, Name, Past};
+use super::register::{Booking, Digest, Likeness, Mark, Name, Past};
 use super::sheet::{Row, list_problems};
 
 /// What the user has said is meant.
@@ -64,8 +64,9 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
             if let Some(place) = latest.filter(|place| is_news(place) && !is_open(place))
                 && (Some(place) > others.last_month_end || checked_at.is_some())
             {
-                let other = &past.bookings[place].payout;
-                repeated.push((row.line, format!("{} was paid by {other}", others.shared())));
+                let other = &past.bookings[place];
+                let shared = others.shared(mark, other);
+                repeated.push((row.line, format!("{shared} was paid by {}", other.payout)));
             }
         }
     }
@@ -83,6 +84,12 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
             "belong to a payout that is unfinished",
             "Finish that one first, with its file and its --id, or pass --ignore-unfinished",
         )?;
+        ensure!(
+            !past.end.may_be_hidden || plan.to_register(past).is_empty(),
+            "a stalled cell holds part of this wallet's archive, where another copy may have booked \
+             a payout that is unfinished. Finish any such payout in that copy, and then pass \
+             --ignore-unfinished. Later payouts will not need it"
+        );
     }
     if !leave.again {
         ensure_none_untold(&unregistered, past)?;
@@ -100,7 +107,7 @@ fn refuse(problems: Vec<(u64, String)>, what: &str, advice: &str) -> Result<()> 
 
 /// The bookings of other payouts, by their places in the past.
 struct Others {
-    by_row: HashMap<Mark, usize>,
+    by_likeness: HashMap<Likeness, usize>,
     by_payee: HashMap<[u8; 12], usize>,
     /// Without an `--id` nothing says that a file is a new one, so a known address is a repeat.
     is_unnamed: bool,
@@ -124,7 +131,9 @@ impl Others {
         Others {
             by_payee: rows.clone().map(|(mark, place)| (mark.payee, place)).collect(),
             is_unnamed: matches!(plan.payout, Name::Unnamed(_)),
-            by_row: rows.collect(),
+            by_likeness: rows
+                .flat_map(|(mark, place)| mark.likenesses().map(move |it| (it, place)))
+                .collect(),
             last_month_start: last_month.clone().min(),
             last_month_end: last_month.max(),
         }
@@ -133,12 +142,21 @@ impl Others {
     fn latest_with(&self, mark: Mark, is_booked: bool) -> Option<usize> {
         match self.is_unnamed && !is_booked {
             true => self.by_payee.get(&mark.payee).copied(),
-            false => self.by_row.get(&mark).copied(),
+            false => mark.likenesses().filter_map(|it| self.by_likeness.get(&it).copied()).max(),
         }
     }
 
-    fn shared(&self) -> &'static str {
-        if self.is_unnamed { "its address" } else { "the same row" }
+    fn shared(&self, mark: Mark, other: &Booking) -> &'static str {
+        let mut rows = other.rows.iter().map(|(it, _)| it).filter(|it| it.payee == mark.payee);
+        if self.is_unnamed {
+            "its address"
+        } else if rows.clone().any(|it| *it == mark) {
+            "the same row"
+        } else if rows.any(|it| it.units == mark.units) {
+            "the same row with another memo"
+        } else {
+            "the same row with another amount"
+        }
     }
 }
 

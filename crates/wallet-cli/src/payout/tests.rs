@@ -33,6 +33,8 @@ fn rows(payments: &[(u8, u64)]) -> Vec<Row> {
 struct Treasury {
     past: Past,
     paid: Vec<(WalletAddress, u64)>,
+    /// Every row's, in the next run.
+    memo: &'static str,
 }
 
 impl Treasury {
@@ -44,7 +46,8 @@ impl Treasury {
         leave: Leave,
         batches: usize,
     ) -> Result<usize> {
-        let rows = rows(payments);
+        let mut rows = rows(payments);
+        rows.iter_mut().for_each(|row| row.memo = self.memo.to_owned());
         let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
         let plan = Plan::new(&file, &self.past);
         repeats::check(&file, &plan, &self.past, leave)?;
@@ -104,6 +107,33 @@ fn the_same_rows_are_paid_again_only_next_month_or_with_leave() {
     assert_eq!(treasury.run("june", &payroll, AGAIN, 9).unwrap(), 0);
     treasury.refuses("2027-06", &payroll, "--id \"june\"");
     assert_eq!(treasury.pay("", &[(7, 10)]), 1);
+}
+
+#[test]
+fn a_slip_in_the_id_and_a_corrected_cell_together_pay_nothing_again() {
+    let mut treasury = Treasury { memo: "Marhc", ..Treasury::default() };
+    treasury.pay("2027-03", &[(1, 10), (2, 20)]);
+    treasury.refuses("2027-3", &[(2, 21)], "row 2: the same row with another amount was paid");
+    for memo in ["March", ""] {
+        treasury.memo = memo;
+        treasury.refuses("2027-3", &[(1, 10), (2, 20)], "row 3: the same row with another memo");
+    }
+    treasury.memo = "April";
+    assert_eq!(treasury.pay("2027-04", &[(1, 10), (2, 20)]), 2);
+    treasury.memo = "Bonus";
+    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
+    assert_eq!(treasury.run("bonus-2", &[(2, 20)], AGAIN, 9).unwrap(), 1);
+}
+
+#[test]
+fn a_register_that_may_lack_its_last_page_books_nothing_without_leave() {
+    let mut treasury = Treasury::default();
+    treasury.pay("march", &[(1, 10)]);
+    treasury.past.end.may_be_hidden = true;
+    assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
+    treasury.refuses("april", &[(1, 10)], "may have booked");
+    assert!(treasury.run("slip", &[(1, 10)], IGNORE, 9).is_err());
+    assert_eq!(treasury.run("april", &[(1, 10)], IGNORE, 9).unwrap(), 1);
 }
 
 #[test]
@@ -174,7 +204,7 @@ proptest! {
 
     #[test]
     fn no_edits_slips_or_kills_pay_a_row_twice(
-        runs in prop::collection::vec((0..4usize, 0..5u8, 0..1100usize, 0..4usize), 1..8)
+        runs in prop::collection::vec((0..4usize, 0..6u8, 0..1100usize, 0..4usize), 1..8)
     ) {
         let (mut treasury, original) = (Treasury::default(), many(1100));
         for (id, edit, at, batches) in runs {
@@ -184,6 +214,7 @@ proptest! {
                 1 => drop(payments.remove(at)),
                 2 => payments.push((250, 5000 + at as u64)),
                 3 => payments.rotate_left(at),
+                4 => treasury.memo = ["", "a", "b"][at % 3],
                 _ => {}
             }
             let _ = treasury.run(["m", "m", "M", ""][id], &payments, Leave::default(), batches);

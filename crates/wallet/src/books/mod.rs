@@ -4,6 +4,7 @@
 mod coins;
 mod frost;
 mod orders;
+mod places;
 mod postings;
 
 use std::ops::ControlFlow;
@@ -63,10 +64,10 @@ const MINTED: Table = Table(17);
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.
 pub(crate) const WAITING_PAGES: Table = Table(21);
-/// The stalled cells as last heard, and whether an inbox is in one.
+/// The stalled cells as last heard and whether an inbox is in one, and the archive's leased place.
 const HOLES: Table = Table(25);
-/// Page number to itself and whether it is blank, for archive pages that were passed over.
-const SKIPPED_PAGES: Table = Table(26);
+/// Number to itself and whether it is closed, for places of the archive that were passed over.
+const PASSED_PLACES: Table = Table(26);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -85,7 +86,7 @@ pub(crate) struct Totals {
     /// The chores before this one do not wait for a batch.
     urgent_chores_end: u64,
 
-    /// Addresses given out, beside the main one.
+    /// Counted addresses given out, beside the main one.
     pub fresh_addresses: u32,
     /// Unused, and kept for the encoding.
     parked_cursor: Vec<u8>,
@@ -104,6 +105,7 @@ pub(crate) struct Books {
     /// The store was empty when this run began.
     pub is_new: bool,
     pub frost: frost::Frost,
+    pub places: places::Places,
     /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
     /// How often this run has learnt of a coin's spend before it knew the coin.
@@ -139,10 +141,12 @@ impl Books {
             unreported: Vec::new(),
             is_new: format.is_none(),
             frost: frost::Frost::default(),
+            places: places::Places::default(),
             doubted_coins: 0,
             strays: 0,
         };
         books.load_frost()?;
+        books.load_places()?;
         books.drop_credited_from_pending()?;
         Ok(books)
     }

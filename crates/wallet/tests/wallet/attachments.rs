@@ -17,7 +17,7 @@ fn two_copies_and_a_restore_agree_on_each_attachment() {
         town.world.block_on(holder.id, async move {
             wallet.attach("both".into(), vec![value]).unwrap();
             wallet.attach(format!("only {value}"), vec![value]).unwrap();
-            assert!(!wallet.attachment("both").unwrap().unwrap().is_archived);
+            assert_eq!(wallet.attachment("both"), Ok(None), "it may yet give way");
         });
     }
     town.world.run_for(Duration::from_secs(10));

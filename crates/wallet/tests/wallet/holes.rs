@@ -16,7 +16,7 @@ const KNOWN_FOR: Duration = Duration::from_secs(120);
 
 impl Town {
     /// Returns who is gone, and the cells that have stalled.
-    fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
+    pub fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
         let lost = self.world.group(address)[..3].to_vec();
         lost.iter().for_each(|node| self.world.crash(*node));
         self.world.run_for(KNOWN_FOR);
@@ -25,14 +25,14 @@ impl Town {
         (lost, holes)
     }
 
-    fn reopen(&mut self, lost: &[Id]) {
+    pub fn reopen(&mut self, lost: &[Id]) {
         lost.iter().for_each(|node| self.world.restart(*node));
         self.world.settle();
         self.world.run_for(Duration::from_secs(60));
     }
 
     /// The same folder in a new process, as for each command.
-    fn run_again(&mut self, holder: &Holder) -> Holder {
+    pub fn run_again(&mut self, holder: &Holder) -> Holder {
         holder.wallet.flush().unwrap();
         self.crash(holder);
         self.open(holder.name, holder.disk.clone())
@@ -44,7 +44,7 @@ fn inbox_of(holder: &Holder) -> Address {
 }
 
 /// One of the wallet's slots that outlive its coins, in the encoding that `formats.rs` pins.
-fn lasting(town: &Town, name: u32, slot: impl borsh::BorshSerialize) -> Address {
+pub fn lasting(town: &Town, name: u32, slot: impl borsh::BorshSerialize) -> Address {
     let keys = WalletKeys::from_seed(&seed(name).0);
     let tweak = keys.view().derive("thistle/lasting-slot", &(town.world.network().id(), slot));
     Address::of(&keys.secret_of(0, &tweak).public())
@@ -281,30 +281,6 @@ fn a_bare_key_in_a_hole_is_refused() {
 }
 
 #[test]
-fn the_archive_passes_over_a_hole_and_is_read_whole_before_and_after_that_reopens() {
-    let mut town = Town::new(1, 60, &[(1, 1000), (1, 1000), (1, 1000)]);
-    let payer = town.create(1);
-    let page = |town: &Town, name, number: u64| lasting(town, name, (1u8, number));
-    let is_apart = |name: &u32| {
-        let inbox = thistle_wallet::address_of(&seed(*name), town.world.network().id()).inbox_key();
-        !town.world.group(Address::of(&inbox)).contains(&town.world.group(page(&town, *name, 0))[0])
-    };
-    let name = (2..).find(is_apart).unwrap();
-    let shop = town.create(name);
-    let (lost, _) = town.make_hole(page(&town, name, 0));
-    for units in [1, 20] {
-        town.send(&payer, plain(&shop, units)).unwrap();
-        town.sync(&shop);
-    }
-    assert_eq!(crate::restoring::inbox(&mut town, &shop), []);
-    assert_eq!(town.restore(name).wallet.balance(), settled(21));
-
-    town.reopen(&lost);
-    assert_eq!(town.restore(name).wallet.balance(), settled(21));
-    town.drain(&shop, 21);
-}
-
-#[test]
 fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -317,34 +293,4 @@ fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
     town.go_online(&restored);
     town.reopen(&lost);
     town.wait_for(&restored, 30);
-}
-
-#[test]
-fn no_fresh_address_is_given_over_a_page_in_a_hole() {
-    let mut town = Town::new(1, 60, &[(1, 1000)]);
-    let (one, other) = (town.create(1), town.restore(1));
-    let fresh = |town: &mut Town, copy: &Holder| {
-        let wallet = copy.wallet.clone();
-        town.world.block_on(copy.id, async move { wallet.fresh_address().await })
-    };
-    let wallet = one.wallet.clone();
-    town.world.block_on(one.id, async move { wallet.archive().await.unwrap() });
-    town.sync(&other);
-    let written = std::rc::Rc::new(std::cell::Cell::new(None));
-    let seen = written.clone();
-    town.world.filter(move |envelope| {
-        if let thistle_protocol::Message::Request { body, .. } = &envelope.message
-            && matches!(body, thistle_protocol::Request::Accept { .. })
-        {
-            seen.set(Some(body.address()));
-        }
-        thistle_world::Verdict::Pass
-    });
-    let first = fresh(&mut town, &one).unwrap();
-    let (lost, _) = town.make_hole(written.get().unwrap());
-    _ = town.try_sync(&other);
-    assert_eq!(fresh(&mut town, &other), Err(thistle_wallet::WalletError::Unavailable));
-    town.reopen(&lost);
-    town.sync(&other);
-    assert_ne!(fresh(&mut town, &other).unwrap(), first);
 }

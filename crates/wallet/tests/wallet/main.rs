@@ -18,3 +18,4 @@ mod round_trips;
 mod stalls;
 mod storm;
 mod town;
+mod unread_pages;

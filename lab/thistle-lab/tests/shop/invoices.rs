@@ -116,7 +116,7 @@ fn two_copies_agree_on_an_invoice_and_an_early_payment_counts() {
 }
 
 #[test]
-fn in_an_outage_what_cannot_be_known_is_unknown_and_a_shop_can_still_bill() {
+fn in_an_outage_what_cannot_be_known_is_unknown_and_no_two_copies_take_one_reference() {
     let market = Market::open(None);
     let api = &market.shop.full;
     let before = bill(api, json!({ "reference": "before", "amount": 10 }));
@@ -127,14 +127,29 @@ fn in_an_outage_what_cannot_be_known_is_unknown_and_a_shop_can_still_bill() {
     assert_fails(api, "/v1/invoices/never", None, 503, "could not read");
     assert_eq!(api.get("/v1/invoices").unwrap()["complete"], false);
     assert_eq!(market.customer.full.get("/v1/balance").unwrap()["complete"], false);
-    let during = bill(api, json!({ "reference": "during", "amount": 10 }));
-    assert!(during["backed_up"] == false && during["uri"].is_string(), "{during}");
-    let blind =
-        bill(&market.restore_shop("restored").full, json!({ "reference": "before", "amount": 10 }));
-    assert_eq!((&blind["status"], &blind["uri"]), (&json!("unknown"), &Value::Null));
+    let other = market.restore_shop("restored");
+    let terms = |amount| json!({ "reference": "during", "amount": amount });
+    let requests = [
+        (api, terms(10)),
+        (&other.full, terms(11)),
+        (&other.full, json!({ "reference": "before", "amount": 10 })),
+    ];
+    std::thread::scope(|scope| {
+        for (api, terms) in requests.clone() {
+            scope.spawn(move || assert_fails(api, "/v1/invoices", Some(terms), 503, "repeat"));
+        }
+    });
+    assert_fails(api, "/v1/invoices/during", None, 503, "could not read");
+    assert_eq!(api.get("/v1/invoices").unwrap()["invoices"].as_array().unwrap().len(), 1);
 
     market.strike_three(FaultKind::Resume);
     assert_eq!(known(&market, api, "before"), before);
-    market.wait_until("it is backed up", || known(&market, api, "during")["backed_up"] == true);
+    let mut repeats = requests.map(|(api, terms)| api.call("/v1/invoices", Some(&terms)).unwrap());
+    repeats[..2].sort_by_key(|(status, _)| *status);
+    let [(won, winner), (lost, _), (repeated, _)] = repeats;
+    assert!(matches!((won, lost, repeated), (200 | 201, 409, 200)), "{won}, {lost}, {repeated}");
+    for api in [api, &other.full] {
+        assert_eq!(known(&market, api, "during")["amount"], winner["amount"]);
+    }
     assert_fails(api, "/v1/invoices/never", None, 404, "no invoice");
 }

@@ -1,0 +1,87 @@
+//! The wallet's addresses, and how two copies never give out the same one.
+//!
+//! A copy that has read the whole archive counts: its number follows the last, and only one copy's page
+//! can say so. A copy with an unread place cannot know the last number. It takes one that is made from
+//! its own page's place, above all that are counted.
+
+use thistle_money::WalletAddress;
+use thistle_store::{StoreError, StoreExt, Table};
+
+use crate::archive::Record;
+use crate::books::Books;
+use crate::{Wallet, WalletError};
+
+/// The most addresses of one wallet, the main one included.
+pub const MAX_ADDRESSES: u32 = 1000;
+
+/// Number to itself, for the addresses that are named after a place.
+const PLACED_ADDRESSES: Table = Table(27);
+
+fn number_of(place: u64) -> Result<u32, WalletError> {
+    u32::try_from(place + u64::from(MAX_ADDRESSES)).map_err(|_| WalletError::TooManyAddresses)
+}
+
+impl Books {
+    fn address_numbers(&self) -> Result<Vec<u32>, StoreError> {
+        let placed = self.range::<u32>(PLACED_ADDRESSES, &[], usize::MAX)?;
+        Ok((0..=self.totals.fresh_addresses).chain(placed.into_iter().map(|it| it.1)).collect())
+    }
+
+    fn has_address(&self, number: u32) -> Result<bool, StoreError> {
+        Ok(number <= self.totals.fresh_addresses
+            || self.store.load::<u32>(PLACED_ADDRESSES, &number.to_be_bytes())?.is_some())
+    }
+}
+
+impl Wallet {
+    /// In ascending order.
+    pub(crate) fn address_numbers(&self) -> Result<std::vec::IntoIter<u32>, WalletError> {
+        self.read(Books::address_numbers).map(Vec::into_iter)
+    }
+
+    /// The address with this index. The main one is 0, and the others come from [`Wallet::fresh_address`].
+    pub fn address_at(&self, index: u32) -> Result<Option<WalletAddress>, WalletError> {
+        let address = || self.0.keys.view.receiver(index).address(self.0.keys.network);
+        Ok(self.read(|books| books.has_address(index))?.then(address))
+    }
+
+    /// A new address, which no copy has given out and nobody can link to the wallet's others. It is archived before it is
+    /// returned, so that a restore looks in its inbox.
+    pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError> {
+        self.0.keys.spending()?;
+        let number = self.run(async |wallet| wallet.take_address_number().await).await?;
+        Ok(self.0.keys.view.receiver(number).address(self.0.keys.network))
+    }
+
+    async fn take_address_number(&self) -> Result<u32, WalletError> {
+        let _turn = self.0.archive.turn.acquire().await;
+        loop {
+            if self.address_numbers()?.len() >= MAX_ADDRESSES as usize {
+                return Err(WalletError::TooManyAddresses);
+            }
+            let next = self.read(|books| Ok(books.totals.fresh_addresses))? + 1;
+            let counted = Some(next).filter(|_| self.check_archive().is_ok());
+            let record = counted.map_or(Record::PlacedAddress, Record::Addresses);
+            if let Some(place) = self.try_page(&[record]).await? {
+                return counted.map_or_else(|| number_of(place), Ok);
+            }
+        }
+    }
+
+    pub(crate) fn count_addresses(&self, count: u32) -> Result<(), WalletError> {
+        self.write(|books| {
+            books.totals.fresh_addresses = books.totals.fresh_addresses.max(count);
+            Ok(())
+        })?;
+        self.watch_inboxes()
+    }
+
+    pub(crate) fn add_placed_address(&self, place: u64) -> Result<(), WalletError> {
+        let number = number_of(place)?;
+        self.write(|books| {
+            books.store.save(PLACED_ADDRESSES, &number.to_be_bytes(), &number);
+            Ok(())
+        })?;
+        self.watch_inboxes()
+    }
+}

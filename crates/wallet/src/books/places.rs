@@ -1,0 +1,67 @@
+//! The archive's places that this copy has gone past without a page.
+
+use std::collections::BTreeSet;
+
+use thistle_store::{StoreError, StoreExt};
+
+use super::{Books, HOLES, PASSED_PLACES};
+
+const LEASED: &[u8] = b"leased";
+
+#[derive(Default)]
+pub(crate) struct Places {
+    /// They may hold a page. Whatever is said of the archive as a whole is unknown while there is one.
+    pub unread: BTreeSet<u64>,
+    /// The archive says that nothing depends on what they hold.
+    pub closed: BTreeSet<u64>,
+    /// The last place that a page has kept for its own writer.
+    pub leased: Option<u64>,
+}
+
+impl Books {
+    pub(super) fn load_places(&mut self) -> Result<(), StoreError> {
+        for (_, (number, is_closed)) in self.range(PASSED_PLACES, &[], usize::MAX)? {
+            let places = &mut self.places;
+            if is_closed { &mut places.closed } else { &mut places.unread }.insert(number);
+        }
+        self.places.leased = self.store.load(HOLES, LEASED)?;
+        Ok(())
+    }
+
+    pub fn leave_unread(&mut self, number: u64) {
+        if !self.places.closed.contains(&number) && self.places.unread.insert(number) {
+            self.store.save(PASSED_PLACES, &number.to_be_bytes(), &(number, false));
+        }
+    }
+
+    pub fn close_place(&mut self, number: u64) {
+        self.places.unread.remove(&number);
+        self.places.closed.insert(number);
+        self.store.save(PASSED_PLACES, &number.to_be_bytes(), &(number, true));
+    }
+
+    pub fn mark_read(&mut self, number: u64) {
+        if self.places.unread.remove(&number) | self.places.closed.remove(&number) {
+            self.store.delete(PASSED_PLACES, &number.to_be_bytes());
+        }
+    }
+
+    pub fn lease_place(&mut self, number: u64) {
+        if self.places.leased < Some(number) {
+            self.places.leased = Some(number);
+            self.store.save(HOLES, LEASED, &number);
+        }
+    }
+
+    /// The first place after the pages that is not closed.
+    pub fn next_place(&self) -> u64 {
+        (self.totals.next_page..)
+            .find(|it| !self.places.closed.contains(it))
+            .expect("few are closed")
+    }
+
+    /// Whether a stalled cell may hold payments that this copy has never seen.
+    pub fn hides_records(&self) -> bool {
+        self.frost.hides_inbox || !self.places.unread.is_empty()
+    }
+}

@@ -1,0 +1,303 @@
+//! Places of the archive in stalled cells: what they may hide is unknown, and nothing else is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use thistle_crypto::hash;
+use thistle_money::{Address, Amount, WalletAddress};
+use thistle_wallet::{Balance, Payment, Wallet, WalletError, address_of};
+use thistle_world::Id;
+
+use crate::holes::lasting;
+use crate::town::{Holder, Town, plain, seed, seeds, settled};
+
+const PAYER: u32 = 1;
+/// The places that a scene uses.
+const PLACES: u64 = 8;
+
+/// A shop, and three nodes whose loss stalls one place of its archive and nothing else that it has.
+struct Scene {
+    town: Town,
+    payer: Holder,
+    shop: Holder,
+    place: Address,
+}
+
+fn page(town: &Town, name: u32, number: u64) -> Address {
+    lasting(town, name, (1u8, number))
+}
+
+impl Scene {
+    fn new(place: u64) -> Scene {
+        let mut town = Town::new(1, 100, &[(PAYER, 1000); 6]);
+        let payer = town.create(PAYER);
+        town.go_online(&payer);
+        let is_apart = |name: &u32| {
+            let lost = town.world.group(page(&town, *name, place))[..3].to_vec();
+            let inbox = address_of(&seed(*name), town.world.network().id()).inbox_key();
+            let others = (0..PLACES).filter(|it| *it != place).map(|it| page(&town, *name, it));
+            let is_hit = |it| lost.iter().all(|node| town.world.group(it).contains(node));
+            !others.chain([Address::of(&inbox)]).any(is_hit)
+        };
+        let name = (2..).find(is_apart).unwrap();
+        Scene { shop: town.create(name), place: page(&town, name, place), town, payer }
+    }
+
+    fn ask<T: 'static>(
+        &mut self,
+        copy: &Holder,
+        ask: impl AsyncFnOnce(Wallet) -> T + 'static,
+    ) -> T {
+        let wallet = copy.wallet.clone();
+        self.town.world.block_on(copy.id, async move { ask(wallet).await })
+    }
+
+    fn pay(&mut self, to: WalletAddress, units: u64) {
+        self.town.send(&self.payer, Payment::to(to, Amount(units))).unwrap();
+    }
+
+    fn attach(&mut self, copy: &Holder, name: &str, value: u8) {
+        let name = name.to_owned();
+        self.ask(copy, async move |wallet| {
+            wallet.attach(name.clone(), vec![value]).unwrap();
+            wallet.await_archived(&name).await.unwrap();
+        });
+    }
+
+    fn fresh(&mut self, copy: &Holder) -> WalletAddress {
+        self.ask(copy, async |wallet| wallet.fresh_address().await).unwrap()
+    }
+
+    fn read(&mut self, copy: &Holder) -> Result<(), WalletError> {
+        self.ask(copy, async |wallet| wallet.read_archive().await)
+    }
+
+    fn look(&mut self, copy: &Holder) -> Balance {
+        self.ask(copy, async |wallet| wallet.checked_balance(Duration::from_secs(5)).await)
+    }
+
+    fn stall(&mut self) -> Vec<Id> {
+        self.town.make_hole(self.place).0
+    }
+
+    fn copy(&mut self) -> Holder {
+        self.town.restore(self.shop.name)
+    }
+}
+
+/// Coins fall into the hole at random, so the frozen ones count too.
+fn owned(balance: Balance) -> (u64, bool, bool) {
+    (balance.spendable.0 + balance.frozen.0, balance.complete, balance.has_stalled_records)
+}
+
+fn value(copy: &Holder, name: &str) -> Option<u8> {
+    copy.wallet.attachment(name).unwrap().map(|it| it.value[0])
+}
+
+#[test]
+fn a_copy_that_lacks_a_page_in_a_hole_says_so_whether_it_looks_syncs_or_writes() {
+    let mut scene = Scene::new(0);
+    let (one, other) = (scene.copy(), scene.copy());
+    scene.pay(one.wallet.address(), 30);
+    scene.town.sync(&one);
+    let lost = scene.stall();
+
+    assert_eq!(owned(scene.look(&other)), (0, false, true));
+    scene.town.sync(&other);
+    assert_eq!(owned(other.wallet.balance()), (0, false, true));
+    scene.pay(one.wallet.address(), 7);
+    scene.town.sync(&other);
+    let (other, restored) = (scene.town.run_again(&other), scene.copy());
+    for copy in [&other, &restored] {
+        assert_eq!(owned(scene.look(copy)), (7, false, true));
+        assert_eq!(scene.read(copy), Err(WalletError::UnreadPages));
+    }
+    scene.town.sync(&one);
+    assert_eq!((owned(one.wallet.balance()), scene.read(&one)), ((37, true, false), Ok(())));
+
+    scene.town.reopen(&lost);
+    for copy in [&other, &restored] {
+        scene.town.sync(copy);
+        assert_eq!((copy.wallet.balance(), scene.read(copy)), (settled(37), Ok(())));
+    }
+}
+
+#[test]
+fn a_place_that_reopens_empty_ends_the_doubt() {
+    let mut scene = Scene::new(0);
+    let copy = scene.copy();
+    let lost = scene.stall();
+    assert_eq!(scene.read(&copy), Err(WalletError::UnreadPages));
+    scene.town.reopen(&lost);
+    scene.town.sync(&copy);
+    assert_eq!((copy.wallet.balance(), scene.read(&copy)), (settled(0), Ok(())));
+}
+
+#[test]
+fn an_inbox_in_a_hole_hides_no_page() {
+    let mut town = Town::new(1, 100, &[(PAYER, 1000)]);
+    let inbox = |town: &Town, name| {
+        Address::of(&address_of(&seed(name), town.world.network().id()).inbox_key())
+    };
+    let is_apart = |name: &u32| {
+        !town.world.group(page(&town, *name, 0)).contains(&town.world.group(inbox(&town, *name))[0])
+    };
+    let name = (2..).find(is_apart).unwrap();
+    let shop = town.create(name);
+    town.make_hole(inbox(&town, name));
+    town.sync(&shop);
+    let wallet = shop.wallet.clone();
+    assert!(wallet.balance().has_stalled_records);
+    assert_eq!(town.world.block_on(shop.id, async move { wallet.read_archive().await }), Ok(()));
+}
+
+#[test]
+fn a_place_that_was_stalled_before_the_page_ahead_of_it_hides_nothing_from_any_copy() {
+    let mut scene = Scene::new(1);
+    let shop = scene.copy();
+    let lost = scene.stall();
+    // A command's first request is its page's, so that is all that can bring it the list.
+    let shop = scene.town.run_again(&shop);
+    let fresh = scene.fresh(&shop);
+    for (to, units) in [(fresh, 1), (shop.wallet.address(), 20)] {
+        scene.pay(to, units);
+        scene.town.sync(&shop);
+    }
+    assert_eq!(crate::restoring::inbox(&mut scene.town, &shop), []);
+    assert_eq!((shop.wallet.balance(), scene.copy().wallet.balance()), (settled(21), settled(21)));
+
+    scene.town.reopen(&lost);
+    assert_eq!(scene.copy().wallet.balance(), settled(21));
+    scene.town.drain(&shop, 21);
+}
+
+#[test]
+fn a_server_that_walks_into_a_hole_before_it_is_listed_knows_that_it_hides_nothing() {
+    let mut scene = Scene::new(2);
+    let server = scene.copy();
+    scene.town.go_online(&server);
+    let lost = scene.town.world.group(scene.place)[..3].to_vec();
+    lost.iter().for_each(|node| scene.town.world.crash(*node));
+    for name in ["a", "b"] {
+        scene.attach(&server, name, 1);
+    }
+    server.wallet.attach("c".into(), vec![1]).unwrap();
+    scene.town.world.run_for(Duration::from_secs(180));
+    for copy in [scene.copy(), server] {
+        assert_eq!((scene.read(&copy), scene.look(&copy)), (Ok(()), settled(0)));
+        assert_eq!(["a", "b", "c"].map(|name| value(&copy, name)), [Some(1); 3]);
+    }
+}
+
+#[test]
+fn another_copy_leaves_nothing_in_the_place_that_a_server_will_call_empty() {
+    let mut scene = Scene::new(1);
+    let (server, other) = (scene.copy(), scene.copy());
+    scene.town.go_online(&server);
+    scene.attach(&server, "first", 1);
+    scene.attach(&other, "second", 2);
+    scene.stall();
+    assert_eq!((scene.read(&server), value(&server, "second")), (Ok(()), Some(2)));
+}
+
+#[test]
+fn copies_give_fresh_addresses_over_a_hole_and_never_the_same_one() {
+    let mut scene = Scene::new(0);
+    let (one, other, third) = (scene.copy(), scene.copy(), scene.copy());
+    let mut given = vec![scene.fresh(&one)];
+    let lost = scene.stall();
+    given.extend([&other, &third, &one, &other].map(|copy| scene.fresh(copy)));
+    scene.pay(given[1], 5);
+    scene.town.sync(&third);
+    assert_eq!(owned(third.wallet.balance()).0, 5);
+
+    scene.town.reopen(&lost);
+    scene.town.sync(&other);
+    given.extend([&other, &one].map(|copy| scene.fresh(copy)));
+    assert_eq!(BTreeSet::from_iter(&given).len(), 7);
+    given.into_iter().for_each(|address| scene.pay(address, 10));
+    assert_eq!(scene.copy().wallet.balance(), settled(75));
+}
+
+#[test]
+fn all_copies_end_with_the_first_value_of_a_name_although_a_hole_hid_it() {
+    let mut scene = Scene::new(0);
+    let (one, other) = (scene.copy(), scene.copy());
+    scene.attach(&one, "name", 1);
+    let lost = scene.stall();
+    scene.attach(&other, "name", 2);
+    scene.town.reopen(&lost);
+    for copy in [one, other, scene.copy()] {
+        scene.town.sync(&copy);
+        assert_eq!(value(&copy, "name"), Some(1));
+    }
+}
+
+#[test]
+fn the_register_passes_over_a_hole_and_says_that_it_did() {
+    let mut scene = Scene::new(0);
+    let (one, other) = (scene.copy(), scene.copy());
+    let extend = |scene: &mut Scene, copy: &Holder, page: u8| {
+        let end = copy.wallet.register().unwrap().1;
+        scene.ask(copy, async move |wallet| wallet.extend_register(end, vec![page]).await).unwrap()
+    };
+    assert!(extend(&mut scene, &one, 1).is_some());
+    let lost = scene.stall();
+    assert_eq!(extend(&mut scene, &other, 2), None, "it planned without knowing of the hole");
+    assert!(other.wallet.register().unwrap().1.may_be_hidden);
+    assert!(!extend(&mut scene, &other, 2).unwrap().may_be_hidden);
+    assert_eq!(extend(&mut scene, &one, 3), None, "it planned without the other's page");
+    scene.town.reopen(&lost);
+    for copy in [one, other] {
+        scene.town.sync(&copy);
+        assert_eq!(copy.wallet.register().unwrap().0, [[1], [2]]);
+    }
+}
+
+/// Three copies, one of them served, collect and give out addresses while a hole opens and heals.
+#[test]
+fn whichever_page_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats_an_address() {
+    let (mut certain, mut unknown) = (0, 0);
+    for world_seed in seeds("PAGE_SEEDS", 0..6) {
+        let mut town = Town::new(world_seed, 40, &[(PAYER, 1000); 8]);
+        let payer = town.create(PAYER);
+        town.go_online(&payer);
+        let mut copies = [(); 3].map(|()| town.restore(2));
+        town.go_online(&copies[0]);
+        let (mut paid, mut given, mut lost) = (0, BTreeSet::new(), Vec::new());
+        for step in 0..24u32 {
+            let [copy, deed, place, ..] = hash("step", &(world_seed, step)).0;
+            match step {
+                6 => lost = town.make_hole(page(&town, 2, u64::from(place % 8))).0,
+                18 => town.reopen(&lost),
+                _ => {}
+            }
+            let copy = usize::from(copy % 3);
+            if copy > 0 {
+                copies[copy] = town.run_again(&copies[copy]);
+            }
+            let (copy, wallet) = (&copies[copy], copies[copy].wallet.clone());
+            if deed % 2 == 0 {
+                let fresh =
+                    town.world.block_on(copy.id, async move { wallet.fresh_address().await });
+                assert!(given.insert(fresh.unwrap()), "seed {world_seed}, step {step}");
+            } else if town.send(&payer, plain(copy, 1)).is_ok() {
+                paid += 1;
+            }
+            let _ = town.try_sync(copy);
+            let Balance { spendable, pending, frozen, complete, .. } = copy.wallet.balance();
+            let shown = spendable.0 + pending.0 + frozen.0;
+            assert!(
+                !complete || shown == paid,
+                "seed {world_seed}, step {step}: {shown} of {paid}"
+            );
+            *(if complete { &mut certain } else { &mut unknown }) += 1;
+        }
+        for copy in &copies {
+            town.sync(copy);
+            assert_eq!(copy.wallet.balance(), settled(paid), "seed {world_seed}");
+        }
+    }
+    println!("{certain} balances were complete, and {unknown} were not");
+    assert!(certain > 0 && unknown > 0);
+}
