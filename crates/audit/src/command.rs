@@ -13,8 +13,8 @@ use anyhow::{Context, ensure};
 use thistle_client::Client;
 use thistle_crypto::Hash;
 use thistle_money::{GenesisTree, Input};
-use thistle_program::files::{GENESIS_FILE, read_network};
-use thistle_program::output::Format;
+use thistle_program::files::{GENESIS_FILE, nobody_answers, read_network};
+use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_store::DiskStore;
 
@@ -77,7 +77,11 @@ fn audit_with(
 ) -> anyhow::Result<(Audit, Walker)> {
     let (mut driver, mut host) = Driver::host(&read_network(network_file)?)?;
     let (walker, _line) = open(&host.client(), cache_dir, genesis_file)?;
-    Ok((driver.block_on(&mut host, walker.audit())??, walker))
+    let audit = driver.block_on(&mut host, walker.audit())?;
+    if host.client().lost_since().is_some() {
+        notice!("{}", nobody_answers(network_file));
+    }
+    Ok((audit?, walker))
 }
 
 /// Checks every ancestor of `coins`, with progress on standard error.

@@ -145,6 +145,7 @@ impl Client {
     /// Adds seeds. They are trusted as one group is, so only the first `3f+1` are kept.
     pub fn add_contacts(&self, peers: &[Peer]) {
         self.routes().add_contacts(peers);
+        self.announce_seeds();
     }
 
     /// One node's first reply, which is only its word. The request is resent until there is one.

@@ -27,6 +27,7 @@ mod queues;
 mod read;
 mod report;
 mod routes;
+mod seeds;
 mod signatures;
 mod slot;
 mod strain;

@@ -10,6 +10,7 @@ use std::future::{Future, poll_fn};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId, Position, Prefix, Quorum, Seat, Zone};
@@ -21,6 +22,7 @@ use crate::client::OpenCall;
 use crate::lane::Lane;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::routes::Routes;
+use crate::seeds::Bearings;
 use crate::sync::Notify;
 use crate::{Client, Error};
 
@@ -53,6 +55,7 @@ pub struct Located {
 
 pub(crate) struct Router {
     pub routes: Routes,
+    pub bearings: Bearings,
     searches: BTreeMap<Prefix, Notify>,
     lately_refreshed: BTreeSet<Prefix>,
 }
@@ -61,6 +64,7 @@ impl Router {
     pub fn new(routes: Routes) -> Rc<RefCell<Self>> {
         Rc::new(RefCell::new(Self {
             routes,
+            bearings: Bearings::default(),
             searches: BTreeMap::new(),
             lately_refreshed: BTreeSet::new(),
         }))
@@ -165,6 +169,7 @@ struct Search<'a> {
     request: Rc<Request>,
     mailbox: Mailbox,
     anchors: Vec<Vec<Peer>>,
+    has_contacts: bool,
     /// By peer, not key: an old anchor and a new one may know one node at different addresses.
     asked: Vec<(Peer, OpenCall)>,
     zones: BTreeMap<PublicKey, Box<Zone>>,
@@ -179,6 +184,7 @@ impl<'a> Search<'a> {
             request: Rc::new(Request::Locate(address)),
             mailbox: Mailbox::default(),
             anchors: Vec::new(),
+            has_contacts: false,
             asked: Vec::new(),
             zones: BTreeMap::new(),
         }
@@ -196,7 +202,11 @@ impl<'a> Search<'a> {
             if client.routes().zone(self.position) != before.as_ref() {
                 return;
             }
-            self.widen(wave, anchors, wave == seed_wave);
+            self.widen(wave, anchors, wave >= seed_wave);
+            let witnesses = client.quorum().witnesses();
+            if wave >= seed_wave || self.anchors.iter().all(|anchor| anchor.len() < witnesses) {
+                client.lose_bearings();
+            }
             let doublings = if is_in_touch { wave as u32 } else { 0 };
             let timeout =
                 back_off(client.links().timeout(Lane::Lookup), doublings, LONGEST_TIMEOUT);
@@ -204,6 +214,7 @@ impl<'a> Search<'a> {
             let timeout =
                 if wave + 1 == waves.len() { timeout.max(REFRESH_INTERVAL) } else { timeout };
             if let Some(zone) = client.timeout(timeout, self.listen()).await {
+                client.regain_bearings();
                 return client.routes().install(zone);
             }
         }
@@ -215,12 +226,20 @@ impl<'a> Search<'a> {
         let working = working.map(|(group, _)| Rc::unwrap_or_clone(group));
         let others = std::iter::from_fn(|| routes.any_group(Position(self.client.random_u64())));
         let groups = working.into_iter().chain(others).take(anchors);
-        let mut added: Vec<Vec<Peer>> =
+        let added: Vec<Vec<Peer>> =
             groups.map(|group| group.members().iter().map(Seat::peer).collect()).collect();
-        if with_seeds || (wave == 0 && added.is_empty()) {
-            added.extend_from_slice(routes.contacts());
-        }
         drop(routes);
+        self.has_contacts |= with_seeds || (wave == 0 && added.is_empty());
+        self.ask(added);
+    }
+
+    /// Asks these anchors, and the contacts if their time has come.
+    fn ask(&mut self, mut added: Vec<Vec<Peer>>) {
+        if self.has_contacts {
+            let routes = self.client.routes();
+            let is_new = |list: &&Vec<Peer>| !self.anchors.contains(list);
+            added.extend(routes.contacts().iter().filter(is_new).cloned());
+        }
         for peer in added.iter().flatten() {
             if self.asked.iter().all(|(asked, _)| asked != peer) {
                 self.asked.push((
@@ -234,7 +253,13 @@ impl<'a> Search<'a> {
 
     async fn listen(&mut self) -> Zone {
         loop {
-            let Delivery { call, reply, .. } = poll_fn(|context| self.mailbox.poll(context)).await;
+            let delivery = poll_fn(|context| self.mailbox.poll(context));
+            let Either::Left((Delivery { call, reply, .. }, _)) =
+                select(delivery, self.client.new_seeds()).await
+            else {
+                self.ask(Vec::new());
+                continue;
+            };
             let Some((peer, call)) = self.asked.iter().find(|(_, open)| open.id == call) else {
                 continue;
             };

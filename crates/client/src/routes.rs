@@ -15,6 +15,9 @@ pub(crate) const MAX_SAVED_ZONES: usize = 256;
 
 /// Lists of contacts kept beside the network file's seeds.
 const MAX_CONTACT_LISTS: usize = 8;
+pub(crate) const FIXED_SEEDS: usize = 0;
+pub(crate) const NAMED_SEEDS: usize = 1;
+const FILE_LISTS: usize = 2;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -40,7 +43,7 @@ pub(crate) struct Routes {
     covered: u128,
     /// The group that last gave a quorum, and when: the best one to ask about any other.
     pub working: Option<(Rc<Group>, Time)>,
-    /// Each list counts as one group. The network file's seeds are the first.
+    /// Each list counts as one group. The network file's fixed and named seeds are the first two.
     contacts: Vec<Vec<Peer>>,
     /// Set on the copy that a test keeps stale.
     pub frozen: bool,
@@ -65,6 +68,7 @@ impl Routes {
             frozen: false,
         };
         routes.add_contacts(seeds);
+        routes.add_contacts(&[]);
         routes
     }
 
@@ -73,13 +77,18 @@ impl Routes {
     }
 
     pub fn add_contacts(&mut self, peers: &[Peer]) {
+        if self.contacts.len() == FILE_LISTS + MAX_CONTACT_LISTS {
+            self.contacts.remove(FILE_LISTS);
+        }
+        self.contacts.push(Vec::new());
+        self.set_contacts(self.contacts.len() - 1, peers);
+    }
+
+    pub fn set_contacts(&mut self, list: usize, peers: &[Peer]) {
         // One that is listed twice must not count twice, and more than a group may hold more liars.
         let peers: BTreeMap<_, _> =
             peers.iter().take(self.quorum.size()).map(|peer| (peer.key, *peer)).collect();
-        if self.contacts.len() > MAX_CONTACT_LISTS {
-            self.contacts.remove(1);
-        }
-        self.contacts.push(peers.into_values().collect());
+        self.contacts[list] = peers.into_values().collect();
     }
 
     pub fn contacts(&self) -> &[Vec<Peer>] {

@@ -3,6 +3,7 @@
 //! | File | Holds |
 //! |---|---|
 //! | `node.key` | the secret key, which is the seat |
+//! | `seed.key` | the key and the name of a named seed, if the node serves one |
 //! | `node.toml` | the settings |
 //! | `network.toml` | the network; written last, so it also marks a node that has a seat |
 //! | `network-id` | the only network that it will ever take a file of |
@@ -40,10 +41,24 @@ const MOST_DAMAGED_STORES: usize = 3;
 
 /// The public key is a checksum: a damaged seed would be a node without a seat.
 #[derive(Serialize, Deserialize)]
-struct KeyFile {
+pub(crate) struct KeyFile {
     version: Version,
-    public: PublicKey,
+    pub public: PublicKey,
     seed: Hash,
+}
+
+impl KeyFile {
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self { version: Version, public: SecretKey::from_seed(seed).public(), seed: Hash(*seed) }
+    }
+
+    pub fn secret(&self) -> SecretKey {
+        SecretKey::from_seed(&self.seed.0)
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.secret().public() == self.public
+    }
 }
 
 /// A directory that holds a node's key and settings.
@@ -88,11 +103,10 @@ impl NodeDirectory {
         if DiskStore::exists(&store)? {
             return Err(DaemonError::Leftover(store));
         }
-        let secret = SecretKey::from_seed(seed);
-        let key = KeyFile { version: Version, public: secret.public(), seed: Hash(*seed) };
+        let key = KeyFile::new(seed);
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
-        Ok(Self { path: path.into(), secret, config: config.clone() })
+        Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
     }
 
     /// Reads the key and the settings. The node may be running.
@@ -103,14 +117,7 @@ impl NodeDirectory {
         if !files::exists(&key_path)? {
             return Err(DaemonError::NoNode(path.into()));
         }
-        // A parser's complaint would quote the secret.
-        let text = fs::read(&key_path).map_err(DaemonError::file(&key_path))?;
-        let secret = toml::from_slice::<KeyFile>(&text)
-            .ok()
-            .map(|key| (SecretKey::from_seed(&key.seed.0), key.public))
-            .and_then(|(secret, public)| (secret.public() == public).then_some(secret))
-            .ok_or("it is damaged; restore it from a backup")
-            .map_err(DaemonError::malformed(&key_path))?;
+        let secret = files::read_secret(&key_path, KeyFile::is_intact)?.secret();
         let config: Config = files::read_toml(&path.join(CONFIG_FILE))?;
         config.check()?;
         Ok(Self { path: path.into(), secret, config })

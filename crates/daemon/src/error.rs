@@ -53,6 +53,9 @@ pub enum DaemonError {
         "the node in {0} already has a seat; start it with `thistle node run`, even if its store is gone"
     )]
     Seated(PathBuf),
+    /// A named seed was to have the node's own port.
+    #[error("the node itself listens on port {0}; give the named seed another")]
+    SeedPort(u16),
     /// Nobody could send to the node.
     #[error(
         "other nodes cannot reach {0}; give this machine's own address and a port, as the address to listen on or to advertise"

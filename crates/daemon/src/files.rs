@@ -23,6 +23,16 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, DaemonError> {
     toml::from_str(&text).map_err(DaemonError::malformed(path))
 }
 
+/// As [`read_toml`], but without the parser's complaint, which would quote the secret.
+pub fn read_secret<T: DeserializeOwned>(
+    path: &Path,
+    is_intact: fn(&T) -> bool,
+) -> Result<T, DaemonError> {
+    let text = fs::read(path).map_err(DaemonError::file(path))?;
+    let value = toml::from_slice(&text).ok().filter(is_intact);
+    value.ok_or("it is damaged; restore it from a backup").map_err(DaemonError::malformed(path))
+}
+
 pub fn exists(path: &Path) -> Result<bool, DaemonError> {
     path.try_exists().map_err(DaemonError::file(path))
 }

@@ -13,7 +13,9 @@ mod files;
 mod founding;
 mod listener;
 mod metrics;
+mod named_seed;
 mod run;
+mod seeds;
 mod status;
 mod upkeep;
 

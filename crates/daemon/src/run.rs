@@ -14,6 +14,8 @@ use thistle_store::{DiskStore, StoreError};
 
 use crate::agreement::Agreement;
 use crate::listener::Remote;
+use crate::named_seed::Introducer;
+use crate::seeds::Seeds;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
 use crate::{DaemonError, NodeDirectory, control, metrics};
@@ -147,6 +149,8 @@ fn serve<H: Hooks>(
     let pending_jobs = jobs;
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");
 
+    let introducer = Introducer::start(directory, network)?;
+    let mut seeds = Seeds::new(directory, network);
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
     while !stop.load(Ordering::Relaxed) {
@@ -155,6 +159,7 @@ fn serve<H: Hooks>(
             return Err(DaemonError::Displaced(address));
         }
         driver.set_home(whereabouts.address.ip());
+        introducer.iter().for_each(|introducer| introducer.follow(whereabouts.address));
         driver.turn(&mut machine, MOST_WAIT).map_err(|error| match error {
             RuntimeError::Machine(fatal) => stopped(fatal),
             other => other.into(),
@@ -167,6 +172,7 @@ fn serve<H: Hooks>(
             driver.waker().wake();
         }
         upkeep.advance(node);
+        seeds.advance(node);
         agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
         if node.has_retired() {
             directory.mark_retired()?;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use thistle_client::Client;
 use thistle_program::files::{
     GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace,
 };
@@ -70,7 +71,11 @@ impl Directory {
         self.path.join("keys.json")
     }
 
-    fn network_file(&self) -> PathBuf {
+    pub(crate) fn tell(&self, notice: &str) {
+        (self.tell)(notice);
+    }
+
+    pub(crate) fn network_file(&self) -> PathBuf {
         self.path.join(NETWORK_FILE)
     }
 
@@ -80,6 +85,13 @@ impl Directory {
 
     pub(crate) fn routes(&self) -> PathBuf {
         self.path.join("routes")
+    }
+
+    /// Gives `client` the routes that the wallet last had. Without them its first requests only take longer.
+    pub fn load_routes(&self, client: &Client) {
+        if let Ok(routes) = fs::read(self.routes()) {
+            let _ = client.load_routes(&routes);
+        }
     }
 
     /// The notes that the wallet was made with, which no inbox holds.

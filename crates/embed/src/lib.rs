@@ -40,6 +40,7 @@ mod pay;
 mod receipts;
 mod reply;
 mod secret;
+mod seeds;
 mod session;
 mod vault;
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::rc::Rc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -18,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::directory::Directory;
 use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
+use crate::seeds::Seeds;
 use crate::vault::Passphrase;
 
 /// How long a command that pays waits for the archive. The next sync does what it leaves.
@@ -45,10 +47,7 @@ struct Socket {
 impl Socket {
     fn open(directory: &Directory, network: &Network) -> Result<Self> {
         let (driver, host) = Driver::host(network)?;
-        if let Ok(routes) = fs::read(directory.routes()) {
-            // Without routes the first requests only take longer.
-            let _ = host.client().load_routes(&routes);
-        }
+        directory.load_routes(&host.client());
         Ok(Self { driver, routes_version: host.client().routes_version(), host })
     }
 }
@@ -62,6 +61,7 @@ pub struct Session {
     driver: Driver,
     host: Host,
     routes_version: u64,
+    seeds: Rc<Seeds>,
     _lock: File,
 }
 
@@ -160,7 +160,8 @@ impl Session {
             }
             wallet.flush()?;
         }
-        Ok(Session { wallet, directory, driver, host, routes_version, _lock: lock })
+        let seeds = Seeds::start(&client, &directory, routes_version);
+        Ok(Session { wallet, directory, driver, host, routes_version, seeds, _lock: lock })
     }
 
     /// Refuses a watch-only wallet, before a command records that it has begun to pay.
@@ -205,5 +206,6 @@ impl Drop for Session {
         if client.routes_version() != self.routes_version {
             let _ = replace(&self.directory.routes(), &client.save_routes(), Readers::Owner);
         }
+        self.seeds.close();
     }
 }

@@ -52,7 +52,7 @@ impl Absences {
 /// Tells those who may count on this node. Without a roster it knows only its last neighbours.
 pub fn tell(context: &mut Context) {
     let Some(own) = context.seat() else {
-        let [_, neighbours] = context.contacts.clone();
+        let [_, neighbours, _] = context.contacts.clone();
         return context.send_each(neighbours, &Message::Absent);
     };
     let count = TOLD_GROUPS * context.quorum().size();

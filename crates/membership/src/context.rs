@@ -23,8 +23,8 @@ pub struct Context {
     pub address: SocketAddr,
     /// Random, and names this start of the process.
     pub run: u64,
-    /// The seeds and the operator's contacts. Each list is trusted as one group.
-    pub contacts: [Vec<Peer>; 2],
+    /// The fixed seeds, the operator's contacts and the named seeds. Each list is trusted as one group.
+    pub contacts: [Vec<Peer>; 3],
     pub book: Book,
     pub commons: Commons,
     pub now: Time,

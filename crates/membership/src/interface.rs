@@ -161,17 +161,20 @@ pub enum Wait {
 impl fmt::Display for Wait {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::Roster => "fetching the roster; if this lasts, check that the seeds are running",
+            Self::Roster => {
+                "fetching the roster; if this lasts, check the connection, or put a current \
+                 network.toml in this node's directory, since its seeds may all have left"
+            }
             Self::Ticket => "this node has no seat; buy it a ticket",
             Self::ValidTicket => "the ticket is not for this node and network; buy it one that is",
             Self::Seat => {
                 "waiting for the ticket to be accepted; if this lasts, check that other nodes can \
-                 reach this node's address"
+                 reach this node's address, and that its network.toml is current"
             }
             Self::Copy => "checking that no other process has this node's seat",
             Self::Neighbours => {
                 "waiting for neighbours to confirm that the disk is not an old copy; if this \
-                 lasts, check the network"
+                 lasts, check the connection, or put a current network.toml in this node's directory"
             }
             Self::Retired => {
                 "this node's seat was retired for good, and a backup cannot bring it back; to join \

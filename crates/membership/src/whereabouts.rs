@@ -223,7 +223,8 @@ impl Locator {
     /// Turns to one more group, and to the seeds.
     fn widen(&mut self, context: &mut Context) {
         if self.panels.is_empty() {
-            self.panels.push(context.contacts[0].clone());
+            let [fixed, _, named] = context.contacts.clone();
+            self.panels.extend([fixed, named]);
         }
         let group = context.book.roster().group(Position(context.random.random()));
         self.panels.push(group.members().iter().map(Seat::peer).collect());

@@ -166,6 +166,16 @@ impl Node {
         self.shared.membership.neighbours()
     }
 
+    /// See [`thistle_membership::Membership::needs_seeds`].
+    pub fn needs_seeds(&self) -> bool {
+        self.shared.membership.needs_seeds()
+    }
+
+    /// See [`thistle_membership::Membership::set_seeds`].
+    pub fn set_seeds(&mut self, fixed: &[Peer], named: &[Peer]) {
+        self.shared.membership.set_seeds(fixed, named);
+    }
+
     /// Starts to leave for good. The node must keep running until [`Self::has_retired`].
     pub fn retire(&mut self) {
         self.shared.records.note_retiring();

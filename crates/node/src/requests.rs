@@ -174,6 +174,14 @@ impl Requests {
         let Arrival { asker, address, request } = &arrival;
         let reply = match request {
             Request::Payout => Reply::Payout(shared.payout.map(Box::new)),
+            Request::Introduce => {
+                let own = shared.roster().get_resident(&shared.key);
+                let is_live = own.is_some_and(|seat| seat.stage.is_live());
+                Reply::Introduced {
+                    other: None,
+                    is_member: is_live && !shared.records.is_retiring(),
+                }
+            }
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Relay(tip) => {
                 shared.pass_on(asker.id, &Request::Tip(*tip));

@@ -63,3 +63,13 @@ pub fn read_network(path: &Path) -> Result<Network, FileError> {
     let text = fs::read_to_string(path).map_err(|cause| FileError::new("read", path, cause))?;
     Network::from_toml(&text).map_err(|cause| FileError::new("use", path, cause))
 }
+
+/// What to tell someone whose network file, at `path`, leads to nobody.
+pub fn nobody_answers(path: &Path) -> String {
+    format!(
+        "Too few of the seeds in {0} answer. Check your connection, and that UDP gets out. If it does, \
+         they may all have left the network: get a current {NETWORK_FILE} from someone you trust, who \
+         can write one with `thistle network`, and put it at {0}. Nothing is lost meanwhile.",
+        path.display()
+    )
+}

@@ -47,3 +47,20 @@ pub fn foreign(folder: &Path, network: NetworkId) -> FileError {
     );
     FileError::new("use", folder, cause)
 }
+
+/// Replaces the folder's network file, which was `known`, with the `renewed` one of the same network.
+///
+/// Returns `false`, and changes nothing, if someone has put another file there meanwhile.
+pub fn renew(
+    folder: &Path,
+    known: &Network,
+    renewed: &Network,
+    readers: Readers,
+) -> Result<bool, FileError> {
+    assert_eq!(known.id(), renewed.id(), "a folder stays on one network");
+    let is_unchanged = network(folder)? == *known;
+    if is_unchanged {
+        replace(&folder.join(NETWORK_FILE), renewed.to_toml().as_bytes(), readers)?;
+    }
+    Ok(is_unchanged)
+}

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::{Address, BurnProof, Note, Signed, Spend, WalletAddress};
-use thistle_overlay::{GroupId, Prefix, Zone};
+use thistle_overlay::{GroupId, Peer, Prefix, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
 use crate::inbox::{Clearance, NoteId, Pass};
@@ -175,6 +175,8 @@ pub enum Request {
     /// Shows that one incarnation acknowledged two transactions at one address, so that it is
     /// evicted. Any node answers with [`Reply::Done`].
     Accuse(Box<[Acknowledgement; 2]>),
+    /// Which node a seed stands for now, and whether it is still a member. Gets [`Reply::Introduced`].
+    Introduce,
 }
 
 impl Request {
@@ -199,7 +201,7 @@ impl Request {
             }
             Self::List { pass, .. } | Self::Take { pass, .. } => Address::of(&pass.inbox),
             Self::Clear(clearance) => Address::of(&clearance.inbox),
-            Self::Payout | Self::Scan { .. } => Address(Hash::default()),
+            Self::Payout | Self::Introduce | Self::Scan { .. } => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
         }
@@ -254,6 +256,13 @@ pub enum Reply {
         resume_after: Option<Address>,
         /// The sender is sealed in all of its cells under the prefix.
         is_sealed: bool,
+    },
+    /// Whom the sender stands for.
+    Introduced {
+        /// That node, unless it is the sender itself.
+        other: Option<Peer>,
+        /// The sender itself is a member, and does not mean to leave.
+        is_member: bool,
     },
 }
 

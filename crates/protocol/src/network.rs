@@ -1,5 +1,6 @@
 //! The network file: all that a wallet or a new node needs in order to start.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 
@@ -7,7 +8,9 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, Genesis, NetworkId};
-use thistle_overlay::{Peer, Quorum, Seat};
+use thistle_overlay::{Group, Peer, Quorum, Seat};
+
+use crate::seeds::{self, Entry, NamedSeed, first_distinct};
 
 const FILE_VERSION: u32 = 1;
 
@@ -51,15 +54,20 @@ pub struct Network {
     rules: Rules,
     /// First contacts. They are trusted as one group is: at most `f` of them may lie.
     pub seeds: Vec<Peer>,
+    named_seeds: Vec<NamedSeed>,
+    /// Only a file without a fixed address needs to say it.
+    stated_family: Option<Family>,
 }
 
 /// A kind of IP address. All members of a network have the same, so that each can reach every
 /// other, and a wallet that reaches one reaches all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Family {
     /// IPv4.
+    #[serde(rename = "IPv4")]
     V4,
     /// IPv6.
+    #[serde(rename = "IPv6")]
     V6,
 }
 
@@ -108,9 +116,10 @@ pub enum NetworkError {
 struct File {
     version: u32,
     id: NetworkId,
+    family: Option<Family>,
     rules: Rules,
     genesis: Genesis,
-    seeds: Vec<Peer>,
+    seeds: Vec<Entry>,
 }
 
 #[derive(Deserialize)]
@@ -122,20 +131,56 @@ impl Network {
     /// The network of `genesis`, which must commit to `rules`. Of more than `3f+1` seeds only the
     /// first are kept, since a larger set could hold more than `f` liars.
     pub fn new(genesis: Genesis, rules: Rules, listed: Vec<Peer>) -> Result<Self, NetworkError> {
+        Self::with_names(genesis, rules, listed, Vec::new())
+    }
+
+    /// The same with `named` seeds too, of which the first `3f+1` are kept.
+    pub fn with_names(
+        genesis: Genesis,
+        rules: Rules,
+        fixed: Vec<Peer>,
+        named: Vec<NamedSeed>,
+    ) -> Result<Self, NetworkError> {
         if genesis.charter != rules.charter() {
             return Err(NetworkError::Altered);
         }
-        let mut seeds: Vec<Peer> = Vec::new();
-        for peer in listed {
-            if seeds.len() < rules.quorum.size() && seeds.iter().all(|seed| seed.key != peer.key) {
-                seeds.push(peer);
-            }
-        }
-        let (found, needed) = (seeds.len(), rules.quorum.witnesses());
+        let seeds = first_distinct(fixed, rules.quorum.size(), |seed| seed.key);
+        let named_seeds = first_distinct(named, rules.quorum.size(), |seed| seed.key);
+        let keys = seeds.iter().map(|seed| seed.key).chain(named_seeds.iter().map(|seed| seed.key));
+        let (found, needed) = (BTreeSet::from_iter(keys).len(), rules.quorum.witnesses());
         if found < needed {
             return Err(NetworkError::TooFewSeeds { found, needed });
         }
-        Ok(Self { id: genesis.id(), genesis, rules, seeds })
+        Ok(Self { id: genesis.id(), genesis, rules, seeds, named_seeds, stated_family: None })
+    }
+
+    /// The seeds that are found by name. They are trusted as a group of their own.
+    pub fn named_seeds(&self) -> &[NamedSeed] {
+        &self.named_seeds
+    }
+
+    /// The group that the named seeds make, once they have `introduced` these nodes. In a file with
+    /// no more seeds than a group has, all count together.
+    pub fn named_group(&self, introduced: impl IntoIterator<Item = Peer>) -> Vec<Peer> {
+        let is_one_group = self.seeds.len() + self.named_seeds.len() <= self.quorum().size();
+        let fixed = self.seeds.iter().copied().filter(|_| is_one_group);
+        first_distinct(fixed.chain(introduced).collect(), self.quorum().size(), |peer| peer.key)
+    }
+
+    /// Whether `f` silent liars could keep a newcomer out, if only `remaining` fixed seeds are left.
+    pub fn is_worn(&self, remaining: usize) -> bool {
+        remaining < self.quorum().majority()
+    }
+
+    /// This network with the members of `group` as its fixed seeds, unless the group is short.
+    ///
+    /// They are replaced all together. Liars never leave, so a list in which only the leavers were
+    /// replaced would fill up with them.
+    pub fn renewed(&self, group: &Group) -> Option<Self> {
+        let seeds: Vec<Peer> = group.members().iter().map(Seat::peer).collect();
+        // A short one would count together with the named seeds, and their liars would add up.
+        let is_whole = seeds.len() == self.quorum().size();
+        is_whole.then(|| Self { seeds, stated_family: None, ..self.clone() })
     }
 
     /// The hash of genesis, which every signature names.
@@ -158,10 +203,14 @@ impl Network {
         self.rules.quorum
     }
 
-    /// The kind of address that its members have: that of most seeds.
+    /// The kind of address that its members have: that of most fixed seeds, unless the file says.
     pub fn family(&self) -> Family {
         let v6 = self.seeds.iter().filter(|seed| Family::of(seed.address) == Family::V6).count();
-        if 2 * v6 > self.seeds.len() { Family::V6 } else { Family::V4 }
+        self.stated_family.unwrap_or(if 2 * v6 > self.seeds.len() {
+            Family::V6
+        } else {
+            Family::V4
+        })
     }
 
     /// Reads a network file.
@@ -179,13 +228,16 @@ impl Network {
         if file.id != file.genesis.id() {
             return Err(NetworkError::Altered);
         }
-        Self::new(file.genesis, file.rules, file.seeds)
+        let (fixed, named) = seeds::by_kind(file.seeds);
+        let network = Self::with_names(file.genesis, file.rules, fixed, named)?;
+        Ok(Self { stated_family: file.family, ..network })
     }
 
     /// Writes a network file.
     pub fn to_toml(&self) -> String {
-        let Self { id, genesis, rules, seeds } = self.clone();
-        toml::to_string(&File { version: FILE_VERSION, id, rules, genesis, seeds })
+        let Self { id, genesis, rules, seeds, named_seeds, stated_family: family } = self.clone();
+        let seeds = seeds::entries(seeds, named_seeds);
+        toml::to_string(&File { version: FILE_VERSION, id, family, rules, genesis, seeds })
             .expect("a network is always valid TOML")
     }
 }

@@ -16,7 +16,7 @@ use thistle_client::Host;
 use thistle_crypto::SecretKey;
 use thistle_protocol::{Family, Machine, Network};
 
-use crate::{Driver, RuntimeError, Waker, now, random_seed, versions::Versions};
+use crate::{Driver, RuntimeError, Waker, names, now, random_seed, versions::Versions};
 
 impl Driver {
     /// A client of `network` with a random identity, on any free port.
@@ -24,7 +24,8 @@ impl Driver {
     /// It speaks the network's address family. If all seeds are on loopback, so is it.
     pub fn host(network: &Network) -> Result<(Self, Host), RuntimeError> {
         let family = network.family();
-        let is_local = network.seeds.iter().all(|seed| seed.address.ip().is_loopback());
+        let is_local = network.named_seeds().is_empty()
+            && network.seeds.iter().all(|seed| seed.address.ip().is_loopback());
         let ip: IpAddr = match (family, is_local) {
             (Family::V4, true) => Ipv4Addr::LOCALHOST.into(),
             (Family::V4, false) => Ipv4Addr::UNSPECIFIED.into(),
@@ -45,6 +46,7 @@ impl Driver {
         let host = Host::new(network, driver.key(), random_seed()?, now());
         let waker = driver.waker();
         host.set_waker(move || waker.wake());
+        drop(host.client().spawn(names::follow(host.client(), names::system)));
         Ok((driver, host))
     }
 

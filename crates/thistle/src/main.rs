@@ -4,6 +4,7 @@ mod cluster;
 mod demo;
 mod devnet;
 mod genesis;
+mod network;
 mod node;
 mod outlook;
 
@@ -43,6 +44,8 @@ enum Command {
     Audit(thistle_audit::Args),
     /// Join, run, inspect and retire a node
     Node(node::Args),
+    /// Write a network file whose seeds are members now
+    Network(network::Args),
     /// Make a new network from its founders' public keys
     Genesis(genesis::Args),
     /// Print a shell's completion script
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Wallet(args) => thistle_wallet_cli::run(args),
         Command::Audit(args) => thistle_audit::run(args),
         Command::Node(args) => node::run(args),
+        Command::Network(args) => network::run(&args),
         Command::Genesis(args) => genesis::run(&args),
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_money::OneTimeKey;
-use thistle_program::files::read_network;
-use thistle_program::output::Format;
+use thistle_program::files::{nobody_answers, read_network};
+use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
 use thistle_wallet::PaymentProof;
 
@@ -82,7 +82,11 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let proof: PaymentProof = args.proof.trim().parse()?;
     let (mut driver, mut host) = Driver::host(&read_network(&args.file.network)?)?;
     let (client, checked) = (host.client(), proof.clone());
-    let is_final = driver.block_on(&mut host, async move { checked.check(&client).await })??;
+    let is_final = driver.block_on(&mut host, async move { checked.check(&client).await })?;
+    if host.client().lost_since().is_some() {
+        notice!("{}", nobody_answers(&args.file.network));
+    }
+    let is_final = is_final?;
     let (address, amount, key) = (proof.to, proof.amount(), proof.output.key);
     let memo = match &proof.memo {
         Some(memo) => format!("Memo: {memo:?}"),

@@ -84,7 +84,9 @@ impl Scene<'_> {
                 Reply::Scanned { records: Vec::new(), resume_after: None, is_sealed: true }
             }
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
-            Request::Locate(_) | Request::Payout | Request::Accuse(_) => return None,
+            Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
+                return None;
+            }
         };
         Some(vec![reply])
     }

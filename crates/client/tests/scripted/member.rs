@@ -70,6 +70,10 @@ impl Member {
         believed: GroupId,
         request: Request,
     ) -> Vec<(u64, GroupId, Reply)> {
+        if request == Request::Introduce {
+            let is_member = self.roster.get(&self.secret.public()).is_some();
+            return vec![(id, GroupId::NONE, Reply::Introduced { other: None, is_member })];
+        }
         let position = position_of(&request.address());
         let group = self.roster.group(position);
         let is_lookup = matches!(request, Request::Locate(_));

@@ -228,3 +228,49 @@ fn a_read_with_no_route_takes_time_to_fail() {
     let (reading, took) = stage.timed(async move |client| client.pinned().read(key).await);
     assert!(reading == Err(Error::Unavailable) && !took.is_zero(), "{reading:?}, {took:?}");
 }
+
+#[test]
+fn renewed_seeds_are_one_true_group_whatever_two_seeds_say_and_however_old_the_routes_are() {
+    let mut stage = Stage::new(30);
+    let client = stage.client();
+    locate_all(&mut stage, client);
+    stage.set_fleet((0..7).chain(100..130));
+    let invented = Rc::new(Roster::new(Quorum::default(), (500..507).map(seat)));
+    for node in 0..7 {
+        let member = stage.members.get_mut(&seat(node).key).unwrap();
+        match node < 2 {
+            true => member.roster = Rc::clone(&invented),
+            false => member.delay = ROUND_TRIP,
+        }
+    }
+    let live = stage.roster.live().iter().map(|seat| seat.position).collect::<Vec<_>>();
+    let groups = thistle_overlay::cells(&live, 7, Cell::ALL);
+    for _ in 0..20 {
+        let renew = async move |client: Client| client.renew_seeds(client.network()).await;
+        let seeds = stage.run(renew).unwrap().seeds;
+        let position = |seed: &thistle_overlay::Peer| stage.roster.get(&seed.key).unwrap().position;
+        let positions: Vec<_> = seeds.iter().map(position).collect();
+        assert!(groups.iter().any(|(_, group)| *group == positions));
+    }
+}
+
+#[test]
+fn a_lookup_that_is_under_way_takes_the_named_group_at_once() {
+    let (mut stage, spend, _) = warm();
+    assert_eq!(stage.client().lost_since(), None);
+    stage.set_fleet(100..200);
+    let client = stage.client();
+    let waited = stage.run(async move |_| {
+        let named = async {
+            client.needs_seeds().await;
+            assert!(client.lost_since().is_some());
+            client.set_named_group(&Vec::from_iter((100..103).map(|node| seat(node).peer())));
+            client.now()
+        };
+        let (named_at, reading) = futures_util::future::join(named, client.read(spend.key())).await;
+        assert_eq!(reading, Ok(Reading::Absent));
+        client.now() - named_at
+    });
+    assert!(waited <= 3 * ROUND_TRIP, "{waited:?}");
+    assert!(stage.client().is_in_touch());
+}

@@ -2,6 +2,7 @@
 
 mod messages;
 mod reach;
+mod seeds;
 mod settle;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -115,7 +116,7 @@ impl Membership {
             // An IPv6 scope means nothing to others, and does not survive encoding.
             address: SocketAddr::new(address.ip(), address.port()),
             run: random.random(),
-            contacts: [network.seeds.clone(), config.contacts].map(distinct),
+            contacts: [network.seeds.clone(), config.contacts, Vec::new()].map(distinct),
             book,
             commons: config.commons,
             now,

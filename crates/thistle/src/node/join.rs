@@ -12,7 +12,7 @@ use thistle_money::Address;
 use thistle_node::{Node, Status};
 use thistle_program::files::read_network;
 use thistle_program::output::{Format, notice};
-use thistle_runtime::Driver;
+use thistle_runtime::{Driver, names};
 use thistle_store::DiskStore;
 use thistle_wallet_cli::Session;
 
@@ -91,7 +91,11 @@ fn buy_ticket(
     let network = args.network.as_deref().map(read_network).transpose()?;
     let network = network.unwrap_or_else(|| client.network().clone());
     ensure!(network.id() == client.network().id(), "the wallet is for another network");
-    client.add_contacts(&network.seeds);
+    if network != *client.network() {
+        let mut named = Vec::new();
+        session.block_on(names::resolve(&client, &network, names::system, |it| named = it))?;
+        [&network.seeds, &named].into_iter().for_each(|peers| client.add_contacts(peers));
+    }
 
     // Mistakes are cheapest before the price is paid.
     config.check_payout(network.id())?;
@@ -111,7 +115,12 @@ fn buy_ticket(
     };
     let join = thistle_join::join(&client, &wallet, node.secret(), &mut progress, report);
     let admission = session.block_on(join)??;
-    node.admit(&network, &admission)?;
+    // The wallet may have come this far on its routes alone, and the node has none.
+    let renewed = match session.block_on(client.would_do_as_seeds(&network.seeds))? {
+        true => None,
+        false => session.block_on(client.renew_seeds(&network))?.ok(),
+    };
+    node.admit(&renewed.unwrap_or(network), &admission)?;
     Ok(node)
 }
 

@@ -6,6 +6,7 @@ mod join;
 mod members;
 mod reach;
 mod retire;
+mod seed;
 mod serve;
 mod service;
 mod setup;
@@ -55,6 +56,8 @@ enum Command {
     GiveUpStore(give_up::Args),
     /// List the network's members as a file for `thistle wallet payout`
     Members(members::Args),
+    /// Make this node a named seed, and print its entry for `thistle network`
+    Seed(seed::Args),
     /// Print a systemd unit for this node
     Service(service::Args),
     /// Make a founder's key, and print its entry for `thistle genesis`
@@ -71,6 +74,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Retire(args) => retire::run(&dir, &args, format),
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
+        Command::Seed(args) => seed::run(&dir, &args, format),
         Command::Service(args) => service::run(&dir, &args, format),
         Command::Init(settings) => setup::init(&dir, &settings, format),
         Command::Found(args) => setup::found(&dir, &args, format),

@@ -40,7 +40,8 @@ pub fn advice(status: &Status) -> Vec<String> {
         )),
         _ if !traffic.other_versions.is_empty() || is_reachable(status) => None,
         _ if traffic.silent_s >= SILENCE_S => Some(format!(
-            "Nothing reaches the node. Let UDP through to {address}, and check that other nodes are up."
+            "Nothing reaches the node. Let UDP through to {address}, and check that other nodes are up. \
+             If all that it knew have left, put a current network.toml in its directory."
         )),
         (Reach::Unanswered, _) => Some(format!(
             "Too few neighbours answer to test {address}. Check the network, and that they are up."

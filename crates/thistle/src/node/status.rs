@@ -57,6 +57,7 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
         Phase::Starting => advice
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
         Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
+        Phase::Joining if status.traffic.received_messages == 0 => {}
         Phase::Joining if status.node.awaits_old_disk => advice.push(
             "This store is empty or old, and a stalled cell needs the one that the node had before. \
              Stop the node and put that back: is its volume mounted? If it is lost for good, see \

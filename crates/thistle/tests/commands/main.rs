@@ -21,4 +21,5 @@ mod served;
 mod stores;
 mod support;
 mod treasurer;
+mod turnover;
 mod upgrade;

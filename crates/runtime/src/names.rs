@@ -1,0 +1,115 @@
+//! Turning named seeds into nodes.
+//!
+//! The resolver only says where to ask. The transport opens no answer but that of the seed's key, so
+//! a false address is no worse than a silent one.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    thread,
+    time::Duration,
+};
+
+use futures_channel::oneshot;
+use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
+use thistle_client::Client;
+use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request};
+
+/// How many addresses of one name are tried, and for how long each.
+const MOST_ADDRESSES: usize = 4;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The least time between two rounds of questions to the resolver.
+pub const INTERVAL: Duration = Duration::from_secs(5);
+
+/// Gives the addresses of a name. It may block.
+pub type Resolver = fn(&HostName) -> io::Result<Vec<SocketAddr>>;
+
+/// The operating system's resolver.
+pub fn system(name: &HostName) -> io::Result<Vec<SocketAddr>> {
+    Ok((name.host.as_str(), name.port).to_socket_addrs()?.collect())
+}
+
+/// Why a named seed introduced no node.
+#[derive(Debug, thiserror::Error)]
+pub enum NameError {
+    /// The resolver failed.
+    #[error("the name does not resolve: {0}")]
+    Unresolved(#[from] io::Error),
+    /// It has only addresses that this network cannot use.
+    #[error("the name has no {0} address")]
+    Family(Family),
+    /// Its node is down, or another one has the address.
+    #[error("nobody at {0} answers with the seed's key")]
+    Silent(SocketAddr),
+}
+
+async fn introduce(
+    client: Client,
+    seed: &NamedSeed,
+    family: Family,
+    resolver: Resolver,
+) -> Result<Peer, NameError> {
+    let ((sender, resolved), name) = (oneshot::channel(), seed.address.clone());
+    thread::Builder::new().name("resolver".into()).spawn(move || sender.send(resolver(&name)))?;
+    let addresses = resolved.await.map_err(io::Error::other)??;
+    let usable = addresses.into_iter().filter(|address| Family::of(*address) == family);
+    let mut error = NameError::Family(family);
+    // One after the other, since the transport keeps one address for a key.
+    for address in usable.take(MOST_ADDRESSES) {
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        let peer = Peer { key: seed.key, address };
+        match client.call(peer, Request::Introduce).await {
+            Ok(Reply::Introduced { other, .. }) => return Ok(other.unwrap_or(peer)),
+            _ => error = NameError::Silent(address),
+        }
+    }
+    Err(error)
+}
+
+/// What each named seed of `file` says, as the answers come.
+pub fn introductions<'a>(
+    client: &Client,
+    file: &'a Network,
+    resolver: Resolver,
+) -> impl Stream<Item = (&'a NamedSeed, Result<Peer, NameError>)> + Unpin + use<'a> {
+    let ask = |seed| {
+        let client = client.with_patience(PATIENCE);
+        async move { (seed, introduce(client, seed, file.family(), resolver).await) }
+    };
+    file.named_seeds().iter().map(ask).collect::<FuturesUnordered<_>>()
+}
+
+/// Gives `take` the [group that the named seeds make](Network::named_group), each time that it grows.
+pub async fn resolve(
+    client: &Client,
+    file: &Network,
+    resolver: Resolver,
+    mut take: impl FnMut(Vec<Peer>),
+) {
+    let (mut answers, mut nodes) = (introductions(client, file, resolver), BTreeMap::new());
+    while let Some((seed, answer)) = answers.next().await {
+        match answer {
+            Ok(node) => {
+                nodes.insert(seed.key, node);
+                take(file.named_group(nodes.values().copied()));
+            }
+            Err(error) => tracing::info!(seed = %seed.address, %error, "a named seed is of no use"),
+        }
+    }
+}
+
+/// Resolves the named seeds whenever `client` needs them, and never while a known group answers.
+pub async fn follow(client: Client, resolver: Resolver) {
+    loop {
+        client.needs_seeds().await;
+        let file = client.network_file();
+        let take = |group: Vec<Peer>| {
+            if client.network_file() == file {
+                client.set_named_group(&group);
+            }
+        };
+        resolve(&client, &file, resolver, take).await;
+        client.sleep(INTERVAL).await;
+    }
+}
