@@ -184,6 +184,11 @@ impl Book {
         &self.chronicle
     }
 
+    /// Keeps the valid `certificate` of a fact that was adopted without one.
+    pub fn add_certificate(&mut self, fact: &Fact, certificate: Certificate) {
+        self.chronicle.add_certificate(fact, certificate);
+    }
+
     fn own_neighbourhood(&self) -> Option<Prefix> {
         Some(neighbourhood(&self.roster, self.roster.get(&self.owner?)?.position))
     }

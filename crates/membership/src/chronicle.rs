@@ -23,7 +23,7 @@ struct Entry {
     /// The seat before the change, if it was live.
     member_before: Option<Seat>,
     fact: Fact,
-    /// Empty if the fact was adopted on its holders' word.
+    /// Empty if the fact was adopted on its holders' word, until one of its jury shows it.
     certificate: Certificate,
 }
 
@@ -63,6 +63,18 @@ impl Chronicle {
         }
         self.entries.push_back(Entry { number, scope, member_before, fact, certificate });
         self.unsaved += 1;
+    }
+
+    /// Whether `fact` is here without its certificate.
+    pub fn awaits_certificate(&self, fact: &Fact) -> bool {
+        self.entries.iter().any(|entry| entry.fact == *fact && entry.certificate.is_empty())
+    }
+
+    pub fn add_certificate(&mut self, fact: &Fact, certificate: Certificate) {
+        if let Some(index) = self.entries.iter().position(|entry| entry.fact == *fact) {
+            self.entries[index].certificate = certificate;
+            self.unsaved = self.unsaved.max(self.entries.len() - index);
+        }
     }
 
     pub fn has_unsaved(&self) -> bool {

@@ -14,6 +14,7 @@ use crate::debt::Debt;
 use crate::fact::{Certificate, Fact};
 use crate::gossip::FEW_FACTS;
 use crate::message::Message;
+use crate::proof;
 
 /// How long one group has to answer.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -186,8 +187,9 @@ impl Inquiries {
         for ((fact, holders), _) in inquiry.rumours.iter_mut().zip(held).filter(|(_, held)| **held)
         {
             *holders += 1;
-            if *holders == needed {
+            if *holders == needed && context.book.lacks(fact) {
                 context.book.adopt(*fact, &Certificate::new());
+                proof::seek(context, *fact);
             }
         }
         let may_succeed = |(fact, holders): &(Fact, usize)| {

@@ -59,6 +59,23 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     }
 }
 
+/// Asks for the certificate of a near fact that was adopted on its holders' word. They may lose their
+/// disks or fall silent, and this node could then convince nobody.
+pub fn seek(context: &mut Context, fact: Fact) {
+    if context.book.chronicle().awaits_certificate(&fact) {
+        context.send_seats(&context.book.neighbours(fact.position()), &Message::Prove(vec![fact]));
+    }
+}
+
+/// Keeps a certificate that [`seek`] has asked for.
+pub fn file(context: &mut Context, fact: &Fact, certificate: &Certificate) {
+    if context.book.chronicle().awaits_certificate(fact)
+        && judge(context, fact, certificate) == Verdict::Valid
+    {
+        context.book.add_certificate(fact, certificate.clone());
+    }
+}
+
 /// Answers [`Message::Prove`]. Older facts go first, since they may explain the later ones' juries.
 pub fn show(context: &mut Context, to: Peer, doubted: &[Fact]) {
     let doubted = &doubted[..doubted.len().min(FEW_FACTS)];

@@ -125,6 +125,7 @@ impl Membership {
                 votes.vouched(context, from.key, fact, signature, again);
             }
             Message::News { fact, certificate, relay } => {
+                proof::file(context, &fact, &certificate);
                 self.spread.receive(context, News { from, fact, certificate, relay });
             }
             Message::Bulletin { depth, facts } => {

@@ -1,5 +1,7 @@
 //! A fact that one honest node has adopted reaches all the others.
 
+use std::cell::Cell;
+
 use thistle_crypto::Signature;
 use thistle_overlay::{Position, Seat};
 
@@ -46,6 +48,38 @@ fn a_lone_holder_convinces_all_after_the_signers_left_and_everyone_restarted() {
         fleet.filter = None;
         fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));
     }
+}
+
+#[test]
+fn a_fact_taken_on_its_holders_word_outlives_their_disks() {
+    let mut fleet = Fleet::found(30, 3);
+    fleet.nodes[10].is_eager = false;
+    let (jury, fact) = (fleet.jury(10), fleet.fact(10).left());
+    let (holders, heir) = (jury[..3].to_vec(), jury[3]);
+    let certificate = certificate(&fleet, &jury[..5], &fact);
+    // The heir hears no certificate before it has adopted the fact, and the rest hear nothing.
+    let (circle, has_asked) = (jury[..4].to_vec(), Cell::new(false));
+    fleet.filter = Some(Box::new(move |from, to, message| {
+        has_asked.set(has_asked.get() || from == heir && matches!(message, Message::Ask { .. }));
+        let is_proof =
+            matches!(&message, Message::News { certificate, .. } if !certificate.is_empty());
+        let is_early = to == heir && is_proof && !has_asked.get();
+        let is_leak = circle.contains(&from) && !circle.contains(&to);
+        (!is_early && !is_leak).then_some(message)
+    }));
+    for &holder in &holders {
+        let certificate = certificate.clone();
+        fleet.forge(10, holder, &Message::News { fact, certificate, relay: None });
+    }
+    fleet.run_for(millis(100));
+    let rumour = Message::News { fact, certificate: Certificate::new(), relay: None };
+    fleet.forge(holders[0], heir, &rumour);
+    fleet.run_until(seconds(20), |fleet| fleet.stage_at(heir, 10) == fact.seat.stage);
+    fleet.run_for(millis(300));
+    holders.iter().for_each(|holder| fleet.kill(*holder));
+    restart_all(&mut fleet);
+    fleet.filter = None;
+    fleet.run_until(seconds(120), |fleet| fleet.all_see(10, |stage| stage == fact.seat.stage));
 }
 
 #[test]
