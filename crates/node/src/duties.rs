@@ -84,6 +84,7 @@ impl Duties {
         }
         let is_moved = before.is_none_or(|(earlier, _)| earlier != standing);
         self.stirred.roster = true;
+        self.siblings.follow_fleet();
         self.stirred.seals |= is_moved;
         if let Some((handover, (_, version))) = shared.handover.as_ref().zip(before)
             && let Some(changed) = shared.roster().sole_change_since(version)
@@ -317,7 +318,10 @@ impl Duties {
 
     /// A member goes as a retiring one does, but it keeps copying, and comes back as if evicted.
     fn stand_aside(&mut self, shared: &mut Shared, is_live: bool) {
-        if !is_live || self.has_stood_aside || self.may_resign(shared) {
+        if !is_live
+            || self.has_stood_aside
+            || self.may_resign(shared) && self.leavers.leave_room(shared)
+        {
             (self.has_stood_aside, self.standbys) = (is_live, None);
             (self.outside_since, self.has_announced) = (None, false);
             self.courtesy.cancel();

@@ -23,6 +23,8 @@ pub(crate) struct Siblings {
     /// The members that this node leaves its groups to. While there are any it stands aside.
     preferred: Vec<Peer>,
     first_review: Option<Time>,
+    /// The roster had `f` others of its machine in one of its groups.
+    is_crowding: bool,
     is_current: bool,
 }
 
@@ -49,6 +51,11 @@ impl Siblings {
     /// Notes that the neighbourhood may have changed.
     pub fn outdate(&mut self) {
         self.is_current = false;
+    }
+
+    /// Notes a change anywhere in the roster, which may decide whether the fleet can do without it.
+    pub fn follow_fleet(&mut self) {
+        self.is_current &= !self.is_crowding;
     }
 
     /// Takes [`Notice::SameMachine`].
@@ -79,6 +86,7 @@ impl Siblings {
         let Some(own) = own.filter(|_| shared.config.machine_secret.is_some()) else { return };
         let groups = own.groups_around(roster.live(), quorum);
         let claimed = BTreeSet::from_iter(own.crowds(&groups, quorum).concat());
+        self.is_crowding = !claimed.is_empty();
         let can_be_spread = || {
             let share = MachineShare::of(own.machine(), roster.live());
             MachineShare { here: share.here + usize::from(!is_live), ..share }

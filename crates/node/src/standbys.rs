@@ -38,6 +38,18 @@ impl Leavers {
     pub fn contains(&self, now: Time, key: &PublicKey) -> bool {
         self.0.get(key).is_some_and(|until| *until > now)
     }
+
+    /// Whether the fleet could still evict a member if this node stood aside, and all that lie before
+    /// it and have given notice went too. Two that went at once would both come back, and go again.
+    pub fn leave_room(&self, shared: &Shared) -> bool {
+        let live = shared.roster().live();
+        let Some(own) = shared.roster().get(&shared.key) else { return true };
+        let is_ahead = |key: &&PublicKey| {
+            let seat = shared.roster().get(key).filter(|_| self.contains(shared.now, key));
+            seat.is_some_and(|seat| seat.stage.is_live() && seat.position < own.position)
+        };
+        live.len() > shared.network.quorum().size() + 1 + self.0.keys().filter(is_ahead).count()
+    }
 }
 
 /// The leaver's side.

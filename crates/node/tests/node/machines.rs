@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use thistle_crypto::Hash;
-use thistle_node::{Phase, Status};
-use thistle_overlay::Position;
+use thistle_node::{Config, Phase, Status};
+use thistle_overlay::{Position, Prefix};
 use thistle_protocol::{Message, Notice};
-use thistle_world::{Id, Plan, Purse, Verdict, World};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -199,4 +199,19 @@ fn a_lost_machine_is_evicted_in_turns_and_a_lone_node_at_once() {
     assert!(times[0] <= 51 && times[lost.len() - 1] >= times[0] + 10, "{times:?}");
     assert!(times[lost.len() - 1] <= 51 + 5 * lost.len() as u64, "{times:?}");
     world.settle();
+}
+
+#[test]
+fn of_two_that_crowd_a_fleet_with_room_for_one_to_go_only_one_stands_aside() {
+    for seed in 0..8 {
+        let config = Config { courtesy: Duration::ZERO, ..Config::default() };
+        let links = Links { delay: Duration::from_millis(40), ..Links::default() };
+        let plan =
+            Plan { seed, nodes: 6, machines: 4, faults: 1, config, links, ..Plan::default() };
+        let mut world = World::found(plan);
+        world.run_for(6 * SOON);
+        let stages = Vec::from_iter(world.roster().seats_under(Prefix::ROOT).map(|it| it.stage));
+        assert_eq!(aside(&world).len(), 1, "seed {seed}");
+        assert!(stages.iter().all(|stage| stage.incarnations() == 1), "seed {seed}: {stages:?}");
+    }
 }

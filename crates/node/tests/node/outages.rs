@@ -1,5 +1,7 @@
 //! How soon conflicts burn after an outage that outlasts the eviction grace.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_money::{Address, Spend};
@@ -182,4 +184,34 @@ fn a_stream_of_announced_changes_does_not_stop_a_slow_link_from_copying() {
         scene.world.deliver(source, reader, Message::Replication(replication::Message::Changed));
         scene.world.run_for(Duration::from_millis(250));
     }
+}
+
+#[test]
+fn a_member_is_heard_in_a_handover_after_a_copy_of_it_has_dropped_more_cells() {
+    let mut scene = Scene::new(9);
+    let (world, answers) = (&mut scene.world, Rc::new(RefCell::new(Vec::new())));
+    let (nodes, taken) = (world.nodes(), answers.clone());
+    let copied = nodes[0];
+    let tap = world.filter(move |envelope| match &envelope.message {
+        Message::Replication(answer @ replication::Message::Answer { .. })
+            if envelope.from == copied =>
+        {
+            taken.borrow_mut().push((envelope.to, answer.clone()));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    for _ in 0..200 {
+        world.run_for(SOON / 100);
+        for (to, mut answer) in answers.take() {
+            if let replication::Message::Answer { drops, .. } = &mut answer {
+                *drops += 5;
+            }
+            world.deliver(copied, to, Message::Replication(answer));
+        }
+    }
+    world.lift(tap);
+    nodes[1..3].iter().for_each(|node| world.crash(*node));
+    assert!(world.run_until(30 * SOON, |world| world.roster().live().len() == 7));
+    assert!(world.run_until(3 * SOON, World::is_settled));
 }
