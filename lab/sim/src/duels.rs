@@ -180,6 +180,14 @@ impl Trial {
         self.sign_duel(&[purse])
     }
 
+    /// The same with both spends, and no ambush.
+    pub fn sign_scripted_halves(&mut self) -> [Spend; 2] {
+        self.sign_scripted_duel();
+        let duel = self.duels.open.last_mut().expect("it has just been signed");
+        duel.is_ambush = false;
+        duel.halves.each_ref().map(|half| half.spends[0].clone())
+    }
+
     /// Signs a key twice, and saves the first half with as few honest members as can be.
     pub fn open_duel(&mut self) -> Option<()> {
         let rest = self.duels.purses.len().checked_sub(PURSES_PER_DUEL)?;

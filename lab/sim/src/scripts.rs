@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use thistle_liar::Tactic;
 use thistle_membership::wire::Fact;
 use thistle_money::Output;
 use thistle_overlay::Position;
-use thistle_protocol::position_of;
+use thistle_protocol::replication::{Message as Copying, Query};
+use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::disk_scripts::{
@@ -53,6 +55,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
+    Script { name: "stray-half", cast: 6, liar: 1, play: stray_half },
     Script { name: "recent-rollback", cast: 4, liar: 1, play: recent_rollback },
     Script { name: "empty-starts", cast: 6, liar: 3, play: empty_starts },
     Script { name: "late-empty-start", cast: 4, liar: 3, play: late_empty_start },
@@ -165,6 +168,35 @@ fn short_fleet(trial: &mut Trial) -> Checked {
     let asking = trial.open_petitions().len();
     require!("script", asking == evicted.len(), "only {asking} have asked to return");
     Ok(())
+}
+
+/// The liar shows half of a conflict only to a node that copies ahead, and alone says that it has
+/// taken it back. That node is displaced before it ever was a member, and drops the cell.
+fn stray_half(trial: &mut Trial) -> Checked {
+    let [newcomer, liar, member, _, outsider, _] = trial.cast();
+    trial.set_tactic(Tactic::Honest);
+    let left = [trial.eviction(newcomer), trial.eviction(outsider)];
+    trial.announce(&left, &[])?;
+    trial.add_filter(move |envelope| {
+        let is_stopped = match &envelope.message {
+            Message::Replication(Copying::Query(_, Query::Keep(_))) => envelope.to != liar,
+            Message::Replication(Copying::Answer { .. }) => {
+                envelope.from == liar && envelope.to != outsider
+            }
+            _ => false,
+        };
+        if is_stopped { Verdict::Drop } else { Verdict::Pass }
+    });
+    let [shown, rival] = trial.sign_scripted_halves();
+    trial.offer(liar, &shown);
+    trial.run_for(3 * SCENE)?;
+    require!("script", trial.knowers() == [outsider], "{:?} hold the spend", trial.knowers());
+    trial.set_tactic(Tactic::Deny);
+    let joined = trial.await_petition(newcomer)?;
+    trial.announce(&[joined], &[])?;
+    trial.run_for(5 * SCENE)?;
+    trial.offer(member, &rival);
+    trial.run_for(SCENE)
 }
 
 impl Trial {
