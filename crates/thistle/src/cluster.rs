@@ -1,8 +1,6 @@
 //! A network of node processes on this machine, for `devnet` and `demo`.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,9 +11,8 @@ use thistle_daemon::{Config, NodeDirectory, control};
 use thistle_overlay::Peer;
 
 use crate::genesis::{self, Terms};
+use crate::ports::{self, Claim};
 
-/// Below the ports that systems hand to clients, so that a stopped node's port stays free.
-const PORTS: Range<u16> = 10_000..32_000;
 const NODES_FOLDER: &str = "nodes";
 const LOG_FILE: &str = "node.log";
 const POLL: Duration = Duration::from_millis(20);
@@ -33,13 +30,14 @@ pub fn supervised() -> Result<Command> {
 pub struct Cluster {
     nodes: Vec<PathBuf>,
     children: Vec<Option<Child>>,
+    _ports: Claim,
 }
 
 impl Cluster {
     /// Founds a network of `count` nodes in `folder`, with a treasury.
     pub fn found(folder: &Path, count: usize, terms: &Terms) -> Result<Self> {
         genesis::check_vacant(folder)?;
-        let (quorum, addresses) = (terms.check()?, free_addresses(count)?);
+        let (quorum, (addresses, claim)) = (terms.check()?, ports::claim_free(count)?);
         ensure!(count >= quorum.size(), "a network needs at least {} nodes", quorum.size());
         // Its money is for play, so nobody is asked for a passphrase.
         let passphrase = thistle_wallet_cli::passphrase_from_environment()?.unwrap_or_default();
@@ -49,19 +47,19 @@ impl Cluster {
         let nodes = addresses.into_iter().enumerate().map(create).collect::<Result<Vec<_>, _>>()?;
         let founders: Vec<Peer> = nodes.iter().map(NodeDirectory::peer).collect();
         genesis::create(folder, &founders, terms, || Ok(passphrase))?.0.install(&nodes)?;
-        Ok(Self::of(folder, count))
+        Ok(Self::of(folder, count, claim))
     }
 
     /// The network that [`Cluster::found`] left in `folder`.
     pub fn open(folder: &Path) -> Result<Self> {
-        let count =
-            thistle_daemon::Founders::read(&folder.join(thistle_daemon::FOUNDERS_FILE))?.len();
-        Ok(Self::of(folder, count))
+        let founders = thistle_daemon::Founders::read(&folder.join(thistle_daemon::FOUNDERS_FILE))?;
+        let claim = ports::claim_again(founders.iter().map(|founder| founder.address.port()));
+        Ok(Self::of(folder, founders.len(), claim))
     }
 
-    fn of(folder: &Path, count: usize) -> Self {
+    fn of(folder: &Path, count: usize, claim: Claim) -> Self {
         let nodes = (0..count).map(|index| node_path(folder, index)).collect();
-        Self { nodes, children: (0..count).map(|_| None).collect() }
+        Self { nodes, children: (0..count).map(|_| None).collect(), _ports: claim }
     }
 
     pub fn node_count(&self) -> usize {
@@ -150,16 +148,4 @@ fn spawn(node: &Path) -> Result<Child> {
 
 fn is_ready(node: &Path) -> bool {
     control::status(node).is_ok_and(|status| status.node.is_serving())
-}
-
-/// From a random port on, so that networks that start together do not meet.
-fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
-    let [low, high, ..] = thistle_runtime::random_seed()?;
-    let skipped = usize::from(u16::from_le_bytes([low, high])) % PORTS.len();
-    let ports = PORTS.cycle().skip(skipped).take(PORTS.len());
-    let addresses = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let free: Vec<_> =
-        addresses.filter(|address| UdpSocket::bind(address).is_ok()).take(count).collect();
-    ensure!(free.len() == count, "only {} ports are free, for {count} nodes", free.len());
-    Ok(free)
 }

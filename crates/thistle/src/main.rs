@@ -7,6 +7,7 @@ mod genesis;
 mod network;
 mod node;
 mod outlook;
+mod ports;
 
 use std::process::ExitCode;
 
