@@ -3,6 +3,7 @@
 mod api;
 mod browser;
 mod example;
+mod holes;
 mod invoices;
 mod market;
 mod orders;

@@ -25,10 +25,14 @@ pub struct Market {
 
 impl Market {
     pub fn open(webhook: Option<String>) -> Self {
+        Self::with_nodes(7, webhook)
+    }
+
+    pub fn with_nodes(nodes: usize, webhook: Option<String>) -> Self {
         let program = env!("CARGO_BIN_EXE_thistle-lab").into();
         let fleet = Fleet::start(Plan {
             program,
-            ..Plan::new(7, Served::genesis_outputs(&[Amount(FORTUNE)]))
+            ..Plan::new(nodes, Served::genesis_outputs(&[Amount(FORTUNE)]))
         })
         .unwrap();
         let folder = tempfile::tempdir().unwrap();
@@ -50,9 +54,13 @@ impl Market {
 
     /// Serves the shop's seed words from an empty folder.
     pub fn restore_shop(&self, name: &str) -> Served {
+        self.restore(1, name)
+    }
+
+    pub fn restore(&self, wallet: u8, name: &str) -> Served {
         let folder = self.folder.path().join(name);
         std::fs::create_dir_all(folder.join("shop")).unwrap();
-        Served::start(&self.fleet, 1, &folder, None).unwrap()
+        Served::start(&self.fleet, wallet, &folder, None).unwrap()
     }
 
     /// Does something to three of the seven nodes, which is one too many for a quorum.

@@ -1,0 +1,73 @@
+//! What the API says while a cell is stalled for good.
+
+use serde_json::json;
+use thistle_bench::Served;
+use thistle_crypto::PublicKey;
+use thistle_history::FaultKind;
+use thistle_money::{Address, WalletKeys};
+use thistle_protocol::position_of;
+
+use crate::market::{Market, assert_fails};
+
+/// More than any wallet here writes.
+const PAGES: u64 = 12;
+
+/// The addresses of a wallet's inbox, and then of its archive's places.
+fn records_of(market: &Market, wallet: u8) -> Vec<Address> {
+    let (keys, network) = (WalletKeys::from_seed(&[wallet; 32]), market.fleet.network().id());
+    let page = |number: u64| {
+        let tweak = keys.view().derive("thistle/lasting-slot", &(network, (1u8, number)));
+        keys.secret_of(0, &tweak).public()
+    };
+    let inbox = keys.view().address(network).inbox_key();
+    [inbox].into_iter().chain((0..PAGES).map(page)).map(|key| Address::of(&key)).collect()
+}
+
+#[test]
+fn a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not() {
+    let market = Market::with_nodes(30, None);
+    let roster = market.fleet.roster();
+    let group = |address: Address| roster.group(position_of(&address));
+    let hit = |wallet, lost: &[PublicKey]| -> Vec<usize> {
+        let is_hit = |address| lost.iter().all(|node| group(address).contains(node));
+        let records = records_of(&market, wallet).into_iter().enumerate();
+        records.filter_map(|(at, address)| is_hit(address).then_some(at)).collect()
+    };
+    let scene = (2..=u8::MAX).find_map(|paged| {
+        let members = group(records_of(&market, paged)[1]);
+        let lost = Vec::from_iter(members.members()[..3].iter().map(|seat| seat.key));
+        let boxed = (2..=u8::MAX).find(|wallet| hit(*wallet, &lost) == [0])?;
+        (hit(paged, &lost) == [1]).then_some((paged, boxed, lost))
+    });
+    let (paged, boxed, lost) = scene.unwrap();
+    let bill = |served: &Served, reference: &str| {
+        served.full.post("/v1/invoices", &json!({ "reference": reference, "amount": 10 })).unwrap()
+    };
+    let writer = market.restore(paged, "writer");
+    bill(&writer, "hidden");
+    let mut payment = market.pay("any", &crate::market::address(&market.shop), 1, "");
+    let proof = format!("/v1/proofs/{}", payment["keys"][0].take().as_str().unwrap());
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+
+    let (reader, boxed) = (market.restore(paged, "reader"), market.restore(boxed, "boxed"));
+    for served in [&reader, &boxed] {
+        market.wait_until("the hole is listed", || {
+            served.full.get("/v1/balance").unwrap()["has_stalled_records"] == true
+        });
+    }
+    let new = bill(&reader, "new");
+    assert!(new["backed_up"] == true && new["uri"].is_string(), "{new}");
+    for path in ["/v1/invoices/hidden", "/v1/invoices?after=hidden", &proof] {
+        assert_fails(&reader.full, path, None, 503, "stalled cell");
+    }
+    for path in ["/v1/balance", "/v1/status", "/v1/invoices"] {
+        assert_eq!(reader.full.get(path).unwrap()["complete"], false, "{path}");
+    }
+    for served in [&writer, &boxed] {
+        assert_fails(&served.full, "/v1/invoices/never", None, 404, "no invoice");
+        assert_fails(&served.full, &proof, None, 404, "no payment");
+    }
+    market.wait_until("the writer is sure of the other's invoice", || {
+        writer.full.get("/v1/invoices/new").unwrap()["status"] == "open"
+    });
+}
