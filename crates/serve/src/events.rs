@@ -12,7 +12,7 @@ use crate::books::{History, Page};
 use crate::failure::{Code, Failure};
 use crate::shop::{Shop, page_limit};
 
-const MAX_WAIT_S: u64 = 30;
+pub(crate) const MAX_WAIT_S: u64 = 30;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -7,6 +7,9 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use thistle_wallet::WalletError;
 
+use crate::events::MAX_WAIT_S;
+use crate::shop::MAX_PAGE_ITEMS;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Code {
@@ -84,11 +87,33 @@ impl From<thistle_embed::Error> for Failure {
     }
 }
 
+/// What a numeric field takes. A parser would speak of floating point and of Rust's types.
+fn rule_of(field: &str) -> Option<String> {
+    let rule = match field {
+        "amount" => {
+            format!("a whole number of base units, from 1 to {}; a token is 1000000", u64::MAX)
+        }
+        "expires_in_s" => format!("a whole number of seconds, from 1 to {}", u32::MAX),
+        "after" | "before" => "an event's number".to_owned(),
+        "limit" => format!("1 to {MAX_PAGE_ITEMS}"),
+        "wait" => format!("at most {MAX_WAIT_S} seconds, as a whole number"),
+        _ => return None,
+    };
+    Some(format!("`{field}` is {rule}"))
+}
+
+/// A parser's error begins with the field that it is about.
+fn rejected(rejection: &dyn std::error::Error, text: String) -> Failure {
+    let cause = rejection.source().map(ToString::to_string).unwrap_or_default();
+    let rule = cause.split_once(": ").and_then(|(field, _)| rule_of(field));
+    Code::Invalid.because(rule.unwrap_or(text))
+}
+
 macro_rules! invalid_when {
     ($($rejection:ty),*) => {$(
         impl From<$rejection> for Failure {
             fn from(rejection: $rejection) -> Self {
-                Code::Invalid.because(rejection.body_text())
+                rejected(&rejection, rejection.body_text())
             }
         }
     )*};

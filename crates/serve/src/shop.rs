@@ -16,7 +16,7 @@ use crate::failure::{Code, Failure};
 pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
 
 const DEFAULT_PAGE_ITEMS: usize = 100;
-const MAX_PAGE_ITEMS: usize = 1000;
+pub(crate) const MAX_PAGE_ITEMS: usize = 1000;
 
 #[derive(Clone)]
 pub(crate) struct Shop {

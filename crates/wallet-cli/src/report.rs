@@ -53,16 +53,25 @@ pub fn describe(balance: Balance) -> String {
             balance.frozen
         );
     }
-    match (balance.complete, balance.has_stalled_records) {
-        (true, _) => text,
-        (false, true) => format!("{text}\nNOT UP TO DATE: {STALLED_RECORDS}."),
-        (false, false) => format!("{text}\n{NOT_UP_TO_DATE}"),
+    if balance.complete { text } else { format!("{text}\n{}", caveat(balance)) }
+}
+
+fn caveat(incomplete: Balance) -> String {
+    match incomplete.has_stalled_records {
+        true => format!("NOT UP TO DATE: {STALLED_RECORDS}."),
+        false => NOT_UP_TO_DATE.to_owned(),
     }
 }
 
+/// It exits 0 whenever it has answered: a waiting payment must not end a script that only shows a
+/// balance. `sync` prints the same fields, and exits 0 only if they are complete.
 pub fn balance(session: &mut Session, args: &BalanceArgs, format: Format) -> Result<()> {
     let (wallet, patience) = (session.wallet.clone(), Duration::from_secs(args.timeout.into()));
     let balance = session.block_on(wallet.checked_balance(patience))?;
+    if format.json && !balance.complete {
+        // A script that picks out one field would hide this from its log.
+        notice!("{}", caveat(balance));
+    }
     format.print(&balance_json(balance), describe(balance))
 }
 

@@ -310,3 +310,20 @@ fn a_full_disk_or_a_failed_fsync_stops_a_send_and_loses_nothing() {
     }
     scene.assert_paid(2);
 }
+
+#[test]
+fn a_balance_that_is_behind_exits_0_and_says_so_where_a_script_cannot_drop_it() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let look = || {
+        let output = folder.output("wallet --dir bob balance --json --timeout 60");
+        assert!(output.status.success());
+        let balance: Value = serde_json::from_slice(&output.stdout).unwrap();
+        let is_warned = String::from_utf8(output.stderr).unwrap().contains("NOT UP TO DATE");
+        (balance["spendable"].as_u64().unwrap(), balance["complete"] == true, is_warned)
+    };
+    folder.run(&format!("wallet --dir alice send {bob} 1"));
+    assert_eq!(look(), (0, false, true));
+    folder.run("wallet --dir bob sync");
+    assert_eq!(look(), (TOKEN, true, false));
+}
