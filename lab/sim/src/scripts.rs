@@ -181,7 +181,7 @@ fn stray_half(trial: &mut Trial) -> Checked {
         let is_stopped = match &envelope.message {
             Message::Replication(Copying::Query(_, Query::Keep(_))) => envelope.to != liar,
             Message::Replication(Copying::Answer { .. }) => {
-                envelope.from == liar && envelope.to != outsider
+                [liar, outsider].contains(&envelope.from) && envelope.to != outsider
             }
             _ => false,
         };
