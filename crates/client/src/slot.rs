@@ -141,12 +141,25 @@ impl Client {
         ballot: Option<Ballot>,
         value: &[u8],
     ) -> Result<Decision, Error> {
+        self.decide_gated(owner, generation, ballot, value, async |_| Ok(())).await
+    }
+
+    /// The same, but nothing is proposed at a ballot until `gate` has returned for it.
+    pub async fn decide_gated<E: From<Error>>(
+        &self,
+        owner: &SecretKey,
+        generation: u32,
+        ballot: Option<Ballot>,
+        value: &[u8],
+        gate: impl AsyncFn(Ballot) -> Result<(), E>,
+    ) -> Result<Decision, E> {
         let mut next = ballot
             .filter(|ballot| ballot.generation == generation)
             .map(|ballot| (ballot, value.to_vec()));
         let (mut backoff, mut rival_round, mut has_prepared) = (self.backoff(), 0, false);
         loop {
             if let Some((ballot, value)) = next {
+                gate(ballot).await?;
                 match self.accept(owner, ballot, &value).await? {
                     Accepted::Decided => return Ok(Decision::Decided(value)),
                     Accepted::Spent(signed) => return Ok(Decision::Spent(signed)),
@@ -192,7 +205,8 @@ impl Client {
         Ok(Peeked::Value { generation, value: proposal.value.clone(), decided })
     }
 
-    async fn prepare_above(
+    /// Like [`Self::prepare`], for a ballot whose round is above `round`.
+    pub async fn prepare_above(
         &self,
         owner: &SecretKey,
         generation: u32,

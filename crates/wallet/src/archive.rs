@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use thistle_client::sync::Semaphore;
 use thistle_client::{Ballot, NoteId, Peeked};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Input, Note, NoteVersion, Received, TxId};
+use thistle_money::{Coin, Input, Note, NoteVersion, OneTimeKey, Received, TxId};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
@@ -78,6 +78,11 @@ pub(crate) enum Record {
     PlacedAddress,
     /// A page of the register of payouts.
     Register(Vec<u8>),
+    /// From here on the coin may be spent, although this generation of its slot has a guard.
+    Lifted {
+        key: OneTimeKey,
+        generation: u32,
+    },
 }
 
 impl Record {
@@ -100,6 +105,7 @@ impl Record {
                 | Self::Leased(_)
                 | Self::PlacedAddress
                 | Self::Register(_)
+                | Self::Lifted { .. }
         )
     }
 
@@ -393,6 +399,9 @@ impl Wallet {
                 Collector(self).adopt(claim, since_unix_ms)
             }
             Record::Nonce(_) => Ok(()),
+            Record::Lifted { key, generation } => {
+                self.write(|books| books.record_lift(&key, generation))
+            }
             Record::Closed(number) => self.change(|books| books.close_place(number)),
             Record::Leased(number) => self.change(|books| books.lease_place(number)),
             Record::Register(page) => self.change(|books| books.record_register_page(place, &page)),

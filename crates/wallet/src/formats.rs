@@ -179,3 +179,10 @@ fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
     books.sync().unwrap();
     assert_eq!(Books::open(books.store, &keys(), false).unwrap().totals.unsettled_units, 0);
 }
+
+#[test]
+fn lifts_and_gap_flags_keep_their_encodings() {
+    let lift = Record::Lifted { key: coin().input.key, generation: 1 };
+    let flag = keys().public_owner(&Lasting::Gap(2));
+    assert_eq!(digest(&borsh::to_vec(&(lift, flag)).unwrap()), "");
+}

@@ -27,6 +27,8 @@ pub(crate) enum Lasting<'a> {
     Id(&'a str),
     /// A page of the archive.
     Page(u64),
+    /// A flag that says how far the archive may have gaps.
+    Gap(u32),
 }
 
 pub(crate) struct Keyring {

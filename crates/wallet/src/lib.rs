@@ -30,6 +30,8 @@ mod finality;
 #[cfg(test)]
 mod formats;
 mod freshness;
+mod gaps;
+mod guards;
 mod history;
 mod holes;
 mod inboxes;
@@ -46,6 +48,7 @@ mod pursuits;
 mod register;
 mod search;
 mod slots;
+mod survey;
 mod sync;
 mod tending;
 mod transfer;

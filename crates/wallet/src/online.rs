@@ -139,7 +139,7 @@ impl Wallet {
     async fn round(&self, is_routine: bool) -> Result<(), WalletError> {
         let (online, search) = (&self.0.online, Search::new(self));
         if self.0.freshness.knows_the_past() && !is_routine {
-            return search.check_coins(false).await;
+            return search.coins.check(false).await;
         }
         online.caught_up_at.set(self.now());
         if !self.0.freshness.knows_the_past() || self.is_watch_only() {

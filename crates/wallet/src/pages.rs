@@ -1,7 +1,8 @@
 //! Where the archive's pages are: one slot each, in order, but for places in stalled cells.
 //!
 //! A writer passes over at most [`MAX_SKIPPED`] such places in a row. They may reopen empty, so a whole
-//! search reads that far beyond an empty place. A place that was passed over is read when it reopens.
+//! search reads that far beyond an empty place, if the flags of `gaps` say so. A place that was passed over
+//! is read when it reopens.
 //!
 //! Until then it is *unread*: another copy may have written there just before the stall, and cleared the
 //! notes. No copy's ignorance changes that. A place is *closed*, and so hides nothing, only if
@@ -12,7 +13,7 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use thistle_client::{Client, Decision, Peeked, Prepared};
 use thistle_crypto::Hash;
 
@@ -42,8 +43,13 @@ enum Place {
 }
 
 impl Wallet {
-    fn next_page(&self) -> Result<u64, WalletError> {
+    pub(crate) fn next_page(&self) -> Result<u64, WalletError> {
         self.read(|books| Ok(books.totals.next_page))
+    }
+
+    /// Whether this copy knows of a place that has been passed over, and has not read it since.
+    pub(crate) fn has_passed_places(&self) -> Result<bool, WalletError> {
+        self.read(|Books { places, .. }| Ok(!places.unread.is_empty() || !places.closed.is_empty()))
     }
 
     fn is_closed(&self, number: u64) -> Result<bool, WalletError> {
@@ -116,6 +122,9 @@ impl Wallet {
         })?;
         let number = number.ok_or(WalletError::Unavailable)?;
         self.pass_over(first..number)?;
+        if number > first {
+            self.flag_gap(number).await?;
+        }
         // An unread page may have leased the place too.
         let is_anothers = archive.lease.get() != Some(number)
             && self.read(|Books { places, .. }| {
@@ -160,7 +169,10 @@ impl Wallet {
     /// Whether a reading would find a page. It notes the places that it cannot read.
     pub(crate) async fn has_new_pages(&self) -> Result<bool, WalletError> {
         let first = self.next_page()?;
-        let places = self.peek_places(first, MAX_SKIPPED + 1).await;
+        let (mut places, end_of_gaps) = join(self.peek_places(first, 1), self.end_of_gaps()).await;
+        if end_of_gaps > first || self.has_passed_places()? || matches!(places[0], Place::Stalled) {
+            places.extend(self.peek_places(first + 1, MAX_SKIPPED).await);
+        }
         if places.iter().any(|place| matches!(place, Place::Page { .. })) {
             return Ok(true);
         }

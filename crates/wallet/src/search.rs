@@ -1,40 +1,36 @@
 //! Finding what happened while this copy was not looking.
 //!
 //! ```text
-//! list the inboxes ──┬─► claim their notes ───────┬─► try the parked ─┬─► follow the coins in doubt
-//! read the archive ──┴─► read the archive again ──┘                   │
-//! survey the coins ───────────────────────────────────────────────────┴─► archive, and clear
+//! list the inboxes ──┬─► claim their notes ──┬─► try the parked ─┬─► survey the coins ─► follow those in doubt
+//!                    └─► read the archive ───┘                   └─► archive, and clear
 //! ```
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures_channel::oneshot;
 use futures_util::future::{join, join_all, join3, try_join_all};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use thistle_client::Peeked;
 use thistle_crypto::Hash;
-use thistle_money::{Address, Note, OneTimeKey, Receiver};
+use thistle_money::{Address, Note, Receiver};
 
-use crate::books::{End, UNCHECKED};
+use crate::books::End;
 use crate::claim::{Claim, Collector, Cue};
 use crate::pages::Until;
-use crate::sync::STALL;
+use crate::survey::{Survey, Thrift};
 use crate::{Wallet, WalletError};
 
-/// Coins that are looked at together.
-const MAX_CHECKS: usize = 1024;
 /// A fence costs two writes for each coin, and payments use the largest.
 const COINS_FENCED: usize = 256;
-/// Another copy that never stops paying can outrun any number of surveys.
-const MAX_SURVEYS: usize = 4;
+/// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
+const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
 type Listing = (u32, Rc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
-    /// Coins whose groups have kept this search waiting once already.
-    silent: RefCell<BTreeSet<OneTimeKey>>,
+    pub coins: Survey<'a>,
 }
 
 async fn take_listed(
@@ -52,7 +48,7 @@ async fn take_listed(
 
 impl<'a> Search<'a> {
     pub fn new(wallet: &'a Wallet) -> Self {
-        Self { wallet, silent: RefCell::default() }
+        Self { wallet, coins: Survey::new(wallet) }
     }
 
     /// The whole search. It fails if an inbox or the archive is out of reach, but does the rest first.
@@ -60,17 +56,35 @@ impl<'a> Search<'a> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.wake();
         let start = freshness.start();
-        let (found, surveyed) = join(self.collect(), self.survey()).await;
+        let (is_online, (has_notes, listed)) = (wallet.is_online(), oneshot::channel());
+        let strays = self.coins.begin()?;
+        let early_survey = async {
+            if is_online {
+                return self.coins.look_at_all().await;
+            }
+            // Notes bring coins, which may change which one is left without a guard.
+            match wallet.client().timeout(LISTING_PATIENCE, listed).await {
+                Some(Ok(true)) => Ok(()),
+                _ => self.coins.look_at_rest(Thrift::SetGuards).await,
+            }
+        };
+        let (found, surveyed) = join(self.collect(has_notes), early_survey).await;
         surveyed?;
         wallet.heed_holes()?;
         if found.is_ok() {
             // The network is there now, whatever it was during the survey.
-            self.silent.take();
+            self.coins.forget_silence();
         } else {
             freshness.doubt();
         }
         wallet.keep_posting();
         let check = async {
+            if !is_online {
+                // The archive may have lifted guards, and brought coins.
+                let thrift = if found.is_ok() { Thrift::SetGuards } else { Thrift::None };
+                self.coins.look_at_rest(thrift).await?;
+                self.coins.end(strays);
+            }
             let lost_intents = &wallet.0.online.may_have_lost_intents;
             let fence = lost_intents.get() && !wallet.is_watch_only();
             if fence {
@@ -79,10 +93,10 @@ impl<'a> Search<'a> {
                     largest.iter().try_for_each(|(_, key)| books.doubt(key))
                 })?;
             }
-            self.check_coins(fence).await?;
+            self.coins.check(fence).await?;
             // An intent that ends may bring change, or give back its coins.
             wallet.wait_while_progressing(|| Ok(wallet.transfers_in_flight() as u64)).await?;
-            self.check_coins(fence).await?;
+            self.coins.check(fence).await?;
             let (is_online, is_answered) = (wallet.is_online(), wallet.0.claims.are_all_answered());
             let (is_checked, is_restored) = wallet.write(|books| {
                 let is_checked = freshness.are_coins_checked(books);
@@ -106,9 +120,9 @@ impl<'a> Search<'a> {
     /// Learns what other copies have done, for a wallet that watches its inboxes.
     pub async fn look(&self) -> Result<(), WalletError> {
         let (caught_up, surveyed) =
-            join(self.wallet.catch_up(Until::FirstEmptyPlace), self.survey()).await;
+            join(self.wallet.catch_up(Until::FirstEmptyPlace), self.coins.look_at_all()).await;
         self.wallet.heed_holes()?;
-        surveyed.and(self.check_coins(false).await).and(caught_up)
+        surveyed.and(self.coins.check(false).await).and(caught_up)
     }
 
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes.
@@ -158,10 +172,15 @@ impl<'a> Search<'a> {
     /// Whether a search would find nothing new. It changes nothing on the network.
     pub async fn glance(&self) -> Result<bool, WalletError> {
         let wallet = self.wallet;
+        let strays = self.coins.begin()?;
+        let survey = || self.coins.look_at_rest(Thrift::TrustGuards);
         let (listings, has_pages, surveyed) =
-            join3(self.list(&BTreeSet::new()), wallet.has_new_pages(), self.survey()).await;
+            join3(self.list(&BTreeSet::new()), wallet.has_new_pages(), survey()).await;
         surveyed?;
         wallet.heed_holes()?;
+        // A cell that has turned out stalled may hide a lift.
+        survey().await?;
+        self.coins.end(strays);
         for (_, receiver, (notes, listed)) in listings? {
             listed?;
             for note in notes {
@@ -184,15 +203,18 @@ impl<'a> Search<'a> {
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the archive or parked.
-    async fn collect(&self) -> Result<(), WalletError> {
+    async fn collect(&self, has_notes: oneshot::Sender<bool>) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        // The archive comes before any claim, so that the history keeps its order and dates.
-        let mut done = BTreeSet::new();
-        let (mut listings, mut result) =
-            join(self.list(&done), wallet.catch_up(Until::NoPageCanFollow)).await;
-        if result.is_ok() {
-            collector.find_treasury()?;
-        }
+        let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
+        let mut listing = pin!(self.list(&none));
+        let is_far_behind = wallet.is_online() || wallet.is_restoring();
+        let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
+        let (mut listings, mut read) = match wallet.client().timeout(patience, &mut listing).await {
+            Some(listings) => (listings, Ok(())),
+            None => join(listing, wallet.catch_up(Until::FirstEmptyPlace)).await,
+        };
+        let _ = has_notes.send(listings.iter().flatten().any(|(.., (notes, _))| !notes.is_empty()));
+        let mut result = Ok(());
         let mut tried = BTreeSet::new();
         // The archive may tell of more addresses.
         while !listings.as_ref().map_err(Clone::clone)?.is_empty() {
@@ -212,18 +234,17 @@ impl<'a> Search<'a> {
             // A note is archived before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
             let will_write = !claims.is_empty();
-            let reread = async {
-                match result {
-                    Ok(()) if will_write => wallet.catch_up_to_write().await,
-                    Ok(()) => wallet.catch_up(Until::FirstEmptyPlace).await,
-                    Err(_) => Ok(()),
-                }
-            };
-            let (claimed, reread) = join(try_join_all(claims), reread).await;
+            let reading =
+                async { if read.is_ok() { self.read_archive(will_write).await } else { Ok(()) } };
+            let (reading, claimed) = join(reading, try_join_all(claims)).await;
             claimed?;
-            result = result.and(reread);
+            read = read.and(reading);
             listings = self.list(&done).await;
         }
+        if read.is_ok() {
+            collector.find_treasury()?;
+        }
+        let result = read.and(result);
         if result.is_ok() {
             collector.wake_dormant().await?;
         }
@@ -246,104 +267,27 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Peeks at every unspent coin, and leaves in doubt just those that may have been used.
-    async fn survey(&self) -> Result<(), WalletError> {
-        let (wallet, client) = (self.wallet, self.wallet.client());
-        wallet.0.freshness.surveyed_at.set(Some(wallet.now()));
-        let (coins, strays) = wallet.read(|books| {
-            Ok((books.coins_from(End::Largest, usize::MAX, |_| true)?, books.strays))
-        })?;
-        let peek = async |(_, key): (u64, OneTimeKey)| {
-            if self.silent.borrow().contains(&key) {
-                return Ok(());
-            }
-            let peeked = wallet.unless_stalled(|| key.address(), client.peek(key.0)).await;
-            let peeked = peeked.and_then(Result::ok);
-            if peeked.is_none() {
-                self.silent.borrow_mut().insert(key);
-            }
-            let is_unused = peeked.is_some_and(|peeked| self.shows_unused(&peeked));
-            if wallet.read(|books| {
-                Ok(books.is_doubted(&key)? == is_unused && books.unspent(&key)?.is_some())
-            })? {
-                wallet
-                    .write(|books| if is_unused { books.trust(&key) } else { books.doubt(&key) })?;
-            }
-            Ok::<_, WalletError>(())
-        };
-        stream::iter(coins).map(Ok).try_for_each_concurrent(MAX_CHECKS, peek).await?;
-        wallet.0.freshness.surveyed.update(|surveyed| surveyed.max(strays));
-        Ok(())
-    }
-
-    fn shows_unused(&self, peeked: &Peeked) -> bool {
-        match peeked {
-            Peeked::Empty { .. } => true,
-            // It cannot finish an intent or end one, so it waits for the spend.
-            Peeked::Value { .. } => self.wallet.is_watch_only(),
-            Peeked::Spent(_) => false,
-        }
-    }
-
-    /// Walks forward from every coin in doubt to the coins that are unspent now.
-    pub async fn check_coins(&self, fence: bool) -> Result<(), WalletError> {
-        let wallet = self.wallet;
-        let mut surveys = 0;
-        loop {
-            let limit = self.silent.borrow().len() + MAX_CHECKS;
-            let doubtful = wallet.read(|books| books.range::<OneTimeKey>(UNCHECKED, &[], limit))?;
-            let mut keys: Vec<_> = doubtful.into_iter().map(|(_, key)| key).collect();
-            keys.retain(|key| !self.silent.borrow().contains(key));
-            if keys.is_empty() {
-                // A coin that we never saw may be the change of one that we still count.
-                let strays = wallet.read(|books| Ok(books.strays))?;
-                if strays == wallet.0.freshness.surveyed.get() || surveys == MAX_SURVEYS {
-                    wallet.0.progress.notify_all();
-                    return Ok(());
+    /// Takes in every page that was decided before this call. No listed note is credited meanwhile.
+    async fn read_archive(&self, will_write: bool) -> Result<(), WalletError> {
+        let (wallet, readings) = (self.wallet, &self.wallet.0.claims.archive_readings);
+        let read = async {
+            let to_first_empty = async {
+                match will_write {
+                    true => wallet.catch_up_to_write().await,
+                    false => wallet.catch_up(Until::FirstEmptyPlace).await,
                 }
-                surveys += 1;
-                self.survey().await?;
+            };
+            let (read, end_of_gaps) = join(to_first_empty, wallet.end_of_gaps()).await;
+            read?;
+            if end_of_gaps > wallet.next_page()? || wallet.has_passed_places()? {
+                wallet.catch_up(Until::NoPageCanFollow).await?;
             }
-            let checks = join_all(keys.iter().map(|key| self.check_coin(*key, fence))).await;
-            for (key, check) in keys.into_iter().zip(checks) {
-                match check {
-                    Err(WalletError::Unavailable) => drop(self.silent.borrow_mut().insert(key)),
-                    other => other?,
-                }
-            }
-        }
-    }
-
-    async fn check_coin(&self, key: OneTimeKey, fence: bool) -> Result<(), WalletError> {
-        let (wallet, client) = (self.wallet, self.wallet.client());
-        let is_free = || Ok(!wallet.0.pool.borrow().is_taken(&key));
-        let freed = async || {
-            client.timeout(STALL, wallet.until(is_free)).await.ok_or(WalletError::Unavailable)?
+            Ok(())
         };
-        if wallet.is_stalled(&key.address()) {
-            return Err(WalletError::Unavailable);
-        }
-        freed().await?;
-        if let Some(coin) = wallet.read(|books| books.unspent(&key))? {
-            let peeked = client.peek(key.0).await?;
-            if self.shows_unused(&peeked) && !fence {
-                // Nothing is left to learn.
-            } else if wallet.is_watch_only() {
-                wallet.follow(key).await?;
-            } else {
-                freed().await?;
-                wallet.prepare(coin, fence);
-                freed().await?;
-            }
-        } else if wallet.read(|books| books.is_doubted(&key))? {
-            wallet.follow(key).await?;
-        }
-        let is_open = wallet.write(|books| {
-            if books.unspent(&key)?.is_some() && !books.frost.hides(&key) {
-                books.trust(&key)?;
-            }
-            books.is_doubted(&key)
-        })?;
-        if is_open { Err(WalletError::Unavailable) } else { Ok(()) }
+        readings.update(|count| count + 1);
+        let read = read.await;
+        readings.update(|count| count - 1);
+        wallet.0.progress.notify_all();
+        read
     }
 }

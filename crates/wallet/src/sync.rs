@@ -54,7 +54,7 @@ impl Wallet {
         if result.is_ok() {
             result = self.do_chores().await;
             // A merge or a page may have met another copy's work.
-            search.check_coins(false).await?;
+            search.coins.check(false).await?;
         }
         self.durable().await?;
         result?;

@@ -246,7 +246,10 @@ impl Wallet {
     fn end_transfer(&self, built: &Built, saved: bool) -> Result<(), WalletError> {
         let unix_ms = self.unix_ms();
         self.write(|books| match saved {
-            true => books.record_sent(built, Source::Network, unix_ms),
+            true => {
+                books.record_sent(built, Source::Network, unix_ms)?;
+                books.lift_largest()
+            }
             false => books.record_burnt(built, unix_ms),
         })?;
         for coin in &built.change {

@@ -68,6 +68,8 @@ pub(crate) const WAITING_PAGES: Table = Table(21);
 const HOLES: Table = Table(25);
 /// Number to itself and whether it is closed, for places of the archive that were passed over.
 const PASSED_PLACES: Table = Table(26);
+/// Key to what is known of that coin's guard.
+pub(crate) const GUARDS: Table = Table(45);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

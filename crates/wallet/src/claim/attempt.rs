@@ -60,6 +60,13 @@ pub(super) async fn attempt(
     } else {
         finding
     };
+    if cue == Cue::Listing {
+        // The archive comes first, so that the history keeps its order and dates.
+        wallet.until(|| Ok(wallet.0.claims.archive_readings.get() == 0)).await?;
+        if wallet.read(|books| books.is_credited(&paid.input.key))? {
+            return Ok(Finding::Credited);
+        }
+    }
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited {
         // A write succeeds just as well if another copy made it long ago, and has spent the coin.

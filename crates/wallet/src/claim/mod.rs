@@ -9,7 +9,7 @@ mod ledger;
 mod state;
 mod waiting;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -71,6 +71,8 @@ pub(crate) struct Claims {
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
     recent: RefCell<[BTreeSet<NoteId>; 2]>,
+    /// Searches that are reading the archive beside their listed notes' attempts.
+    pub archive_readings: Cell<usize>,
     filter: RefCell<Option<Filter>>,
     held: RefCell<Vec<Claim>>,
 }
@@ -86,6 +88,7 @@ impl Claims {
             stalled: RefCell::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
+            archive_readings: Cell::new(0),
             filter: RefCell::default(),
             held: RefCell::default(),
         }

@@ -24,7 +24,7 @@ enum Recovery {
 
 /// Kills the holder once `messages` have left it, so some members of a group may get a request that
 /// others do not. Returns false if the task ended first.
-fn kill_after<T: 'static>(
+pub fn kill_after<T: 'static>(
     town: &mut Town,
     holder: &Holder,
     messages: u32,
@@ -129,8 +129,7 @@ fn a_send_without_an_id_is_paid_wholly_or_not_at_all() {
 fn a_recipient_killed_at_any_message_of_a_sync_is_credited_once() {
     let mut town = Town::new(4, 7, &[(1, 1_000_000)]);
     let payer = town.create(1);
-    // A sync also asks the groups of the spare inbox, and of seven places beyond the archive's end.
-    for messages in 0..MAX_MESSAGES + 8 * 7 {
+    for messages in 0..MAX_MESSAGES {
         let shop = town.open(1000 + messages, Default::default());
         let backup = shop.disk.snapshot();
         town.send(&payer, plain(&shop, 7)).unwrap();

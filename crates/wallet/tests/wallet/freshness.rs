@@ -27,7 +27,7 @@ fn shower(town: &mut Town, payer: &Holder, to: &Holder, count: usize, units: u64
     }
 }
 
-fn drop_requests(town: &mut Town, from: &Holder, is_dropped: fn(&Request) -> bool) -> Filter {
+pub fn drop_requests(town: &mut Town, from: &Holder, is_dropped: fn(&Request) -> bool) -> Filter {
     let id = from.id;
     town.world.filter(move |envelope| match request(envelope) {
         Some(request) if envelope.from == id && is_dropped(request) => Verdict::Drop,
@@ -249,7 +249,7 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
 }
 
 #[test]
-fn an_idle_sync_takes_two_round_trips_and_one_peek_for_each_coin() {
+fn an_idle_sync_takes_two_round_trips_and_asks_after_one_of_twenty_coins() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 20, 1);
@@ -261,8 +261,8 @@ fn an_idle_sync_takes_two_round_trips_and_one_peek_for_each_coin() {
         Verdict::Pass
     });
     town.sync(&shop);
-    // Two inboxes, the archive's next eight places, and the first of those again.
-    assert_eq!(requests.get(), 7 * (20 + 2 + 8 + 1));
+    // Two inboxes, the archive's next place and its two flags, and the largest coin.
+    assert_eq!(requests.get(), 7 * (2 + 3 + 1));
     assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
     town.send(&payer, plain(&shop, 1)).unwrap();
     let start = town.world.now();

@@ -5,6 +5,7 @@ mod copies;
 mod early_ids;
 mod finality;
 mod freshness;
+mod guards;
 mod handovers;
 mod holes;
 mod hostile;

@@ -237,19 +237,38 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
 fn a_sync_with_one_receipt_takes_six_round_trips() {
     let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
-    for (coins, id) in (1..).zip(["a", "b", "c"]) {
+    for (coins, id) in (1..).zip(["a", "b", "c", "d", "e"]) {
         town.send(&payer, named(id, &shop, 10)).unwrap();
         shop = next_command(&mut town, &shop, true);
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 6.0);
-        let peeks = 7 * (8 + coins);
+        // The page, and a guard for the coin that is no longer the largest.
+        let prepares = if coins == 1 { 7 } else { 14 };
         assert_eq!(
             shown(&requests),
             format!(
-                "Accept 7, Clear 7, List 14, Peek {peeks}, Prepare 7, Relay 3, Take 1, Write 7"
+                "Accept 7, Clear 7, List 14, Peek 21, Prepare {prepares}, Relay 3, Take 1, Write 7"
             )
         );
         assert_eq!(shop.wallet.balance(), settled(10 * coins));
     }
+}
+
+#[test]
+fn guards_cost_a_command_no_round_trip() {
+    let mut town = Town::new(1, NODES, &[(1, 100), (1, 90), (1, 80), (1, 70), (1, 60)]);
+    let (mut payer, shop) = (town.create(1), town.create(2));
+    town.go_online(&shop);
+    town.world.run_for(Duration::from_secs(5));
+    // The second payment's coin has a guard. The third needs two, and prepares one of them late.
+    let times = [("a", 99), ("b", 89), ("c", 140)].map(|(id, units)| {
+        payer = next_command(&mut town, &payer, true);
+        payer.wallet.prepare_archive();
+        let taken =
+            until_final(&mut town, &shop, |town| drop(town.start(&payer, named(id, &shop, units))));
+        town.sync(&payer);
+        taken
+    });
+    assert_eq!(times, [4.0, 4.0, 5.0]);
 }

@@ -1,0 +1,57 @@
+//! Two flags, which spare a reader from looking beyond the archive's first empty place.
+//!
+//! A place that was passed over can reopen empty. So before a page is written beyond one, either flag is
+//! raised to that page's number. A flag is a slot's generation. The two lie in different halves of the
+//! address space, so that no one stalled cell takes both.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{join_all, select_ok};
+use thistle_client::{Peeked, Prepared};
+
+use crate::keyring::Lasting;
+use crate::{Wallet, WalletError};
+
+/// A flag that does not answer is taken as raised, so it must not hold a search up.
+const FLAG_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Wallet {
+    fn gap_flags(&self) -> [Lasting<'static>; 2] {
+        let half = |flag: &Lasting| self.address_of(flag).0.0[0] >> 7;
+        let first = half(&Lasting::Gap(0));
+        let second = (1..).map(Lasting::Gap).find(|flag| half(flag) != first);
+        [Lasting::Gap(0), second.expect("every other key is in the other half")]
+    }
+
+    /// Makes known that a page may be in place `number`, although an earlier place is empty.
+    pub(crate) async fn flag_gap(&self, number: u64) -> Result<(), WalletError> {
+        let raise = async |flag: Lasting<'static>| {
+            let (owner, client) = (self.0.keys.owner(&flag)?, self.client());
+            let mut generation = u32::try_from(number).unwrap_or(u32::MAX);
+            // A later generation is one member's word, and readers need a majority's.
+            while let Prepared::Moved { generation: later } =
+                client.prepare(&owner, generation).await?
+            {
+                generation = later;
+            }
+            Ok(())
+        };
+        select_ok(self.gap_flags().map(|flag| raise(flag).boxed_local())).await.map(drop)
+    }
+
+    /// No page that was decided before this call has an empty place before it, from this number on.
+    pub(crate) async fn end_of_gaps(&self) -> u64 {
+        let client = self.client().with_patience(FLAG_PATIENCE);
+        let read = async |flag: Lasting<'static>| {
+            let peek = client.peek(self.0.keys.public_owner(&flag));
+            match self.unless_stalled(|| self.address_of(&flag), peek).await {
+                Some(Ok(Peeked::Empty { generation })) if generation < u32::MAX => {
+                    generation.into()
+                }
+                _ => u64::MAX,
+            }
+        };
+        join_all(self.gap_flags().map(read)).await.into_iter().fold(0, u64::max)
+    }
+}

@@ -1,0 +1,140 @@
+//! Guards, which spare a sync from asking after every coin.
+//!
+//! A sync *guards* a coin by getting a promise for [`GUARD_ROUND`] in its empty slot. No lower ballot can
+//! be decided after that, and every copy keeps one rule:
+//!
+//! > Nothing is proposed at such a round until the archive says that the coin's guard is *lifted*.
+//!
+//! So whoever knows of a guard, and has read the archive to its end, knows that no intent has been decided
+//! for the coin. Its spender needs no knowledge of the guard: the slot shows it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::{Ballot, Error, Prepared};
+use thistle_money::{Coin, OneTimeKey};
+use thistle_store::{StoreError, StoreExt};
+
+use crate::archive::{Chore, Record};
+use crate::books::{Books, End, GUARDS};
+use crate::{Wallet, WalletError};
+
+/// Rivals raise a round by one, so they never come this far. Slots keep it: it can never change.
+const GUARD_ROUND: u32 = 1 << 30;
+
+/// The latest that is known of a coin's guard, and the generation of its slot that this is about.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Guard {
+    Set(u32),
+    Lifted(u32),
+}
+
+impl Guard {
+    /// A lift holds for all of its generation, whenever the guard is set.
+    fn order(self) -> (u32, bool) {
+        match self {
+            Self::Set(generation) => (generation, false),
+            Self::Lifted(generation) => (generation, true),
+        }
+    }
+}
+
+impl Books {
+    fn guard(&self, key: &OneTimeKey) -> Result<Option<Guard>, StoreError> {
+        self.store.load(GUARDS, &key.0.0)
+    }
+
+    /// Whether `guard`, or something later, is known.
+    fn has_reached(&self, key: &OneTimeKey, guard: Guard) -> Result<bool, StoreError> {
+        Ok(self.guard(key)?.is_some_and(|known| known.order() >= guard.order()))
+    }
+
+    fn record_guard(&mut self, key: &OneTimeKey, guard: Guard) -> Result<(), StoreError> {
+        if !self.has_reached(key, guard)? {
+            self.store.save(GUARDS, &key.0.0, &guard);
+        }
+        Ok(())
+    }
+
+    pub fn record_lift(&mut self, key: &OneTimeKey, generation: u32) -> Result<(), StoreError> {
+        self.record_guard(key, Guard::Lifted(generation))
+    }
+
+    /// The generation in which the coin is guarded, as far as the archive has been read.
+    pub fn guarded_in(&self, key: &OneTimeKey) -> Result<Option<u32>, StoreError> {
+        Ok(match self.guard(key)? {
+            Some(Guard::Set(generation)) => Some(generation),
+            _ => None,
+        })
+    }
+
+    /// The round that a Prepare must be above, not to be outbid by a guard that is known.
+    pub fn round_to_outbid(&self, key: &OneTimeKey, generation: u32) -> Result<u32, StoreError> {
+        let is_guarded = self.guard(key)?.is_some_and(|guard| guard.order().0 == generation);
+        Ok(if is_guarded { GUARD_ROUND } else { 0 })
+    }
+
+    /// A coin whose guard has been lifted is about to be used, perhaps by a copy that has prepared it.
+    pub fn may_guard(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
+        Ok(self.guard(key)?.is_none())
+    }
+
+    /// The slot has come to `generation`, so a lift from before that says nothing any more.
+    pub fn outlive_lift(&mut self, key: &OneTimeKey, generation: u32) -> Result<(), StoreError> {
+        if matches!(self.guard(key)?, Some(Guard::Lifted(lifted)) if lifted < generation) {
+            self.store.delete(GUARDS, &key.0.0);
+        }
+        Ok(())
+    }
+
+    /// A payment prepares the largest coin first. Its lift goes with the next page, to cost no round trip.
+    pub fn lift_largest(&mut self) -> Result<(), StoreError> {
+        if let [(_, key)] = self.usable_coins_from(End::Largest, 1, |_| true)?[..]
+            && let Some(generation) = self.guarded_in(&key)?
+        {
+            self.add_chore(&Chore::Archive(Record::Lifted { key, generation }));
+        }
+        Ok(())
+    }
+}
+
+impl Wallet {
+    /// Guards the coin if its slot is empty, and returns whether it was. `None` if the group does not say.
+    pub(crate) async fn guard(&self, coin: &Coin) -> Result<Option<bool>, WalletError> {
+        let (client, key) = (self.client(), coin.input.key);
+        let (owner, mut generation) = (self.0.keys.spending()?.secret(coin), 0);
+        loop {
+            match client.prepare_above(&owner, generation, GUARD_ROUND - 1).await {
+                Ok(Prepared::Free(_)) => {
+                    self.write(|books| books.record_guard(&key, Guard::Set(generation)))?;
+                    return Ok(Some(true));
+                }
+                Ok(Prepared::Moved { generation: later }) => generation = later,
+                // A group that has no room for a promise can still be read.
+                Ok(Prepared::Taken { .. } | Prepared::Spent(_)) | Err(Error::Refused(_)) => {
+                    return Ok(Some(false));
+                }
+                Err(_) => return Ok(None),
+            }
+        }
+    }
+
+    /// The rule. Returns once a value may be proposed at `ballot` in the slot of `key`.
+    pub(crate) async fn pass_guard(
+        &self,
+        key: OneTimeKey,
+        ballot: Ballot,
+    ) -> Result<(), WalletError> {
+        if ballot.round < GUARD_ROUND { Ok(()) } else { self.lift(key, ballot.generation).await }
+    }
+
+    /// Waits for as long as the archive is out of reach.
+    pub(crate) async fn lift(&self, key: OneTimeKey, generation: u32) -> Result<(), WalletError> {
+        if self.read(|books| books.has_reached(&key, Guard::Lifted(generation)))? {
+            return Ok(());
+        }
+        self.write(|books| {
+            books.add_chore(&Chore::Archive(Record::Lifted { key, generation }));
+            Ok(())
+        })?;
+        self.await_archive().await
+    }
+}

@@ -1,0 +1,181 @@
+//! A sync does not ask after guarded coins, and yet counts none that another copy has used.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_crypto::hash;
+use thistle_liar::Plot;
+use thistle_money::OneTimeKey;
+use thistle_protocol::Request;
+use thistle_store::MemoryStore;
+use thistle_world::{Links, Verdict};
+
+use crate::copies::kill_after;
+use crate::freshness::drop_requests;
+use crate::town::{Holder, Town, named, plain, request, seeds, settled};
+
+type Keys = Rc<RefCell<BTreeSet<OneTimeKey>>>;
+
+fn corrupt_two(town: &mut Town, seed: u64) {
+    let liars = town.world.nodes()[..2].to_vec();
+    let secrets: Vec<_> = liars.iter().map(|id| town.world.secret(*id).clone()).collect();
+    liars.iter().for_each(|id| town.world.corrupt(*id, Plot::new(seed, secrets.clone())));
+}
+
+fn counted(holder: &Holder) -> BTreeSet<OneTimeKey> {
+    holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
+}
+
+/// The other copy knows only the two smaller coins, so nothing but the archive leads to its payment.
+fn kill_a_spender_at_every_message(prepare: impl Fn(&mut Town, &Holder) -> Holder) {
+    const MAX_MESSAGES: u32 = 240;
+    let mut grants = vec![(0, 1_000_000)];
+    grants.extend((1..=MAX_MESSAGES).flat_map(|name| [(name, 60), (name, 40)]));
+    let mut town = Town::new(5, 7, &grants);
+    corrupt_two(&mut town, 5);
+    let bank = town.create(0);
+    for messages in 0..MAX_MESSAGES {
+        let (keeper, shop) =
+            (town.create(messages + 1), town.open(1000 + messages, MemoryStore::new()));
+        let (spender, smaller) = (prepare(&mut town, &keeper), counted(&keeper));
+        town.send(&bank, plain(&keeper, 1000)).unwrap();
+        // A page would tell the other copy of the large coin.
+        let no_page = drop_requests(&mut town, &keeper, |it| matches!(it, Request::Accept { .. }));
+        town.try_sync(&keeper).unwrap_err();
+        town.world.lift(no_page);
+        let was_cut = kill_after(&mut town, &spender, messages, |town| {
+            town.start(&spender, named("a", &shop, 70))
+        });
+        town.world.run_for(Duration::from_secs(1));
+
+        let (client, before) = (town.world.client(bank.id), counted(&keeper));
+        let used = town.world.block_on(bank.id, async move {
+            let mut used = BTreeSet::new();
+            for key in before {
+                use thistle_client::Peeked::{Spent, Value};
+                if matches!(
+                    client.peek(key.0).await.unwrap(),
+                    Value { decided: true, .. } | Spent(_)
+                ) {
+                    used.insert(key);
+                }
+            }
+            used
+        });
+        let wallet = keeper.wallet.clone();
+        let look = async move { wallet.checked_balance(Duration::from_secs(2)).await };
+        let is_complete = town.world.block_on(keeper.id, look).complete;
+        assert!(used.is_empty() || !is_complete, "killed after {messages} messages");
+        town.sync(&keeper);
+        town.sync(&shop);
+        let paid = shop.wallet.balance().spendable.0;
+        assert_eq!(
+            keeper.wallet.balance(),
+            settled(1100 - paid),
+            "killed after {messages} messages"
+        );
+        town.send(&keeper, named("a", &shop, 70)).unwrap();
+        town.drain(&keeper, 1030);
+        if !was_cut {
+            assert_eq!(used, smaller, "the test needs guarded coins");
+            return assert_eq!(paid, 70);
+        }
+    }
+    panic!("the send never ended");
+}
+
+#[test]
+fn a_copy_that_meets_a_guard_is_found_out_wherever_it_is_killed() {
+    kill_a_spender_at_every_message(|town, keeper| town.open(keeper.name, keeper.disk.snapshot()));
+}
+
+#[test]
+fn so_is_one_whose_coins_were_prepared_before_their_guards_were_set() {
+    kill_a_spender_at_every_message(|town, keeper| {
+        let copy = town.open(keeper.name, keeper.disk.snapshot());
+        town.go_online(&copy);
+        copy.wallet.go_offline();
+        town.world.run_for(Duration::from_secs(2));
+        copy
+    });
+}
+
+#[test]
+fn a_coin_is_guarded_again_once_a_restore_has_fenced_it() {
+    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
+    let first = town.create(1);
+    town.restore(1);
+    (0..2).for_each(|_| _ = town.sync(&first));
+    let (asked, id, coins) = (Keys::default(), first.id, counted(&first));
+    let noted = Rc::clone(&asked);
+    town.world.filter(move |envelope| {
+        if let Some(Request::Peek(owner) | Request::Prepare { owner, .. }) = request(envelope)
+            && envelope.from == id
+            && coins.contains(&OneTimeKey(*owner))
+        {
+            noted.borrow_mut().insert(OneTimeKey(*owner));
+        }
+        Verdict::Pass
+    });
+    town.sync(&first);
+    assert_eq!(asked.take().len(), 1);
+    town.drain(&first, 590);
+}
+
+/// Three copies of one wallet run commands side by side, are killed, and come back from backups.
+/// `GUARD_SEEDS=0..5000` searches further.
+#[test]
+fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
+    let mut complete_syncs = 0;
+    for seed in seeds("GUARD_SEEDS", 0..12) {
+        let mut town = Town::new(seed, 10, &[(1, 1_000_000), (2, 50), (2, 40), (2, 30)]);
+        let (bank, first) = (town.create(1), town.create(2));
+        let mut backups = vec![first.disk.snapshot()];
+        let mut copies = [town.open(2, backups[0].snapshot()), town.restore(2), first];
+        corrupt_two(&mut town, seed);
+        let (delay, jitter) = (Duration::from_millis(2), Duration::from_millis(60));
+        town.world.set_links(Links { delay, jitter, loss: 0.03, duplication: 0.03 });
+        let signed = Keys::default();
+        let noted = Rc::clone(&signed);
+        town.world.filter(move |envelope| {
+            if let Some(Request::Write { spend, .. }) = request(envelope) {
+                noted.borrow_mut().insert(spend.key());
+            }
+            Verdict::Pass
+        });
+        let mut syncs = BTreeMap::new();
+        for step in 0..150u32 {
+            let [what, copy, size, pause, ..] = hash("guards", &(seed, step)).0.map(usize::from);
+            let (index, copy) = (copy % 3, &mut copies[copy % 3]);
+            match what % 10 {
+                0..3 => drop(town.start(&bank, plain(copy, 1 + step as u64 + size as u64))),
+                3 | 4 => drop(town.start(copy, named(&step.to_string(), &bank, 1 + size as u64))),
+                5 => {
+                    backups.push(copy.disk.snapshot());
+                    town.crash(copy);
+                    syncs.retain(|_, (at, _)| *at != index);
+                    *copy = town.open(2, backups[backups.len() - 1 - size % 2].snapshot());
+                }
+                _ => {
+                    let (wallet, signed) = (copy.wallet.clone(), signed.borrow().clone());
+                    let sync = town.world.spawn(copy.id, async move {
+                        let is_complete = wallet.sync().await.is_ok() && wallet.balance().complete;
+                        let is_spent = |key| signed.contains(key);
+                        let coins = wallet.coins().unwrap();
+                        assert!(
+                            !is_complete || !coins.iter().any(|coin| is_spent(&coin.key)),
+                            "seed {seed}, step {step}"
+                        );
+                        u32::from(is_complete)
+                    });
+                    syncs.insert(step, (index, sync));
+                }
+            }
+            town.world.run_for(Duration::from_millis([0, 40, 250, 1000][pause % 4]));
+        }
+        complete_syncs += syncs.into_values().map(|(_, sync)| town.world.finish(sync)).sum::<u32>();
+    }
+    assert!(complete_syncs > 20, "{complete_syncs}");
+}
