@@ -35,10 +35,12 @@ pub struct Args {
     /// Post every event here, signed, and retry until the answer is 2xx
     #[arg(long, value_name = "URL")]
     pub webhook: Option<String>,
-    /// Post this many events at once. With more than 1 they can arrive out of order
-    // It multiplies the rate at which a distant receiver gets events. It is 1 because receivers may rely on
-    // the order; raise it when `/v1/status` shows the webhook falling behind. See journal/shop-api.md.
+    /// Put up to this many waiting events in one post. The receiver must then skip repeats by each
+    /// event's `id`, not by the `webhook-id` header
+    // It multiplies the rate at which a slow receiver gets events, in order. It is 1 because Standard Webhooks
+    // has receivers skip by the header, and lost books would then have them credit a payment twice. Raise
+    // it when `/v1/status` shows the webhook falling behind. See journal/shop-api.md.
     #[arg(long, default_value_t = 1, value_name = "N", requires = "webhook",
-          value_parser = clap::value_parser!(u8).range(1..=64))]
-    pub webhook_posts: u8,
+          value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub webhook_events: u16,
 }

@@ -85,7 +85,7 @@ impl Server {
         })?;
         let webhook_error = webhook.map(|webhook| {
             let (sender, error) = watch::channel(None);
-            runtime.spawn(webhook.run(clerk.clone(), args.webhook_posts.into(), sender));
+            runtime.spawn(webhook.run(clerk.clone(), args.webhook_events.into(), sender));
             error
         });
         let ((handle, desk), address) = (Desk::new(&wallet, &client), socket.local_addr()?);

@@ -1,7 +1,8 @@
 //! Posts each event to the shop, at least once, as Standard Webhooks has it.
 //!
-//! A post holds one event, and its `webhook-id` is that event's id. No retry, restart or restore can
-//! therefore bring an event under a second id, as it could if a post held whichever were waiting.
+//! Posts go one at a time, so events come in order. By default a post holds one event, and its `webhook-id`
+//! is that event's id. No retry, restart or restore can then bring an event under a second id, as it can
+//! when a post holds whichever are waiting.
 
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
@@ -9,9 +10,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use futures_util::{StreamExt, stream};
 use hmac::{Hmac, KeyInit, Mac};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 use thistle_program::output::notice;
 use thistle_store::StoreError;
 use tokio::sync::watch;
@@ -26,7 +26,7 @@ use crate::failure::Failure;
 use crate::shop::unix_ms;
 
 const SECRET_PREFIX: &str = "whsec_";
-const EVENTS_PER_READ: usize = 1024;
+const EVENTS_PER_READ: usize = 1000;
 /// The longest that Standard Webhooks recommends.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
@@ -44,11 +44,20 @@ struct Post {
 }
 
 impl Post {
-    fn of(event: Stored) -> Result<Self, StoreError> {
-        let (sequence, id) = (event.sequence, event.facts()?.id);
-        let page = Page { events: vec![event.into_json()?], next: sequence };
+    fn of(events: impl Iterator<Item = Stored>) -> Result<Self, StoreError> {
+        let (mut ids, mut page) = (Vec::new(), Page { events: Vec::new(), next: 0 });
+        for event in events {
+            ids.push(event.facts()?.id);
+            page.next = event.sequence;
+            page.events.push(event.into_json()?);
+        }
+        // A receiver may skip an id that it has seen, so one id must never name other events.
+        let id = match &ids[..] {
+            [id] => id.clone(),
+            _ => format!("msg_{}", hex::encode(&Sha256::digest(ids.join(","))[..16])),
+        };
         let body = serde_json::to_string(&page).expect("a page has only string keys");
-        Ok(Self { sequence, id, body })
+        Ok(Self { sequence: page.next, id, body })
     }
 }
 
@@ -93,8 +102,6 @@ impl Webhook {
         let config = config
             .timeout_global(Some(TIMEOUT))
             .http_status_as_error(false)
-            .max_idle_connections(u8::MAX.into())
-            .max_idle_connections_per_host(u8::MAX.into())
             .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build());
         Ok(Self {
             url: url.context("--webhook must be an http:// or https:// URL")?,
@@ -107,7 +114,7 @@ impl Webhook {
     pub async fn run(
         self,
         clerk: Clerk,
-        at_once: usize,
+        events_per_post: usize,
         error: watch::Sender<Option<String>>,
     ) -> Result<Infallible, Failure> {
         let (accepted, mut unsaved) = watch::channel(clerk.cursors.borrow().delivered);
@@ -116,13 +123,13 @@ impl Webhook {
                 let after = *accepted.borrow();
                 clerk.await_event(after).await?;
                 let posts = clerk.ask(move |books| {
-                    let events = books.events(after, EVENTS_PER_READ)?;
-                    events.into_iter().map(Post::of).collect::<Result<Vec<_>, _>>()
+                    let mut events = books.events(after, EVENTS_PER_READ)?.into_iter();
+                    let posts = 0..events.len().div_ceil(events_per_post);
+                    let posts = posts.map(|_| Post::of(events.by_ref().take(events_per_post)));
+                    posts.collect::<Result<Vec<_>, _>>()
                 });
-                let posts = stream::iter(posts.await?);
-                let mut delivered = posts.map(|post| self.deliver(post, &error)).buffered(at_once);
-                while let Some(sequence) = delivered.next().await {
-                    accepted.send_replace(sequence?);
+                for post in posts.await? {
+                    accepted.send_replace(self.deliver(post, &error).await?);
                     error.send_replace(None);
                 }
             }
@@ -145,7 +152,7 @@ impl Webhook {
         }
     }
 
-    /// Repeats the post until it is accepted, and returns its event's number.
+    /// Repeats the post until it is accepted, and returns its last event's number.
     async fn deliver(
         &self,
         post: Post,

@@ -33,7 +33,7 @@ fn seed(wallet: u8) -> Seed {
 }
 
 fn on_loopback() -> Args {
-    Args { listen: ([127, 0, 0, 1], 0).into(), webhook: None, webhook_posts: 1 }
+    Args { listen: ([127, 0, 0, 1], 0).into(), webhook: None, webhook_events: 1 }
 }
 
 impl Served {
