@@ -70,6 +70,8 @@ pub(crate) struct Exchange {
     request: Rc<Request>,
     group: Rc<Group>,
     members: Vec<Member>,
+    /// Members that are asked only if the others are not enough.
+    reserves: Vec<PublicKey>,
     mailbox: Mailbox,
     queue: Rc<Queue>,
     /// Held until a majority has served the request.
@@ -94,6 +96,16 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// Finds the group, and sends to it. An error means that nothing was sent.
     pub async fn start(client: &Client, request: Request) -> Result<Self, Error> {
+        Self::start_with(client, request, usize::MAX).await
+    }
+
+    /// The same, but it asks a bare majority first. One silent member then costs a timeout, so this is
+    /// for what nobody waits for.
+    pub async fn start_with_few(client: &Client, request: Request) -> Result<Self, Error> {
+        Self::start_with(client, request, client.quorum().majority()).await
+    }
+
+    async fn start_with(client: &Client, request: Request, first: usize) -> Result<Self, Error> {
         let address = request.address();
         let is_unroutable =
             client.routes().frozen && client.routes().zone(position_of(&address)).is_none();
@@ -119,6 +131,7 @@ impl Exchange {
             client: client.clone(),
             address,
             request: Rc::new(request),
+            reserves: group.members().iter().skip(first).map(|seat| seat.key).collect(),
             group: Rc::new(group),
             members: Vec::new(),
             mailbox: Mailbox::default(),
@@ -211,6 +224,8 @@ impl Exchange {
             self.client.links().make_new(self.client.now(), member.call.id);
             member.call.repeat_now();
         }
+        self.reserves.retain(|key| !members.contains(key));
+        self.ask_the_rest();
     }
 
     /// How many members have answered as members of the believed group.
@@ -223,7 +238,7 @@ impl Exchange {
     }
 
     fn ask_the_rest(&mut self) {
-        for seat in self.group.members() {
+        for seat in self.group.members().iter().filter(|seat| !self.reserves.contains(&seat.key)) {
             if self.members.iter().all(|member| member.peer.key != seat.key) {
                 let call =
                     self.client.open(seat.peer(), self.group.id(), &self.request, &self.mailbox);
@@ -305,7 +320,12 @@ impl Exchange {
                 Error::Unknown
             });
         }
-        let may_search = self.tick.fires(now) && self.may_be_stale() && now >= self.search.due;
+        let is_late = self.tick.fires(now) && self.may_be_stale();
+        if is_late && !std::mem::take(&mut self.reserves).is_empty() {
+            self.ask_the_rest();
+            return Ok(());
+        }
+        let may_search = is_late && now >= self.search.due;
         if may_search && self.refreshed.is_none() && !self.is_only_busy() {
             self.refreshed = self.client.refresh(self.address).map(FutureExt::boxed_local);
             if self.refreshed.is_some() {
@@ -420,7 +440,7 @@ impl Exchange {
                 (false, false) => member.call.repeat_later(),
             }
         }
-        self.group = Rc::new(group);
+        (self.group, self.reserves) = (Rc::new(group), Vec::new());
         // The vouches went to the old group, so a newcomer must not wait for them.
         if let Request::Write { is_tipped, .. } = Rc::make_mut(&mut self.request) {
             *is_tipped = false;

@@ -195,7 +195,8 @@ impl Feed {
             // An idle wallet can wait through any outage.
             let client = self.client.with_patience(WATCH);
             if let Ok(exchange) =
-                Exchange::start(&client, Request::List { pass, after: None, watch: true }).await
+                Exchange::start_with_few(&client, Request::List { pass, after: None, watch: true })
+                    .await
             {
                 let Err(_) = self.listen(exchange).await;
             }

@@ -189,3 +189,20 @@ fn frequent_renewals_go_to_three_members_in_turn_and_any_two_may_be_down() {
         assert_eq!(unread(&mut watch), [note(1)]);
     }
 }
+
+#[test]
+fn a_new_watch_asks_five_members_and_the_rest_only_if_any_of_those_is_down() {
+    let pairs = (0..7).flat_map(|first| (0..first).map(move |second| vec![first, second]));
+    for down in pairs.chain([vec![]]) {
+        let (mut stage, ..) = warm();
+        down.iter().for_each(|index| holders(&mut stage)[*index].is_down = true);
+        let before = stage.host.stats().requests;
+        let mut watch = stage.client().watch(&inbox());
+        stage.pass(ROUND_TRIP);
+        assert_eq!(stage.host.stats().requests - before, 5);
+        post(&mut stage, 1);
+        assert_eq!(unread(&mut watch), [note(1)], "{down:?}");
+        let ((), took) = stage.timed(async move |_| watch.ready().await);
+        assert!(took < Duration::from_secs(1), "{down:?}: {took:?}");
+    }
+}
