@@ -184,5 +184,5 @@ fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
 fn lifts_and_gap_flags_keep_their_encodings() {
     let lift = Record::Lifted { key: coin().input.key, generation: 1 };
     let flag = keys().public_owner(&Lasting::Gap(2));
-    assert_eq!(digest(&borsh::to_vec(&(lift, flag)).unwrap()), "");
+    assert_eq!(digest(&borsh::to_vec(&(lift, flag)).unwrap()), "8de8e4329ae40ec8");
 }

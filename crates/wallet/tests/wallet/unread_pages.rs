@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
 use thistle_wallet::{Balance, Payment, Wallet, WalletError, address_of};
-use thistle_world::Id;
+use thistle_world::{Id, Verdict};
 
 use crate::holes::lasting;
 use crate::town::{Holder, Town, plain, seed, seeds, settled};
@@ -300,4 +300,41 @@ fn whichever_page_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats
     }
     println!("{certain} balances were complete, and {unknown} were not");
     assert!(certain > 0 && unknown > 0);
+}
+
+#[test]
+fn pages_beyond_a_place_that_reopened_empty_are_found_although_their_writer_is_gone() {
+    let mut scene = Scene::new(0);
+    let (writer, stale) = (scene.copy(), scene.copy());
+    let lost = scene.stall();
+    scene.pay(writer.wallet.address(), 30);
+    scene.town.sync(&writer);
+    assert_eq!(crate::restoring::inbox(&mut scene.town, &writer), []);
+    scene.town.crash(&writer);
+    scene.town.reopen(&lost);
+    assert!(!scene.look(&stale).complete);
+    scene.town.sync(&stale);
+    assert_eq!(stale.wallet.balance(), settled(30));
+}
+
+#[test]
+fn a_guard_counts_for_nothing_while_a_hole_may_hide_its_lift() {
+    let mut scene = Scene::new(1);
+    let (address, name) = (scene.shop.wallet.address(), scene.shop.name);
+    [60, 40].into_iter().for_each(|units| scene.pay(address, units));
+    scene.town.sync(&scene.shop);
+    let spender = scene.town.open(name, scene.shop.disk.snapshot());
+    // Only the guarded coin is used, so nothing else leads to the payment.
+    let largest = spender.wallet.coins().unwrap()[0].key.address();
+    let silence = scene.town.world.filter(move |envelope| {
+        let is_lost = envelope.from == spender.id
+            && crate::town::request(envelope).is_some_and(|it| it.address() == largest);
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    });
+    scene.town.send(&spender, plain(&scene.payer, 40)).unwrap();
+    scene.town.crash(&spender);
+    scene.town.world.lift(silence);
+    scene.stall();
+    scene.town.sync(&scene.shop);
+    assert_eq!(owned(scene.shop.wallet.balance()), (60, false, true));
 }
