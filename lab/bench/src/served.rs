@@ -56,7 +56,18 @@ impl Served {
         folder: &Path,
         webhook: Option<String>,
     ) -> Result<Self> {
-        let args = Args { webhook, ..on_loopback() };
+        Self::start_paging(fleet, wallet, folder, webhook, on_loopback().webhook_events)
+    }
+
+    /// The same, with up to `webhook_events` in a post.
+    pub fn start_paging(
+        fleet: &Fleet,
+        wallet: u8,
+        folder: &Path,
+        webhook: Option<String>,
+        webhook_events: u16,
+    ) -> Result<Self> {
+        let args = Args { webhook, webhook_events, ..on_loopback() };
         Self::serve(fleet, folder, args, move |fleet, client, folder| {
             open(fleet, client, wallet, folder)
         })

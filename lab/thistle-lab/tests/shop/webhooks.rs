@@ -9,6 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::{Value, json};
+use thistle_bench::Served;
 
 use crate::market::{LIMIT, Market, address, copy_folder};
 
@@ -164,4 +165,25 @@ fn a_receiver_can_ask_for_a_pause_or_for_no_more_posts() {
             .to_string()
             .contains("until a restart")
     });
+}
+
+#[test]
+fn pages_keep_the_order_and_no_id_names_two_of_them() {
+    let (listener, url) = receiver();
+    let mut market = Market::open(None);
+    let to = address(&market.shop);
+    (1..=5).for_each(|amount| _ = market.pay(&amount.to_string(), &to, amount, ""));
+    let events = market.events(&market.shop.full, 5);
+    market.shop.stop().unwrap();
+    market.shop = Served::start_paging(&market.fleet, 1, &market.shop_folder(), url, 2).unwrap();
+    let mut refused = Post::take(&market, &listener);
+    refused.answer("500 Broken");
+    let ids = [(0, 2), (2, 4), (4, 5)].map(|(after, next)| {
+        let mut post = Post::take(&market, &listener);
+        assert_eq!(post.page, json!({ "events": events[after..next], "next": next }));
+        post.answer("200 OK");
+        post.id
+    });
+    assert!(ids[0] == refused.id && ids[0] != ids[1] && events[4]["id"] == ids[2], "{ids:?}");
+    assert!(events[..4].iter().all(|event| ids.iter().all(|id| event["id"] != *id)));
 }
