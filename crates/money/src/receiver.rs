@@ -59,7 +59,8 @@ impl Receiver {
         Ok(Received { coin, parents, memo: contents.memo, version })
     }
 
-    pub(crate) fn key(&self, tweak: &Hash) -> OneTimeKey {
+    /// The one-time key that `tweak` makes of this address.
+    pub fn key(&self, tweak: &Hash) -> OneTimeKey {
         OneTimeKey(self.spend.tweaked(tweak).expect("the spend key is a curve point"))
     }
 }

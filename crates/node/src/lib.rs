@@ -39,7 +39,7 @@ mod toll;
 
 pub use config::{Config, Setup};
 pub use node::{Node, found};
-pub use records::{holds_foreign_spends, plant, plant_sorted};
+pub use records::{holds_foreign_spends, plant, plant_sorted, stored_item, stored_row};
 pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
 pub use thistle_membership::{Config as MembershipConfig, Reach, Whereabouts};

@@ -74,7 +74,7 @@ impl Node {
     pub fn open(setup: Setup, store: Box<dyn Store>, now: Time) -> Result<Self> {
         let Setup { network, secret, address, admission, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
-        let mut records = Records::open(store)?;
+        let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
             network: network.clone(),
             secret: secret.clone(),

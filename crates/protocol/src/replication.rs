@@ -207,7 +207,7 @@ pub struct Chunk {
 }
 
 impl Chunk {
-    /// The digest of `items`, which is each [`Key`] and its [`Item`], encoded back to back.
+    /// The digest of `items`, which is each [`Key`] and the row in which nodes store its [`Item`], back to back.
     pub fn digest_of(items: &[u8]) -> Hash {
         hash("thistle/chunk", items)
     }

@@ -6,6 +6,7 @@
 mod disk;
 mod error;
 mod memory;
+pub mod short;
 
 use std::ops::ControlFlow;
 

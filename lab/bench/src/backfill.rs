@@ -46,7 +46,8 @@ pub(crate) fn fill(
                 Vec::from_iter(own.map(|(record, _)| record.clone()))
             });
             queues.push(queue);
-            writers.push(scope.spawn(move || plant_sorted(&mut DiskStore::open(path)?, own)));
+            writers
+                .push(scope.spawn(move || plant_sorted(&mut DiskStore::open(path)?, network, own)));
         }
         for spends in order.chunks(BATCH_SPENDS) {
             let make = |(_, number): &(_, u64)| placed(&roster, old_spend(network, *number));

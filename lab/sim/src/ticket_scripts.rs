@@ -62,7 +62,11 @@ pub fn own_dealers(trial: &mut Trial) -> Checked {
     for id in honest {
         trial.world.crash(id);
         let (mut disk, held) = (trial.world.disk(id), Held::Whole(Box::new(spend.clone())));
-        thistle_node::plant(&mut disk, Record { tx, held, rival: None });
+        thistle_node::plant(
+            &mut disk,
+            trial.world.network().id(),
+            Record { tx, held, rival: None },
+        );
         disk.sync().expect("memory syncs");
         trial.restart(id);
     }

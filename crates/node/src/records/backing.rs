@@ -51,7 +51,8 @@ mod tests {
     #[test]
     fn a_spend_counts_from_its_mark_until_its_cell_is_dropped() {
         let world = World::found(Plan { outputs: Purse::outputs(3), ..Plan::default() });
-        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let mut records =
+            Records::open(Box::new(MemoryStore::new()), world.network().id()).unwrap();
         for (index, is_marked) in [(0, false), (0, true), (0, true), (1, true), (2, false)] {
             let spend = world.purse(index).pay(100).0;
             let checked = spend.check(world.network().genesis()).unwrap();

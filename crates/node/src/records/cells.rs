@@ -2,13 +2,13 @@
 
 use std::ops::ControlFlow;
 
-use thistle_money::Address;
+use thistle_money::{Address, NetworkId};
 use thistle_overlay::{Cell, Position};
 use thistle_protocol::Record;
 use thistle_protocol::replication::{Entry, Item, Key, Kind};
 use thistle_store::{DiskStore, Store, StoreError, Table, decode};
 
-use super::{CLEARED, ITEMS, Records, encode};
+use super::{CLEARED, ITEMS, Records, encode, row};
 use crate::Result;
 
 /// The most rows that one walk touches. A jump over a gap in the cell counts as several.
@@ -67,20 +67,24 @@ pub(super) fn walk(
 
 /// Puts `record` in a stopped node's store, unchecked and unlogged. Benchmarks make history with it.
 #[doc(hidden)]
-pub fn plant(store: &mut dyn Store, record: Record) {
-    let (key, value) = row(record);
+pub fn plant(store: &mut dyn Store, network: NetworkId, record: Record) {
+    let (key, value) = planted(network, record);
     store.put(ITEMS, &key, value);
 }
 
 /// Like [`plant`], for millions of records in order of address.
 #[doc(hidden)]
-pub fn plant_sorted(store: &mut DiskStore, records: impl Iterator<Item = Record>) -> Result {
-    store.import(ITEMS, records.map(row))
+pub fn plant_sorted(
+    store: &mut DiskStore,
+    network: NetworkId,
+    records: impl Iterator<Item = Record>,
+) -> Result {
+    store.import(ITEMS, records.map(|record| planted(network, record)))
 }
 
-fn row(record: Record) -> (Vec<u8>, Vec<u8>) {
+fn planted(network: NetworkId, record: Record) -> (Vec<u8>, Vec<u8>) {
     let key = Key { address: record.held.key().address(), kind: Kind::Spend };
-    (encode(&key), encode(&Item::Spend(record)))
+    (encode(&key), row::write(network, &Item::Spend(record)))
 }
 
 impl Records {
@@ -93,7 +97,7 @@ impl Records {
         mut visit: impl FnMut(Key, Item) -> bool,
     ) -> Result<Option<Key>> {
         let last = walk(self.store(), ITEMS, cell, after.as_ref().map(encode), |key, value| {
-            Ok(visit(decode(ITEMS, key)?, decode(ITEMS, value)?))
+            Ok(visit(decode(ITEMS, key)?, row::read(self.network, value)?))
         })?;
         last.map(|key| decode(ITEMS, &key)).transpose()
     }
@@ -150,7 +154,7 @@ impl Records {
             let found: Key = decode(ITEMS, key)?;
             skipped_rows += 1;
             while let Some(key) = keys.next_if(|key| *key <= found) {
-                let item = (key == found).then(|| decode::<Item>(ITEMS, value)).transpose()?;
+                let item = (key == found).then(|| row::read(self.network, value)).transpose()?;
                 memo.set_version(key, item.as_ref().map(Item::version));
                 (passed_keys, skipped_rows) = (passed_keys + 1, 0);
             }

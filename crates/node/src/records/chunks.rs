@@ -5,7 +5,7 @@ use thistle_protocol::replication::{Chunk, Entry, Key};
 use thistle_store::decode;
 
 use super::cells::walk;
-use super::{ITEMS, Records, encode};
+use super::{ITEMS, Records, encode, row};
 use crate::Result;
 
 /// A chunk ends with the item that passes this size. Neighbours must agree on it, and a payment
@@ -18,7 +18,7 @@ impl Records {
         let mut items = Vec::with_capacity(CHUNK_BYTES + 1024);
         let last = walk(self.store(), ITEMS, cell, after.as_ref().map(encode), |key, item| {
             items.extend_from_slice(key);
-            items.extend_from_slice(item);
+            items.extend_from_slice(&row::current(self.network, item)?);
             Ok(items.len() < CHUNK_BYTES)
         })?;
         let through = last.map(|key| decode(ITEMS, &key)).transpose()?;

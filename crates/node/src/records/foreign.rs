@@ -6,7 +6,7 @@ use thistle_money::NetworkId;
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{Store, decode};
 
-use super::ITEMS;
+use super::{ITEMS, row};
 use crate::Result;
 
 /// Whether the store's first spend was signed for another network.
@@ -16,7 +16,7 @@ pub fn holds_foreign_spends(store: &dyn Store, network: NetworkId) -> Result<boo
         if !decode::<Key>(ITEMS, key).is_ok_and(|key| key.kind == Kind::Spend) {
             return ControlFlow::Continue(());
         }
-        first = Some(decode::<Item>(ITEMS, value));
+        first = Some(row::read(network, value));
         ControlFlow::Break(())
     })?;
     let Some(Item::Spend(record)) = first.transpose()? else { return Ok(false) };

@@ -231,9 +231,12 @@ mod tests {
 
     use super::*;
 
+    const NETWORK: thistle_money::NetworkId =
+        thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));
+
     #[test]
     fn a_page_is_filled_with_the_last_word_on_each_spend() {
-        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let mut records = Records::open(Box::new(MemoryStore::new()), NETWORK).unwrap();
         let (start, mut marks) = (records.log_end(), Vec::new());
         for number in 0..300 {
             let key = Key { address: Address(hash("entry", &number)), kind: Kind::Spend };
@@ -258,7 +261,7 @@ mod tests {
 
     #[test]
     fn only_a_reader_that_is_far_behind_or_at_a_hearing_gets_long_pages_and_they_fit_a_message() {
-        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let mut records = Records::open(Box::new(MemoryStore::new()), NETWORK).unwrap();
         let start = records.log_end();
         for number in 0..2 * FAR_BEHIND_ENTRIES {
             let id = hash("entry", &number);

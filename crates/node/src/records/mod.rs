@@ -12,6 +12,7 @@ mod log;
 mod memo;
 mod migration;
 mod notes;
+pub(crate) mod row;
 mod slots;
 mod spends;
 mod witnesses;
@@ -20,7 +21,7 @@ use std::cell::RefCell;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use thistle_money::Address;
+use thistle_money::{Address, NetworkId};
 use thistle_protocol::ShortId;
 use thistle_protocol::replication::{Cursor, Entry, Item, Key, Kind, Version};
 use thistle_store::{Store, StoreError, StoreExt, Table};
@@ -30,11 +31,12 @@ pub use self::cells::{plant, plant_sorted};
 pub use self::foreign::holds_foreign_spends;
 use self::log::Log;
 use self::memo::Memo;
+pub use self::row::{read as stored_item, write as stored_row};
 use self::witnesses::Witnesses;
 use crate::Result;
 
 /// The layout of all of a node's tables.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 pub(crate) const META: Table = Table(0);
 const ITEMS: Table = Table(1);
@@ -66,6 +68,7 @@ struct Totals {
 
 pub(crate) struct Records {
     store: Box<dyn Store>,
+    network: NetworkId,
     totals: Totals,
     saved_totals: Totals,
     backing: Backing,
@@ -85,9 +88,10 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 impl Records {
-    pub fn open(mut store: Box<dyn Store>) -> Result<Self> {
+    pub fn open(mut store: Box<dyn Store>, network: NetworkId) -> Result<Self> {
         match store.load::<u32>(META, b"format")? {
-            None => store.save(META, b"format", &FORMAT),
+            // The rows of format 2 are read as they are.
+            None | Some(2) => store.save(META, b"format", &FORMAT),
             Some(1) => {
                 migration::name_doubts_by_spend(&mut *store)?;
                 store.save(META, b"format", &FORMAT);
@@ -100,6 +104,7 @@ impl Records {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),
             backing: Backing::load(&*store)?,
             store,
+            network,
             totals,
             saved_totals: totals,
             log: Log::default(),
@@ -165,7 +170,8 @@ impl Records {
 
     pub fn get(&self, key: &Key) -> Result<Option<Item>> {
         let is_absent = self.memo.borrow().version(key) == Some(None);
-        if is_absent { Ok(None) } else { self.store.load(ITEMS, &encode(key)) }
+        let found = if is_absent { None } else { self.store.get(ITEMS, &encode(key))? };
+        found.map(|bytes| row::read(self.network, &bytes)).transpose()
     }
 
     pub fn version(&self, key: &Key) -> Result<Option<Version>> {
@@ -200,7 +206,7 @@ impl Records {
     }
 
     fn put(&mut self, key: Key, item: &Item) {
-        self.store.save(ITEMS, &encode(&key), item);
+        self.store.put(ITEMS, &encode(&key), row::write(self.network, item));
         let entry = Entry { key, version: item.version() };
         self.memo.get_mut().change(key, Some(entry.version));
         self.unsynced.insert(key.address);

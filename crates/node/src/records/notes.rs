@@ -9,7 +9,7 @@ use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{StoreExt, decode};
 
 use super::memo::MAX_INBOX_IDS;
-use super::{CLEARED, INBOX_SIZES, ITEMS, META, Records, encode, misfiled, unbacked_bytes};
+use super::{CLEARED, INBOX_SIZES, ITEMS, META, Records, encode, misfiled, row, unbacked_bytes};
 use crate::Result;
 
 /// Present once the totals include clearances. Releases up to 0.2.0 left them out.
@@ -132,8 +132,9 @@ impl Records {
                 if !key.starts_with(&inbox.0.0) {
                     return ControlFlow::Break(());
                 }
-                bytes =
-                    bytes.clone().and_then(|sum| Ok(sum + unbacked_bytes(&decode(ITEMS, value)?)));
+                bytes = bytes
+                    .clone()
+                    .and_then(|sum| Ok(sum + unbacked_bytes(&row::read(self.network, value)?)));
                 ControlFlow::Continue(())
             })?;
             self.totals.unbacked_bytes += bytes?;
@@ -163,10 +164,13 @@ mod tests {
 
     use super::*;
 
+    const NETWORK: thistle_money::NetworkId =
+        thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));
+
     #[test]
     fn clearances_of_an_older_store_are_counted_once_and_refunded_with_their_cell() {
         let disk = MemoryStore::new();
-        let open = || Records::open(Box::new(disk.clone())).unwrap();
+        let open = || Records::open(Box::new(disk.clone()), NETWORK).unwrap();
         let mut records = open();
         for number in 0..6_u8 {
             let owner = SecretKey::from_seed(&[number / 2; 32]);
@@ -190,7 +194,7 @@ mod tests {
 
     #[test]
     fn a_listing_from_memory_equals_a_scan_as_an_inbox_fills_empties_and_is_forgotten() {
-        let mut records = Records::open(Box::new(MemoryStore::new())).unwrap();
+        let mut records = Records::open(Box::new(MemoryStore::new()), NETWORK).unwrap();
         let (inbox, note) = (Address(hash("inbox", &0)), Box::new(Note([0; NOTE_BYTES])));
         for step in 0..240_u8 {
             let id = NoteId([(step % 40).wrapping_mul(37); 16]);

@@ -354,6 +354,9 @@ mod tests {
     use super::*;
     use crate::records::META;
 
+    const NETWORK: thistle_money::NetworkId =
+        thistle_money::NetworkId(thistle_crypto::Hash([1; 32]));
+
     #[test]
     fn a_doubt_of_format_1_is_kept_whole_however_often_its_store_is_opened() {
         let (speaker, address) = (PublicKey([1; 32]), Address(Hash([2; 32])));
@@ -364,7 +367,8 @@ mod tests {
         disk.save(META, b"format", &1_u32);
         disk.save(DOUBTS, &[speaker.0, address.0.0].concat(), &(version, &groups, 5_u8));
         for _ in 0..2 {
-            let (records, mut found) = (Records::open(Box::new(disk.clone())).unwrap(), Vec::new());
+            let (records, mut found) =
+                (Records::open(Box::new(disk.clone()), NETWORK).unwrap(), Vec::new());
             let keep = |name, Doubt { version, groups, tries }| {
                 found.push((name, version.tx, version.mark, groups, tries));
                 true

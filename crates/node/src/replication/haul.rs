@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use thistle_crypto::PublicKey;
+use thistle_money::NetworkId;
 use thistle_overlay::Cell;
 use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query, SpendVersion};
 use thistle_protocol::{Time, position_of};
@@ -14,6 +15,7 @@ use thistle_rules::Grant;
 
 use super::{adopt, resend_after, send};
 use crate::Result;
+use crate::records::row;
 use crate::shared::Shared;
 
 /// How long a majority is waited for once the items are here.
@@ -150,7 +152,7 @@ impl Haul {
     /// it turned out to lack support.
     pub fn store(&mut self, shared: &mut Shared) -> Result<Option<(usize, usize)>> {
         let Some((chunk, bytes)) = self.items.take() else { return Ok(None) };
-        let Some(items) = decode_items(&bytes) else { return Ok(None) };
+        let Some(items) = decode_items(shared.network.id(), &bytes) else { return Ok(None) };
         let (total, holders) = (items.len(), Vec::from_iter(self.holders(chunk)));
         shared.pacer.charge(shared.now, 1 + total * STORING_COST);
 
@@ -198,7 +200,10 @@ impl Haul {
     }
 }
 
-fn decode_items(mut bytes: &[u8]) -> Option<Vec<(Key, Item)>> {
-    std::iter::from_fn(|| (!bytes.is_empty()).then(|| <(Key, Item)>::deserialize(&mut bytes).ok()))
-        .collect()
+fn decode_items(network: NetworkId, mut bytes: &[u8]) -> Option<Vec<(Key, Item)>> {
+    let mut items = Vec::new();
+    while !bytes.is_empty() {
+        items.push((Key::deserialize(&mut bytes).ok()?, row::take(network, &mut bytes).ok()?));
+    }
+    Some(items)
 }

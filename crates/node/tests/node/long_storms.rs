@@ -38,7 +38,7 @@ impl Storm {
             let spend = old_spend(world.network().id(), number);
             let address = spend.held.key().address();
             for node in world.group(address) {
-                thistle_node::plant(&mut world.disk(node), spend.clone());
+                thistle_node::plant(&mut world.disk(node), world.network().id(), spend.clone());
             }
             saved.push(address);
         }
