@@ -2,6 +2,7 @@
 
 mod attachments;
 mod copies;
+mod cut_short;
 mod early_ids;
 mod finality;
 mod freshness;
