@@ -24,6 +24,7 @@ use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::Letter;
 use crate::pages::{MAX_SKIPPED, Until};
+use crate::tight::{TightArrival, TightPlan};
 use crate::{Wallet, WalletError};
 
 /// A page costs a lasting slot however little it holds, so chores wait for company, or this long.
@@ -83,6 +84,12 @@ pub(crate) enum Record {
         key: OneTimeKey,
         generation: u32,
     },
+    /// [`Record::Sent`] in short. The transaction's id follows from the plan.
+    Planned(TightPlan),
+    /// [`Record::Steered`] in short.
+    Received(TightArrival),
+    /// [`Record::Nonce`] in short.
+    ShortNonce([u8; 16]),
 }
 
 impl Record {
@@ -124,10 +131,10 @@ impl Record {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Arrival {
-    unix_ms: u64,
-    output: Input,
-    address_number: u32,
-    memo: String,
+    pub unix_ms: u64,
+    pub output: Input,
+    pub address_number: u32,
+    pub memo: String,
 }
 
 impl Arrival {
@@ -371,6 +378,15 @@ impl Wallet {
         Ok(())
     }
 
+    fn take_in_plan(&self, plan: Plan) -> Result<(), WalletError> {
+        let built = Built::new(Transfer::Planned(plan), &[], &self.0.keys)?;
+        if self.read(|books| books.fate(&built.id()))? != Some(Fate::Paid) {
+            self.write(|books| books.record_sent(&built, Source::Archive, 0))?;
+            self.forget_coins(built.inputs());
+        }
+        Ok(())
+    }
+
     fn take_in_record(&self, place: u64, record: Record) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let credit = |arrival: &Arrival, coin: &Coin| {
@@ -386,19 +402,18 @@ impl Wallet {
             Record::Settled(arrival) => credit_settled(&arrival, Hash::default(), NoteVersion::One),
             Record::Steered(arrival, tweak) => credit_settled(&arrival, tweak, NoteVersion::Two),
             Record::Genesis(arrival, coin) => credit(&arrival, &coin),
-            Record::Sent { transaction, plan } => {
-                if self.read(|books| books.fate(&transaction))? != Some(Fate::Paid) {
-                    let built = Built::new(Transfer::Planned(plan), &[], keys)?;
-                    self.write(|books| books.record_sent(&built, Source::Archive, 0))?;
-                    self.forget_coins(built.inputs());
-                }
-                Ok(())
+            Record::Received(tight) => {
+                credit_settled(&tight.arrival(&keys.view), tight.tweak, NoteVersion::Two)
+            }
+            Record::Sent { plan, .. } => self.take_in_plan(plan),
+            Record::Planned(tight) => {
+                self.take_in_plan(tight.plan().ok_or(WalletError::NewerFormat)?)
             }
             Record::Unsettled { .. } | Record::Waiting { .. } => {
                 let (claim, since_unix_ms) = record.claim(self.unix_ms()).expect("it holds a note");
                 Collector(self).adopt(claim, since_unix_ms)
             }
-            Record::Nonce(_) => Ok(()),
+            Record::Nonce(_) | Record::ShortNonce(_) => Ok(()),
             Record::Lifted { key, generation } => {
                 self.write(|books| books.record_lift(&key, generation))
             }

@@ -186,3 +186,66 @@ fn lifts_and_gap_flags_keep_their_encodings() {
     let flag = keys().public_owner(&Lasting::Gap(2));
     assert_eq!(digest(&borsh::to_vec(&(lift, flag)).unwrap()), "8de8e4329ae40ec8");
 }
+
+#[test]
+fn short_records_give_everything_back_and_keep_their_encodings() {
+    let (view, mut page) = (keys().view, Vec::new());
+    let built = built_with(Steering::Counters(vec![3, 0, 15]));
+    for change in [vec![], vec![40], vec![25, 15]] {
+        let change = change.into_iter().map(Amount).collect();
+        let plan = Plan { change, ..built.plan().unwrap().clone() };
+        let sent = Record::Sent { transaction: built.id(), plan: plan.clone() };
+        let stored = borsh::to_vec(&sent.tightened(&view)).unwrap();
+        let Ok(Record::Planned(tight)) = borsh::from_slice(&stored) else { panic!("not short") };
+        assert_eq!(borsh::to_vec(&tight.plan().unwrap()).unwrap(), borsh::to_vec(&plan).unwrap());
+        page.extend(stored);
+    }
+    let stored = borsh::to_vec(&arrived(7, 1023, 5).tightened(&view)).unwrap();
+    let Ok(Record::Received(tight)) = borsh::from_slice(&stored) else { panic!("not short") };
+    let again = Record::Steered(tight.arrival(&view), tight.tweak);
+    assert_eq!(borsh::to_vec(&again).unwrap(), borsh::to_vec(&arrived(7, 1023, 5)).unwrap());
+    page.extend(stored);
+    page.extend(borsh::to_vec(&Record::ShortNonce([4; 16])).unwrap());
+    assert_eq!(digest(&page), "945477e44a4c3bc8");
+}
+
+/// A final payment to one of the addresses of [`keys`].
+fn arrived(address_number: u32, index: u32, units: u64) -> Record {
+    let tweak = Hash([15; 32]);
+    let output =
+        Output { key: keys().view.receiver(address_number).key(&tweak), amount: Amount(units) };
+    let input = output.as_input(Source::Lead(coin().input.key), index);
+    let paid = Coin { address_number, ..bare_coin(input) };
+    Record::Steered(Arrival::of(&paid, "memo".into(), 1 << 40), tweak)
+}
+
+#[test]
+fn a_record_that_its_short_form_would_alter_stays_long() {
+    let unbalanced = Plan {
+        change: vec![Amount(39)],
+        ..built_with(Steering::default()).plan().unwrap().clone()
+    };
+    let Record::Steered(arrival, _) = arrived(0, 0, 1) else { unreachable!() };
+    for record in [
+        Record::Sent { transaction: built().id(), plan: built().plan().unwrap().clone() },
+        Record::Sent { transaction: built().id(), plan: unbalanced },
+        Record::Steered(arrival, Hash([16; 32])),
+        arrived(0, 1 << 16, 1),
+    ] {
+        let before = borsh::to_vec(&record).unwrap();
+        assert_eq!(borsh::to_vec(&record.tightened(&keys().view)).unwrap(), before);
+    }
+}
+
+#[test]
+fn the_size_of_a_short_record_shows_no_amount_index_or_address_number() {
+    let size = |record: Record| borsh::object_length(&record.tightened(&keys().view)).unwrap();
+    assert_eq!(size(arrived(0, 0, 1)), size(arrived(u32::MAX, 1023, u64::MAX)));
+    let sent = |units| {
+        let mut plan = built_with(Steering::default()).plan().unwrap().clone();
+        plan.orders[0].lines[0].amount = Amount(units);
+        plan.inputs[0].amount = Amount(units + 70);
+        Record::Sent { transaction: built().id(), plan }
+    };
+    assert_eq!(size(sent(1)), size(sent(1 << 60)));
+}

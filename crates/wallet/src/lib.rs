@@ -51,6 +51,7 @@ mod slots;
 mod survey;
 mod sync;
 mod tending;
+mod tight;
 mod transfer;
 mod uri;
 mod wallet;

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use thistle_client::{Client, Decision, Peeked, Prepared};
-use thistle_crypto::Hash;
 
 use crate::archive::{Chore, Record};
 use crate::books::Books;
@@ -131,7 +130,8 @@ impl Wallet {
                 Ok(places.leased == Some(number) || places.unread.range(first..number).count() > 0)
             })?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
-        records.push(Record::Nonce(Hash(self.client().random_bytes())));
+        records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
+        records.push(Record::ShortNonce(self.client().random_bytes()));
         let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
         records.extend((number + 1..=number + closing).map(Record::Closed));
         // The holder of this place's lease may never read this page, so it must not grant another.

@@ -1,0 +1,120 @@
+//! The short forms in which pages hold payments: nothing that the wallet's keys can derive.
+//!
+//! Amounts, indices and address numbers keep their full width. So a page's size, which its nodes see,
+//! depends only on how many things it holds and how long their texts are.
+//!
+//! These encodings stay in the overlay for ever: change nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Hash;
+use thistle_money::{Amount, Input, OneTimeKey, Source, Steering, ViewKeys};
+use thistle_store::short::{List, Number, Text};
+
+use crate::archive::{Arrival, Record};
+use crate::intent::Plan;
+use crate::payment::{Destination, Line, Order};
+
+impl Record {
+    /// The short form of this record, if it has one that gives all of it back.
+    pub fn tightened(self, view: &ViewKeys) -> Self {
+        let tight = match &self {
+            Self::Sent { plan, .. } => TightPlan::new(plan).map(Self::Planned),
+            Self::Steered(arrival, tweak) => {
+                TightArrival::new(arrival, *tweak, view).map(Self::Received)
+            }
+            _ => None,
+        };
+        tight.unwrap_or(self)
+    }
+}
+
+type TightLine = (Destination, Amount, Text);
+
+/// A [`Plan`] with counters. Its last change is what the rest leaves of its inputs.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TightPlan {
+    entropy: Hash,
+    unix_ms: Number<u64>,
+    counters: List<u8>,
+    inputs: List<Input>,
+    orders: List<(Option<Text>, List<TightLine>)>,
+    /// All change but the last, if there is any.
+    change: Option<List<Amount>>,
+}
+
+impl TightPlan {
+    fn new(plan: &Plan) -> Option<Self> {
+        let Plan { entropy, unix_ms, inputs, orders, change, steering } = plan.clone();
+        let Steering::Counters(counters) = steering else { return None };
+        let line = |Line { to, amount, memo }| (to, amount, Text(memo));
+        let order = |Order { id, lines }| (id.map(Text), lines.into_iter().map(line).collect());
+        let tight = Self {
+            entropy,
+            unix_ms: Number(unix_ms),
+            counters: List(counters),
+            inputs: List(inputs),
+            orders: orders.into_iter().map(order).collect(),
+            change: change.split_last().map(|(_, others)| List(others.to_vec())),
+        };
+        (tight.clone().plan()?.change == change).then_some(tight)
+    }
+
+    /// `None` if it pays more than its inputs hold.
+    pub fn plan(self) -> Option<Plan> {
+        let line = |(to, amount, Text(memo))| Line { to, amount, memo };
+        let order = |(id, List(lines)): (Option<Text>, _)| Order {
+            id: id.map(|id| id.0),
+            lines: lines.into_iter().map(line).collect(),
+        };
+        let orders: Vec<Order> = self.orders.0.into_iter().map(order).collect();
+        let mut change = Vec::new();
+        if let Some(List(others)) = self.change {
+            let lines = orders.iter().flat_map(|order| &order.lines).map(|line| line.amount);
+            let paid = Amount::checked_sum(lines.chain(others.iter().copied()))?;
+            let held = Amount::checked_sum(self.inputs.0.iter().map(|input| input.amount))?;
+            change = others;
+            change.push(Amount(held.0.checked_sub(paid.0)?));
+        }
+        let (unix_ms, steering) = (self.unix_ms.0, Steering::Counters(self.counters.0));
+        Some(Plan {
+            entropy: self.entropy,
+            unix_ms,
+            inputs: self.inputs.0,
+            orders,
+            change,
+            steering,
+        })
+    }
+}
+
+/// An [`Arrival`] by a note of version 2. The key that was paid follows from the tweak.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TightArrival {
+    unix_ms: Number<u64>,
+    pub tweak: Hash,
+    /// The first key of the transaction that paid.
+    payer: OneTimeKey,
+    index: u16,
+    amount: Amount,
+    address_number: u32,
+    memo: Text,
+}
+
+impl TightArrival {
+    fn new(arrival: &Arrival, tweak: Hash, view: &ViewKeys) -> Option<Self> {
+        let Arrival { unix_ms, output, address_number, memo } = arrival.clone();
+        let Source::Lead(payer) = output.source else { return None };
+        let (unix_ms, index, memo) = (Number(unix_ms), output.index.try_into().ok()?, Text(memo));
+        let tight =
+            Self { unix_ms, tweak, payer, index, amount: output.amount, address_number, memo };
+        (tight.arrival(view).output == output).then_some(tight)
+    }
+
+    pub fn arrival(&self, view: &ViewKeys) -> Arrival {
+        let Self { unix_ms: Number(unix_ms), tweak, payer, index, amount, address_number, .. } =
+            *self;
+        let key = view.receiver(address_number).key(&tweak);
+        let output = Input { key, source: Source::Lead(payer), index: index.into(), amount };
+        Arrival { unix_ms, output, address_number, memo: self.memo.0.clone() }
+    }
+}
