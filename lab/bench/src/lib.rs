@@ -9,6 +9,7 @@ pub mod repair;
 pub mod saturate;
 mod served;
 pub mod shop;
+pub mod turnover;
 mod window;
 
 pub use coin::{Coin, pay};

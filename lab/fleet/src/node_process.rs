@@ -31,6 +31,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// The same while it serves and its roster stands still. In a large fleet most turns of a node are idle,
 /// and looking would be a good part of their cost.
 const CALM_LOOK_PERIOD: Duration = Duration::from_secs(1);
+/// How many of the latest changes near a node it tells the lab of.
+const TOLD_CHANGES: usize = 256;
 
 /// Liars pick a tactic for each address from this, so that they all pick the same.
 const PLOT_SEED: u64 = 1;
@@ -165,7 +167,12 @@ impl Lab {
             .map(|seat| roster.zone_prefix(seat.position).widened(2));
         let neighbours = around
             .into_iter()
-            .flat_map(|prefix| roster.seats_under(prefix))
+            .flat_map(|prefix| {
+                // All the left facts would make the lab itself slow down with age.
+                let changed = roster.changes_under(prefix).take(TOLD_CHANGES);
+                let changed = changed.filter_map(|before| roster.at(before.position));
+                roster.live_under(prefix).iter().chain(changed.filter(|it| !it.stage.is_live()))
+            })
             .filter(|seat| seat.stage != Stage::FOUNDER)
             .copied()
             .collect();
