@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Prefix, Roster, Stage, View};
+use thistle_overlay::{Cell, Peer, Prefix, Roster, Stage, View};
 use thistle_protocol::Time;
-use thistle_protocol::handover::{Ask, Claim, Message, PastView, Report};
+use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
 
@@ -62,7 +62,8 @@ impl Answering {
             actions.extend(Action::reconcile_seat(context.roster, from, &from.key));
         }
         let zones = self.askers.entry(from.key).or_default();
-        if zones.len() < MAX_ZONES_PER_ASKER || zones.contains_key(&ask.zone) {
+        let has_room = zones.len() < MAX_ZONES_PER_ASKER || zones.contains_key(&ask.zone);
+        if has_room && ask.sealable.len() <= MAX_CELLS {
             let expires = context.now + SUBSCRIPTION;
             zones
                 .insert(ask.zone, Asker { peer: from, ask, expires, considered: None, told: None });
@@ -74,7 +75,7 @@ impl Answering {
         &mut self,
         context: Context,
         me: Me,
-        territory: &Territory,
+        territory: &mut Territory,
         actions: &mut VecDeque<Action>,
     ) {
         self.askers.retain(|_, zones| {
@@ -82,6 +83,16 @@ impl Answering {
             !zones.is_empty()
         });
         let Some(since) = me.since else { return };
+        for Asker { peer, ask, considered, .. } in self.askers.values().flat_map(BTreeMap::values) {
+            let is_current = considered.is_some_and(|(version, _)| version == territory.version());
+            if !is_current && territory.view_of(ask.zone).is_some_and(|it| it.digest() == ask.view)
+            {
+                territory.speak(ask.zone, |patch| {
+                    let is_sealable = |cell: &Cell| cell.intersection(patch.cell).is_some();
+                    patch.group.contains(&peer.key) && ask.sealable.iter().any(is_sealable)
+                });
+            }
+        }
         self.changed_at.take_if(|(version, _)| *version != territory.version());
         let (_, changed_at) =
             *self.changed_at.get_or_insert((territory.version(), context.copies.log_end()));
@@ -97,7 +108,7 @@ impl Answering {
             {
                 continue;
             }
-            let mut report = report(context, since, territory, view, asker);
+            let mut report = report(context, since, territory, asker);
             // The node has answered nobody in this zone since then. The rest of its log is about
             // other zones or is copied, and may have missed the page that the asker has just read.
             if !territory.in_zone(asker.ask.zone).any(Patch::is_sealed) {
@@ -116,7 +127,6 @@ fn report(
     context: Context,
     since: Stage,
     territory: &Territory,
-    view: &View,
     Asker { peer, ask, .. }: &Asker,
 ) -> Report {
     let copies = context.copies;
@@ -141,6 +151,7 @@ fn report(
             owed: patch.duty.owed.iter().filter_map(index).collect(),
             has_base: patch.duty.has_base,
             holds_askers: patch.is_sealed() && ask.handing_over.is_some_and(holds_all),
+            is_binding: patch.is_binding(),
         });
     }
     Report {
@@ -148,7 +159,7 @@ fn report(
         since,
         cursor: copies.log_end(),
         drops: copies.own_drops(),
-        views: views.into_iter().map(|past| PastView::new(past, view)).collect(),
+        views: views.into_iter().map(|past| View::clone(past)).collect(),
         claims,
     }
 }

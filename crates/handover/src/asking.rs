@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage, View};
+use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Seat, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
@@ -18,7 +18,7 @@ use crate::closure::{Debt, Judge, Voice};
 use crate::farewell::{Departed, Farewells};
 use crate::territory::{Duty, Patch, Territory, reach};
 use crate::witnesses::{Witnesses, past_views};
-use crate::{Action, Context, Me, is_within};
+use crate::{Action, Context, Me};
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(2);
@@ -71,6 +71,8 @@ struct Round {
     past: Option<Vec<Arc<View>>>,
     /// One copy of each view that was reported, so that equal views compare at once.
     reported: Vec<Arc<View>>,
+    /// As in [`Ask::sealable`].
+    sealable: Vec<Cell>,
 }
 
 pub(crate) struct Asking {
@@ -159,14 +161,15 @@ impl Asking {
         if report.views.len() > MAX_REPORT_VIEWS || report.claims.len() > MAX_CELLS {
             return;
         }
-        let views: Vec<_> =
-            report.views.iter().map(|past| round.intern(past.expand(&round.view))).collect();
-        if let Some(unknown) = views.iter().find(|view| !is_within(view, context.roster)) {
+        let views: Vec<_> = report.views.iter().map(|past| round.intern(past)).collect();
+        // Nodes from so far away would not answer, and a liar could have them all asked.
+        let widest = reach(context.roster, round.view.scope()).depth();
+        // Nor can it invent members, or cells too fine to work through.
+        let mut near = views.iter().filter(|view| view.scope().depth() >= widest);
+        if let Some(unknown) = near.find(|view| !context.roster.knows_members(view)) {
             return actions.push_back(Action::Reconcile(from.peer(), unknown.scope()));
         }
         let Some(mut debts) = debts_in(report, &views) else { return };
-        // Nodes from so far away would not answer, and a liar could have them all asked.
-        let widest = reach(context.roster, round.view.scope()).depth();
         debts.retain(|debt| debt.owed.iter().all(|view| view.scope().depth() >= widest));
         // Keeping the older cursor of an unchanged report keeps a busy peer's log from outrunning us.
         let is_unchanged = round.hearings.get(&from.position).is_some_and(|old| {
@@ -218,6 +221,7 @@ impl Asking {
                     territory.coalesce();
                     patches = waiting(territory);
                 }
+                patches.iter().for_each(|patch| round.foresee(context, me, patch));
             }
             let Some(first) = patches.first() else {
                 self.rounds.remove(&zone);
@@ -248,6 +252,7 @@ impl Asking {
                 farewells_seen: None,
                 past: None,
                 reported: Vec::new(),
+                sealable: Vec::new(),
             });
             round.survey(context.roster, &patches, farewells);
             if !may_wait {
@@ -272,6 +277,7 @@ fn debts_in(report: &Report, views: &[Arc<View>]) -> Option<Vec<Debt>> {
             owed: owed.collect::<Option<_>>()?,
             has_base: claim.has_base,
             holds_mine: claim.holds_askers,
+            is_binding: claim.is_binding,
         })
     });
     debts.collect()
@@ -289,10 +295,10 @@ impl Round {
         patch.duty.owed.iter().chain(debts.flat_map(|debt| &debt.owed))
     }
 
-    fn intern(&mut self, view: View) -> Arc<View> {
-        let known = self.reported.iter().find(|known| ***known == view).cloned();
+    fn intern(&mut self, view: &View) -> Arc<View> {
+        let known = self.reported.iter().find(|known| ***known == *view).cloned();
         known.unwrap_or_else(|| {
-            let view = Arc::new(view);
+            let view = Arc::new(view.clone());
             if self.reported.len() < MAX_REPORT_VIEWS {
                 self.reported.push(view.clone());
             }
@@ -315,20 +321,13 @@ impl Round {
         if self.hearings.len() < fewest || patch.group.members().len() < quorum.size() {
             return false;
         }
-        let voices = |counts: &dyn Fn(&Hearing) -> bool| -> Vec<Voice> {
-            let newest = self.hearings.iter().filter_map(|(position, latest)| {
-                let mut both = [latest].into_iter().chain(self.first_hearings.get(position));
-                both.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
-            });
-            newest.collect()
-        };
         if !patch.is_member {
             let was_custodian = patch.duty.is_custodian;
             if was_custodian && context.now < self.started + RELEASE_PAUSE {
                 return false;
             }
             let judge = Judge { quorum, view, owed, past: &[] };
-            let parts = judge.releasable(patch.cell, voices(&|_| true), was_custodian);
+            let parts = judge.releasable(patch.cell, self.reporters(|_| true), was_custodian);
             for part in &parts {
                 territory.update(*part, |duty| duty.release(self.left));
                 actions.push_back(Action::Released { was_custodian });
@@ -337,12 +336,56 @@ impl Round {
         }
 
         // A report and its records count only together.
-        let mut voices = voices(&|one| {
+        let is_copied = |one: &Hearing| {
             context.copies.has_copied(&one.key, patch.cell, one.cursor)
                 && context.copies.drops_of(&one.key) <= one.drops
+        };
+        let parts = self.judge(quorum, me, patch, is_copied, Judge::sealable);
+        for part in &parts {
+            territory.update(*part, Duty::seal);
+            actions.push_back(Action::Sealed);
+        }
+        !parts.is_empty()
+    }
+
+    /// Asks again, for binding claims, where those would let it seal.
+    fn foresee(&mut self, context: Context, me: Me, patch: &Patch) {
+        let quorum = context.roster.quorum();
+        let mut debts = self.hearings.values().flat_map(|hearing| &hearing.debts);
+        let is_loose =
+            |debt: &Debt| !debt.is_binding && debt.cell.intersection(patch.cell).is_some();
+        if !patch.is_member || patch.group.members().len() < quorum.size() || !debts.any(is_loose) {
+            return;
+        }
+        for part in self.judge(quorum, me, patch, |_| true, Judge::promising) {
+            if self.sealable.len() < MAX_CELLS && self.sealable.iter().all(|it| !it.covers(part)) {
+                self.sealable.push(part);
+                self.asked.clear();
+            }
+        }
+    }
+
+    /// Each reporter's newest report that `counts`.
+    fn reporters(&self, counts: impl Fn(&Hearing) -> bool) -> Vec<Voice<'_>> {
+        let newest = self.hearings.iter().filter_map(|(position, latest)| {
+            let mut both = [latest].into_iter().chain(self.first_hearings.get(position));
+            both.find(|one| counts(one)).map(|one| voice(*position, one.since, &one.debts))
         });
-        let has_base = patch.duty.has_base;
-        let own = [Debt { cell: patch.cell, owed: owed.clone(), has_base, holds_mine: true }];
+        newest.collect()
+    }
+
+    /// The parts of a member's `patch` that pass `test`, on the word of the reporters, the departed and itself.
+    fn judge<'a>(
+        &'a self,
+        quorum: Quorum,
+        me: Me,
+        patch: &'a Patch,
+        counts: impl Fn(&Hearing) -> bool,
+        test: impl FnOnce(&Judge<'a>, Cell, Vec<Voice>) -> Vec<Cell>,
+    ) -> Vec<Cell> {
+        let (cell, &Duty { ref view, ref owed, has_base, .. }) = (patch.cell, &patch.duty);
+        let own = [Debt { cell, owed: owed.clone(), has_base, holds_mine: true, is_binding: true }];
+        let mut voices = self.reporters(counts);
         voices.extend(me.since.map(|since| voice(me.position, since, &own)));
         let departed =
             self.departed.iter().filter(|one| self.witnesses.members().contains(&one.position));
@@ -351,17 +394,11 @@ impl Round {
             stages: one.stages.clone(),
             debts: &one.debts,
         }));
-
         if voices.len() < quorum.witnesses() {
-            return false;
+            return Vec::new();
         }
         let past = self.past.as_deref().filter(|_| !has_base).unwrap_or_default();
-        let parts = Judge { quorum, view, owed, past }.sealable(patch.cell, voices);
-        for part in &parts {
-            territory.update(*part, Duty::seal);
-            actions.push_back(Action::Sealed);
-        }
-        !parts.is_empty()
+        test(&Judge { quorum, view, owed, past }, cell, voices)
     }
 
     /// Asks those not asked yet, or everyone again if it is time.
@@ -388,6 +425,7 @@ impl Round {
             handing_over: is_handing_over.then_some(self.log_end),
             missing: seats.iter().filter(has_gone).map(|seat| seat.position).collect(),
             left: self.left,
+            sealable: self.sealable.clone(),
         };
         for seat in seats {
             let is_new = self.asked.insert(seat.position, seat.peer()).is_none();

@@ -18,6 +18,7 @@ pub(crate) struct Debt {
     pub owed: Vec<Arc<View>>,
     pub has_base: bool,
     pub holds_mine: bool,
+    pub is_binding: bool,
 }
 
 /// A node whose report may be counted.
@@ -49,6 +50,14 @@ pub(crate) struct Judge<'a> {
 impl Judge<'_> {
     /// The parts of `cell` in which `voices` hold a closed set.
     pub fn sealable(&self, cell: Cell, voices: Vec<Voice>) -> Vec<Cell> {
+        parts_where(cell, voices, |region, mut heard| {
+            heard.retain(|one| one.debt.is_binding);
+            self.is_closed(region, heard)
+        })
+    }
+
+    /// The parts that would be sealable if every claim were binding.
+    pub fn promising(&self, cell: Cell, voices: Vec<Voice>) -> Vec<Cell> {
         parts_where(cell, voices, |region, heard| self.is_closed(region, heard))
     }
 
@@ -112,9 +121,17 @@ impl Judge<'_> {
     /// The voices whose base is later than `view`. Enough of them excuse it.
     fn beyond<'h>(&self, view: &View, heard: &[Heard<'h>]) -> Vec<Heard<'h>> {
         let is_beyond = |Heard { debt, .. }: &Heard| {
-            debt.has_base && debt.owed.first().unwrap_or(self.view).is_later_than(view)
+            debt.has_base && self.rules_out(debt.owed.first().unwrap_or(self.view), view)
         };
         heard.iter().copied().filter(is_beyond).collect()
+    }
+
+    /// Whether `view` cannot have been sealed after `base`.
+    fn rules_out(&self, base: &View, view: &View) -> bool {
+        if base == &**self.view {
+            return base != view;
+        }
+        base.outweighs(view) && !base.may_have_narrowed(view, self.view, self.quorum)
     }
 
     /// The members in `view` at the region's first address.

@@ -16,7 +16,7 @@ use thistle_protocol::limits::MAX_CELLS;
 
 use crate::closure::Debt;
 use crate::territory::{Patch, Territory};
-use crate::{Action, Context, Me, is_within};
+use crate::{Action, Context, Me};
 
 /// How many farewells a node keeps. An old one is not missed: by then its views are excused.
 const MAX_KEPT: usize = 64;
@@ -91,8 +91,10 @@ impl Farewells {
         if seat.stage < farewell.left {
             return actions.extend(Action::reconcile_seat(roster, from, &farewell.key));
         }
-        if let Some((view, _)) = farewell.released.iter().find(|(view, _)| !is_within(view, roster))
-        {
+        if extent(&farewell).1 > MAX_CELLS {
+            return;
+        }
+        if let Some((view, _)) = farewell.released.iter().find(|(view, _)| !roster.includes(view)) {
             return actions.push_back(Action::Reconcile(from, view.scope()));
         }
         let is_sound = |(view, cells): &(View, Vec<Cell>)| {
@@ -104,8 +106,7 @@ impl Farewells {
                 || *kept != farewell && (from.key == seat.key || extent(&farewell) > extent(kept))
         });
         if is_new {
-            if extent(&farewell).1 > MAX_CELLS
-                || !farewell.released.iter().all(is_sound)
+            if !farewell.released.iter().all(is_sound)
                 || !farewell.key.verify(&farewell.digest(self.network), &farewell.signature)
             {
                 return;
@@ -140,19 +141,21 @@ impl Farewells {
     }
 
     /// What the departed say of `zone` in `view`: only of cells that they released in an earlier one.
+    /// A farewell is kept only if the roster includes its views, so any other than `view` is earlier.
     pub fn departed(&self, zone: Prefix, view: &View) -> Vec<Departed> {
         let departed = |(position, farewell): &(Position, Farewell)| {
             let mut debts = Vec::new();
             for (last, cells) in &farewell.released {
                 let mut cells =
                     cells.iter().filter_map(|cell| cell.intersection(zone.cell())).peekable();
-                if cells.peek().is_some() && view.is_later_than(last) {
+                if cells.peek().is_some() && view != last {
                     let owed = vec![Arc::new(last.clone())];
                     debts.extend(cells.map(|cell| Debt {
                         cell,
                         owed: owed.clone(),
                         has_base: true,
                         holds_mine: false,
+                        is_binding: true,
                     }));
                 }
             }

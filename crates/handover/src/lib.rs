@@ -12,6 +12,7 @@ mod asking;
 mod closure;
 mod farewell;
 mod status;
+mod stored;
 mod territory;
 mod witnesses;
 
@@ -26,17 +27,13 @@ use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Quorum, Roster, Stage
 use thistle_protocol::Time;
 use thistle_protocol::handover::Message;
 use thistle_protocol::replication::Cursor;
-use thistle_store::{Store, StoreError, StoreExt, Table};
+use thistle_store::{Store, StoreError};
 
 use crate::answering::Answering;
 use crate::asking::Asking;
 use crate::farewell::Farewells;
 pub use crate::status::{CellState, CellStatus};
 use crate::territory::{Patch, Territory, may_be_asked};
-
-const TABLE: Table = Table(16);
-const TERRITORY_KEY: &[u8] = b"territory";
-const FAREWELLS_KEY: &[u8] = b"farewells";
 
 /// The node's own place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,12 +118,12 @@ pub struct Handover {
 impl Handover {
     /// Writes a founder's first state: the genesis view is everyone's base.
     pub fn found(store: &mut dyn Store, roster: &Roster, position: Position) {
-        store.save(TABLE, TERRITORY_KEY, &Territory::found(roster, position));
+        stored::save_duties(store, &Territory::found(roster, position));
     }
 
     /// Erases the state of a disk that turned out to be old. Its lists can no longer be trusted.
     pub fn forget(store: &mut dyn Store) {
-        store.delete(TABLE, TERRITORY_KEY);
+        stored::forget_duties(store);
     }
 
     /// Resumes from `store`. The node is sealed nowhere until it has caught up.
@@ -137,14 +134,13 @@ impl Handover {
         me: Me,
         seed: u64,
     ) -> Result<Self, StoreError> {
-        let kept = store.load(TABLE, FAREWELLS_KEY)?.unwrap_or_default();
         Ok(Self {
             me,
             quorum: Quorum::default(),
-            territory: Territory::restart(store.load(TABLE, TERRITORY_KEY)?.unwrap_or_default()),
+            territory: Territory::restart(stored::duties(store)?),
             asking: Asking::new(ChaCha8Rng::seed_from_u64(seed)),
             answering: Answering::default(),
-            farewells: Farewells::new(network, secret, kept),
+            farewells: Farewells::new(network, secret, stored::farewells(store)?),
             actions: VecDeque::new(),
             is_stirred: true,
             sealed_at: Time(0),
@@ -210,7 +206,7 @@ impl Handover {
         }
         self.is_stirred = false;
         let Self { me, territory, farewells, actions, .. } = self;
-        territory.begin_turn();
+        territory.begin_turn(context.roster.quorum());
         self.asking.advance(context, *me, territory, farewells, actions);
         self.answering.advance(context, *me, territory, actions);
         farewells.advance(context, *me, territory, actions);
@@ -238,10 +234,10 @@ impl Handover {
     /// Writes whatever has changed, and returns whether any duty had.
     pub fn save(&mut self, store: &mut dyn Store) -> bool {
         if let Some(kept) = self.farewells.take_unsaved() {
-            store.save(TABLE, FAREWELLS_KEY, kept);
+            stored::save_farewells(store, kept);
         }
         let duties = self.territory.take_unsaved();
-        duties.map(|duties| store.save(TABLE, TERRITORY_KEY, &duties)).is_some()
+        duties.map(|duties| stored::save_duties(store, &duties)).is_some()
     }
 
     /// The group at `position`, if this node is a sealed member of it.
@@ -340,10 +336,4 @@ pub fn group_in(view: &View, roster: &Roster, position: Position) -> Group {
         roster.at(member).map(|seat| thistle_overlay::Seat { stage: view.stage(member), ..*seat })
     };
     Group::nearest(view.live().into_iter().filter_map(seat).collect(), position, roster.quorum())
-}
-
-/// Whether the roster has every fact in `view`. A view from a peer is used only then, so a liar
-/// cannot invent members, nor cells too fine to work through.
-fn is_within(view: &View, roster: &Roster) -> bool {
-    roster.includes(view)
 }

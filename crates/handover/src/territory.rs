@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_overlay::{Cell, Group, Position, Prefix, Roster, Seat, Stage, View};
+use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, Seat, Stage, View};
 
 use crate::Me;
 
@@ -19,7 +19,6 @@ const ASKED_BITS: u8 = 5;
 /// Bits say little where members cluster, so a prefix with up to this many groups' worth of them
 /// is near enough for both.
 const FEW_GROUPS: usize = 8;
-
 /// The durable state at one address.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Duty {
@@ -36,10 +35,18 @@ pub(crate) struct Duty {
     /// The majority that last released it held this left fact of its. So no view that still names
     /// it can ever be sealed after its base, and its farewell may stand in for it.
     pub parted_as: Option<Stage>,
-    /// The node has had no turn to vote or report in the current view. If it passes now, the node
-    /// might as well have heard of both changes at once, so it owes nothing for it.
-    #[borsh(skip)]
-    is_untried: bool,
+    pub say: Say,
+}
+
+/// What a node has said in its current view. A view in which it has neither voted nor reported is not
+/// owed: the node might as well have heard of two changes at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Say {
+    /// Nothing, and its claims bind it to nothing.
+    Silent,
+    /// Nothing yet. But it may report without another write, so after a restart it must have.
+    Ready,
+    Spoken,
 }
 
 impl Duty {
@@ -51,7 +58,7 @@ impl Duty {
             is_custodian: false,
             is_released: false,
             parted_as: None,
-            is_untried: false,
+            say: Say::Spoken,
         }
     }
 
@@ -60,7 +67,7 @@ impl Duty {
             return;
         }
         let outgoing = std::mem::replace(&mut self.view, view.clone());
-        if std::mem::replace(&mut self.is_untried, true) {
+        if std::mem::replace(&mut self.say, Say::Silent) != Say::Spoken {
             return;
         }
         if !self.owed.contains(&outgoing) {
@@ -71,6 +78,7 @@ impl Duty {
 
     pub fn seal(&mut self) {
         self.owed.clear();
+        self.say = Say::Spoken;
         self.has_base = true;
         self.is_custodian = true;
         self.parted_as = None;
@@ -79,6 +87,7 @@ impl Duty {
     /// From now on the node points to the group that took its records.
     pub fn release(&mut self, left: Option<Stage>) {
         self.parted_as = left;
+        self.say = Say::Spoken;
         self.owed = vec![self.view.clone()];
         self.has_base = true;
         self.is_custodian = false;
@@ -111,6 +120,10 @@ impl Patch {
     /// Whether it has a base, and neither a vote nor records nor a farewell to give.
     pub fn is_bystander(&self) -> bool {
         !self.is_member && self.duty.has_base && !self.duty.is_custodian && self.left.is_none()
+    }
+
+    pub fn is_binding(&self) -> bool {
+        self.duty.say == Say::Spoken
     }
 
     pub fn has_parted(&self) -> bool {
@@ -158,15 +171,40 @@ impl Territory {
 
     /// A node that starts owes its last view, so that it catches up before it answers.
     pub fn restart(mut resting: Duties) -> Self {
-        for (_, duty) in resting.iter_mut().filter(|(_, duty)| duty.owed.is_empty()) {
-            duty.owed.push(duty.view.clone());
+        for (_, duty) in &mut resting {
+            if duty.owed.is_empty() {
+                duty.owed.push(duty.view.clone());
+            }
+            if duty.say == Say::Ready {
+                duty.say = Say::Spoken;
+            }
         }
         Self { resting, ..Self::default() }
     }
 
     /// Must come before any seal, release or report.
-    pub fn begin_turn(&mut self) {
-        self.patches.iter_mut().for_each(|patch| patch.duty.is_untried = false);
+    ///
+    /// A node that owes over `f` views reports in another only once that can end in a seal. Or a stalled
+    /// cell would come to owe views whose members have all gone, and more views than a report holds.
+    pub fn begin_turn(&mut self, quorum: Quorum) {
+        for Patch { duty, .. } in &mut self.patches {
+            if duty.say == Say::Silent && duty.owed.len() <= quorum.faults() {
+                (duty.say, self.is_unsaved) = (Say::Ready, true);
+            }
+        }
+    }
+
+    /// Must come before a report on `zone`. A silent duty speaks only if it `is_wanted`.
+    pub fn speak(&mut self, zone: Prefix, is_wanted: impl Fn(&Patch) -> bool) {
+        for patch in self.patches.iter_mut().filter(|patch| patch.zone == zone) {
+            if patch.duty.say == Say::Silent {
+                if !is_wanted(patch) {
+                    continue;
+                }
+                (self.is_unsaved, self.version) = (true, self.version + 1);
+            }
+            patch.duty.say = Say::Spoken;
+        }
     }
 
     pub fn version(&self) -> u64 {

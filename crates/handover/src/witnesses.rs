@@ -51,9 +51,9 @@ impl Witnesses {
 }
 
 /// What the roster lately said under the scope of `view`. A node that has become a member from far
-/// away has no list, and knows the groups before its own only from these.
+/// away has no list, and knows the groups before its own only from these. They lack the left facts.
 pub(crate) fn past_views(roster: &Roster, view: &View) -> Vec<Arc<View>> {
-    let mut stages: BTreeMap<_, _> = view.stages().iter().copied().collect();
+    let mut stages: BTreeMap<_, _> = view.members().iter().copied().collect();
     let views = roster.changes_under(view.scope()).map(|before| {
         stages.insert(before.position, before.stage);
         View::new(view.scope(), stages.clone())

@@ -37,11 +37,6 @@ pub struct Gossip {
     comparisons: VecDeque<Comparison>,
 }
 
-/// The prefixes inside `prefix` that are `bits` longer, in order.
-pub fn parts(prefix: Prefix, bits: u8) -> Vec<Prefix> {
-    (0..bits).fold(vec![prefix], |parts, _| parts.into_iter().flat_map(Prefix::halves).collect())
-}
-
 impl Gossip {
     /// Starts to find out what `peer` has under `prefix`.
     pub fn compare(&mut self, context: &mut Context, peer: Peer, prefix: Prefix, need: Need) {
@@ -102,8 +97,9 @@ impl Gossip {
             }
             context.send(from, &Message::Facts(facts));
         } else {
-            let parts = parts(prefix, STEP_BITS);
-            let sums = Box::new(std::array::from_fn(|index| context.book.sum(parts[index])));
+            let parts = prefix.parts(STEP_BITS);
+            let sum = |index| parts.get(index).map_or(0, |part| context.book.sum(*part));
+            let sums = Box::new(std::array::from_fn(sum));
             context.send(from, &Message::Parts { prefix, sums, need });
         }
     }
@@ -120,7 +116,7 @@ impl Gossip {
         if !self.expects(context.now, from.key) {
             return;
         }
-        let differing: Vec<_> = (parts(prefix, STEP_BITS).into_iter().zip(sums))
+        let differing: Vec<_> = (prefix.parts(STEP_BITS).into_iter().zip(sums))
             .map(|(part, theirs)| (part, context.book.sum(part), *theirs))
             .filter(|(_, ours, theirs)| ours != theirs && *theirs != 0)
             .filter(|(part, _, theirs)| {

@@ -97,7 +97,7 @@ impl Recent {
         let copies = if bulletins.is_crowded(context.now) { 1 } else { LEAF_COPIES };
         // Parts of about half a leaf, so that few of them need a further step.
         let bits = (2 * size / context.leaf_members()).ilog2().min(MAX_FAN_OUT_BITS);
-        for part in crate::gossip::parts(prefix, bits as u8) {
+        for part in prefix.parts(bits as u8) {
             let relays = relays(context.book.roster(), context.network, &self.fact, part, 0);
             // Leaves are many, so the relays above them share the work.
             let is_shared = prefix != Prefix::ROOT

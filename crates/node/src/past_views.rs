@@ -3,7 +3,7 @@
 //! A roster forgets its past at a restart, and a seal ends the debt to an old view. But the members
 //! of an old group may still be the only ones that can vouch for a saved mark.
 
-use thistle_overlay::{Group, Position, View};
+use thistle_overlay::{Group, ListedView, Position, View};
 use thistle_store::StoreExt;
 
 use crate::Result;
@@ -12,10 +12,18 @@ use crate::shared::Shared;
 
 /// Enough for every member of a few groups to be replaced.
 const KEPT: usize = 64;
+const KEY: &[u8] = b"views";
+/// Where releases up to 0.2.0 kept them.
+const LISTED_KEY: &[u8] = &[];
 
 /// Oldest first.
 fn load(shared: &Shared) -> Result<Vec<View>> {
-    Ok(shared.records.store().load(PAST_VIEWS, &[])?.unwrap_or_default())
+    let store = shared.records.store();
+    if let Some(views) = store.load(PAST_VIEWS, KEY)? {
+        return Ok(views);
+    }
+    let listed: Vec<ListedView> = store.load(PAST_VIEWS, LISTED_KEY)?.unwrap_or_default();
+    Ok(listed.into_iter().map(View::from).collect())
 }
 
 /// Adds the present views.
@@ -30,7 +38,8 @@ pub(crate) fn note(shared: &mut Shared) -> Result {
     }
     if views.len() > count {
         let newest = &views[views.len().saturating_sub(KEPT)..];
-        shared.records.store_mut().save(PAST_VIEWS, &[], newest);
+        shared.records.store_mut().save(PAST_VIEWS, KEY, newest);
+        shared.records.store_mut().delete(PAST_VIEWS, LISTED_KEY);
     }
     Ok(())
 }

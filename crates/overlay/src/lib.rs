@@ -11,6 +11,7 @@ mod seat;
 mod seats;
 mod shelf;
 mod space;
+mod tally;
 mod view;
 mod zone;
 
@@ -22,5 +23,5 @@ pub use seat::{Peer, Seat, Stage};
 pub use seats::RosterPool;
 pub use shelf::Shelf;
 pub use space::{Cell, NotACell, Position, Prefix};
-pub use view::View;
+pub use view::{ListedView, View};
 pub use zone::Zone;

@@ -8,6 +8,7 @@ use thistle_crypto::PublicKey;
 
 use crate::seats::{Seats, Share, place, under};
 use crate::shelf::Annex;
+use crate::tally::{Tallies, Tally};
 use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Shelf, Stage, View, Zone};
 
 /// How many changes a roster remembers, in order to know past groups. At 40,000 nodes and 3% churn
@@ -15,8 +16,6 @@ use crate::{Cell, Group, Position, Prefix, Quorum, RosterPool, Seat, Shelf, Stag
 const REMEMBERED_CHANGES: usize = 4096;
 /// The most groups that are known at one position.
 const MAX_KNOWN_GROUPS: usize = 64;
-/// How many seats of a view are read from the shelf at once. It costs about three single reads.
-const SHELF_RUN: usize = 32;
 
 /// A set of facts, merged by taking each seat's larger stage. It believes what it is given.
 #[derive(Clone, Debug)]
@@ -25,6 +24,7 @@ pub struct Roster {
     seats: Arc<Seats>,
     share: Option<Share>,
     annex: Option<Annex>,
+    tallies: Tallies,
     /// Oldest first: a seat's position, and its stage before a change.
     changes: VecDeque<(Position, Stage)>,
     version: u64,
@@ -40,6 +40,7 @@ impl Roster {
             seats,
             share: None,
             annex: None,
+            tallies: Tallies::default(),
             changes: VecDeque::new(),
             version: 0,
             last_changed: Position(0),
@@ -54,7 +55,7 @@ impl Roster {
 
     /// From now on the seats on `shelf` belong to this roster too. Call it before any other use.
     pub fn extend_with(&mut self, shelf: Arc<dyn Shelf>) {
-        self.annex = Some(Annex::new(shelf));
+        (self.annex, self.tallies) = (Some(Annex::new(shelf)), Tallies::default());
     }
 
     /// The seats in memory that are not live, beyond `kept` of them, in order of position. Those
@@ -122,6 +123,7 @@ impl Roster {
             self.changes.pop_front();
         }
         self.changes.push_back((before.position, before.stage));
+        self.tallies.change(seat.position, before.stage, seat.stage);
         self.put(seat);
         true
     }
@@ -249,24 +251,40 @@ impl Roster {
 
     /// The view of `position`, which its whole zone shares.
     pub fn view(&self, position: Position) -> View {
-        let scope = self.enclosing(position, self.quorum.size()).0;
-        let shelved = self.shelved(scope.first(), scope.last(), usize::MAX);
-        let seats = self.resident_under(scope).chain(&shelved);
-        View::new(scope, seats.map(|seat| (seat.position, seat.stage)))
+        self.view_under(self.enclosing(position, self.quorum.size()).0)
     }
 
-    /// Whether this roster has every fact in `view`, or a later one.
-    pub fn includes(&self, view: &View) -> bool {
-        let mut run = Vec::<Seat>::new();
-        view.stages().iter().all(|&(position, stage)| {
-            let seat = self.resident_at(position).or_else(|| {
-                if run.last().is_none_or(|last| last.position < position) {
-                    run = self.shelved(position, view.scope().last(), SHELF_RUN);
-                }
-                run.iter().find(|seat| seat.position == position)
-            });
-            seat.is_some_and(|seat| seat.stage >= stage)
+    fn view_under(&self, scope: Prefix) -> View {
+        let members = self.live_under(scope).iter().map(|seat| (seat.position, seat.stage));
+        let is_young = self.annex.is_none() && under(&self.seats.idle, scope).is_empty();
+        View::of(scope, members.collect(), |part| match is_young {
+            true => Tally::default(),
+            false => self.tallies.get_or(part, || self.tally(part)),
         })
+    }
+
+    fn tally(&self, prefix: Prefix) -> Tally {
+        let mut shelved = self.shelved(prefix.first(), prefix.last(), usize::MAX);
+        shelved.retain(|seat| self.resident_at(seat.position).is_none());
+        let idle = under(&self.seats.idle, prefix).iter().chain(&shelved);
+        Tally::of(idle.map(|seat| (seat.position, seat.stage)))
+    }
+
+    /// Whether this roster has each member of `view`, at that stage or a later one.
+    pub fn knows_members(&self, view: &View) -> bool {
+        let is_known = |(position, stage): &(Position, Stage)| {
+            self.at(*position).is_some_and(|seat| seat.stage >= *stage)
+        };
+        view.members().iter().all(is_known)
+    }
+
+    /// Whether this roster knows the members of `view`, and has the same facts in its scope or
+    /// [outweighs](View::outweighs) it.
+    pub fn includes(&self, view: &View) -> bool {
+        self.knows_members(view) && {
+            let own = self.view_under(view.scope());
+            own == *view || own.outweighs(view)
+        }
     }
 
     /// The seats under `prefix` that have lately changed, the newest change first, each at the stage

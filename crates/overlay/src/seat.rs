@@ -40,6 +40,11 @@ impl Stage {
         self != Self::ABSENT && self.0.is_multiple_of(2)
     }
 
+    /// Whether this says that an incarnation left.
+    pub fn has_left(self) -> bool {
+        self > Self::SEATED && !self.is_live()
+    }
+
     /// The stage that says that this incarnation left.
     #[must_use]
     pub fn left(self) -> Self {

@@ -89,6 +89,12 @@ impl Prefix {
         [self.first, self.last()].map(|end| Self::of(end, self.depth + 1))
     }
 
+    /// The prefixes inside this one that are `bits` longer, or as long as can be, in order.
+    pub fn parts(self, bits: u8) -> Vec<Self> {
+        let halve = |parts: Vec<Self>, _| parts.into_iter().flat_map(Self::halves).collect();
+        (0..bits.min(64 - self.depth)).fold(vec![self], halve)
+    }
+
     /// The same set of positions, as a cell.
     pub fn cell(self) -> Cell {
         Cell { mask: Self::mask(self.depth), value: self.first.0 }

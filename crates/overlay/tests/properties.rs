@@ -149,8 +149,14 @@ proptest! {
         prop_assert_eq!(roster.known_groups(address), yielded);
         views.dedup();
         for pair in views.windows(2) {
-            prop_assert!(pair[1].is_later_than(&pair[0]) && !pair[0].is_later_than(&pair[1]));
+            let is_comparable = pair[0].scope().depth().abs_diff(pair[1].scope().depth()) <= 4;
+            prop_assert_eq!(pair[1].outweighs(&pair[0]), is_comparable);
         }
+        for (index, view) in views.iter().enumerate() {
+            prop_assert!(roster.includes(view));
+            prop_assert!(views[index..].iter().all(|later| !view.outweighs(later)));
+        }
+        prop_assert_eq!(views.last(), Some(&at_once.view(address)));
     }
 
     #[test]
@@ -195,7 +201,7 @@ fn a_node_that_came_and_went_changes_the_view_but_not_the_group() {
     roster.merge(Seat { stage: Stage::SEATED, ..seat(5) });
     assert_eq!(roster.view(Position(0)), view);
     roster.merge(left(5));
-    assert!(roster.view(Position(0)).is_later_than(&view));
+    assert!(roster.view(Position(0)).outweighs(&view));
     assert_eq!(roster.group(Position(0)), group);
 }
 

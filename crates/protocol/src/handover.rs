@@ -42,35 +42,8 @@ pub struct Ask {
     pub missing: Vec<Position>,
     /// From a node that is leaving for good: report only once you hold this stage of mine.
     pub left: Option<Stage>,
-}
-
-/// A past view, as its difference from the current one that both sides share.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PastView {
-    /// The past view's prefix.
-    pub scope: Prefix,
-    /// The seats there whose stage was not what the current view says.
-    pub differences: Vec<(Position, Stage)>,
-}
-
-impl PastView {
-    /// Describes `past` to a node that has `current`.
-    pub fn new(past: &View, current: &View) -> Self {
-        let seats = past.stages().iter().chain(current.stages()).map(|(position, _)| *position);
-        let mut differences: Vec<_> = seats
-            .filter(|position| past.scope().contains(*position))
-            .map(|position| (position, past.stage(position)))
-            .filter(|(position, stage)| current.stage(*position) != *stage)
-            .collect();
-        differences.sort_unstable();
-        differences.dedup();
-        Self { scope: past.scope(), differences }
-    }
-
-    /// The view that this describes.
-    pub fn expand(&self, current: &View) -> View {
-        View::new(self.scope, self.differences.iter().chain(current.stages()).copied())
-    }
+    /// Cells that the asker could seal if the claims that it has were binding.
+    pub sealable: Vec<Cell>,
 }
 
 /// What a node owes in one cell.
@@ -85,6 +58,8 @@ pub struct Claim {
     pub has_base: bool,
     /// It is sealed, and holds every record and mark there that the asker is handing over.
     pub holds_askers: bool,
+    /// It will owe the present view too. Otherwise the claim counts towards no seal.
+    pub is_binding: bool,
 }
 
 /// A node's answer at a hearing. It says nothing of a cell that it released in this view.
@@ -99,7 +74,7 @@ pub struct Report {
     /// And only if the sender has dropped nothing meanwhile.
     pub drops: u64,
     /// The views that the claims name.
-    pub views: Vec<PastView>,
+    pub views: Vec<View>,
     /// Disjoint cells of the zone.
     pub claims: Vec<Claim>,
 }

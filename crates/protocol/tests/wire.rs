@@ -6,7 +6,7 @@ use thistle_money::{
     Transaction, TxId,
 };
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
-use thistle_protocol::handover::{self, Ask, Claim, Farewell, PastView, Report};
+use thistle_protocol::handover::{self, Ask, Claim, Farewell, Report};
 use thistle_protocol::holes;
 use thistle_protocol::inbox::{Clearance, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
@@ -205,12 +205,16 @@ impl Samples {
         let leaver = thistle_overlay::Seat { stage: Stage::FOUNDER.left(), ..roster.live()[0] };
         roster.merge(leaver);
         let view = roster.view(Position(0));
-        let views = vec![PastView::new(&past, &view)];
-        assert_eq!((views[0].differences.len(), views[0].expand(&view)), (1, past));
+        let views = vec![past];
         let (zone, cursor, since) =
             (roster.zone_prefix(Position(0)), Cursor { log: 8, entries: 9 }, Stage::FOUNDER);
-        let claims =
-            vec![Claim { cell: zone.cell(), owed: vec![0], has_base: true, holds_askers: false }];
+        let claims = vec![Claim {
+            cell: zone.cell(),
+            owed: vec![0],
+            has_base: true,
+            holds_askers: false,
+            is_binding: true,
+        }];
         let missing = vec![leaver.position];
         let (key, left, signature) = (leaver.key, leaver.stage, Signature([6; 64]));
         vec![
@@ -221,6 +225,7 @@ impl Samples {
                 handing_over: Some(cursor),
                 missing,
                 left: Some(left),
+                sealable: vec![zone.cell()],
             }),
             handover::Message::Report(Box::new(Report {
                 id: 1,

@@ -1,8 +1,8 @@
 //! Lies in handover and replication. Each method returns whether it has dealt with the message.
 //! The real node's own questions, and the answers to them, are left alone.
 
-use thistle_overlay::{Cell, Position, Stage};
-use thistle_protocol::handover::{self, Ask, Claim, PastView, Report};
+use thistle_overlay::{Cell, Position, Stage, View};
+use thistle_protocol::handover::{self, Ask, Claim, Report};
 use thistle_protocol::replication::{
     self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, SpendVersion,
 };
@@ -33,14 +33,19 @@ impl Scene<'_> {
     /// Agrees with any view, for every incarnation that the seat ever had, and claims to be sealed
     /// there and to hold all that the asker hands over.
     fn false_report(&self, ask: &Ask) -> Report {
-        let mut claim =
-            Claim { cell: ask.zone.cell(), owed: Vec::new(), has_base: true, holds_askers: true };
+        let mut claim = Claim {
+            cell: ask.zone.cell(),
+            owed: Vec::new(),
+            has_base: true,
+            holds_askers: true,
+            is_binding: true,
+        };
         let mut views = Vec::new();
         if self.tactic == Tactic::Refuse {
             let first = ask.zone.first().0;
             let strangers = (0..self.roster.quorum().size() as u64)
                 .map(|offset| (Position(first ^ offset), Stage::FOUNDER));
-            views.push(PastView { scope: ask.zone.widened(1), differences: strangers.collect() });
+            views.push(View::new(ask.zone.widened(1), strangers));
             (claim.owed, claim.holds_askers) = (vec![0], false);
         }
         let entries = if self.tactic == Tactic::Stall { u64::MAX } else { 0 };

@@ -2,8 +2,8 @@
 //! test says otherwise.
 
 use thistle_handover::CellState;
-use thistle_overlay::{Position, Prefix, Seat, Stage};
-use thistle_protocol::handover::{Claim, Message, PastView};
+use thistle_overlay::{Position, Prefix, Seat, View};
+use thistle_protocol::handover::{Claim, Message};
 
 use crate::world::{Packet, World};
 
@@ -155,13 +155,11 @@ fn a_liar_cannot_have_the_whole_fleet_asked() {
     world.run(1, |number| number < 2);
     world.turn(1);
     let far_seats = world.issued.live_under(Prefix::of(Position(u64::MAX), 8));
-    let gone = |seat: &Seat| (seat.position, Stage::ABSENT);
-    let mut differences: Vec<_> = world.issued.live()[..8].iter().map(gone).collect();
-    differences.extend(far_seats.iter().map(|seat| (seat.position, seat.stage)));
+    let far = View::new(Prefix::ROOT, far_seats.iter().map(|it: &Seat| (it.position, it.stage)));
     let mut lies = 0;
     for (_, _, packet) in &mut world.in_flight {
         if let Packet::Handover(Message::Report(report)) = packet {
-            report.views = vec![PastView { scope: Prefix::ROOT, differences: differences.clone() }];
+            report.views = vec![far.clone()];
             report.claims.iter_mut().for_each(|claim: &mut Claim| claim.owed = vec![0]);
             lies += 1;
         }
@@ -195,4 +193,39 @@ fn a_view_that_passed_within_one_turn_is_not_owed() {
     assert!(
         (0..4).all(|number| world.nodes[number].is_sealed(ADDRESS) && holds_spend(&world, number))
     );
+}
+
+/// Two of four are away, while joiners pass through the group and are never seen again.
+fn stall_through(changes: usize, restarts: bool) {
+    let passers = (0..changes as u64 / 2).map(|number| Position(number << 40));
+    let founders = [4, 5, 6, 7].map(|place| Position(place << 58));
+    let mut world = World::new(1, &Vec::from_iter(founders.into_iter().chain(passers)), 4, 5);
+    world.run(6, |number| number < 4);
+    save(&mut world, &[0, 1, 2]);
+    let mut facts = Vec::new();
+    for passer in 4..world.nodes.len() {
+        // Two are members at a time, so no view but the first can be heard without them.
+        facts.push(world.enter(passer));
+        facts.extend((passer > 5).then(|| world.leave(passer - 2, false)));
+        let awake = [2, 3, passer - 1, passer];
+        awake.iter().for_each(|number| _ = world.nodes[*number].learn(facts.iter().copied()));
+        world.run(4, |number| awake.contains(&number));
+        if restarts && passer > 8 {
+            world.nodes[2].restart(passer as u64);
+        }
+        assert!(awake.iter().all(|number| !world.nodes[*number].is_sealed(ADDRESS)));
+    }
+    let last = world.nodes.len() - 1;
+    for fact in &facts {
+        (0..2).for_each(|number| _ = world.nodes[number].learn([*fact]));
+        (0..2).for_each(|number| world.turn(number));
+    }
+    world.run(30, |number| number < 4 || number >= last - 1);
+    assert!(world.unsealed(ADDRESS).is_none() && holds_spend(&world, last));
+}
+
+#[test]
+fn a_cell_that_was_stalled_through_many_changes_reopens_when_its_members_return() {
+    stall_through(600, false);
+    stall_through(40, true);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_handover::Action;
-use thistle_overlay::{Cell, GroupId, Peer, Position, Prefix, Quorum, Roster, Seat, Stage, View};
+use thistle_overlay::{Cell, GroupId, Peer, Position, Prefix, Quorum, Roster, Seat, Stage};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Claim, Message, Report};
 
@@ -19,6 +19,14 @@ pub enum Packet {
     Copied(Records),
     /// The sender's facts under a prefix, and whether it wants the receiver's.
     Facts(Vec<Seat>, Option<Prefix>),
+}
+
+/// All that a view stands for.
+pub type Facts = Vec<Seat>;
+
+fn facts(roster: &Roster, address: Position) -> Facts {
+    let seats = roster.seats_under(roster.view(address).scope());
+    seats.filter(|seat| seat.stage > Stage::SEATED).copied().collect()
 }
 
 pub struct World {
@@ -34,8 +42,8 @@ pub struct World {
     pub now: Time,
     pub random: ChaCha8Rng,
     /// By address: one bit for each spend that has a certificate, and the views of the first's signers.
-    pub saved: BTreeMap<Position, (u8, Vec<View>)>,
-    acknowledgements: BTreeMap<(Position, u8, GroupId), BTreeMap<usize, View>>,
+    pub saved: BTreeMap<Position, (u8, Vec<Facts>)>,
+    acknowledgements: BTreeMap<(Position, u8, GroupId), BTreeMap<usize, Facts>>,
 }
 
 impl World {
@@ -121,7 +129,7 @@ impl World {
             return;
         }
         node.shelf.add(address, spend);
-        let (id, view) = (node.roster.group(address).id(), node.roster.view(address));
+        let (id, view) = (node.roster.group(address).id(), facts(&node.roster, address));
         let group = self.group(&self.nodes[number].roster, address);
         let signers = self.acknowledgements.entry((address, spend, id)).or_default();
         signers.entry(number).or_insert(view);
@@ -177,8 +185,13 @@ impl World {
     fn lie(&self, packet: Packet) -> Option<Packet> {
         Some(match packet {
             Packet::Handover(Message::Ask(ask)) => {
-                let claim =
-                    Claim { cell: Cell::ALL, owed: Vec::new(), has_base: true, holds_askers: true };
+                let claim = Claim {
+                    cell: Cell::ALL,
+                    owed: Vec::new(),
+                    has_base: true,
+                    holds_askers: true,
+                    is_binding: true,
+                };
                 let cursor = thistle_protocol::replication::Cursor { log: 0, entries: 0 };
                 let (since, views, claims) = (Stage::FOUNDER, Vec::new(), vec![claim]);
                 let report = Report { id: ask.id, since, cursor, drops: 0, views, claims };
@@ -256,12 +269,15 @@ impl World {
             {
                 Some(format!("the group of node {number} would deny a saved spend"))
             } else {
-                let own = roster.view(address);
-                let is_later = views.iter().all(|view| own == *view || own.is_later_than(view));
+                let scope = roster.view(address).scope();
+                let is_known = |seat: &Seat| {
+                    !scope.contains(seat.position)
+                        || roster.at(seat.position).is_some_and(|own| own.stage >= seat.stage)
+                };
+                let is_later = views.iter().flatten().all(is_known);
                 // Signers in different views can name one group, so only another group is sure to be later.
-                let cell = Prefix::of(address, 64).cell();
-                let has_moved_on =
-                    own.cells(self.quorum, cell) != views[0].cells(self.quorum, cell);
+                let first = Roster::new(self.quorum, views[0].iter().copied());
+                let has_moved_on = self.group(roster, address) != self.group(&first, address);
                 (is_later && has_moved_on)
                     .then(|| format!("node {number} sealed without a saved spend"))
             }

@@ -67,9 +67,11 @@ fn assert_alike(book: &Book, plain: &Book, around: &Fact) {
     let view = whole.view(position);
     assert_eq!(roster.view(position), view);
     assert!(roster.includes(&view));
-    let held = view.stage(position);
+    let held = whole.at(position).map_or(Stage::ABSENT, |seat| seat.stage);
+    let stages = || whole.seats_under(view.scope()).map(|seat| (seat.position, seat.stage));
+    assert_eq!(View::new(view.scope(), stages()), view);
     for unknown in [(position, Stage(held.0 + 2)), (Position(position.0 ^ 1), Stage::FOUNDER)] {
-        let other = View::new(view.scope(), [unknown].iter().chain(view.stages()).copied());
+        let other = View::new(view.scope(), [unknown].into_iter().chain(stages()));
         assert_eq!(roster.includes(&other), whole.includes(&other));
     }
     for prefix in [0, 5, 8, 9, 12, 13, 16, 17, 40, 64].map(|depth| Prefix::of(position, depth)) {

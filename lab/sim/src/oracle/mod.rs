@@ -17,7 +17,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_node::Node;
-use thistle_overlay::{Group, GroupId, View};
+use thistle_overlay::{Group, GroupId, Position, Roster, Seat, Stage};
 use thistle_protocol::position_of;
 use thistle_world::{Id, Verdict, World};
 
@@ -35,7 +35,7 @@ use crate::premise::Premise;
 #[derive(Default)]
 struct Ballots {
     speakers: BTreeSet<Id>,
-    views: Vec<View>,
+    views: Vec<Vec<Seat>>,
 }
 
 pub struct Oracle {
@@ -43,7 +43,7 @@ pub struct Oracle {
     groups: BTreeMap<GroupId, Vec<Id>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
     /// With the group that first saved each, and its speakers' views.
-    saved: BTreeMap<Subject, (GroupId, Vec<View>)>,
+    saved: BTreeMap<Subject, (GroupId, Vec<Vec<Seat>>)>,
     /// What each node has spoken for since it got its present disk.
     choices: BTreeMap<Id, BTreeMap<Address, TxId>>,
     diaries: BTreeMap<Id, Diary>,
@@ -198,7 +198,7 @@ impl Oracle {
         // A second copy speaks for the seat of the first.
         let id = sight.world.id_of(&sight.world.peer(id).key).unwrap_or(id);
         if ballots.speakers.insert(id) {
-            ballots.views.extend(roster.map(|roster| roster.view(position)));
+            ballots.views.extend(roster.map(|roster| facts_in_view(roster, position)));
         }
         let Some(members) = self.groups.get(&group) else { return Ok(()) };
         require!(
@@ -308,9 +308,12 @@ impl Oracle {
         );
 
         let (saving_group, views) = &self.saved[&subject];
-        let view = node.roster().view(position);
-        let is_later = group.id() != *saving_group
-            && views.iter().all(|spoken| view == *spoken || view.is_later_than(spoken));
+        let (roster, scope) = (node.roster(), node.roster().view(position).scope());
+        let is_known = |seat: &Seat| {
+            !scope.contains(seat.position)
+                || roster.at(seat.position).is_some_and(|own| own.stage >= seat.stage)
+        };
+        let is_later = group.id() != *saving_group && views.iter().flatten().all(is_known);
         require!(
             "blind_successor",
             !(is_later && self.checks_successors),
@@ -318,6 +321,12 @@ impl Oracle {
         );
         Ok(())
     }
+}
+
+/// All that the view of `position` stands for. The oracle does not rely on a view's sums.
+fn facts_in_view(roster: &Roster, position: Position) -> Vec<Seat> {
+    let seats = roster.seats_under(roster.view(position).scope());
+    seats.filter(|seat| seat.stage > Stage::SEATED).copied().collect()
 }
 
 fn members(world: &World, group: &Group) -> Vec<Id> {
