@@ -53,7 +53,8 @@ impl Copier<'_> {
 
     async fn follow(&self, mut after: u64) -> Result<Infallible> {
         loop {
-            let entries = self.wallet.next_entries(after, RECORDS_PER_COPY).await?;
+            // The two stores' fsyncs go side by side. After a crash, `recheck` makes up for new numbers.
+            let entries = self.wallet.next_entries_made(after, RECORDS_PER_COPY).await?;
             after += entries.len() as u64;
             self.copy(entries, Some(after)).await?;
             self.copied.send_modify(|copied| copied.last_entry = after);

@@ -179,9 +179,8 @@ pub(crate) async fn create(
         let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
         let is_new = agreed.unwrap_or(Err(WalletError::Unavailable))?;
         // Writing a page has read all before it, which is what a look at the network would do.
-        let is_current = is_new && !wallet.is_watch_only() && wallet.balance().complete;
-        wallet.durable().await?;
-        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.last_sequence())))
+        let is_current = is_new && !wallet.is_watch_only() && wallet.had_all_receipts();
+        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.entries_made())))
     });
     let (is_new, last_entry) = attached.await?.map_err(|error| {
         Code::Unavailable

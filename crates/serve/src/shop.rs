@@ -38,7 +38,7 @@ impl Shop {
     pub async fn has_all_payments(&self) -> Result<bool, Failure> {
         let last_entry = self.wallet.run(async |wallet, _| {
             let has_all = wallet.has_all_receipts(NETWORK_PATIENCE).await;
-            (has_all && wallet.durable().await.is_ok()).then(|| wallet.last_sequence())
+            has_all.then(|| wallet.entries_made())
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };
         Ok(self.has_copied(last_entry).await)

@@ -177,11 +177,14 @@ impl Archive {
     }
 }
 
+/// By the number of their address.
+type Notes = BTreeMap<u32, Vec<NoteId>>;
+
 /// The oldest chores, as far as their records fit on one page.
 #[derive(Default)]
 struct Draft {
     records: Vec<Record>,
-    notes: BTreeMap<u32, Vec<NoteId>>,
+    notes: Notes,
     chores_end: u64,
 }
 
@@ -249,7 +252,13 @@ impl Wallet {
         if self.read(is_due) == Ok(true) && !archive.is_writing.replace(true) {
             self.spawn(async move |wallet| {
                 while wallet.read(is_due)? {
-                    wallet.persist(async |_| wallet.do_chores().await).await?;
+                    let end = wallet.read(|books| Ok(books.totals.next_chore))?;
+                    let notes = wallet.persist(async |_| wallet.archive_next(end).await).await?;
+                    // Invoices and payments wait for the next page, which need not wait for this.
+                    wallet.spawn(async move |wallet| {
+                        wallet.clear_archived(notes.unwrap_or_default()).await;
+                        Ok(())
+                    });
                 }
                 wallet.0.archive.is_writing.set(false);
                 Ok(())
@@ -277,28 +286,33 @@ impl Wallet {
 
     pub(crate) async fn do_chores(&self) -> Result<(), WalletError> {
         let end = self.read(|books| Ok(books.totals.next_chore))?;
-        loop {
-            let turn = self.0.archive.turn.acquire().await;
-            if self.read(|books| Ok(books.totals.first_chore >= end))? {
-                return Ok(());
-            }
-            let mut draft = self.read(Books::draft_page)?;
-            if self.0.keys.is_watch_only() {
-                // It must clear nothing: the wallet with the seed may not have seen the notes.
-                draft.notes.clear();
-            } else if !draft.records.is_empty() {
-                self.append_page(&draft.records).await?;
-            }
-            self.write(|books| {
-                books.drop_chores(draft.chores_end);
-                Ok(())
-            })?;
-            drop(turn);
-            self.0.progress.notify_all();
-            // A note that stays is listed again one day, and comes back here.
-            join_all(draft.notes.iter().map(|(number, notes)| self.clear_notes(*number, notes)))
-                .await;
+        while let Some(notes) = self.archive_next(end).await? {
+            self.clear_archived(notes).await;
         }
+        Ok(())
+    }
+
+    /// Writes one page, unless the chores before `end` are done. Returns the notes that may now be cleared.
+    async fn archive_next(&self, end: u64) -> Result<Option<Notes>, WalletError> {
+        let _turn = self.0.archive.turn.acquire().await;
+        if self.read(|books| Ok(books.totals.first_chore >= end))? {
+            return Ok(None);
+        }
+        let mut draft = self.read(Books::draft_page)?;
+        if self.0.keys.is_watch_only() {
+            // It must clear nothing: the wallet with the seed may not have seen the notes.
+            draft.notes.clear();
+        } else if !draft.records.is_empty() {
+            self.append_page(&draft.records).await?;
+        }
+        self.change(|books| books.drop_chores(draft.chores_end))?;
+        self.0.progress.notify_all();
+        Ok(Some(draft.notes))
+    }
+
+    /// A note that stays is listed again one day, and comes back here.
+    async fn clear_archived(&self, notes: Notes) {
+        join_all(notes.iter().map(|(number, notes)| self.clear_notes(*number, notes))).await;
     }
 
     async fn append_page(&self, records: &[Record]) -> Result<(), WalletError> {

@@ -72,6 +72,7 @@ pub(crate) struct Shared {
     flush_is_due: Cell<bool>,
     flushed_at: Cell<Time>,
     flushed: Notify,
+    posted: Notify,
 }
 
 impl Wallet {
@@ -130,6 +131,7 @@ impl Wallet {
             failure: RefCell::default(),
             flush_is_due: Cell::new(false),
             flushed: Notify::new(),
+            posted: Notify::new(),
         }));
         wallet.reload_transfers()?;
         wallet.reload_orders()?;
@@ -184,6 +186,11 @@ impl Wallet {
     /// Up to `limit` entries whose sequence numbers come after `after`. They are on disk, so a reader
     /// that remembers the last number misses none and sees none twice, whatever crashes.
     pub fn history(&self, after: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
+        self.entries(after, self.last_sequence(), limit)
+    }
+
+    fn entries(&self, after: u64, last: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
+        let limit = limit.min(usize::try_from(last.saturating_sub(after)).unwrap_or(usize::MAX));
         let postings = self.read(|books| books.postings(after, limit))?;
         let network = self.0.keys.network;
         Ok(postings
@@ -199,6 +206,25 @@ impl Wallet {
             self.0.flushed.notified().await;
         }
         self.history(after, limit)
+    }
+
+    /// Like [`Wallet::next_entries`], but it does not wait for the disk. Each event is certain, but a crash
+    /// may make it again, under another number. It is for a reader that keeps books of its own.
+    pub async fn next_entries_made(
+        &self,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<Entry>, WalletError> {
+        while self.entries_made() <= after {
+            self.check_running()?;
+            self.0.posted.notified().await;
+        }
+        self.entries(after, self.entries_made(), limit)
+    }
+
+    /// The number of the last entry, on disk or not.
+    pub fn entries_made(&self) -> u64 {
+        self.0.books.borrow().totals.last_sequence
     }
 
     /// The number of the last entry in [`Wallet::history`].
@@ -246,6 +272,9 @@ impl Wallet {
         let result = change(&mut self.0.books.borrow_mut());
         let value = self.stop_on_error(result)?;
         let postings = std::mem::take(&mut self.0.books.borrow_mut().unreported);
+        if !postings.is_empty() {
+            self.0.posted.notify_all();
+        }
         if let Some(observer) = &*self.0.observer.borrow() {
             for (sequence, posting) in postings {
                 observer(&posting.entry(sequence, self.0.keys.network));
@@ -288,6 +317,7 @@ impl Wallet {
         self.0.failure.borrow_mut().get_or_insert(cause);
         self.0.tasks.take().values().for_each(Task::abort);
         self.0.flushed.notify_all();
+        self.0.posted.notify_all();
         self.0.progress.notify_all();
     }
 

@@ -47,10 +47,8 @@ impl Books {
         self.store.load(HISTORY, &sequence.to_be_bytes())?.ok_or_else(|| missing("history"))
     }
 
-    /// Up to `limit` durable postings after the given sequence number.
+    /// Up to `limit` postings after the given sequence number.
     pub fn postings(&self, after: u64, limit: usize) -> Result<Vec<(u64, Posting)>, StoreError> {
-        let durable = self.durable_sequence().saturating_sub(after);
-        let limit = limit.min(usize::try_from(durable).unwrap_or(usize::MAX));
         let first = after.saturating_add(1);
         let found = self.range(HISTORY, &first.to_be_bytes(), limit)?;
         Ok((first..=u64::MAX).zip(found).map(|(at, (_, posting))| (at, posting)).collect())
