@@ -67,6 +67,8 @@ pub enum Peeked {
     Empty {
         /// That generation.
         generation: u32,
+        /// A majority has promised at least this round, so no lower one will be decided either.
+        round: u32,
     },
     /// The highest proposal of the latest generation.
     Value {
@@ -196,7 +198,9 @@ impl Client {
         let generation =
             slots.clone().filter_map(Slot::highest).max().map_or(0, |ballot| ballot.generation);
         let Some(proposal) = highest_proposal(slots.clone(), generation) else {
-            return Ok(Peeked::Empty { generation });
+            let lowest = slots.map(Slot::highest).min().flatten();
+            let round = lowest.filter(|it| it.generation == generation).map_or(0, |it| it.round);
+            return Ok(Peeked::Empty { generation, round });
         };
         let votes = slots.filter(|slot| {
             slot.promised.is_none() && slot.accepted_ballot() == Some(proposal.ballot)

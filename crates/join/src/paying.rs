@@ -41,7 +41,7 @@ async fn appoint(client: &Client, owner: &SecretKey, name: &[u8]) -> Result<u32,
     loop {
         let generation = match unless_final(client.peek(owner.public()).await)? {
             None => continue,
-            Some(Peeked::Empty { generation } | Peeked::Value { generation, .. }) => generation,
+            Some(Peeked::Empty { generation, .. } | Peeked::Value { generation, .. }) => generation,
             Some(Peeked::Spent(_)) => return Err(JoinError::KeyUsed),
         };
         match unless_final(client.decide(owner, generation, None, name).await)? {

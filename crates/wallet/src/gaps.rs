@@ -46,7 +46,7 @@ impl Wallet {
         let read = async |flag: Lasting<'static>| {
             let peek = client.peek(self.0.keys.public_owner(&flag));
             match self.unless_stalled(|| self.address_of(&flag), peek).await {
-                Some(Ok(Peeked::Empty { generation })) if generation < u32::MAX => {
+                Some(Ok(Peeked::Empty { generation, .. })) if generation < u32::MAX => {
                     generation.into()
                 }
                 _ => u64::MAX,

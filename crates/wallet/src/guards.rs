@@ -20,21 +20,20 @@ use crate::{Wallet, WalletError};
 /// Rivals raise a round by one, so they never come this far. Slots keep it: it can never change.
 const GUARD_ROUND: u32 = 1 << 30;
 
-/// The latest that is known of a coin's guard, and the generation of its slot that this is about.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Guard {
-    Set(u32),
-    Lifted(u32),
+/// The latest that is known of a coin's guard. It only ever rises, so news may come in any order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Guard {
+    /// Of the coin's slot.
+    generation: u32,
+    state: State,
 }
 
-impl Guard {
-    /// A lift holds for all of its generation, whenever the guard is set.
-    fn order(self) -> (u32, bool) {
-        match self {
-            Self::Set(generation) => (generation, false),
-            Self::Lifted(generation) => (generation, true),
-        }
-    }
+/// A lift holds for all of its generation, whenever the guard is set.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum State {
+    Unset,
+    Set,
+    Lifted,
 }
 
 impl Books {
@@ -44,7 +43,7 @@ impl Books {
 
     /// Whether `guard`, or something later, is known.
     fn has_reached(&self, key: &OneTimeKey, guard: Guard) -> Result<bool, StoreError> {
-        Ok(self.guard(key)?.is_some_and(|known| known.order() >= guard.order()))
+        Ok(self.guard(key)?.is_some_and(|known| known >= guard))
     }
 
     fn record_guard(&mut self, key: &OneTimeKey, guard: Guard) -> Result<(), StoreError> {
@@ -55,34 +54,25 @@ impl Books {
     }
 
     pub fn record_lift(&mut self, key: &OneTimeKey, generation: u32) -> Result<(), StoreError> {
-        self.record_guard(key, Guard::Lifted(generation))
+        self.record_guard(key, Guard { generation, state: State::Lifted })
     }
 
     /// The generation in which the coin is guarded, as far as the archive has been read.
     pub fn guarded_in(&self, key: &OneTimeKey) -> Result<Option<u32>, StoreError> {
-        Ok(match self.guard(key)? {
-            Some(Guard::Set(generation)) => Some(generation),
-            _ => None,
-        })
+        Ok(self.guard(key)?.filter(|it| it.state == State::Set).map(|it| it.generation))
     }
 
     /// The round that a Prepare must be above, not to be outbid by a guard that is known.
     pub fn round_to_outbid(&self, key: &OneTimeKey, generation: u32) -> Result<u32, StoreError> {
-        let is_guarded = self.guard(key)?.is_some_and(|guard| guard.order().0 == generation);
+        let is_guarded = self
+            .guard(key)?
+            .is_some_and(|it| it.generation == generation && it.state != State::Unset);
         Ok(if is_guarded { GUARD_ROUND } else { 0 })
     }
 
     /// A coin whose guard has been lifted is about to be used, perhaps by a copy that has prepared it.
     pub fn may_guard(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.guard(key)?.is_none())
-    }
-
-    /// The slot has come to `generation`, so a lift from before that says nothing any more.
-    pub fn outlive_lift(&mut self, key: &OneTimeKey, generation: u32) -> Result<(), StoreError> {
-        if matches!(self.guard(key)?, Some(Guard::Lifted(lifted)) if lifted < generation) {
-            self.store.delete(GUARDS, &key.0.0);
-        }
-        Ok(())
+        Ok(self.guard(key)?.is_none_or(|it| it.state == State::Unset))
     }
 
     /// A payment prepares the largest coin first. Its lift goes with the next page, to cost no round trip.
@@ -104,7 +94,9 @@ impl Wallet {
         loop {
             match client.prepare_above(&owner, generation, GUARD_ROUND - 1).await {
                 Ok(Prepared::Free(_)) => {
-                    self.write(|books| books.record_guard(&key, Guard::Set(generation)))?;
+                    self.write(|books| {
+                        books.record_guard(&key, Guard { generation, state: State::Set })
+                    })?;
                     return Ok(Some(true));
                 }
                 Ok(Prepared::Moved { generation: later }) => generation = later,
@@ -115,6 +107,22 @@ impl Wallet {
                 Err(_) => return Ok(None),
             }
         }
+    }
+
+    /// Takes in what a peek at an empty slot has shown: another copy's guard, or that a lift is outlived.
+    pub(crate) fn learn_guard(
+        &self,
+        key: &OneTimeKey,
+        generation: u32,
+        round: u32,
+    ) -> Result<(), WalletError> {
+        let state = if round >= GUARD_ROUND { State::Set } else { State::Unset };
+        let known = self.read(|books| books.guard(key))?;
+        let shown = Guard { generation, state };
+        if known.map_or(state == State::Set, |known| known < shown) {
+            self.write(|books| books.record_guard(key, shown))?;
+        }
+        Ok(())
     }
 
     /// The rule. Returns once a value may be proposed at `ballot` in the slot of `key`.
@@ -128,7 +136,7 @@ impl Wallet {
 
     /// Waits for as long as the archive is out of reach.
     pub(crate) async fn lift(&self, key: OneTimeKey, generation: u32) -> Result<(), WalletError> {
-        if self.read(|books| books.has_reached(&key, Guard::Lifted(generation)))? {
+        if self.read(|books| books.has_reached(&key, Guard { generation, state: State::Lifted }))? {
             return Ok(());
         }
         self.write(|books| {

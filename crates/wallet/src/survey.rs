@@ -109,8 +109,8 @@ impl<'a> Survey<'a> {
                 return wallet.guard(&coin).await;
             }
             let peeked = wallet.client().peek(key.0).await.ok();
-            if let Some(Peeked::Empty { generation: generation @ 1.. }) = peeked {
-                wallet.write(|books| books.outlive_lift(&key, generation))?;
+            if let Some(Peeked::Empty { generation, round }) = peeked {
+                wallet.learn_guard(&key, generation, round)?;
             }
             Ok(peeked.map(|peeked| self.shows_unused(&peeked)))
         };

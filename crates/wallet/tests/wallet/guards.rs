@@ -10,6 +10,7 @@ use thistle_liar::Plot;
 use thistle_money::OneTimeKey;
 use thistle_protocol::Request;
 use thistle_store::MemoryStore;
+use thistle_wallet::{Config, Wallet};
 use thistle_world::{Links, Verdict};
 
 use crate::copies::kill_after;
@@ -102,15 +103,10 @@ fn so_is_one_whose_coins_were_prepared_before_their_guards_were_set() {
     });
 }
 
-#[test]
-fn a_coin_is_guarded_again_once_a_restore_has_fenced_it() {
-    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
-    let first = town.create(1);
-    town.restore(1);
-    (0..2).for_each(|_| _ = town.sync(&first));
-    let (asked, id, coins) = (Keys::default(), first.id, counted(&first));
+fn coins_asked_after_by_a_sync(town: &mut Town, holder: &Holder) -> usize {
+    let (asked, id, coins) = (Keys::default(), holder.id, counted(holder));
     let noted = Rc::clone(&asked);
-    town.world.filter(move |envelope| {
+    let filter = town.world.filter(move |envelope| {
         if let Some(Request::Peek(owner) | Request::Prepare { owner, .. }) = request(envelope)
             && envelope.from == id
             && coins.contains(&OneTimeKey(*owner))
@@ -119,9 +115,37 @@ fn a_coin_is_guarded_again_once_a_restore_has_fenced_it() {
         }
         Verdict::Pass
     });
-    town.sync(&first);
-    assert_eq!(asked.take().len(), 1);
+    town.sync(holder);
+    town.world.lift(filter);
+    asked.take().len()
+}
+
+#[test]
+fn a_coin_is_guarded_again_once_a_restore_has_fenced_it() {
+    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
+    let first = town.create(1);
+    town.restore(1);
+    (0..2).for_each(|_| _ = town.sync(&first));
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &first), 1);
     town.drain(&first, 590);
+}
+
+#[test]
+fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
+    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
+    let (owner, shop) = (town.create(1), town.create(2));
+    let (id, disk) = (town.world.add_client(), MemoryStore::new());
+    let (client, view) = (town.world.client(id), owner.wallet.view_keys().clone());
+    let config = Config { restoring: true, ..Config::default() };
+    let wallet = Wallet::open_watch_only(client, Box::new(disk.clone()), view, config).unwrap();
+    let watcher = Holder { id, name: 1, wallet, disk };
+    town.sync(&watcher);
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &watcher), 1);
+    for (units, left) in [(500, 90), (40, 50), (45, 5)] {
+        town.send(&owner, plain(&shop, units)).unwrap();
+        town.sync(&watcher);
+        assert_eq!(watcher.wallet.balance(), settled(left));
+    }
 }
 
 /// Three copies of one wallet run commands side by side, are killed, and come back from backups.

@@ -238,7 +238,7 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
     let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
     for (coins, id) in (1..).zip(["a", "b", "c", "d", "e"]) {
-        town.send(&payer, named(id, &shop, 10)).unwrap();
+        town.send(&payer, named(id, &shop, coins)).unwrap();
         shop = next_command(&mut town, &shop, true);
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
@@ -251,7 +251,7 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
                 "Accept 7, Clear 7, List 14, Peek 21, Prepare {prepares}, Relay 3, Take 1, Write 7"
             )
         );
-        assert_eq!(shop.wallet.balance(), settled(10 * coins));
+        assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
 }
 
