@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, Seat, Stage, View};
+use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, STANDBYS, Seat, Stage, View};
 
 use crate::Me;
 
@@ -392,6 +392,11 @@ fn zones_near(roster: &Roster, position: Position, bits: u8) -> BTreeSet<Prefix>
     let mut zones = BTreeSet::from([own]);
     for depth in 0..own.depth() {
         let mut parts = vec![Prefix::of(position, depth)];
+        // Where few lie in the other half, this node may be a standby for all of it.
+        let others = parts[0].halves().into_iter().filter(|half| !half.contains(position));
+        let few =
+            |half: &Prefix| roster.live_under(*half).len() < roster.quorum().size() + STANDBYS;
+        zones.extend(others.filter(few).flat_map(|half| roster.zones_over(half.cell())));
         for _ in 0..bits {
             let halves = parts.into_iter().flat_map(Prefix::halves);
             let (full, short): (Vec<_>, Vec<_>) = halves.partition(|half| fills_a_group(*half));

@@ -21,6 +21,12 @@ pub struct Config {
     /// How many entries a second the node lists for repair, its own and its neighbours' together.
     /// Copying a record counts as 25, and an entry takes about a microsecond.
     pub repair_entries_per_s: u32,
+    /// How many nodes beyond a group keep a copy of its cell, so that a loss needs no copying first.
+    pub standbys: usize,
+    /// The longest that a standby leaves new records unfetched.
+    pub standby_interval: Duration,
+    /// How fast a node copies the history of cells in which it has become a standby.
+    pub refill_bytes_per_s: u32,
     /// The room for notes and slots, beyond 1 KiB for each saved spend. Their toll rises as it fills.
     pub unbacked_quota_bytes: u64,
     /// What all nodes on this machine know, and no others. Without it the node never stands aside.
@@ -34,6 +40,9 @@ impl Default for Config {
             poll_interval: Duration::from_secs(3),
             courtesy: Duration::from_secs(1),
             repair_entries_per_s: 800_000,
+            standbys: thistle_overlay::STANDBYS,
+            standby_interval: Duration::from_secs(300),
+            refill_bytes_per_s: 2_000_000,
             unbacked_quota_bytes: 16 << 30,
             machine_secret: None,
         }

@@ -1,16 +1,16 @@
 //! Joins the roster, the handover and the copying: which cells this node holds, and when it is
 //! ready to be a member.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
-use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Seat, Stage, cells};
+use thistle_overlay::{Cell, Group, Peer, Stage};
 use thistle_protocol::{Message, Notice, Time, handover, replication};
 
 use crate::Result;
 use crate::courtesy::Courtesy;
+use crate::holdings::{Holdings, likely_cells, present_groups};
 use crate::replication::{Replicator, Sweeper};
 use crate::shared::Shared;
 use crate::siblings::Siblings;
@@ -32,6 +32,10 @@ pub(crate) struct Duties {
     /// The standing and the roster's version that the handover has seen.
     followed: Option<(Standing, u64)>,
     me: Option<Me>,
+    /// The cells in which it is a member, or likely to be one soon.
+    likely: Vec<Cell>,
+    /// Absent once the roster has changed nearby.
+    holdings: Option<Holdings>,
     replicator: Replicator,
     sweeper: Sweeper,
     /// Since when it has had a seat without being a member.
@@ -99,7 +103,7 @@ impl Duties {
             return Ok(());
         };
         let me = Me { position, since, is_retiring: retiring };
-        self.me = Some(me);
+        (self.me, self.holdings) = (Some(me), None);
         if shared.records.begin_life(life) {
             shared.handover = None;
             Handover::forget(shared.records.store_mut());
@@ -124,31 +128,24 @@ impl Duties {
         Ok(())
     }
 
-    /// Holds the cells in which this node is a member, would be one if it announced itself, or
-    /// would be one if its silent and retiring neighbours left. The last two are copying ahead.
+    /// Sets the cells to hold, and those to empty.
     fn choose_cells(&mut self, shared: &mut Shared) {
         let (Some(me), Some(handover)) = (self.me, &shared.handover) else { return };
-        let mut held = Vec::new();
-        if !me.is_retiring || self.is_live(shared) {
-            for zone in handover.zones() {
-                let found = cells(
-                    &likely_members(shared, me, zone, &self.leavers),
-                    shared.network.quorum().size(),
-                    zone.cell(),
-                );
-                let own = found.into_iter().filter(|(_, members)| members.contains(&me.position));
-                held.extend(own.map(|(cell, _)| cell));
-            }
+        let is_live = self.is_live(shared);
+        if me.is_retiring && !is_live {
+            (self.likely, self.holdings) = (Vec::new(), Some(Holdings::default()));
+        } else {
+            let likely = likely_cells(shared, me.position, &self.leavers);
+            self.holdings.take_if(|_| likely != self.likely);
+            self.likely = likely;
         }
-        let mut neighbours = BTreeSet::new();
-        for (_, group) in held.iter().flat_map(|cell| present_groups(shared, *cell)) {
-            neighbours.extend(group.members().iter().map(|seat| seat.key));
-        }
-        neighbours.remove(&shared.key);
-        let unwanted =
-            handover.released_cells().flat_map(|cell| cell.without(held.iter().copied()));
+        let holdings = self.holdings.get_or_insert_with(|| {
+            let (likely, before) = (self.likely.clone(), self.replicator.held());
+            Holdings::choose(shared, me.position, likely, before, !is_live)
+        });
+        let unwanted = handover.released_cells().flat_map(|cell| cell.without(holdings.cells()));
         self.sweeper.aim(shared.now, unwanted.collect());
-        self.replicator.hold(shared, held, &neighbours);
+        self.replicator.hold(shared, holdings);
     }
 
     pub fn hear_handover(&mut self, shared: &mut Shared, from: Peer, message: handover::Message) {
@@ -345,10 +342,10 @@ impl Duties {
         [notice, review, self.courtesy.next_deadline()].into_iter().flatten().min()
     }
 
-    /// Whether it has a base and a copy in every cell that it holds.
+    /// Whether it has a base and a copy in every cell that someone may wait for.
     fn has_copies(&self, shared: &Shared) -> bool {
         let Some(handover) = &shared.handover else { return false };
-        let mut parts = self.replicator.held().iter().flat_map(|it| present_groups(shared, *it));
+        let mut parts = self.replicator.close().iter().flat_map(|it| present_groups(shared, *it));
         parts.all(|(cell, group)| {
             let copied = group.count(|key| self.replicator.covers(key, cell))
                 + usize::from(handover.is_member(cell.first()));
@@ -390,7 +387,7 @@ impl Duties {
                 || present_groups(shared, *cell).into_iter().any(is_short)
         };
         !self.has_given_up_old_disk
-            && (handover.is_old_disk_wanted() || self.replicator.held().iter().any(is_shut))
+            && (handover.is_old_disk_wanted() || self.likely.iter().any(is_shut))
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
@@ -438,32 +435,4 @@ fn is_spare(shared: &Shared) -> bool {
     let before = live.iter().take_while(|seat| seat.key != shared.key);
     let leaving = before.filter(|seat| shared.membership.is_missing(shared.now, &seat.key));
     live.len() > shared.network.quorum().size() + leaving.count()
-}
-
-/// The groups that share `cell` now. A cell that is copied ahead can have several.
-fn present_groups(shared: &Shared, cell: Cell) -> Vec<(Cell, Group)> {
-    let roster = shared.roster();
-    let parts = roster.zones_over(cell).into_iter().flat_map(|zone| {
-        let part = cell.intersection(zone.cell());
-        part.map(|part| roster.view(zone.first()).cells(roster.quorum(), part)).unwrap_or_default()
-    });
-    parts.map(|(part, _)| (part, roster.group(part.first()))).collect()
-}
-
-/// The members around `zone`, with this node and without a few that are silent or retiring.
-fn likely_members(shared: &Shared, me: Me, zone: Prefix, leavers: &Leavers) -> Vec<Position> {
-    let around = shared.roster().live_under(zone.widened(3));
-    let is_going = |seat: &&Seat| {
-        shared.membership.is_silent(shared.now, &seat.key)
-            || leavers.contains(shared.now, &seat.key)
-    };
-    // When many are silent, it is more likely this node that is cut off.
-    let is_partitioned =
-        around.iter().filter(is_going).count() > shared.network.quorum().majority();
-    let likely = around.iter().filter(|seat| is_partitioned || !is_going(seat));
-    let mut positions: Vec<Position> =
-        likely.map(|seat| seat.position).chain([me.position]).collect();
-    positions.sort_unstable();
-    positions.dedup();
-    positions
 }

@@ -17,7 +17,7 @@ mod zone;
 
 pub use group::{Group, GroupId, cells};
 pub use machines::{MachineShare, crowding_machines};
-pub use quorum::{InvalidQuorum, Quorum};
+pub use quorum::{InvalidQuorum, Quorum, STANDBYS};
 pub use roster::Roster;
 pub use seat::{Peer, Seat, Stage};
 pub use seats::RosterPool;

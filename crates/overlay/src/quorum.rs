@@ -3,6 +3,9 @@
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
+/// How many of the nodes next in line for a group keep a copy of its cell.
+pub const STANDBYS: usize = 2;
+
 /// The thresholds of a network whose groups each tolerate `f` lying members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]

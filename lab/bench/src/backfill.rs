@@ -13,15 +13,16 @@ use thistle_history::FaultKind;
 use thistle_money::{
     Amount, Compact, Effect, Input, NetworkId, OneTimeKey, Output, Source, Transaction,
 };
-use thistle_node::plant_sorted;
+use thistle_node::{Config, plant_sorted, stored_row};
 use thistle_overlay::Roster;
+use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Held, Record, position_of};
 use thistle_store::DiskStore;
 
 /// Spends made at once.
 const BATCH_SPENDS: usize = 65_536;
 
-/// Stops the nodes, puts `count` spends in their groups' stores, and gives the keys of at most
+/// Stops the nodes, puts `count` spends in their members' and standbys' stores, and gives the keys of at most
 /// `sampled` of them. They go in order of address, so that no store has to merge them.
 pub(crate) fn fill(
     fleet: &Fleet,
@@ -63,17 +64,24 @@ pub(crate) fn fill(
     Ok((0..count.min(sampled)).into_par_iter().map(key).collect())
 }
 
-/// The members of the group of `key`.
-pub(crate) fn holders(roster: &Roster, key: &OneTimeKey) -> Vec<PublicKey> {
+/// What a chunk takes for one old spend.
+pub(crate) fn item_bytes(network: NetworkId) -> Result<usize> {
+    let record = old_spend(network, 0);
+    let key = Key { address: record.held.key().address(), kind: Kind::Spend };
+    Ok(borsh::object_length(&key)? + stored_row(network, &Item::Spend(record)).len())
+}
+
+/// The members of the group of `key`, and so many nodes that are next in line.
+pub(crate) fn holders(roster: &Roster, key: &OneTimeKey, standbys: usize) -> Vec<PublicKey> {
     roster
-        .nearest(position_of(&key.address()), roster.quorum().size())
+        .nearest(position_of(&key.address()), roster.quorum().size() + standbys)
         .iter()
         .map(|seat| seat.key)
         .collect()
 }
 
 fn placed(roster: &Roster, record: Record) -> (Record, Vec<PublicKey>) {
-    let holders = holders(roster, &record.held.key());
+    let holders = holders(roster, &record.held.key(), Config::default().standbys);
     (record, holders)
 }
 

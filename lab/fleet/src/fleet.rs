@@ -318,6 +318,13 @@ impl Fleet {
         self.state().is_all_settled()
     }
 
+    /// Whether a working node is copying or comparing history. Each tells about once a second.
+    pub fn is_copying(&self) -> bool {
+        let state = self.state();
+        let mut members = state.members.iter().enumerate();
+        members.any(|(number, it)| it.is_copying && state.condition(number) == Condition::Working)
+    }
+
     /// Describes the nodes that keep [`Self::is_settled`] from holding.
     pub fn unsettled(&self) -> Vec<String> {
         let state = self.state();

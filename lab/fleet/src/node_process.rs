@@ -57,6 +57,8 @@ pub struct Status {
     pub is_sealed: bool,
     /// It is the latter.
     pub is_aside: bool,
+    /// It is copying or comparing history.
+    pub is_copying: bool,
     /// What it says of itself while it is not.
     pub trouble: String,
     /// What its roster says of its neighbourhood, itself included, but for founders that have not changed.
@@ -190,6 +192,7 @@ impl Lab {
         Status {
             is_sealed: status.is_at_rest(),
             is_aside: phase == Phase::Aside,
+            is_copying: status.repair_backlog > 0,
             trouble,
             neighbours,
         }

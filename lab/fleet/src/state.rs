@@ -45,6 +45,7 @@ pub struct Member {
     conditions: Vec<Condition>,
     pub is_sealed: bool,
     pub is_aside: bool,
+    pub is_copying: bool,
     pub trouble: String,
     /// False while a joiner is still buying its ticket.
     pub is_started: bool,
@@ -67,6 +68,7 @@ impl Member {
             conditions: Vec::new(),
             is_sealed: false,
             is_aside: false,
+            is_copying: false,
             trouble: "not started".to_owned(),
             is_started: false,
             awaits_start: false,
@@ -201,6 +203,7 @@ impl State {
             News::SiteLost | News::SiteBack => return Vec::new(),
             News::Status(status) => {
                 member.is_sealed = status.is_sealed && !member.awaits_start;
+                member.is_copying = status.is_copying;
                 (member.is_aside, member.trouble) = (status.is_aside, status.trouble);
                 if member.is_sealed {
                     member.set(Condition::Recovering, false);

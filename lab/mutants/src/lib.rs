@@ -107,6 +107,8 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
         Ok(report.failures)
     };
     let mut arguments = mutant.hunt.clone();
+    // A standby's copy would make up for a broken handover.
+    arguments.extend(["--standbys", "0"].map(str::to_owned));
     arguments.extend(["--until".to_owned(), mutant.caught_by.join(",")]);
     let mut failures = hunt(&mutant.name, &arguments)?.into_iter();
     let Some(failure) = failures.find(|failure| mutant.caught_by.contains(&failure.check)) else {

@@ -39,6 +39,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::PossibleValuesParser;
+use thistle_overlay::STANDBYS;
 
 pub use report::{Failed, Report, Tally};
 
@@ -78,6 +79,9 @@ pub struct Args {
     /// Run only the storms whose nodes act as in a fleet of over 256.
     #[arg(long)]
     pub large: bool,
+    /// Give every cell this many standbys. By default scripts and a quarter of the seeds have none.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=STANDBYS as i64))]
+    pub standbys: Option<u8>,
     /// End each seed with its storm: check safety, and not progress.
     #[arg(long)]
     pub safety_only: bool,
@@ -150,6 +154,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     shape.has_recovery = !args.safety_only;
     shape.shelves = args.shelves;
     shape.checks_successors = !args.past_blind_successors;
+    shape.standbys = args.standbys.map_or(shape.standbys, usize::from);
     let trial = || Trial::new(seed, shape, args.trace).run();
     Some(catch_unwind(AssertUnwindSafe(trial)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_liar::Tactic;
-use thistle_overlay::Quorum;
+use thistle_overlay::{Quorum, STANDBYS};
 use thistle_world::Links;
 
 use crate::scripts::{EXTRAS, Script};
@@ -27,6 +27,9 @@ pub struct Shape {
     pub machines: usize,
     /// Whether nodes behave as in a fleet of over 256: trees, bulletins and staggered returns.
     pub acts_large: bool,
+    /// Their copies can hide a fault of the handover, so a quarter of the seeds has none.
+    pub standbys: usize,
+    pub standby_interval: Duration,
     pub joiners: usize,
     pub liars: usize,
     pub tactics: Vec<Tactic>,
@@ -91,6 +94,8 @@ impl Shape {
             founders,
             machines: 0,
             acts_large: false,
+            standbys: if (seed / 32).is_multiple_of(4) { 0 } else { STANDBYS },
+            standby_interval: Duration::from_secs([1, 10, 300][(seed / 128 % 3) as usize]),
             joiners: if random.random_bool(0.5) { random.random_range(1..=size.min(5)) } else { 0 },
             liars,
             tactics,

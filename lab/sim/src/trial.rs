@@ -72,6 +72,7 @@ impl Trial {
         let owners = Owners::new(shape.owners, &mut random, &mut outputs);
         let mut config = thistle_node::Config::default();
         config.membership.grace = shape.grace;
+        (config.standbys, config.standby_interval) = (shape.standbys, shape.standby_interval);
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }

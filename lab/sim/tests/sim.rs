@@ -16,6 +16,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         most_founders: None,
         machines: false,
         large: false,
+        standbys: None,
         safety_only: false,
         past_blind_successors: false,
         shelves: false,

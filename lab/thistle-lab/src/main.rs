@@ -45,6 +45,7 @@ enum Command {
         /// The history, or - for standard input.
         history: PathBuf,
     },
+    Horizon(thistle_horizon::Args),
     Idle(thistle_idle::Args),
     Odds(thistle_odds::Args),
     /// Search random schedules for a broken promise, on a virtual network.
@@ -102,6 +103,7 @@ fn execute(command: Command) -> Result<ExitCode> {
             thistle_history::check_lines(open(&history)?)
                 .with_context(|| history.display().to_string())?,
         ),
+        Command::Horizon(args) => print(thistle_horizon::run(&args)?),
         Command::Idle(args) => print(thistle_idle::run(&args)?),
         Command::Odds(args) => print(thistle_odds::run(args)?),
         Command::Mutants(args) => print(thistle_mutants::run(args)?),

@@ -10,7 +10,7 @@ use crate::Result;
 
 /// A chunk ends with the item that passes this size. Neighbours must agree on it, and a payment
 /// waits for at most one chunk to be stored.
-const CHUNK_BYTES: usize = 32 * 1024;
+pub const CHUNK_BYTES: usize = 32 * 1024;
 
 impl Records {
     /// The chunk of `cell` that starts above `after`, and its items.

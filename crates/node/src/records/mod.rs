@@ -28,6 +28,7 @@ use thistle_store::{Store, StoreError, StoreExt, Table};
 
 use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
+pub(crate) use self::chunks::CHUNK_BYTES;
 pub use self::foreign::holds_foreign_spends;
 use self::log::Log;
 use self::memo::Memo;

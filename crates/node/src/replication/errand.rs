@@ -38,6 +38,8 @@ pub(super) struct Errand {
     /// The spends among the entries, each with its current group and the source's word.
     spends: Vec<(Key, Group, SpendVersion)>,
     witnesses: Vec<(PublicKey, Option<Vec<Option<SpendVersion>>>)>,
+    /// For each spend, what the other neighbours' logs have said.
+    logged: Vec<Vec<(PublicKey, SpendVersion)>>,
 }
 
 impl Errand {
@@ -72,7 +74,11 @@ impl Errand {
         if is_urgent && to_fetch.is_empty() {
             keys.clear();
         }
-        let errand = Self {
+        let logged = |(key, ..): &(Key, _, _)| {
+            Vec::from_iter(common.arrears.words(*key).filter(|(peer, _)| *peer != source))
+        };
+        let mut errand = Self {
+            logged: spends.iter().map(logged).collect(),
             id: shared.request_id(),
             source,
             entries,
@@ -83,6 +89,9 @@ impl Errand {
             spends,
             witnesses: keys.into_iter().map(|key| (key, None)).collect(),
         };
+        if errand.logged.iter().any(|words| !words.is_empty()) && errand.is_settled(shared) {
+            errand.witnesses.clear();
+        }
         errand.ask(shared);
         Ok(errand)
     }
@@ -124,7 +133,11 @@ impl Errand {
             .iter()
             .filter_map(move |(key, versions)| Some((*key, versions.as_ref()?[index]?)));
         let claim = self.spends[index].2;
-        let all = heard.chain([(self.source, claim)]);
+        let has_answered = |key: &PublicKey| {
+            self.witnesses.iter().any(|(witness, versions)| witness == key && versions.is_some())
+        };
+        let logged = self.logged[index].iter().copied().filter(move |(key, _)| !has_answered(key));
+        let all = heard.chain(logged).chain([(self.source, claim)]);
         all.filter(move |(_, word)| word.tx == claim.tx && word.is_marked())
     }
 
@@ -137,16 +150,21 @@ impl Errand {
         Testimony { words: self.words(index).collect(), deniers }
     }
 
-    /// When the errand may be finished, unless its items have yet to come.
-    pub fn ready_at(&self, shared: &Shared) -> Option<Time> {
-        self.items.as_ref()?;
+    /// Whether every mark has enough words from its present group.
+    fn is_settled(&self, shared: &Shared) -> bool {
         let is_settled = |(index, (_, group, claim)): (usize, &(Key, Group, SpendVersion))| {
             let agreeing =
                 self.words(index).filter(|(key, word)| backs(word, claim) && group.contains(key));
             !claim.is_marked() || agreeing.count() >= shared.network.quorum().witnesses()
         };
+        self.spends.iter().enumerate().all(is_settled)
+    }
+
+    /// When the errand may be finished, unless its items have yet to come.
+    pub fn ready_at(&self, shared: &Shared) -> Option<Time> {
+        self.items.as_ref()?;
         let is_ready = self.witnesses.iter().all(|(_, versions)| versions.is_some())
-            || self.spends.iter().enumerate().all(is_settled);
+            || self.is_settled(shared);
         // At a hearing the witnesses' own pages are being read too, and bring their words.
         let patience = self
             .urgent_since

@@ -14,8 +14,10 @@ use thistle_protocol::{Time, position_of};
 
 use super::haul::{Haul, Outcome};
 use super::schedule::Schedule;
+use super::touches;
 use super::window::Window;
 use crate::Result;
+use crate::records::CHUNK_BYTES;
 use crate::shared::Shared;
 
 /// Hauling stops at a chunk of which less than one item in this many was new.
@@ -38,6 +40,8 @@ struct Part {
     after: Option<Key>,
     is_running: bool,
     is_exhausted: bool,
+    /// Someone may wait for it. Any other part is a standby's, and goes slowly.
+    is_pressing: bool,
     failures: u32,
     /// The members that agreed last time, which are the best sources.
     agreeing: Vec<PublicKey>,
@@ -70,7 +74,10 @@ pub(super) struct Hauls {
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
     schedule: Schedule,
-    held_share: f64,
+    /// The cells that someone may wait for.
+    close: Vec<Cell>,
+    /// When a standby's next chunk may be asked for.
+    refill_at: Time,
     active_at: Time,
     /// Some part has stopped since this was last taken.
     pub has_ended: bool,
@@ -84,15 +91,23 @@ impl Hauls {
         if !part.is_running && !part.is_exhausted && (is_new || after > part.after) {
             (part.after, part.is_running, part.failures) = (after, true, 0);
             self.queue.push_back(cell);
-            self.schedule.plan(cell, after);
+            part.is_pressing = touches(&self.close, cell);
+            if part.is_pressing {
+                self.schedule.plan(cell, after);
+            }
         }
         part.is_running
     }
 
-    /// The cells that are being copied, with those of their parts that are done.
+    /// The awaited cells that are being copied, with those of their parts that are done.
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
-        let is_idle = self.is_idle();
-        self.parts.keys().copied().take_while(move |_| !is_idle)
+        let is_pressed = self.is_pressed();
+        let parts = self.parts.iter().take_while(move |_| is_pressed);
+        parts.filter(|(_, part)| part.is_pressing).map(|(cell, _)| *cell)
+    }
+
+    fn is_pressed(&self) -> bool {
+        !self.is_idle() && self.parts.values().any(|part| part.is_running && part.is_pressing)
     }
 
     fn is_idle(&self) -> bool {
@@ -130,15 +145,21 @@ impl Hauls {
     }
 
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
-    pub fn keep_to(&mut self, now: Time, held: &[Cell]) {
+    pub fn keep_to(&mut self, now: Time, held: &[Cell], close: &[Cell]) {
         let is_idle = self.is_idle();
         if is_idle && now - self.active_at >= MEMORY {
             *self = Self { has_ended: self.has_ended, ..Self::default() };
         }
-        if is_idle {
+        if !self.is_pressed() {
             self.schedule = Schedule::default();
         }
-        self.held_share = held.iter().map(|cell| cell.share()).sum();
+        close.clone_into(&mut self.close);
+        for (cell, part) in self.parts.iter_mut().filter(|(_, part)| part.is_running) {
+            let was_pressing = std::mem::replace(&mut part.is_pressing, touches(close, *cell));
+            if part.is_pressing && !was_pressing {
+                self.schedule.plan(*cell, part.after);
+            }
+        }
         let count = self.parts.len();
         self.parts.retain(|cell, _| cell.without(held.iter().copied()).is_empty());
         self.has_ended |= self.parts.len() < count;
@@ -186,9 +207,11 @@ impl Hauls {
             self.fail(shared, cell, &haul);
             return Ok(true);
         };
-        self.schedule.note_stored(&chunk, bytes);
-        if new > 0 {
-            *last_copied = shared.now;
+        if self.is_pressing(&cell) {
+            self.schedule.note_stored(&chunk, bytes);
+            if new > 0 {
+                *last_copied = shared.now;
+            }
         }
         let is_current = |member: &PublicKey| !haul.outdated.contains(member);
         self.stored.push_back((haul.id, chunk, haul.unheard().filter(is_current).collect()));
@@ -233,9 +256,8 @@ impl Hauls {
             self.fail(shared, cell, &haul);
         }
         self.schedule.pacer.begin_turn(shared.now);
-        while self.has_room()
-            && self.schedule.pacer.is_free(shared.now)
-            && let Some(cell) = self.queue.pop_front()
+        while let Some((index, _)) = self.next_start().filter(|(_, at)| *at <= shared.now)
+            && let Some(cell) = self.queue.remove(index)
         {
             match self.next_haul(shared, cell) {
                 Some(haul) => self.under_way.push((cell, haul)),
@@ -244,8 +266,17 @@ impl Hauls {
         }
     }
 
-    fn has_room(&self) -> bool {
-        self.under_way.len() < self.window.chunks()
+    fn is_pressing(&self, cell: &Cell) -> bool {
+        self.parts.get(cell).is_some_and(|part| part.is_pressing)
+    }
+
+    /// Which part of the queue goes next and when, if the window has room.
+    fn next_start(&self) -> Option<(usize, Time)> {
+        if self.queue.is_empty() || self.under_way.len() >= self.window.chunks() {
+            return None;
+        }
+        let pressing = self.queue.iter().position(|cell| self.is_pressing(cell));
+        Some(pressing.map_or((0, self.refill_at), |index| (index, self.schedule.pacer.free_at())))
     }
 
     fn next_haul(&mut self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
@@ -263,9 +294,12 @@ impl Hauls {
             (self.passed.contains(member), !part.agreeing.contains(member), load)
         })?;
         self.active_at = shared.now;
-        // A group that is short of a second member cannot wait.
-        if members.len() + 1 >= size {
-            self.schedule.note_asked(shared.now, self.held_share);
+        if !part.is_pressing {
+            let each = Duration::from_secs(CHUNK_BYTES as u64) / shared.config.refill_bytes_per_s;
+            self.refill_at = shared.now + each;
+        } else if members.len() + 1 >= size {
+            // A group that is short of a second member cannot wait.
+            self.schedule.note_asked(shared.now, self.close.iter().map(|cell| cell.share()).sum());
         }
         Some(Haul::start(shared, (cell, part.after), &members, source))
     }
@@ -276,8 +310,7 @@ impl Hauls {
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,
         };
-        let next =
-            (self.has_room() && !self.queue.is_empty()).then(|| self.schedule.pacer.free_at());
+        let next = self.next_start().map(|(_, at)| at);
         self.under_way.iter().map(due).chain(next).chain(self.has_ended.then_some(shared.now)).min()
     }
 }

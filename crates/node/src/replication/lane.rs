@@ -34,6 +34,8 @@ const CALM_WRITES: usize = 8;
 pub(super) enum Task {
     Tail,
     Scan(Scan),
+    /// Fetches arrears.
+    Batch,
     Reconsider,
 }
 
@@ -100,8 +102,9 @@ impl Lane {
         }
     }
 
-    pub fn reconsidering(now: Time, entries: Vec<Entry>) -> Self {
-        let mut lane = Self::new(Task::Reconsider);
+    /// A lane that ends once nothing of `entries` is lacking.
+    pub fn of(task: Task, now: Time, entries: Vec<Entry>) -> Self {
+        let mut lane = Self::new(task);
         lane.begin_page(now, entries, Goal::None);
         lane
     }
@@ -113,7 +116,7 @@ impl Lane {
     pub fn scan(&self) -> Option<Scan> {
         match self.task {
             Task::Scan(scan) => Some(scan),
-            Task::Tail | Task::Reconsider => None,
+            Task::Tail | Task::Batch | Task::Reconsider => None,
         }
     }
 
@@ -124,6 +127,10 @@ impl Lane {
             Step::Resting => is_calm(shared).then_some(Duration::ZERO),
             _ => None,
         }
+    }
+
+    pub fn is_batch(&self) -> bool {
+        matches!(self.task, Task::Batch)
     }
 
     pub fn is_reconsidering(&self) -> bool {
@@ -154,6 +161,12 @@ impl Lane {
     pub fn ask_now(&mut self, now: Time) {
         if !matches!(self.step, Step::Copying(..)) {
             self.due = now;
+        }
+    }
+
+    pub fn rest_until_at_most(&mut self, time: Time) {
+        if matches!(self.step, Step::Resting) && self.fed_id.is_none() {
+            self.due = self.due.min(time);
         }
     }
 
@@ -281,6 +294,9 @@ impl Lane {
         {
             std::mem::replace(self, Self::new(self.task)).abandon(common);
         }
+        if let (Step::Copying(page, Goal::Tail { .. }), Some(after)) = (&mut self.step, cursor) {
+            page.put_off(shared.now, common, peer, after);
+        }
         match (&self.step, self.task) {
             (Step::Copying(..), _) => return self.copy(shared, common, peer, is_hurried),
             (Step::Resting, Task::Scan(scan)) => {
@@ -293,17 +309,27 @@ impl Lane {
                 };
                 let Some(scan) = rest else { return Ok(Some(Progress::Finished)) };
                 self.task = Task::Scan(scan);
-                if !shared.pacer.is_free(shared.now) {
-                    self.due = shared.pacer.free_at();
+                let is_idle = !common.is_pressing(&peer, scan.cell);
+                let idle_at = if is_idle { common.idle_pacer.free_at() } else { Time(0) };
+                self.due = shared.pacer.free_at().max(idle_at);
+                if self.due > shared.now {
                     return Ok(None);
                 }
-                self.step = Step::Asking { id: shared.request_id(), query: scan.query(shared)? };
+                let (query, listed) = scan.query(shared)?;
+                if is_idle {
+                    common.idle_pacer.charge(shared.now, listed);
+                } else if listed > 0 {
+                    // A long comparison is progress too.
+                    common.last_copied = shared.now;
+                }
+                self.step = Step::Asking { id: shared.request_id(), query };
             }
             (Step::Resting, _) => {
                 self.is_awaited = std::mem::take(is_hurried);
                 (self.polled_at, self.fed_id) = (shared.now, None);
                 let is_urgent = self.is_awaited || shared.now < common.hearing_by;
-                let (cells, wants_feed) = (common.held.clone(), is_calm(shared));
+                let wants_feed = is_calm(shared) && !common.acquaintances.contains(&peer);
+                let cells = common.held.clone();
                 let query = Query::Tail { after: cursor, cells, is_urgent, wants_feed };
                 self.step = Step::Asking { id: shared.request_id(), query };
             }
@@ -359,7 +385,7 @@ impl Lane {
         }
         let lacking = page.sift(shared, common)?;
         if lacking == 0 {
-            return Ok(self.reach(shared, common, is_hurried));
+            return Ok(self.reach(shared, common, &peer, is_hurried));
         }
         self.has_news = true;
         if let (Task::Scan(scan), Goal::Scan { through: Some(_) }) = (self.task, goal)
@@ -382,6 +408,7 @@ impl Lane {
         &mut self,
         shared: &Shared,
         common: &Common,
+        peer: &PublicKey,
         is_hurried: &mut bool,
     ) -> Option<Progress> {
         self.tries = 0;
@@ -398,6 +425,9 @@ impl Lane {
                 let is_at_once = more || *is_hurried;
                 self.due = if is_at_once {
                     shared.now
+                } else if common.acquaintances.contains(peer) {
+                    // The next round comes sooner.
+                    shared.now + shared.config.standby_interval * 2
                 } else {
                     self.next_poll(shared, common, entries_read)
                 };

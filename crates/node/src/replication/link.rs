@@ -8,6 +8,7 @@ use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, SpendVersion};
 use thistle_store::StoreExt;
 
 use super::Common;
+use super::arrears::Arrears;
 use super::lane::{Lane, Progress, Task};
 use super::scan::{Extent, Scan};
 use crate::Result;
@@ -15,6 +16,8 @@ use crate::records::LINKS;
 use crate::shared::Shared;
 
 const PARTS_AT_ONCE: usize = 16;
+/// Of those that nobody waits for.
+const IDLE_PARTS_AT_ONCE: usize = 2;
 /// With more scans waiting than this, logged chunks are given up on, and all is compared afresh.
 const MAX_WAITING: usize = 4096;
 
@@ -30,7 +33,7 @@ pub(super) struct Link {
     peer: PublicKey,
     coverage: Coverage,
     saved: Coverage,
-    /// The first follows the log. The rest compare cells, or ask about marks again.
+    /// The first follows the log. The rest compare cells, fetch arrears, or ask about marks again.
     lanes: Vec<Lane>,
     /// Parts of long cells and logged chunks, which wait for a lane or for a haul to end.
     waiting: Vec<Scan>,
@@ -72,9 +75,15 @@ impl Link {
         self.coverage.drops = self.coverage.drops.max(drops);
     }
 
-    pub fn covers(&self, cell: Cell) -> bool {
+    pub fn scanned(&self) -> &[Cell] {
+        &self.coverage.cells
+    }
+
+    pub fn covers(&self, common: &Common, cell: Cell) -> bool {
         let is_in_doubt = |scan: Scan| scan.is_of_chunk() && scan.cell.intersection(cell).is_some();
-        self.has_scanned(cell) && !self.unfinished().any(is_in_doubt)
+        self.has_scanned(cell)
+            && !self.unfinished().any(is_in_doubt)
+            && !common.arrears.any_in(&self.peer, cell)
     }
 
     fn unfinished(&self) -> impl Iterator<Item = Scan> {
@@ -125,6 +134,18 @@ impl Link {
         self.lanes[0].ask_now(now);
     }
 
+    pub fn poll_by(&mut self, time: Time) {
+        self.lanes[0].rest_until_at_most(time);
+    }
+
+    /// Fetches the arrears that are due, a page at a time.
+    pub fn start_batch(&mut self, now: Time, arrears: &mut Arrears) {
+        if !self.lanes.iter().any(Lane::is_batch) {
+            let entries = arrears.take_due(&self.peer);
+            self.lanes.extend((!entries.is_empty()).then(|| Lane::of(Task::Batch, now, entries)));
+        }
+    }
+
     /// Fits the link to the cells that are now held.
     pub fn follow_held(&mut self, shared: &mut Shared, common: &mut Common) {
         self.is_new = false;
@@ -142,8 +163,9 @@ impl Link {
         // A page that is still to be cut would leave out the new cells, behind their scans' backs.
         self.is_hurried |= self.lanes[0].ask_afresh(shared.now);
         self.plan_scans(common);
+        self.start_batch(shared.now, &mut common.arrears);
         if self.coverage.cells != self.saved.cells {
-            self.save(shared);
+            self.save(shared, common);
         }
     }
 
@@ -169,11 +191,15 @@ impl Link {
     }
 
     pub fn start_waiting(&mut self, common: &Common) {
-        let scans = self.lanes.iter().filter_map(Lane::scan);
-        let running = scans.filter(|scan| scan.extent != Extent::Whole).count();
-        let free = self.waiting.extract_if(.., |scan| !common.hauls.is_running_in(scan.cell));
-        let next = free.take(PARTS_AT_ONCE.saturating_sub(running));
-        self.lanes.extend(next.map(|scan| Lane::new(Task::Scan(scan))));
+        for (is_pressing, most) in [(true, PARTS_AT_ONCE), (false, IDLE_PARTS_AT_ONCE)] {
+            let is_alike = |scan: &Scan| common.is_pressing(&self.peer, scan.cell) == is_pressing;
+            let scans = self.lanes.iter().filter_map(Lane::scan).filter(is_alike);
+            let running = scans.filter(|scan| scan.extent != Extent::Whole).count();
+            let is_free =
+                |scan: &mut Scan| is_alike(scan) && !common.hauls.is_running_in(scan.cell);
+            let next = self.waiting.extract_if(.., is_free).take(most.saturating_sub(running));
+            self.lanes.extend(next.map(|scan| Lane::new(Task::Scan(scan))));
+        }
     }
 
     /// Forgets all that was compared, and starts again behind `cursor`.
@@ -182,6 +208,7 @@ impl Link {
         self.settled = Some(cursor);
         self.lanes.drain(1..).for_each(|lane| lane.abandon(common));
         self.waiting.clear();
+        common.arrears.forget(&self.peer);
         common.hauls.forget(&self.peer);
         self.plan_scans(common);
     }
@@ -209,7 +236,7 @@ impl Link {
 
     pub fn reconsider(&mut self, now: Time, entries: Vec<Entry>) {
         if !self.lanes.iter().any(Lane::is_reconsidering) {
-            self.lanes.push(Lane::reconsidering(now, entries));
+            self.lanes.push(Lane::of(Task::Reconsider, now, entries));
         }
     }
 
@@ -230,6 +257,7 @@ impl Link {
             self.lanes.drain(..).for_each(|lane| lane.abandon(common));
             self.lanes.push(Lane::new(Task::Tail));
             (self.coverage, self.settled) = (Coverage::default(), None);
+            common.arrears.forget(&self.peer);
             return self.waiting.clear();
         }
         if let Some(waited) = lane.waited(shared) {
@@ -273,7 +301,11 @@ impl Link {
                         self.coverage.cells.push(scan.cell);
                         self.trim_cells(&common.held);
                         // A scan can take minutes, so a restart must not have to repeat it.
-                        self.save(shared);
+                        self.save(shared, common);
+                    }
+                    if lane.is_batch() {
+                        common.arrears.settle(&self.peer);
+                        self.start_batch(shared.now, &mut common.arrears);
                     }
                     lane.abandon(common);
                     common.has_grown = true;
@@ -294,8 +326,10 @@ impl Link {
     }
 
     /// A saved coverage may be behind, but must never name a cell that has since been dropped.
-    pub fn save(&mut self, shared: &mut Shared) {
-        let coverage = Coverage { cursor: self.settled, ..self.coverage.clone() };
+    pub fn save(&mut self, shared: &mut Shared, common: &Common) {
+        let earliest = common.arrears.earliest(&self.peer).unwrap_or(u64::MAX);
+        let cursor = self.settled.map(|at| Cursor { entries: at.entries.min(earliest), ..at });
+        let coverage = Coverage { cursor, ..self.coverage.clone() };
         if self.saved != coverage {
             self.saved = coverage;
             shared.records.store_mut().save(LINKS, &self.peer.0, &self.saved);
@@ -304,6 +338,7 @@ impl Link {
 
     pub fn close(&mut self, shared: &mut Shared, common: &mut Common) {
         self.lanes.drain(..).for_each(|lane| lane.abandon(common));
+        common.arrears.forget(&self.peer);
         if self.saved != Coverage::default() {
             shared.records.store_mut().delete(LINKS, &self.peer.0);
         }

@@ -2,9 +2,10 @@
 //!
 //! One mechanism serves continuous reconciliation, catching up after a restart, copying ahead, and
 //! handover: a [`Link`] to each neighbour says up to where, and in which cells, all that the
-//! neighbour held is held here too.
+//! neighbour held is held here too. A standby uses the same links, but lets [`Arrears`] gather.
 
 mod adopt;
+mod arrears;
 mod doubts;
 mod errand;
 mod feeds;
@@ -30,13 +31,17 @@ use thistle_protocol::Time;
 use thistle_protocol::replication::{Answer, Cursor, Key, Message, Query};
 use thistle_store::decode;
 
+use self::arrears::{Arrears, Rounds};
 use self::doubts::Doubts;
 use self::hauls::Hauls;
 use self::link::Link;
+pub use self::schedule::planned_copy_time;
 use self::serve::Server;
 pub(crate) use self::strays::Strays;
 pub(crate) use self::sweep::Sweeper;
 use crate::Result;
+use crate::holdings::Holdings;
+use crate::pacer::Pacer;
 use crate::records::{LINKS, Records};
 use crate::shared::Shared;
 
@@ -46,6 +51,8 @@ const LINGER: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Enough for a fact to be made and to spread.
 const HEARING_WITHIN: Duration = Duration::from_secs(2);
+/// The pace of comparisons that nobody waits for.
+const IDLE_ENTRIES_PER_S: u32 = 25_000;
 const MAX_LINKS: usize = 512;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 const LAST_RESEND: Duration = Duration::from_secs(2);
@@ -62,10 +69,18 @@ fn resend_after(tries: u32) -> Duration {
 }
 
 /// What the links of one node have in common.
-#[derive(Default)]
 struct Common {
     /// The cells whose records this node wants.
     held: Vec<Cell>,
+    /// Those of them that someone may wait for. In the others it is a standby.
+    close: Vec<Cell>,
+    /// The nodes whose logs are read only once a round.
+    acquaintances: BTreeSet<PublicKey>,
+    /// Until when a hearing may wait for each node.
+    awaited: BTreeMap<PublicKey, Time>,
+    arrears: Arrears,
+    /// For comparisons that nobody waits for.
+    idle_pacer: Pacer,
     /// What some link is fetching, so that six neighbours do not all send it.
     fetching: BTreeSet<Key>,
     doubts: Doubts,
@@ -79,11 +94,44 @@ struct Common {
     hauls: Hauls,
 }
 
+impl Default for Common {
+    fn default() -> Self {
+        Self {
+            held: Vec::new(),
+            close: Vec::new(),
+            acquaintances: BTreeSet::new(),
+            awaited: BTreeMap::new(),
+            arrears: Arrears::default(),
+            idle_pacer: Pacer::new(IDLE_ENTRIES_PER_S),
+            fetching: BTreeSet::new(),
+            doubts: Doubts::default(),
+            has_grown: false,
+            has_fetched: false,
+            last_copied: Time(0),
+            hearing_by: Time(0),
+            hauls: Hauls::default(),
+        }
+    }
+}
+
+impl Common {
+    /// Whether a seal could wait for the comparison of `cell` with `peer`.
+    fn is_pressing(&self, peer: &PublicKey, cell: Cell) -> bool {
+        touches(&self.close, cell)
+            && (!self.acquaintances.contains(peer) || self.awaited.contains_key(peer))
+    }
+}
+
+fn touches(cells: &[Cell], cell: Cell) -> bool {
+    cells.iter().any(|own| own.intersection(cell).is_some())
+}
+
 #[derive(Default)]
 pub(crate) struct Replicator {
     links: BTreeMap<PublicKey, Link>,
     common: Common,
     server: Server,
+    rounds: Rounds,
     due: Option<Time>,
     saved_at: Time,
     /// The last piece of bulk work was for a neighbour.
@@ -97,11 +145,17 @@ impl Replicator {
             rows.push((decode(LINKS, key), decode(LINKS, value)));
             std::ops::ControlFlow::Continue(())
         })?;
-        let mut replicator = Self { saved_at: shared.now, ..Self::default() };
+        // Nodes that start together have their rounds at different times.
+        let first_at =
+            shared.now + shared.config.standby_interval * u32::from(shared.key.0[0]) / 256;
+        let rounds = Rounds::new(first_at, shared.records.log_end().entries);
+        let mut replicator = Self { saved_at: shared.now, rounds, ..Self::default() };
         replicator.common.last_copied = shared.now;
         for (key, coverage) in rows {
             let key: PublicKey = key?;
-            replicator.links.insert(key, Link::new(key, coverage?, shared.now + LINGER));
+            let link = Link::new(key, coverage?, shared.now + LINGER);
+            replicator.common.held.extend(link.scanned());
+            replicator.links.insert(key, link);
         }
         Ok(replicator)
     }
@@ -110,23 +164,44 @@ impl Replicator {
         &self.common.held
     }
 
-    /// Sets the cells to keep, and the neighbours to follow for as long as they share one.
-    pub fn hold(&mut self, shared: &mut Shared, held: Vec<Cell>, neighbours: &BTreeSet<PublicKey>) {
-        let is_changed = held != self.common.held;
-        self.common.hauls.keep_to(shared.now, &held);
-        self.common.held = held;
+    /// The held cells that someone may wait for.
+    pub fn close(&self) -> &[Cell] {
+        &self.common.close
+    }
+
+    /// Sets the cells to keep, and the nodes to follow for as long as they share one.
+    pub fn hold(&mut self, shared: &mut Shared, holdings: &Holdings) {
+        let Holdings { close, neighbours, acquaintances, .. } = holdings;
+        let (common, held) = (&mut self.common, Vec::from_iter(holdings.cells()));
+        let is_changed = held != common.held || *close != common.close;
+        common.hauls.keep_to(shared.now, &held, close);
+        common.awaited.retain(|_, until| *until > shared.now);
+        if is_changed {
+            common.arrears.keep_to(&held, close);
+            (common.held, common.close) = (held, close.clone());
+        }
         self.links.retain(|key, link| {
-            let is_kept = neighbours.contains(key) || link.keep_until > shared.now;
+            let is_kept = neighbours.contains(key)
+                || acquaintances.contains(key)
+                || link.keep_until > shared.now;
             if !is_kept {
-                link.close(shared, &mut self.common);
+                link.close(shared, common);
             }
             is_kept
         });
-        for key in neighbours {
+        for key in neighbours.iter().chain(acquaintances) {
             self.link(shared.now, *key);
         }
-        for link in self.links.values_mut().filter(|link| is_changed || link.is_new()) {
-            link.follow_held(shared, &mut self.common);
+        let common = &mut self.common;
+        let before = std::mem::replace(&mut common.acquaintances, acquaintances.clone());
+        for (key, link) in &mut self.links {
+            if is_changed || link.is_new() {
+                link.follow_held(shared, common);
+            }
+            if before.contains(key) && !acquaintances.contains(key) {
+                link.poll_now(shared.now);
+                link.start_waiting(common);
+            }
         }
         self.due = Some(shared.now);
     }
@@ -142,6 +217,13 @@ impl Replicator {
 
     /// Reads `peer`'s log to its end now, unless it has been read up to `cursor`.
     pub fn hurry(&mut self, now: Time, peer: PublicKey, cursor: Option<Cursor>) {
+        // A seal or a release waits for it, and asks again until it is over.
+        if self.common.awaited.insert(peer, now + LINGER).is_none()
+            && let Some(link) = self.links.get_mut(&peer)
+        {
+            link.start_waiting(&self.common);
+            self.due = Some(now);
+        }
         if self.link(now, peer).is_some_and(|link| link.hurry(now, cursor)) {
             self.due = Some(now);
         }
@@ -157,7 +239,16 @@ impl Replicator {
 
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
         match message {
-            Message::Query(id, query) => return self.server.take(shared, from, id, query),
+            Message::Query(id, query) => {
+                // Its log will name the chunk, which costs nothing while that is remembered here.
+                if matches!(query, Query::Chunk { .. })
+                    && let Some(link) = self.links.get_mut(&from.key)
+                {
+                    link.poll_by(shared.now + shared.config.poll_interval);
+                    self.due = self.due.into_iter().chain(link.due()).min();
+                }
+                return self.server.take(shared, from, id, query);
+            }
             Message::Answer { id, body: Answer::Versions(versions), .. } => {
                 for link in self.links.values_mut() {
                     link.hear_versions(shared, from.key, id, &versions);
@@ -190,6 +281,7 @@ impl Replicator {
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         shared.pacer.begin_turn(shared.now);
+        self.advance_round(shared);
         if self.due.is_some_and(|due| due <= shared.now) {
             for link in self.links.values_mut() {
                 link.advance(shared, &mut self.common)?;
@@ -220,6 +312,20 @@ impl Replicator {
         Ok(())
     }
 
+    fn advance_round(&mut self, shared: &Shared) {
+        let Common { acquaintances, arrears, .. } = &mut self.common;
+        if let Some(began_at) = self.rounds.end(shared.now) {
+            arrears.make_due(|peer, _, at| at <= began_at || acquaintances.contains(peer));
+            self.links.values_mut().for_each(|link| link.start_batch(shared.now, arrears));
+            self.due = Some(shared.now);
+        }
+        if self.rounds.begin(shared.now, &shared.config, shared.records.log_end().entries) {
+            let rare = self.links.iter_mut().filter(|(key, _)| acquaintances.contains(key));
+            rare.for_each(|(_, link)| link.poll_now(shared.now));
+            self.due = Some(shared.now);
+        }
+    }
+
     /// Comes after the turn's reports. A page that ended short of its report's cursor would cost
     /// the asker another round trip.
     pub fn answer_urgent(&mut self, shared: &mut Shared) -> Result {
@@ -239,7 +345,7 @@ impl Replicator {
     fn save_after(&mut self, shared: &mut Shared, gap: Duration) {
         if shared.now - self.saved_at >= gap {
             self.saved_at = shared.now;
-            self.links.values_mut().for_each(|link| link.save(shared));
+            self.links.values_mut().for_each(|link| link.save(shared, &self.common));
         }
     }
 
@@ -275,7 +381,7 @@ impl Replicator {
 
     /// Whether all that `peer` held in `cell` a moment ago is held here.
     pub fn covers(&self, peer: &PublicKey, cell: Cell) -> bool {
-        self.links.get(peer).is_some_and(|link| link.covers(cell))
+        self.links.get(peer).is_some_and(|link| link.covers(&self.common, cell))
     }
 
     /// How many cells are still being compared, counted once for each neighbour.
@@ -304,7 +410,7 @@ impl Copies for Copied<'_> {
 
     fn has_copied(&self, peer: &PublicKey, cell: Cell, cursor: Cursor) -> bool {
         let link = self.replicator.links.get(peer);
-        link.is_some_and(|link| link.has_reached(cursor) && link.covers(cell))
+        link.is_some_and(|link| link.has_reached(cursor)) && self.replicator.covers(peer, cell)
     }
 
     fn drops_of(&self, peer: &PublicKey) -> u64 {

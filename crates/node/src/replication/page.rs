@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_money::NOTE_BYTES;
-use thistle_protocol::replication::{Entry, Kind};
-use thistle_protocol::{Time, position_of};
+use thistle_protocol::Time;
+use thistle_protocol::replication::{Cursor, Entry, Kind};
 
 use super::Common;
+use super::arrears::is_in;
 use super::errand::{self, Errand};
 use super::serve::ANSWER_BYTES;
 use crate::Result;
@@ -27,6 +28,15 @@ impl Page {
         Self { entries, errand: None, patient_until: now + SHARING_PATIENCE }
     }
 
+    /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
+    pub fn put_off(&mut self, now: Time, common: &mut Common, peer: PublicKey, after: Cursor) {
+        let Common { held, close, arrears, .. } = common;
+        self.entries.retain(|entry| {
+            let is_spare = !is_in(close, &entry.key) && is_in(held, &entry.key);
+            !(is_spare && arrears.add(now, peer, after.entries, entry))
+        });
+    }
+
     /// Stores what the errand brought, and returns how many entries are still lacking.
     pub fn sift(&mut self, shared: &mut Shared, common: &mut Common) -> Result<usize> {
         if let Some(errand) = self.errand.take() {
@@ -36,9 +46,7 @@ impl Page {
         shared.records.remove_held(&mut self.entries);
         shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
         for entry in std::mem::take(&mut self.entries) {
-            let is_held =
-                common.held.iter().any(|cell| cell.contains(position_of(&entry.key.address)));
-            if is_held && shared.records.lacks(&entry)? {
+            if is_in(&common.held, &entry.key) && shared.records.lacks(&entry)? {
                 self.entries.push(entry);
             }
         }

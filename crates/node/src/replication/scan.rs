@@ -93,11 +93,11 @@ impl Scan {
         parts.filter(|part| hauls.start(part.cell, part.after)).count() > 0
     }
 
-    /// The question about its next range.
-    pub fn query(self, shared: &mut Shared) -> Result<Query> {
+    /// The question about its next range, and how many entries this node has there.
+    pub fn query(self, shared: &mut Shared) -> Result<(Query, usize)> {
         let Self { cell, after, .. } = self;
         let (own, until) = shared.records.list(cell, after, self.end(), MAX_PAGE_ENTRIES)?;
         shared.pacer.charge(shared.now, own.len() + 1);
-        Ok(Query::Range { cell, after, until, digest: digest(&own) })
+        Ok((Query::Range { cell, after, until, digest: digest(&own) }, own.len()))
     }
 }

@@ -17,6 +17,11 @@ const DURATION: Duration = Duration::from_secs(220);
 const LEAST_BYTES_PER_S: f64 = 16e6;
 const MICROS_PER_S: u32 = 1_000_000;
 
+/// How long a node that holds `held_bytes` as a member takes over any long copy, if its link allows.
+pub fn planned_copy_time(held_bytes: f64) -> Duration {
+    Duration::from_secs_f64(DURATION.as_secs_f64().min(held_bytes / LEAST_BYTES_PER_S))
+}
+
 pub(super) struct Schedule {
     pub pacer: Pacer,
     /// The share of all addresses that is to be copied, and the share that has been.
@@ -53,9 +58,8 @@ impl Schedule {
     /// addresses.
     pub fn note_asked(&mut self, now: Time, held_share: f64) {
         if self.covered > 0.0 {
-            let on_time_s = DURATION.as_secs_f64() * self.covered / self.planned;
-            let least_bytes_per_s = LEAST_BYTES_PER_S * self.planned / held_share;
-            let each_s = on_time_s.min(self.bytes / least_bytes_per_s) / self.chunks;
+            let time = planned_copy_time(self.bytes * held_share / self.covered);
+            let each_s = time.as_secs_f64() * self.covered / self.planned / self.chunks;
             self.pacer.charge(now, (each_s * f64::from(MICROS_PER_S)) as usize);
         }
     }

@@ -8,12 +8,12 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::Address;
 use thistle_protocol::replication::{self, Answer, Query};
 use thistle_protocol::{Message, Record};
-use thistle_world::{Id, Verdict};
+use thistle_world::{Id, Plan, Purse, Verdict};
 
 use crate::{SOON, Scene, record};
 
 /// Writes a chain of `length` spends from genesis coin `coin`, and returns their addresses.
-fn chain(scene: &mut Scene, coin: u32, length: u64) -> Vec<Address> {
+pub fn chain(scene: &mut Scene, coin: u32, length: u64) -> Vec<Address> {
     let mut purse = scene.world.purse(coin);
     let names = (0..length).map(|step| 10_000 * u64::from(coin + 1) + step);
     let write = |name| {
@@ -125,7 +125,8 @@ fn two_liars_cannot_pass_a_saved_mark_to_the_others() {
 
 #[test]
 fn a_standby_copies_ahead_while_a_silent_member_is_still_in_the_roster() {
-    let mut scene = Scene::new(8);
+    let mut scene =
+        Scene::of(Plan { nodes: 8, outputs: Purse::outputs(64), ..crate::without_standbys() });
     let address = chain(&mut scene, 0, 1)[0];
     let group = scene.world.group(address);
     let standby = scene.world.nodes().into_iter().find(|node| !group.contains(node)).unwrap();

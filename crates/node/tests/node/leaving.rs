@@ -30,7 +30,7 @@ fn in_a_row_at(address: Address, nodes: u64) -> (Scene, Vec<Id>) {
         faults: 1,
         positions,
         outputs: Purse::outputs(1),
-        ..Plan::default()
+        ..crate::without_standbys()
     };
     let scene = Scene::of(plan);
     let nodes = scene.world.nodes();

@@ -68,7 +68,7 @@ fn meter(world: &mut World, counts: impl Fn(Id, Id) -> bool + 'static) -> Rc<Cel
 }
 
 /// It must then compare everything, as a new neighbour does.
-fn crash_and_lose_cursors(world: &mut World, node: Id) {
+pub fn crash_and_lose_cursors(world: &mut World, node: Id) {
     const LINKS: Table = Table(5);
     world.crash(node);
     let mut disk = world.disk(node);

@@ -13,7 +13,8 @@ use thistle_store::Store;
 use thistle_world::{Id, Links, Plan, Purse, World};
 
 use crate::long_cells::old_spend;
-use crate::{SOON, Scene, record};
+use crate::standbys::nearest;
+use crate::{SOON, Scene, record, without_standbys};
 
 const RECORDS: u64 = 6000;
 const LIMIT: Duration = Duration::from_secs(600);
@@ -27,9 +28,10 @@ struct Storm {
 }
 
 impl Storm {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, plan: Plan) -> Self {
+        let holders = 7 + plan.config.standbys;
         let mut scene =
-            Scene::of(Plan { seed, nodes: 9, outputs: Purse::outputs(4), ..Plan::default() });
+            Scene::of(Plan { seed, nodes: holders + 2, outputs: Purse::outputs(4), ..plan });
         let (world, mut random) = (&mut scene.world, ChaCha8Rng::seed_from_u64(seed));
         world.run_for(SOON);
         world.nodes().into_iter().for_each(|node| world.pause(node));
@@ -37,7 +39,7 @@ impl Storm {
         for number in 0..RECORDS {
             let spend = old_spend(world.network().id(), number);
             let address = spend.held.key().address();
-            for node in world.group(address) {
+            for node in nearest(world, address, holders) {
                 thistle_node::plant(&mut world.disk(node), world.network().id(), spend.clone());
             }
             saved.push(address);
@@ -119,9 +121,9 @@ impl Storm {
     }
 }
 
-fn search(seeds: Range<u64>) {
+fn search(seeds: Range<u64>, plan: &Plan) {
     for seed in seeds {
-        let mut storm = Storm::new(seed);
+        let mut storm = Storm::new(seed, plan.clone());
         let liar = storm.any_honest();
         let tactic = [Tactic::Deny, Tactic::Stall, Tactic::Silent].choose(&mut storm.random);
         let plot = Plot::new(seed, vec![storm.scene.world.secret(liar).clone()]);
@@ -143,11 +145,17 @@ fn search(seeds: Range<u64>) {
 
 #[test]
 fn no_fault_in_the_middle_of_a_long_copy_leaves_a_sealed_member_without_a_spend() {
-    search(0..2);
+    search(0..2, &without_standbys());
+}
+
+#[test]
+fn nor_while_standbys_refill() {
+    search(0..2, &Plan::default());
 }
 
 #[test]
 #[ignore = "takes several minutes"]
 fn nor_in_many_more_seeds() {
-    search(2..200);
+    search(2..200, &without_standbys());
+    search(2..200, &Plan::default());
 }

@@ -18,6 +18,7 @@ mod overload;
 mod resuming;
 mod slots;
 mod spends;
+mod standbys;
 mod tips;
 
 use std::time::Duration;
@@ -103,6 +104,13 @@ impl Scene {
         };
         assert!(self.world.run_until(SOON, passes));
     }
+}
+
+/// For the rules that hold a cell together beyond its standbys, or before they have refilled.
+fn without_standbys() -> Plan {
+    let mut plan = Plan::default();
+    plan.config.standbys = 0;
+    plan
 }
 
 fn is_burnt(record: &Record) -> bool {

@@ -1,0 +1,150 @@
+//! What the neighbours' logs have listed in a standby's cells, and it has yet to fetch.
+//!
+//! Nobody waits for a standby, so it fetches in rare, large rounds. By then every member's log has
+//! named each spend with its mark, so no witness has to be asked, and most notes are gone again.
+
+use std::collections::BTreeMap;
+
+use thistle_crypto::PublicKey;
+use thistle_overlay::Cell;
+use thistle_protocol::limits::MAX_PAGE_ENTRIES;
+use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
+use thistle_protocol::{Time, position_of};
+
+use crate::Config;
+
+/// Of one neighbour. Further entries are fetched with their page.
+const MAX_ENTRIES: usize = 2048;
+/// A round starts early once this node's own log has grown by this much, as its neighbours' have.
+const ROUND_ENTRIES: u64 = 4096;
+
+struct Listed {
+    version: Version,
+    /// Where its page began in the neighbour's log.
+    after: u64,
+    heard_at: Time,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Waiting,
+    Due,
+    Fetching,
+}
+
+#[derive(Default)]
+pub(super) struct Arrears(BTreeMap<PublicKey, BTreeMap<Key, Listed>>);
+
+impl Arrears {
+    /// Takes an entry of the page that began at `after` in `peer`'s log, unless there is no room.
+    pub fn add(&mut self, now: Time, peer: PublicKey, after: u64, entry: &Entry) -> bool {
+        let Entry { key, version } = *entry;
+        let listed = self.0.entry(peer).or_default();
+        if version.spend().is_some_and(|spend| spend.is_marked()) {
+            listed.remove(&Key { kind: Kind::Slot, ..key });
+        }
+        let has_room = listed.len() < MAX_ENTRIES;
+        if has_room {
+            listed.insert(key, Listed { version, after, heard_at: now, state: State::Waiting });
+        }
+        has_room
+    }
+
+    fn of(&self, peer: &PublicKey) -> impl Iterator<Item = (&Key, &Listed)> {
+        self.0.get(peer).into_iter().flatten()
+    }
+
+    pub fn any_in(&self, peer: &PublicKey, cell: Cell) -> bool {
+        self.of(peer).any(|(key, _)| cell.contains(position_of(&key.address)))
+    }
+
+    /// From where a restart must read `peer`'s log again.
+    pub fn earliest(&self, peer: &PublicKey) -> Option<u64> {
+        self.of(peer).map(|(_, listed)| listed.after).min()
+    }
+
+    /// What each neighbour's log last said of the spend at `key`.
+    pub fn words(&self, key: Key) -> impl Iterator<Item = (PublicKey, SpendVersion)> {
+        self.0.iter().filter_map(move |(peer, all)| Some((*peer, all.get(&key)?.version.spend()?)))
+    }
+
+    /// Drops what lies outside `held`, and makes due what lies in `close`.
+    pub fn keep_to(&mut self, held: &[Cell], close: &[Cell]) {
+        for listed in self.0.values_mut() {
+            listed.retain(|key, _| is_in(held, key));
+        }
+        self.make_due(|_, key, _| is_in(close, key));
+    }
+
+    /// Makes due the entries that `is_due` picks by neighbour, key and time of hearing.
+    pub fn make_due(&mut self, is_due: impl Fn(&PublicKey, &Key, Time) -> bool) {
+        for (peer, all) in &mut self.0 {
+            for (key, listed) in all.iter_mut().filter(|(_, it)| it.state == State::Waiting) {
+                if is_due(peer, key, listed.heard_at) {
+                    listed.state = State::Due;
+                }
+            }
+        }
+    }
+
+    /// The next entries to fetch from `peer`. They stay here until [`Self::settle`].
+    pub fn take_due(&mut self, peer: &PublicKey) -> Vec<Entry> {
+        let all = self.0.get_mut(peer).into_iter().flatten();
+        let due = all.filter(|(_, listed)| listed.state == State::Due).take(MAX_PAGE_ENTRIES);
+        let take = |(key, listed): (&Key, &mut Listed)| {
+            listed.state = State::Fetching;
+            Entry { key: *key, version: listed.version }
+        };
+        due.map(take).collect()
+    }
+
+    /// All that was taken for `peer` has been copied.
+    pub fn settle(&mut self, peer: &PublicKey) {
+        if let Some(all) = self.0.get_mut(peer) {
+            all.retain(|_, listed| listed.state != State::Fetching);
+        }
+    }
+
+    pub fn forget(&mut self, peer: &PublicKey) {
+        self.0.remove(peer);
+    }
+}
+
+pub(super) fn is_in(cells: &[Cell], key: &Key) -> bool {
+    cells.iter().any(|cell| cell.contains(position_of(&key.address)))
+}
+
+/// A round reads the logs that are not followed otherwise, waits until the others have listed
+/// as much, and then fetches.
+#[derive(Default)]
+pub(super) struct Rounds {
+    next_at: Time,
+    /// Where this node's log ended when the last one began.
+    log_end: u64,
+    /// When the one under way began, and when it fetches.
+    under_way: Option<(Time, Time)>,
+}
+
+impl Rounds {
+    pub fn new(first_at: Time, log_end: u64) -> Self {
+        Self { next_at: first_at, log_end, under_way: None }
+    }
+
+    /// Starts a round if one is due, and returns whether it did. It sets no timer of its own.
+    pub fn begin(&mut self, now: Time, config: &Config, log_end: u64) -> bool {
+        let is_busy = log_end - self.log_end >= ROUND_ENTRIES;
+        let is_due = self.under_way.is_none() && (is_busy || now >= self.next_at);
+        if is_due {
+            let wait = if is_busy { config.poll_interval / 2 } else { config.poll_interval * 2 };
+            let under_way = Some((now, now + wait));
+            *self = Self { next_at: now + config.standby_interval, log_end, under_way };
+        }
+        is_due
+    }
+
+    /// When the round began that must fetch now.
+    pub fn end(&mut self, now: Time) -> Option<Time> {
+        self.under_way.take_if(|(_, fetch_at)| *fetch_at <= now).map(|(began_at, _)| began_at)
+    }
+}
