@@ -46,7 +46,7 @@ struct Atom {
 #[derive(Default)]
 struct Work {
     atoms: BTreeSet<usize>,
-    /// Its pace where it is a member, set when such work begins or grows.
+    /// Its pace where it is a member, or 0 if it lacks nothing there.
     pressing_bytes_per_s: f64,
 }
 
@@ -126,7 +126,11 @@ impl Model {
             let is_member = |atom: &Atom| atom.near.iter().take(size).any(|it| it == node);
             let mut left_s = seconds;
             while left_s > 0.0 {
-                let pressing = work.atoms.iter().find(|atom| is_member(&atoms[**atom]));
+                let mut own = work.atoms.iter().take_while(|_| work.pressing_bytes_per_s > 0.0);
+                let pressing = own.find(|atom| is_member(&atoms[**atom]));
+                if pressing.is_none() {
+                    work.pressing_bytes_per_s = 0.0;
+                }
                 let Some(&atom) = pressing.or(work.atoms.first()) else { break };
                 let pace = pressing.map_or(rates.refill_bytes_per_s, |_| work.pressing_bytes_per_s);
                 let pace = pace.min(rates.link_bytes_per_s);

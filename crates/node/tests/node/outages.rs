@@ -9,7 +9,7 @@ use thistle_protocol::replication::Query;
 use thistle_protocol::{Message, position_of, replication};
 use thistle_world::{Filter, Id, Links, Plan, Purse, Verdict, World};
 
-use crate::{SOON, Scene, is_burnt, record};
+use crate::{SOON, Scene, is_burnt, record, without_standbys};
 
 const CONFLICTS: u32 = 32;
 const OUTAGE: Duration = Duration::from_secs(60);
@@ -89,7 +89,8 @@ struct Stray {
 }
 
 fn stray(is_rival_saved: bool) -> Stray {
-    let mut scene = Scene::new(20);
+    let mut scene =
+        Scene::of(Plan { nodes: 20, outputs: Purse::outputs(64), ..without_standbys() });
     let [rival, shown] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
     let address = rival.address();
     let nearest = scene.world.roster().nearest(position_of(&address), 8);

@@ -193,6 +193,24 @@ fn a_copy_is_kept_and_followed_until_its_holder_is_well_outside_the_group() {
 }
 
 #[test]
+fn a_half_of_a_conflict_that_a_liar_shows_to_a_standby_alone_reaches_the_group() {
+    let mut scene = Scene::new(20);
+    let [saved, rival] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
+    let near = nearest(&scene.world, saved.address(), 8);
+    let (liar, standby) = (near[0], near[7]);
+    scene.write(&saved).unwrap();
+    // Nobody reads the standby's log either.
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if envelope.from == liar && envelope.to != standby => Verdict::Drop,
+        Message::Replication(Copying::Answer { .. }) if envelope.from == standby => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.send_write(liar, &rival);
+    scene.world.run_for(ROUND);
+    scene.await_records(&near[1..7], saved.address(), crate::is_burnt);
+}
+
+#[test]
 fn a_joiner_holds_its_cells_as_a_standby_too_before_it_is_a_member() {
     let (mut scene, addresses) = aged(Plan { nodes: 16, ..Plan::default() }, 6000);
     let (world, client) = (&mut scene.world, scene.client);
