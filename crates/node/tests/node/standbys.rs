@@ -34,7 +34,9 @@ fn aged(plan: Plan, count: u64) -> (Scene, Vec<Address>) {
     for node in world.nodes() {
         world.crash(node);
         let own = spends.iter().zip(&holders).filter(|(_, holders)| holders.contains(&node));
-        own.for_each(|(spend, _)| thistle_node::plant(&mut world.disk(node), spend.clone()));
+        own.for_each(|(spend, _)| {
+            thistle_node::plant(&mut world.disk(node), world.network().id(), spend.clone())
+        });
         world.disk(node).sync().unwrap();
         world.restart(node);
     }
