@@ -157,3 +157,40 @@ impl Premise {
         self.observe(world, &world.roster());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::SecretKey;
+    use thistle_overlay::Seat;
+    use thistle_world::Plan;
+
+    use super::*;
+
+    /// Two liars in a row of 8, whom the departure of the second node brings into one group of 4.
+    /// Returns whether a node is misled by `changes`, which name places in the row.
+    fn is_misled_by(changes: &[Option<usize>]) -> bool {
+        let positions = (0..8).map(|place| Position(place << 61)).collect();
+        let world = World::found(Plan { nodes: 8, faults: 1, positions, ..Plan::default() });
+        let (nodes, mut roster, mut premise) =
+            (world.nodes(), world.roster(), Premise::new(&world));
+        [0, 4].into_iter().for_each(|place| premise.add_liar(nodes[place]));
+        assert!(premise.promises_safety());
+        let seats = roster.live().to_vec();
+        let (key, position) = (SecretKey::from_seed(&[9; 32]).public(), Position(u64::MAX));
+        for change in changes {
+            let left = |place: usize| Seat { stage: seats[place].stage.left(), ..seats[place] };
+            assert!(roster.merge(change.map_or(Seat { key, position, ..seats[0] }, left)));
+        }
+        premise.observe_between(&world, nodes[2], &roster, changes.len());
+        assert!(!premise.is_misled(nodes[3]) && premise.promises_safety());
+        premise.is_misled(nodes[2])
+    }
+
+    #[test]
+    fn a_group_between_two_facts_excuses_only_its_node_and_only_before_a_forgery() {
+        assert!(is_misled_by(&[Some(1), Some(0)]));
+        assert!(!is_misled_by(&[Some(0), Some(1)]));
+        assert!(is_misled_by(&[Some(1), None, Some(0)]));
+        assert!(!is_misled_by(&[None, Some(1), Some(0)]));
+    }
+}
