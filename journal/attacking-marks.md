@@ -60,7 +60,7 @@ after. These, parked and borrowed vouches, and three ways to a second pick of se
 
 Two older mutants turned out to be caught by luck. A vouch that skips the fsync fell in seed 38, and after unrelated changes in none of the first
 several hundred, so it has a script too. `only-newcomers-catch-up` fails `blind_successor` in over a quarter of seeds, which ends them before the
-worse checks that it must fail: those came at seed 1,542 in one build and 4,578 in another. Its hunt now has 20,000 seeds.
+worse checks that it must fail: those came at seed 1,542 in one build and 4,578 in another. Its hunt grew to 20,000 seeds. It now runs on past that check, and falls in seed 1.
 
 ## Large fleets
 
@@ -85,16 +85,9 @@ that spun for ever on a listed cell and took 32 GB. Neither had shown in the sev
 | Seeds | Check | Cause |
 |---|---|---|
 | 1044002 | `parents` | The product: [a member counted twice](no-votes.md#wrong-guesses). Fixed |
-| 1026428 | `forged_seat` | Outside the premise. With `f = 1`, a true eviction put both liars in one group. In that same turn they forged a seat and one liar's departure, so the oracle never saw that group. It still cannot see a roster that lasts less than a turn |
+| 1026428 | `forged_seat` | Outside the premise. With `f = 1`, a true eviction put both liars in one group. In that same turn they forged a seat and one liar's departure, so the oracle never saw that group. It [does now](exact-oracle.md) |
 | 6 | `slow_burn`, `unrepaired` | See [conflicts](conflicts.md) |
 | 6 | `stuck`, `unavailable` | See [the simulator](simulator.md) |
 
 A second search, of seeds 2,000,000 to 2,100,000 at `cfda1c8`, came after those fixes. One of its 64 parts (2087500 to 2089062) ran out of time with no
-failure printed. Of the other 98,438 seeds, 8 failed, and all are open:
-
-| Seeds | Check | What the trace shows |
-|---|---|---|
-| 2047738 | `blind_successor` | `f = 1`, liars #3 and #9. A spend was saved by #6, #8 and the liar #3. After #2, #3, #6 and #9 had left, #4 restarted and sealed without it. With only #2 and #6 gone, the group at that address would hold both liars, and #4 sealed in just those cells. So #4 may have believed in that group for less than a turn while it caught up. A real fault of the handover is not ruled out |
-| 2059008 | `parents` | The last word before the mark came from a running copy of a member. The oracle does not count copies' words |
-| 2068196 | `spoke_beside_rival` | The node's disk had been swapped twice in the second before |
-| 2000190, 2003756, 2021774, 2057214, 2082878 | `stuck` | Not read. Two of them print what the members that could not stand aside printed in the first search |
+failure printed. Of the other 98,438 seeds, 8 failed. [Their causes](exact-oracle.md) are three faults of the product and four errors of the oracle.

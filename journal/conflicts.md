@@ -112,9 +112,28 @@ conflicts between members. No trace showed that.
 |---|---|---|---|
 | 1033244, 1047712, 1060296, 1094556 | Only nodes on empty stand-in disks had kept one half. The healing put their real disks back, and the oracle held those to it. | The oracle | A stand-in disk binds nobody. What the real disk kept before still counts. |
 | 1046959 | A newcomer held one spend of a burnt key unmarked, so its errands asked only for that spend's mark. Meanwhile the rival was marked and displaced it. Each errand then had no record to mark, and dropped its entry. The one doubt on disk named a node that had dropped the cell. | The node | Such an entry goes back to its page, and is fetched. |
-| 1007154 | A liar showed one half only to a node that was copying ahead. That node stood down before it copied the other half, so it burnt nothing. No member fetched the half from it, and it passes on only burns as it drops a cell. | The node | **Open** |
+| 1007154 | A liar showed one half only to a node that was copying ahead. That node stood down before it copied the other half, so it burnt nothing. No member fetched the half from it, and it passes on only burns as it drops a cell. | The node | Strays, below |
 
-The open case is the standby's lost half again, but with no burn to send. No honest member ever held that half, and the other stays
-the only saved spend, so no money is at risk. It still breaks the promise that `slow_burn` checks, and the check stays as it is.
-A copied record may lack its witness, so it cannot always be passed on as a write. Two ways are left, and neither was built: a standby
-hands its cells back, or it asks the group to describe each unmarked spend before dropping it, and burns those that differ.
+## Strays
+
+That was the standby's lost half for the third time. Lingering and sending burns had each closed one schedule, because both were tied to the
+drop of the cell. The kind of fault is wider: *a record that was stored by a node which will never hand it over.* That is also a member that is
+evicted before it seals, and a node that stands aside and so never drops anything.
+
+| Option | Verdict |
+|---|---|
+| Send the half as a write | A copied record may lack its witness. |
+| Ask the group to describe each unmarked spend before the drop, and burn those that differ | Rejected on paper. It loses the half if the other has yet to reach the group, and does nothing for a node that keeps its copy. |
+| Hand the cell back, as a member would | Rejected on paper. Seven members compare a whole cell after each pause of a neighbour, to find what is nearly always nothing. |
+| **Note each unmarked spend or burn that is stored while unsealed, and offer it until `f+1` sealed members have it** | Chosen. |
+
+A marked spend needs none of this: its mark took `f+1` words, so an honest member has it and will hand it over. That leaves very few records. The note
+holds the whole record, so the sweeper need not wait for it, and it lost its own rule about burns. A sealed member never writes a note, so an ordinary payment costs one
+more comparison. The node's tick is the only timer.
+
+Members take these records without a parent check, as they do from a neighbour's log. We first took that for a new way to fill disks. It is not: any seat
+could already have its log read, by saying that it is handing over.
+
+The oracle became stricter with it. A half used to count only if some node still held it at the healing, or had kept it as a write. Now every record that an honest node has
+synced binds the network while that disk lasts. The list of cases in which a double spend does not burn lost its line about standbys. Random seeds met this once in 200,000,
+so the script `stray-half` plays it, with a liar that claims to have taken the stray.

@@ -126,17 +126,13 @@ Five seeds were `stuck` and one `unavailable`. They have four causes.
 |---|---|---|---|
 | 1087908 | An evicted node missed all news while two of its 4 members retired and one moved. The fourth was a liar. Two seeds knew better, but only a starting node asked them. | Product | Fixed: so does a node that is no member, once one jury has ignored it for a grace period. |
 | 1048912 | Four of 5 members changed address, and the fifth was a liar that passed no sighting on. Two evicted seeds heard from all four, but were never told to pass that on. | Product | Fixed: a mover that is starting or unanswered tells one seed or contact at each tick. |
-| 1045918, 1060990, 1064558 | A member that should stand aside gives notice, and `f+1` liars near it never answer. It takes them for a lost machine and stays, sealed and serving, since its going could bring them into one group. | Oracle | **Open.** |
-| 1047762 | A cell reopened at the healing. Two seconds later the client's host still listed it as stalled, and had spent its probe, so a read failed unsent. Nodes check their lists every 20 s. | Oracle | **Open.** |
+| 1045918, 1060990, 1064558 | A member that should stand aside gives notice, and `f+1` liars near it never answer. It takes them for a lost machine and stays, sealed and serving, since its going could bring them into one group. | Oracle | Excused, by [a narrow rule](exact-oracle.md). |
+| 1047762 | A cell reopened at the healing. Two seconds later the client's host still listed it as stalled, and had spent its probe, so a read failed unsent. Nodes check their lists every 20 s. | Oracle | [A check of its own](exact-oracle.md). |
 
-Each fix has a test in `crates/membership` that fails without it. The last two rows come from reading traces and code, and no
-experiment has confirmed them.
+Each fix has a test in `crates/membership` that fails without it.
 
 **Why not let every unanswered node ask the seeds?** That would also cure a member that slept while all its groups left, which now
 needs a restart. But whoever holds `f+1` old seeds could then plant facts in a serving node by cutting it off. A sighting
 needs no such trust, since the mover itself is asked.
 
-**What the checks should become.** Both still fail, because a check must not be loosened without a review. `stuck` and `crowded` should excuse a member
-that gives way only if over `f` of those that it gave notice to are liars and did not answer. A timer in the product would be wrong: it cannot tell these liars
-from a lost machine, and a stall is worse than a crowded group. `unavailable` should first require, within a limit, that no honest node lists a
-reopened cell, and then read once, as now.
+**Why not let that member go after a while?** A timer cannot tell these liars from a lost machine, and a stall is worse than a crowded group.
