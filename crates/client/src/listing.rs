@@ -112,7 +112,7 @@ impl<S: Sink> Listing<'_, S> {
     fn hear(&mut self, Answer { from, reply, .. }: Answer) {
         let cursor = self.cursors.entry(from.key).or_default();
         match (&cursor.step, reply) {
-            (Step::Listing, Reply::NoteIds { ids, more })
+            (Step::Listing, Reply::NoteIds { ids, more, .. })
                 if ids.len() <= MAX_NOTE_IDS && cursor.pages < MAX_PAGES =>
             {
                 cursor.next_page = ids.last().copied().filter(|_| more);

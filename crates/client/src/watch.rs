@@ -8,13 +8,13 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, select};
+use futures_util::future::select;
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_money::{Address, Note};
 use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
-use thistle_protocol::limits::{MAX_NOTES_TAKEN, WATCH};
-use thistle_protocol::{Peer, Reply, Request, Time, position_of};
+use thistle_protocol::limits::WATCH;
+use thistle_protocol::{Reply, Request, Time};
 
 use crate::exchange::{Answer, Exchange};
 use crate::listing::{self, Sink};
@@ -60,8 +60,8 @@ struct State {
     unread: VecDeque<(Note, Option<Time>)>,
     seen: BTreeMap<NoteId, Time>,
     is_ready: bool,
-    /// The first member that has listed notes which are not here, and some of those.
-    lead: Option<(Peer, Vec<NoteId>)>,
+    /// A member has listed notes that are not here.
+    is_behind: bool,
 }
 
 /// When to renew. Members forget their watchers when they restart, and nothing tells the client, so
@@ -123,8 +123,10 @@ impl Client {
         };
         let (pass, pushes, listings) = (self.pass(inbox), feed.clone(), feed.clone());
         let task = self.spawn(async move {
-            let start_cold = pushes.clone().start_cold(pass);
-            let listings = join(start_cold, listings.catch_up(pass));
+            let listings = async {
+                listings.find_relays(&pass);
+                listings.catch_up(pass).await
+            };
             select(pin!(pushes.stand_by(pass)), pin!(listings)).await;
         });
         self.shared.watches.update(|count| count + 1);
@@ -213,13 +215,12 @@ impl Feed {
         let mut renewals = Renewals::new(&self.client);
         loop {
             match exchange.next().await? {
-                Some(Answer { from, group, reply: Reply::NoteIds { ids, more } }) => {
+                Some(Answer { from, group, reply: Reply::NoteIds { ids, more, notes } }) => {
                     standing.insert(from.key, group, ());
-                    let mut ids: Vec<NoteId> =
-                        ids.into_iter().filter(|id| self.wants(*id)).collect();
-                    if !ids.is_empty() || more {
-                        ids.truncate(MAX_NOTES_TAKEN);
-                        self.state.borrow_mut().lead.get_or_insert((from, ids));
+                    self.hear_notes(notes, None);
+                    // Each id is looked at, since that keeps it remembered.
+                    if ids.into_iter().filter(|id| self.wants(*id)).count() > 0 || more {
+                        self.state.borrow_mut().is_behind = true;
                         self.fell_behind.notify_all();
                     }
                 }
@@ -269,44 +270,23 @@ impl Feed {
         new
     }
 
-    /// Asks one member for notes that it has listed, a round trip before a listing would.
-    async fn take_from(mut self, member: Peer, request: Request) {
-        let client = self.client.with_patience(LISTING_GAP);
-        if let Ok(Reply::Notes(notes)) = client.call(member, request).await {
-            self.hear_notes(notes, None);
+    /// A client that knows no group finds one that can relay its settles' tips, far from the inbox's.
+    fn find_relays(&self, pass: &Pass) {
+        if self.client.routes().count() == 0 {
+            let inbox = Address::of(&pass.inbox);
+            let mut elsewhere = Address(Hash(self.client.random_bytes()));
+            elsewhere.0.0[0] = elsewhere.0.0[0] & 0x7f | !inbox.0.0[0] & 0x80;
+            self.client.look_up(elsewhere);
         }
-    }
-
-    /// A watch that must look up its group comes late, and its client may know no other. So it asks for
-    /// the first notes beside its first listing, and finds a group that can relay their settles' tips.
-    async fn start_cold(self, pass: Pass) {
-        let (client, inbox) = (&self.client, Address::of(&pass.inbox));
-        if client.routes().zone(position_of(&inbox)).is_some() {
-            return;
-        }
-        let mut elsewhere = Address(Hash(client.random_bytes()));
-        elsewhere.0.0[0] = elsewhere.0.0[0] & 0x7f | !inbox.0.0[0] & 0x80;
-        if client.routes().count() == 0 {
-            client.look_up(elsewhere);
-        }
-        let Ok(group) = client.find_group(inbox).await else { return };
-        // One of them is honest and running.
-        let members = group.members().iter().take(client.quorum().witnesses());
-        let first = || Request::Take { pass, ids: Vec::new() };
-        Box::pin(join_all(members.map(|seat| self.clone().take_from(seat.peer(), first())))).await;
     }
 
     /// Lists the inbox whenever it may hold more than was pushed.
     async fn catch_up(mut self, pass: Pass) -> Infallible {
         let client = self.client.clone();
         loop {
-            let lead = self.state.borrow_mut().lead.take();
-            let Some((member, ids)) = lead else {
+            if !std::mem::take(&mut self.state.borrow_mut().is_behind) {
                 self.fell_behind.notified().await;
                 continue;
-            };
-            if !ids.is_empty() {
-                client.spawn(self.clone().take_from(member, Request::Take { pass, ids }));
             }
             let mut backoff = client.backoff();
             // Boxed, so that the many idle watches do not each carry room for a listing.

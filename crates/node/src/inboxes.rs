@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use thistle_money::{Address, Note};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::{Clearance, NoteId, toll_subject};
-use thistle_protocol::limits::{FIRST_NOTES_TAKEN, MAX_NOTE_IDS, WATCH};
+use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS, WATCH};
 use thistle_protocol::{Reply, Time};
 
 use crate::outbox::Asker;
@@ -23,16 +23,18 @@ pub(crate) struct Inboxes {
 }
 
 impl Inboxes {
-    pub fn watch(&mut self, now: Time, inbox: Address, asker: Asker) {
+    /// Starts or renews a watch, and returns whether it has started one.
+    pub fn watch(&mut self, now: Time, inbox: Address, asker: Asker) -> bool {
         if self.watchers.len() >= MAX_WATCHED_INBOXES && !self.watchers.contains_key(&inbox) {
-            return;
+            return false;
         }
         let watchers = self.watchers.entry(inbox).or_insert_with(|| Vec::with_capacity(1));
-        watchers.retain(|(other, _)| !other.is_same(&asker));
+        let is_new = watchers.extract_if(.., |(other, _)| other.is_same(&asker)).count() == 0;
         if watchers.len() == MAX_WATCHERS_PER_INBOX {
             watchers.remove(0);
         }
         watchers.push((asker, now + WATCH));
+        is_new
     }
 
     /// A push promises nothing, so it does not wait for the sync.
@@ -72,23 +74,26 @@ pub(crate) fn post(
     Ok(Reply::Done)
 }
 
-pub(crate) fn list(shared: &Shared, inbox: &Address, after: Option<NoteId>) -> Result<Reply> {
+/// A new watcher would ask for the notes next, so it gets the first ones at once.
+pub(crate) fn list(
+    shared: &Shared,
+    inbox: &Address,
+    after: Option<NoteId>,
+    is_new_watch: bool,
+) -> Result<Reply> {
     let mut ids = shared.records.note_ids(inbox, after, MAX_NOTE_IDS + 1)?;
     let more = ids.len() > MAX_NOTE_IDS;
     ids.truncate(MAX_NOTE_IDS);
-    Ok(Reply::NoteIds { ids, more })
+    let first = if is_new_watch { ids.len().min(FIRST_NOTES) } else { 0 };
+    Ok(Reply::NoteIds { notes: notes(shared, inbox, &ids[..first])?, ids, more })
 }
 
-pub(crate) fn take(shared: &Shared, inbox: &Address, ids: &[NoteId]) -> Result<Reply> {
-    let first = match ids {
-        [] => shared.records.note_ids(inbox, None, FIRST_NOTES_TAKEN)?,
-        _ => Vec::new(),
-    };
+pub(crate) fn notes(shared: &Shared, inbox: &Address, ids: &[NoteId]) -> Result<Vec<Note>> {
     let mut notes = Vec::new();
-    for id in ids.iter().chain(&first) {
+    for id in ids {
         notes.extend(shared.records.note(inbox, *id)?.map(|note| *note));
     }
-    Ok(Reply::Notes(notes))
+    Ok(notes)
 }
 
 /// A clearance is free, so it is kept only if it clears something.

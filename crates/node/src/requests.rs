@@ -315,12 +315,10 @@ fn serve_sealed(
         (Request::Peek(owner), _) => slots::peek(shared, owner)?,
         (Request::Post { note, nonce, .. }, _) => inboxes::post(shared, &address, note, nonce)?,
         (Request::List { after, watch, .. }, _) => {
-            if watch {
-                inboxes.watch(shared.now, address, asker);
-            }
-            inboxes::list(shared, &address, after)?
+            let is_new_watch = watch && inboxes.watch(shared.now, address, asker);
+            inboxes::list(shared, &address, after, is_new_watch)?
         }
-        (Request::Take { ids, .. }, _) => inboxes::take(shared, &address, &ids)?,
+        (Request::Take { ids, .. }, _) => Reply::Notes(inboxes::notes(shared, &address, &ids)?),
         (Request::Clear(clearance), _) => inboxes::clear(shared, &address, *clearance)?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),
     };

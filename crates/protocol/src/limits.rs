@@ -13,8 +13,9 @@ pub const MAX_NOTE_IDS: usize = 256;
 /// The most notes that one request may take.
 pub const MAX_NOTES_TAKEN: usize = 16;
 
-/// Notes that answer a `Take` with no ids.
-pub const FIRST_NOTES_TAKEN: usize = 4;
+/// Notes that come with the listing that starts a watch.
+pub const FIRST_NOTES: usize = 4;
+
 /// The most seats in a zone that a client accepts. Random placement stays far below it.
 pub const MAX_ZONE_SEATS: usize = 256;
 /// The most entries in one page of a log or a scan, and the most keys or claims in one request.

@@ -154,7 +154,7 @@ pub enum Request {
     Take {
         /// Shows that the sender owns the inbox.
         pass: Pass,
-        /// The notes wanted. None means the inbox's [first few](crate::limits::FIRST_NOTES_TAKEN).
+        /// The notes wanted.
         ids: Vec<NoteId>,
     },
     /// Gets [`Reply::Done`].
@@ -238,6 +238,9 @@ pub enum Reply {
         ids: Vec<NoteId>,
         /// There are more above the last.
         more: bool,
+        /// The [first few](crate::limits::FIRST_NOTES) themselves, if the listing has started a watch.
+        #[borsh(serialize_with = "trimmed::write_all", deserialize_with = "trimmed::read_all")]
+        notes: Vec<Note>,
     },
     /// Notes that were taken or are pushed.
     Notes(

@@ -134,7 +134,7 @@ impl Samples {
             holding(Held::Whole(spend.clone())),
             holding(Held::Bare(spend.compact())),
             Reply::Slot { slot: Box::new(self.slot.clone()), spent: record.rival },
-            Reply::NoteIds { ids: vec![NoteId([2; 16])], more: true },
+            Reply::NoteIds { ids: vec![NoteId([2; 16])], more: true, notes: vec![] },
             Reply::Notes(Vec::new()),
             Reply::Payout(None),
             Reply::Draw(Box::new(DrawReply::Approved(vec![true]))),

@@ -78,7 +78,9 @@ impl Scene<'_> {
             | Request::Accept { .. }
             | Request::Post { .. }
             | Request::Clear(_) => Reply::Done,
-            Request::List { .. } => Reply::NoteIds { ids: Vec::new(), more: false },
+            Request::List { .. } => {
+                Reply::NoteIds { ids: Vec::new(), more: false, notes: Vec::new() }
+            }
             Request::Take { .. } => Reply::Notes(Vec::new()),
             Request::Scan { .. } => {
                 Reply::Scanned { records: Vec::new(), resume_after: None, is_sealed: true }

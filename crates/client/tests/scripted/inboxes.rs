@@ -75,7 +75,10 @@ fn liars_with_endless_pages_or_notes_they_never_give_do_not_stall_a_listing() {
     members.iter_mut().for_each(|member| give(member, 0..300));
     members[0].lie(|request, _| {
         let fake = hash("fake", request).0[..16].try_into().unwrap();
-        vec![Reply::NoteIds { ids: vec![NoteId(fake)], more: true }, Reply::Notes(vec![note(999)])]
+        vec![
+            Reply::NoteIds { ids: vec![NoteId(fake)], more: true, notes: vec![] },
+            Reply::Notes(vec![note(999)]),
+        ]
     });
     members[1].lie(
         |request, honest| if matches!(request, Request::Take { .. }) { Vec::new() } else { honest },
@@ -162,11 +165,11 @@ fn a_young_watch_soon_mends_what_restarted_members_forgot_and_an_old_one_is_chea
 }
 
 #[test]
-fn a_new_watch_has_a_waiting_note_in_two_round_trips() {
+fn a_new_watch_has_a_waiting_note_in_one_round_trip() {
     let (mut stage, ..) = warm();
     holders(&mut stage).into_iter().for_each(|member| give(member, [7]));
     let (first, took) = stage.timed(async |client| client.watch(&inbox()).next().await);
-    assert_eq!((first, took), (note(7), ROUND_TRIP * 2));
+    assert_eq!((first, took), (note(7), ROUND_TRIP));
 }
 
 #[test]

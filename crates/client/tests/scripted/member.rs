@@ -8,7 +8,7 @@ use thistle_crypto::{PublicKey, SecretKey, puzzle};
 use thistle_money::{Address, NetworkId, Note, Spend};
 use thistle_overlay::{GroupId, Roster, Stage};
 use thistle_protocol::inbox::{self, NoteId};
-use thistle_protocol::limits::MAX_NOTE_IDS;
+use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS};
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{
     Acknowledgement, Held, Record, Refusal, Reply, Request, Statement, Time, position_of,
@@ -136,13 +136,16 @@ impl Member {
                 Reply::Done
             }
             Request::List { after, watch, .. } => {
+                let mut notes = Vec::new();
                 if *watch && !self.watchers.contains(&id) {
                     self.watchers.push(id);
+                    notes.extend(self.notes.values().take(FIRST_NOTES).cloned());
                 }
                 let mut ids = self.notes.keys().copied().filter(|id| Some(*id) > *after);
                 Reply::NoteIds {
                     ids: ids.by_ref().take(MAX_NOTE_IDS).collect(),
                     more: ids.next().is_some(),
+                    notes,
                 }
             }
             Request::Take { ids, .. } => {

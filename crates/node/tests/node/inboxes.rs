@@ -1,15 +1,16 @@
 //! Who may read an inbox, and what filling one costs.
 
-use std::ops::ControlFlow;
+use std::{cell::RefCell, ops::ControlFlow, rc::Rc};
 
 use thistle_crypto::{SecretKey, puzzle};
 use thistle_money::{Address, NOTE_BYTES, Note};
+use thistle_overlay::GroupId;
 use thistle_protocol::inbox::{Clearance, NoteId, Pass, toll_subject};
 use thistle_protocol::limits::BASE_WORK;
 use thistle_protocol::replication::Kind;
-use thistle_protocol::{Refusal, Reply, Request};
+use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_store::{Store, Table};
-use thistle_world::{Id, Plan, Purse};
+use thistle_world::{Id, Plan, Purse, Verdict};
 
 use crate::{SOON, Scene, item};
 
@@ -42,7 +43,10 @@ fn a_pass_that_a_member_has_seen_opens_nothing_for_anyone_else() {
     let pass = Pass::new(network, &inbox, &scene.world.peer(scene.client).key);
     let (ids, list) =
         (vec![NoteId::of(&note(1))], Request::List { pass, after: None, watch: false });
-    assert_eq!(scene.ask(node, list.clone()), Reply::NoteIds { ids: ids.clone(), more: false });
+    assert_eq!(
+        scene.ask(node, list.clone()),
+        Reply::NoteIds { ids: ids.clone(), more: false, notes: vec![] }
+    );
 
     scene.client = scene.world.add_client();
     let forged = Clearance {
@@ -52,6 +56,35 @@ fn a_pass_that_a_member_has_seen_opens_nothing_for_anyone_else() {
     for request in [list, Request::Take { pass, ids }, Request::Clear(Box::new(forged))] {
         assert_eq!(scene.ask(node, request), Reply::Refused(Refusal::BadSignature));
     }
+}
+
+#[test]
+fn a_new_watch_gets_the_first_notes_with_its_listing_and_a_renewal_only_ids() {
+    let (mut scene, inbox) = (Scene::new(7), Purse::secret(900));
+    let (node, network) = (scene.world.nodes()[0], scene.world.network().id());
+    let mut posted = Vec::from_iter((0..6).map(note));
+    for note in &posted {
+        assert_eq!(post(&mut scene, node, &inbox, note.clone(), BASE_WORK), Reply::Done);
+    }
+    posted.sort_by_key(NoteId::of);
+    let pass = Pass::new(network, &inbox, &scene.world.peer(scene.client).key);
+    let ids = Vec::from_iter(posted.iter().map(NoteId::of));
+    let (replies, client) = (Rc::new(RefCell::new(Vec::new())), scene.client);
+    let heard = Rc::clone(&replies);
+    scene.world.filter(move |envelope| {
+        if let Message::Reply { id: 1, body, .. } = &envelope.message {
+            heard.borrow_mut().push(body.clone());
+        }
+        Verdict::Pass
+    });
+    for _ in 0..2 {
+        let watch = Request::List { pass, after: None, watch: true };
+        scene.world.send(client, node, Message::request(1, GroupId::NONE, watch));
+        scene.world.run_for(SOON);
+    }
+    let with =
+        |notes: &[Note]| Reply::NoteIds { ids: ids.clone(), more: false, notes: notes.to_vec() };
+    assert_eq!(replies.take(), [with(&posted[..4]), with(&[])]);
 }
 
 #[test]
