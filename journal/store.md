@@ -97,6 +97,8 @@ library is held to 3.1.
 
 ## On a real node
 
+This count is from release 0.2.0. [leftovers.md](leftovers.md) has a later one, and what was cut.
+
 In one node's store after 29 s of the `market` trace, 17,440 spend records averaged 307 bytes with their keys
 (median 263). The tree adds 11 to 17 bytes to each.
 

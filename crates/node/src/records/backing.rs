@@ -8,7 +8,7 @@ use thistle_store::{Store, StoreExt};
 use super::META;
 use crate::Result;
 
-/// Payments leave about 420 bytes of slots for each spend.
+/// Payments leave 250 to 700 bytes of slots and clearances for each spend.
 const BYTES_PER_SPEND: u64 = 1024;
 /// The count is written only in steps of this many, so a restart may forget fewer than that.
 const SAVED_IN_STEPS_OF: u64 = 64;
