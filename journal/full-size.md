@@ -73,3 +73,23 @@ Histories now record `pending`. The rule and its limits are unchanged, so this r
 same thing had happened once before on a starved machine ([lab.md](lab.md#the-last-look-at-a-wallet)), and bounding a sync's merges only made it rarer. There are two real
 fixes. A shop could merge as it goes, so that its last sync has nothing to do. Or the lab could look again at a wallet that it interrupted, once its own
 crowd of syncs has passed. Neither was taken: [merges now stay spendable](receiving.md#short-balances).
+
+### The 118, reproduced
+
+That history has no `pending`, so those very wallets cannot be examined. Two things needed a cause: shortfalls that no spend in the history shows, and 11 that were
+over the 1,024 coins that one sync merges. `crates/wallet/tests/wallet/cut_short.rs` replays the lab's last look on the virtual network, for a shop with 3,600 coins: 20 s online, then syncs for 30 s.
+It reads the balance every 40 ms, which is 1,250 places to cut. The same file was run at `bec82f2` and on 0.3.0.
+
+| Meanwhile | 0.2.0: cuts that are short | Worst, in coins | 0.3.0 |
+|---|---|---|---|
+| Nothing is lost | 423 | 1,744 | None |
+| The shop's Accepts are lost | 1,148 | 1,088, with no spend sent | None |
+| Its spends are lost | 1,148 | 3,344 | None |
+| Its notes are parked, as it cannot settle | 0 | | None |
+
+At every cut the shortfall was exactly `pending`. So both marks come from merges, and parked notes give neither: they have no credit to fall short of.
+
+My first replay left out the 20 s online, and never passed 1,024. I had blamed repeated syncs. But a shop that waits for its turn begins merges by itself, and the sync's come on top.
+
+On real processes the cut is hard to aim. `experiments/short-balances/run.py`, with the 0.2.0 programs, 7 nodes and three shops of 2,600 coins, caught it in 1 shop of 18 in six runs, at 300 ms and 3 s:
+176 coins short, none of them in a written merge, and all of them `pending`.

@@ -25,9 +25,18 @@ So making an invoice costs about four round trips more: the page in progress, an
 a request, and no payment waits for it. Invoices that come together share a page, and a quiet shop pays one lasting slot for each. At
 1,000 a second neither design kept pace on that machine (348 to 654 a second, in no consistent order), so those runs say nothing.
 
-The wait ends after 2 s with `"backed_up":false`. Refusing would be tidier, but the archive's next page is in one group, and a
-stall there would stop a shop from billing for as long as it lasted. The price is that two cut-off copies can both answer 201
-to one reference with different amounts, and the loser's amount changes when they meet.
+At first the wait ended after 2 s with `"backed_up":false`, because a stall in the group of the archive's next page would have stopped a shop from
+billing for as long as it lasted. The price was that two cut-off copies could both answer 201 to one reference with different amounts, and
+the loser's amount changed under a customer who had been asked for it.
+
+| Cure | Outcome |
+|---|---|
+| A digest of the terms in the memo, so that both invoices are right | Not built. Every printed memo would change, and a reference would name two invoices. |
+| A slot for each reference, as for ids | Not built. Two more round trips and a lasting slot for each invoice, and references in a stalled cell could never be used. |
+| **No answer names the terms until the archive has decided them** | Chosen. The old reason had gone: the archive now [passes over](unread-pages.md) a stalled cell within about a minute, and a shop that is cut off cannot be paid anyway. |
+
+An invoice that is only offered is in no list and no event either. The wait is 25 s, as for a payment, so that a busy server is slow and does not fail.
+A repeat after a 503 is answered as new, since nobody has been asked to pay it. Otherwise a wallet that can never be `complete` would give it no request.
 
 The first version also asked, beside the page, whether the wallet had all its receipts. That reads the archive under the same lock
 as the write. A page that has just been decided answers the same question, so a new invoice now skips it. This was not timed alone.

@@ -20,8 +20,13 @@ Only the last was built. The others fail on a counterexample, so there was no tr
 
 A page is decided by the same Paxos as any slot, and its writer has read all earlier pages. A copy that loses a page plans
 again. A row costs 28 bytes: 12 of the address's hash, the amount, 4 of the memo's hash, and its line, for messages.
-40,000 rows are 10 pages, written one after another at two round trips each. The archive was not used, because a writer that
-loses an archive page appends the same records to the next, and here it must first think again.
+40,000 rows are 10 pages, written one after another at two round trips each.
+
+The register first had slots of its own, because a writer that loses an archive page appends the same records to the next, and here it must
+first think again. But then one stalled cell stopped a wallet's payouts for good. Rather than teach a second log about holes, its pages became records in
+the archive, whose writer can also be told to stop when it loses. That removed a reader, a writer and a step of `sync`, and pages after the first take one
+round trip. The timings below are of the first form. If the archive has an [unread place](unread-pages.md) after the last booking, the history still gives the rows that
+were paid. Only another copy's batches under way are unknown, which is just what `--ignore-unfinished` waives.
 
 ## Keeping the old ids
 
@@ -49,6 +54,9 @@ The same rows under a new `--id` are a mistake or next month's payroll, and noth
 | Always ask for `--again` | Breaks the documented monthly recipe, and teaches people to pass it every time |
 | A number that is one higher pays | `march-v2`, the very name that someone picks for a corrected file |
 | **The next calendar month pays, and all else needs `--again`** | Chosen. A slip to next month's name pays early but not twice, since that month's run finds it paid. |
+
+Rows were first compared whole, so a memo that was corrected in every row, with a slip in the `--id`, paid everybody again. Now an address with
+either its amount or its memo is enough. The address alone would refuse every bonus. A changed amount in a row with no memo still looks like one, if no other row gives the file away.
 
 Without an `--id`, a shared address is enough to refuse: a spreadsheet that rounds on saving changes every amount at once.
 

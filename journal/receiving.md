@@ -90,10 +90,7 @@ A merge showed its coins as `pending`, like a payment's change. But the money is
 `spendable`. The run that [reproduced the fault](full-size.md#390-balances-were-short) gave 7 short shops with 0.2.0 and none now, with the same rule, and with last
 syncs still cut short.
 
-The 118 that did not match can only be argued from here, since that history has no `pending`. Parked notes are not the cause: the rule compares with credits, and a
-parked note has none. A credited coin leaves `spendable` only while it is proposed or is unsaved change. A proposed merge writes no spend, so the history
-cannot show its coins. And the 11 shortfalls over one sync's worth fit too: the lab syncs again while anything is pending, and each sync begins new merges beside
-the stuck ones. `stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance` gets 64, then 65.
+The 118 that did not match are [reproduced small](full-size.md#the-118-reproduced).
 
 ## Fresh addresses, and genesis
 

@@ -65,6 +65,8 @@ every frozen sum was one whole first grant, every spendable token was then spent
 with no fault. What is left grows with the hole: a caller's id cannot move, and a wallet whose only coin is frozen waits for new
 money. So a hole of much over an eighth of the space would take more than 15% of these orders.
 
+Those runs did not count wallets with [unread places](unread-pages.md), which came later.
+
 ## Costs and judgements
 
 - An idle sync asks 11 groups beside its coins', and used to ask 3. A place that was passed over can reopen empty, and only reading on finds the pages
