@@ -31,6 +31,11 @@ The first version counted words by the group id in the request, and only when an
 cell. I blamed the change of group, and counted by membership instead, but the cause was a list that arrived just after the last answer.
 A late list is now weighed against the last group that gave a quorum.
 
+Nodes count members that name the *same* cell, but each member cuts its territory by the roster changes that it happened to see. In 1 of 106 random holes among 40 nodes, all seven
+members were stalled at a position and no three had one name for it, so that part was never listed and would have swallowed money for good. Counting every cell that covers a
+position would let a liar crowd the list with slivers of a true hole. So each member now writes its region in a standard form: by the present groups' cells, and within one,
+split only on the bits that matter, from the top. It is rare: 160 further holes on the old code did not show it.
+
 ## What each rule gains
 
 On the virtual network: 100 nodes, 6.2% of the space stalled, 100 wallets of one coin each, half of them online, and 1,500 orders, 700 with

@@ -131,7 +131,8 @@ impl HoleList {
             }
         }
         let long = ailing.iter().filter(|(_, since)| shared.now - *since >= LISTED_AFTER);
-        let own = Holes::new(long.map(|(cell, _)| *cell));
+        // Each member's cells are cut by the changes that it has seen, and only equal names are counted.
+        let own = Holes::new(shared.roster().redraw(&Vec::from_iter(long.map(|(cell, _)| *cell))));
         self.follow_up(shared, shared.key, own.difference(&self.own).collect());
         self.look_at = shared.now + if ailing.is_empty() { CALM_LOOK } else { WARY_LOOK };
         (self.ailing, self.own) = (ailing, own);

@@ -6,6 +6,7 @@
 mod group;
 mod machines;
 mod quorum;
+mod region;
 mod roster;
 mod seat;
 mod seats;

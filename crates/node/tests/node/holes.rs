@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use thistle_client::{Error, Holes};
 use thistle_money::OneTimeKey;
-use thistle_overlay::Cell;
+use thistle_overlay::{Cell, Position};
 use thistle_protocol::Message;
 use thistle_protocol::holes::Message as Word;
-use thistle_world::{Id, Links, Purse, Verdict, World};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -157,4 +157,27 @@ fn a_client_lists_a_cell_on_the_word_of_three_members_and_drops_it_on_that_of_fi
         believed.push(!scene.world.client(client).holes().is_empty());
     }
     assert_eq!(believed, [false, true, true, false]);
+}
+
+/// Each member cuts its territory by the changes that it has seen, so their cells' names differ. With seed
+/// 85, no three give one name to the cell of this position.
+#[test]
+fn all_that_is_stalled_is_listed_and_nothing_else_however_the_members_have_cut_it() {
+    let outcome = |seed| {
+        let mut world = World::found(Plan { seed, nodes: 40, ..Plan::default() });
+        world.settle();
+        for seat in world.roster().nearest(Position(0x5e5f_bd21_f5c2_e27f), 3) {
+            world.crash(world.id_of(&seat.key).unwrap());
+        }
+        world.run_for(KNOWN_WITHIN);
+        let stalls = world.honest_nodes().flat_map(|(_, node)| node.status().stalled);
+        let stalled = Vec::from_iter(stalls.map(|stall| stall.cell.parse::<Cell>().unwrap()));
+        let is_within = |cells: &[Cell], others: &[Cell]| {
+            cells.iter().all(|cell| cell.without(others.iter().copied()).is_empty())
+        };
+        assert!(!stalled.is_empty());
+        all_list(&world, |it| is_within(&stalled, it.cells()) && is_within(it.cells(), &stalled))
+    };
+    let wrong = Vec::from_iter((82..86).filter(|seed| !outcome(*seed)));
+    assert_eq!(wrong, [0; 0]);
 }
