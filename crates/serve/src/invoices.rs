@@ -130,20 +130,18 @@ async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
     Ok(read.await?.unwrap_or(Err(WalletError::Unavailable)))
 }
 
-/// Has the archive decide the terms of a reference that this server has no invoice for. Returns whether
-/// this server's won. No answer may name them sooner, since another copy may be offering others.
-async fn agree_on(wallet: &Wallet, name: String, asked: Terms) -> Result<bool, WalletError> {
+/// Has the archive decide the terms of a reference that this server has no invoice for. No answer may
+/// name them sooner, since another copy may be offering others.
+async fn agree_on(wallet: &Wallet, name: String, asked: Terms) -> Result<(), WalletError> {
     if wallet.is_watch_only() {
         // It has no say in the archive, and can only give way.
         match wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages) => {}
+            Ok(()) | Err(WalletError::UnreadPages) => return wallet.attach(name, asked.to_bytes()),
             Err(error) => return Err(error),
         }
-        return Ok(wallet.attach(name, asked.to_bytes())? == asked.to_bytes());
     }
-    let offered = wallet.attach(name.clone(), asked.to_bytes())?;
-    wallet.await_archived(&name).await?;
-    Ok(wallet.attachment(&name)?.is_some_and(|it| it.value == offered))
+    wallet.attach(name.clone(), asked.to_bytes())?;
+    wallet.await_archived(&name).await
 }
 
 /// The answer for a reference that is still unknown after this reading of the archive.
@@ -170,28 +168,31 @@ pub(crate) async fn create(
         return Err(Code::Invalid.because("`expires_in_s` must be more than zero"));
     }
     let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
-    let (name, own_reference) = (memo_of(&reference), reference.clone());
-    let booked = shop.clerk.ask(move |books| books.terms(&own_reference)).await?;
-    let attached = shop.wallet.run(async move |wallet, client| {
-        if booked.is_some() || wallet.attachment(&name)?.is_some() {
-            return Ok((false, None));
-        }
-        let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
-        let is_new = agreed.unwrap_or(Err(WalletError::Unavailable))?;
-        // Writing a page has read all before it, which is what a look at the network would do.
-        let is_current = is_new && !wallet.is_watch_only() && wallet.had_all_receipts();
-        Ok::<_, WalletError>((is_new, is_current.then(|| wallet.entries_made())))
-    });
-    let (is_new, last_entry) = attached.await?.map_err(|error| {
-        Code::Unavailable
-            .because(format!("the invoice may not be made yet, so repeat this request: {error}"))
-    })?;
+    let mut last_entry = None;
+    if look_up(&shop, &reference).await?.is_none() {
+        shop.unanswered.lock().await.entry(reference.clone()).or_insert(asked);
+        let name = memo_of(&reference);
+        let agreed = shop.wallet.run(async move |wallet, client| {
+            let is_late = wallet.attachment(&name)?.is_some();
+            let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
+            agreed.unwrap_or(Err(WalletError::Unavailable))?;
+            // Writing a page has read all before it, which is what a look at the network would do.
+            let is_current = !is_late && !wallet.is_watch_only() && wallet.had_all_receipts();
+            Ok::<_, WalletError>(is_current.then(|| wallet.entries_made()))
+        });
+        last_entry = agreed.await?.map_err(|error| {
+            Code::Unavailable.because(format!(
+                "the invoice may not be made yet, so repeat this request: {error}"
+            ))
+        })?;
+    }
     let has_all_payments = match last_entry {
         Some(last_entry) => shop.has_copied(last_entry).await,
         None => shop.has_all_payments().await?,
     };
     let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
     let terms = invoice.terms;
+    let is_new = shop.unanswered.lock().await.remove(&reference) == Some(terms);
     if (terms.amount, terms.lifetime_s) != (amount, expires_in_s) {
         let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));
         let expiry =

@@ -100,6 +100,7 @@ impl Server {
             clerk: clerk.clone(),
             copied: copied.subscribe(),
             terms_copied: Arc::default(),
+            unanswered: Arc::default(),
             webhook_error,
         };
         runtime.spawn(listener::serve(socket, api::router(shop)));

@@ -1,5 +1,6 @@
 //! What every handler can reach, and the one test of whether the books have every payment.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -11,6 +12,7 @@ use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::{Code, Failure};
+use crate::invoice::Terms;
 
 /// How long a question waits for the network, before its answer says what is unknown.
 pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
@@ -29,6 +31,8 @@ pub(crate) struct Shop {
     pub copied: watch::Receiver<Copied>,
     /// How many of the wallet's changes of attachments are in the books.
     pub terms_copied: Arc<Mutex<u64>>,
+    /// The terms that this run has offered and told nobody of. A repeat after a 503 finds them new.
+    pub unanswered: Arc<Mutex<HashMap<String, Terms>>>,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
     pub webhook_error: Option<watch::Receiver<Option<String>>>,
 }

@@ -66,16 +66,16 @@ impl Books {
 
 impl Wallet {
     /// Offers this value for `name` unless this copy has one, and has it archived at once. A watch-only
-    /// wallet keeps it in its store alone. Returns the value that this copy holds or has offered.
+    /// wallet keeps it in its store alone.
     ///
     /// # Panics
     /// If the two exceed [`MAX_ATTACHMENT_BYTES`].
-    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<Vec<u8>, WalletError> {
+    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<(), WalletError> {
         assert!(name.len() + value.len() <= MAX_ATTACHMENT_BYTES, "an attachment is small");
-        if let Some(known) = self.read(|books| books.attachment(&name))? {
-            return Ok(known.value);
+        if self.read(|books| books.attachment(&name))?.is_some() {
+            return Ok(());
         }
-        let offer = Attachment { name: name.clone(), value: value.clone(), is_archived: false };
+        let offer = Attachment { name: name.clone(), value, is_archived: false };
         self.write(|books| {
             if self.is_watch_only() {
                 return books.show_attachment(&offer);
@@ -86,7 +86,7 @@ impl Wallet {
             Ok(())
         })?;
         self.archive_soon();
-        Ok(value)
+        Ok(())
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.

@@ -147,7 +147,8 @@ fn in_an_outage_what_cannot_be_known_is_unknown_and_no_two_copies_take_one_refer
     let mut repeats = requests.map(|(api, terms)| api.call("/v1/invoices", Some(&terms)).unwrap());
     repeats[..2].sort_by_key(|(status, _)| *status);
     let [(won, winner), (lost, _), (repeated, _)] = repeats;
-    assert!(matches!((won, lost, repeated), (200 | 201, 409, 200)), "{won}, {lost}, {repeated}");
+    assert_eq!((won, lost, repeated), (201, 409, 200));
+    assert!(winner["uri"].is_string(), "{winner}");
     for api in [api, &other.full] {
         assert_eq!(known(&market, api, "during")["amount"], winner["amount"]);
     }
