@@ -1,4 +1,4 @@
-//! The thread that keeps the books. It answers only after an fsync, which a whole batch shares.
+//! The thread that keeps the books. It answers a change only after an fsync, which a whole batch shares.
 
 use std::thread::{self, JoinHandle};
 
@@ -13,7 +13,13 @@ const QUEUED_JOBS: usize = 4096;
 const JOBS_PER_SYNC: usize = 512;
 
 type Reply = Box<dyn FnOnce()>;
-type Job = Box<dyn FnOnce(&mut Books) -> Result<Reply, StoreError> + Send>;
+type Work = Box<dyn FnOnce(&mut Books) -> Result<Reply, StoreError> + Send>;
+
+struct Job {
+    work: Work,
+    /// It goes ahead of its batch, where all that it can see is on disk, and so waits for no fsync.
+    only_reads: bool,
+}
 
 #[derive(Clone)]
 pub(crate) struct Clerk {
@@ -30,8 +36,11 @@ impl Clerk {
         let thread = thread::spawn(move || {
             let mut batch = Vec::new();
             while queue.blocking_recv_many(&mut batch, JOBS_PER_SYNC) > 0 {
+                for job in batch.extract_if(.., |job| job.only_reads) {
+                    (job.work)(&mut books)?();
+                }
                 let replies: Vec<Reply> =
-                    batch.drain(..).map(|job| job(&mut books)).collect::<Result<_, _>>()?;
+                    batch.drain(..).map(|job| (job.work)(&mut books)).collect::<Result<_, _>>()?;
                 books.sync()?;
                 published.send_replace(books.cursors);
                 replies.into_iter().for_each(|reply| reply());
@@ -45,13 +54,28 @@ impl Clerk {
         &self,
         job: impl FnOnce(&mut Books) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, Failure> {
+        self.submit(job, false).await
+    }
+
+    pub async fn read<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Books) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.submit(|books| job(books), true).await
+    }
+
+    async fn submit<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Books) -> Result<T, StoreError> + Send + 'static,
+        only_reads: bool,
+    ) -> Result<T, Failure> {
         let (sender, reply) = oneshot::channel();
-        let job: Job = Box::new(|books| {
+        let work: Work = Box::new(|books| {
             let value = job(books)?;
             // The caller may have hung up.
             Ok(Box::new(|| drop(sender.send(value))))
         });
-        self.jobs.send(job).await.map_err(|_| Failure::busy())?;
+        self.jobs.send(Job { work, only_reads }).await.map_err(|_| Failure::busy())?;
         reply.await.map_err(|_| Failure::busy())
     }
 

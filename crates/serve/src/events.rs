@@ -43,7 +43,7 @@ pub(crate) async fn list(
     }
     // Time running out only means an empty page.
     let _ = tokio::time::timeout(Duration::from_secs(wait), clerk.await_event(after)).await;
-    Ok(Json(clerk.ask(move |books| books.page(after, limit, access == Access::Receive)).await?))
+    Ok(Json(clerk.read(move |books| books.page(after, limit, access == Access::Receive)).await?))
 }
 
 #[derive(Deserialize)]

@@ -122,7 +122,7 @@ impl Webhook {
             loop {
                 let after = *accepted.borrow();
                 clerk.await_event(after).await?;
-                let posts = clerk.ask(move |books| {
+                let posts = clerk.read(move |books| {
                     let mut events = books.events(after, EVENTS_PER_READ)?.into_iter();
                     let posts = 0..events.len().div_ceil(events_per_post);
                     let posts = posts.map(|_| Post::of(events.by_ref().take(events_per_post)));

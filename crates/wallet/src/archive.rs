@@ -388,6 +388,7 @@ impl Wallet {
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
         self.index_page(number, &records)?;
         records.into_iter().try_for_each(|record| self.take_in_record(number, record))?;
+        self.change(|books| books.note_company(number))?;
         self.coins_changed();
         Ok(())
     }

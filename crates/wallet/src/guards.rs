@@ -11,14 +11,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::{Ballot, Error, Prepared};
 use thistle_money::{Coin, OneTimeKey};
-use thistle_store::{StoreError, StoreExt};
+use thistle_store::{StoreError, StoreExt, decode};
 
 use crate::archive::{Chore, Record};
-use crate::books::{Books, End, GUARDS};
+use crate::books::{Books, End, GUARDS, HEAD};
 use crate::{Wallet, WalletError};
 
 /// Rivals raise a round by one, so they never come this far. Slots keep it: it can never change.
 const GUARD_ROUND: u32 = 1 << 30;
+/// A copy that has written this many pages in a row takes itself for the only one in use.
+const PAGES_UNTIL_ALONE: u64 = 16;
+const LAST_FOREIGN_PAGE: &[u8] = b"last-foreign-page";
 
 /// The latest that is known of a coin's guard. It only ever rises, so news may come in any order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -83,6 +86,29 @@ impl Books {
             self.add_chore(&Chore::Archive(Record::Lifted { key, generation }));
         }
         Ok(())
+    }
+
+    /// An online wallet may want any coin at any moment, and gains nothing by guards.
+    pub fn lift_all(&mut self) -> Result<(), StoreError> {
+        for (key, Guard { generation, state }) in self.range(GUARDS, &[], usize::MAX)? {
+            let key = decode(GUARDS, &key)?;
+            if state == State::Set && self.unspent(&key)?.is_some() {
+                self.add_chore(&Chore::Archive(Record::Lifted { key, generation }));
+                self.hurry_chores();
+            }
+        }
+        Ok(())
+    }
+
+    /// Another copy has written the page in this place.
+    pub fn note_company(&mut self, place: u64) {
+        self.store.save(HEAD, LAST_FOREIGN_PAGE, &place);
+    }
+
+    /// Whether another copy is in use. A guard that it does not know of would slow its next payment.
+    pub fn has_company(&self) -> Result<bool, StoreError> {
+        let last = self.store.load::<u64>(HEAD, LAST_FOREIGN_PAGE)?;
+        Ok(last.is_some_and(|place| place + PAGES_UNTIL_ALONE >= self.totals.next_page))
     }
 }
 

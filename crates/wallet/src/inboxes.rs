@@ -1,7 +1,8 @@
 //! Each address has an inbox, and a spare that payers use while the first is in a stalled cell.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use futures_util::future::join;
 use thistle_client::{NoteId, spare_inbox};
@@ -20,13 +21,19 @@ impl SpareNotes {
     }
 }
 
+/// By address number. Each takes several curve multiplications, and every settle and clearance needs one.
+#[derive(Default)]
+pub(crate) struct InboxKeys(RefCell<BTreeMap<u32, Rc<SecretKey>>>);
+
 pub(crate) fn spare_of(inbox: &SecretKey) -> SecretKey {
     inbox.tweaked(&spare_inbox(&inbox.public()).0)
 }
 
 impl Wallet {
-    pub(crate) fn inbox(&self, address_number: u32) -> SecretKey {
-        self.0.keys.view.receiver(address_number).inbox_secret(self.0.keys.network)
+    pub(crate) fn inbox(&self, address_number: u32) -> Rc<SecretKey> {
+        let keys = &self.0.keys;
+        let derive = || Rc::new(keys.view.receiver(address_number).inbox_secret(keys.network));
+        Rc::clone(self.0.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
     }
 
     /// The notes in both of an address's inboxes, but for one in a stalled cell. The error says
@@ -59,6 +66,9 @@ impl Wallet {
         let (client, inbox) = (self.client(), self.inbox(address_number));
         let is_spare = |id: &NoteId| self.0.spare_notes.0.borrow_mut().remove(id);
         let (spare, first): (Vec<NoteId>, Vec<NoteId>) = notes.iter().copied().partition(is_spare);
-        let _ = join(client.clear(&inbox, &first), client.clear(&spare_of(&inbox), &spare)).await;
+        let clear_spare = async {
+            if spare.is_empty() { Ok(()) } else { client.clear(&spare_of(&inbox), &spare).await }
+        };
+        let _ = join(client.clear(&inbox, &first), clear_spare).await;
     }
 }

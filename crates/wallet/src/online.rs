@@ -10,7 +10,7 @@ use thistle_client::Watch;
 use thistle_money::{Address, Note};
 use thistle_protocol::Time;
 
-use crate::books::Totals;
+use crate::books::{Books, Totals};
 use crate::claim::{Claim, Collector, Cue};
 use crate::inboxes::spare_of;
 use crate::search::Search;
@@ -69,6 +69,9 @@ impl Wallet {
     fn begin_online(&self) -> Result<(), WalletError> {
         if !self.write(|books| Ok(std::mem::replace(&mut books.totals.was_online, true)))? {
             self.flush()?;
+        }
+        if !self.is_watch_only() {
+            self.write(Books::lift_all)?;
         }
         self.watch_inboxes()?;
         Collector(self).resume()?;

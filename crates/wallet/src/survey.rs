@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::Peeked;
 use thistle_money::OneTimeKey;
 
-use crate::books::{End, UNCHECKED};
+use crate::books::{Books, End, UNCHECKED};
 use crate::sync::STALL;
 use crate::tending::MAX_COINS_AT_REST;
 use crate::{Wallet, WalletError};
@@ -84,12 +84,13 @@ impl<'a> Survey<'a> {
     }
 
     /// A guard must be lifted before its coin is used. So these are the coins that will rest: not the
-    /// largest, which the next payment takes, and none while there are so many that they are being merged.
+    /// largest, which the next payment takes, and none while they are being merged, or another copy is in use.
     fn coins_to_guard(&self) -> Result<BTreeSet<OneTimeKey>, WalletError> {
         let wallet = self.wallet;
         let will_fence = wallet.0.online.may_have_lost_intents.get();
-        let will_merge = wallet.read(|books| Ok(books.usable_coins() > MAX_COINS_AT_REST))?;
-        if will_fence || will_merge || wallet.is_watch_only() {
+        let is_busy =
+            |books: &Books| Ok(books.usable_coins() > MAX_COINS_AT_REST || books.has_company()?);
+        if will_fence || wallet.read(is_busy)? || wallet.is_watch_only() {
             return Ok(BTreeSet::new());
         }
         let coins =

@@ -17,7 +17,7 @@ use crate::books::{Books, End};
 use crate::claim::Claims;
 use crate::dispatch::Queue;
 use crate::freshness::Freshness;
-use crate::inboxes::SpareNotes;
+use crate::inboxes::{InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::online::Online;
 use crate::order::Orders;
@@ -58,6 +58,7 @@ pub(crate) struct Shared {
     pub freshness: Freshness,
     pub archive: Archive,
     pub outbox: Outbox,
+    pub inbox_keys: InboxKeys,
     pub spare_notes: SpareNotes,
     pub online: Online,
     /// Notified when background work ends, or the wallet stops.
@@ -118,6 +119,7 @@ impl Wallet {
             freshness: Freshness::new(&books),
             archive: Archive::new(),
             outbox: Outbox::new(),
+            inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
             online: Online::new(&books.totals, client.now()),
             progress: Notify::new(),

@@ -24,8 +24,8 @@ use crate::keyring::Keyring;
 
 const FORMAT: u32 = 1;
 
-/// The format and the [`Totals`].
-const HEAD: Table = Table(0);
+/// The format, the [`Totals`], and the place of the last page from another copy.
+pub(crate) const HEAD: Table = Table(0);
 /// Key to state, for every coin ever owned.
 const COINS: Table = Table(1);
 /// Unspent coins, by amount, ascending.

@@ -29,11 +29,12 @@ fn counted(holder: &Holder) -> BTreeSet<OneTimeKey> {
     holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
 }
 
-/// The other copy knows only the two smaller coins, so nothing but the archive leads to its payment.
-fn kill_a_spender_at_every_message(prepare: impl Fn(&mut Town, &Holder) -> Holder) {
+/// The other copy knows only the smaller coins, so nothing but the archive leads to its payment.
+fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &Holder) -> Holder) {
     const MAX_MESSAGES: u32 = 240;
     let mut grants = vec![(0, 1_000_000)];
-    grants.extend((1..=MAX_MESSAGES).flat_map(|name| [(name, 60), (name, 40)]));
+    grants
+        .extend((1..=MAX_MESSAGES).flat_map(|name| coins.iter().map(move |units| (name, *units))));
     let mut town = Town::new(5, 7, &grants);
     corrupt_two(&mut town, 5);
     let bank = town.create(0);
@@ -89,12 +90,14 @@ fn kill_a_spender_at_every_message(prepare: impl Fn(&mut Town, &Holder) -> Holde
 
 #[test]
 fn a_copy_that_meets_a_guard_is_found_out_wherever_it_is_killed() {
-    kill_a_spender_at_every_message(|town, keeper| town.open(keeper.name, keeper.disk.snapshot()));
+    kill_a_spender_at_every_message(&[60, 40], |town, keeper| {
+        town.open(keeper.name, keeper.disk.snapshot())
+    });
 }
 
 #[test]
-fn so_is_one_whose_coins_were_prepared_before_their_guards_were_set() {
-    kill_a_spender_at_every_message(|town, keeper| {
+fn so_is_one_whose_coin_was_prepared_before_its_guard_was_set() {
+    kill_a_spender_at_every_message(&[100], |town, keeper| {
         let copy = town.open(keeper.name, keeper.disk.snapshot());
         town.go_online(&copy);
         copy.wallet.go_offline();
@@ -120,14 +123,24 @@ fn coins_asked_after_by_a_sync(town: &mut Town, holder: &Holder) -> usize {
     asked.take().len()
 }
 
+/// Has the holder write enough pages to take itself for the only copy.
+fn keep_house_alone(town: &mut Town, payer: &Holder, holder: &Holder) {
+    for _ in 0..18 {
+        town.send(payer, plain(holder, 1)).unwrap();
+        _ = town.try_sync(holder);
+    }
+}
+
 #[test]
-fn a_coin_is_guarded_again_once_a_restore_has_fenced_it() {
-    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
-    let first = town.create(1);
+fn coins_are_guarded_again_once_the_copy_that_fenced_them_has_gone_quiet() {
+    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20), (2, 100)]);
+    let (first, payer) = (town.create(1), town.create(2));
     town.restore(1);
     (0..2).for_each(|_| _ = town.sync(&first));
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &first), 4);
+    keep_house_alone(&mut town, &payer, &first);
     assert_eq!(coins_asked_after_by_a_sync(&mut town, &first), 1);
-    town.drain(&first, 590);
+    town.drain(&first, 608);
 }
 
 #[test]
@@ -153,7 +166,7 @@ fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
 #[test]
 fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
     let mut complete_syncs = 0;
-    for seed in seeds("GUARD_SEEDS", 0..12) {
+    for seed in seeds("GUARD_SEEDS", 0..8) {
         let mut town = Town::new(seed, 10, &[(1, 1_000_000), (2, 50), (2, 40), (2, 30)]);
         let (bank, first) = (town.create(1), town.create(2));
         let mut backups = vec![first.disk.snapshot()];
@@ -170,7 +183,10 @@ fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
             Verdict::Pass
         });
         let mut syncs = BTreeMap::new();
-        for step in 0..150u32 {
+        for step in 0..120u32 {
+            if step % 30 == 0 {
+                keep_house_alone(&mut town, &bank, &copies[step as usize / 30 % 3]);
+            }
             let [what, copy, size, pause, ..] = hash("guards", &(seed, step)).0.map(usize::from);
             let (index, copy) = (copy % 3, &mut copies[copy % 3]);
             match what % 10 {

@@ -255,20 +255,64 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
     }
 }
 
-#[test]
-fn guards_cost_a_command_no_round_trip() {
-    let mut town = Town::new(1, NODES, &[(1, 100), (1, 90), (1, 80), (1, 70), (1, 60)]);
-    let (mut payer, shop) = (town.create(1), town.create(2));
+/// A wallet whose coins but the largest have guards, and a served shop.
+fn guarded_pair() -> (Town, Holder, Holder) {
+    let mut town = Town::new(1, NODES, &[100, 90, 80, 70, 60, 50, 40].map(|units| (1, units)));
+    let (payer, shop) = (town.create(1), town.create(2));
     town.go_online(&shop);
     town.world.run_for(Duration::from_secs(5));
-    // The second payment's coin has a guard. The third needs two, and prepares one of them late.
-    let times = [("a", 99), ("b", 89), ("c", 140)].map(|(id, units)| {
+    (town, payer, shop)
+}
+
+fn pay_units(town: &mut Town, payer: &Holder, shop: &Holder, units: u64) -> f64 {
+    until_final(town, shop, |town| drop(town.start(payer, named(&units.to_string(), shop, units))))
+}
+
+#[test]
+fn guards_cost_a_command_no_round_trip() {
+    let (mut town, mut payer, shop) = guarded_pair();
+    // The last two need two coins and three, all but one of which are prepared late.
+    let times = [99, 89, 140, 145].map(|units| {
         payer = next_command(&mut town, &payer, true);
         payer.wallet.prepare_archive();
-        let taken =
-            until_final(&mut town, &shop, |town| drop(town.start(&payer, named(id, &shop, units))));
+        let taken = pay_units(&mut town, &payer, &shop, units);
         town.sync(&payer);
         taken
     });
-    assert_eq!(times, [4.0, 4.0, 5.0]);
+    assert_eq!(times, [4.0, 4.0, 5.0, 5.0]);
+}
+
+#[test]
+fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
+    let (mut town, first, shop) = guarded_pair();
+    let second = town.open(1, first.disk.snapshot());
+    town.sync(&second);
+    let second = next_command(&mut town, &second, true);
+    second.wallet.prepare_archive();
+    assert_eq!(pay_units(&mut town, &second, &shop, 150), 5.0);
+    town.sync(&second);
+    let served = next_command(&mut town, &second, true);
+    town.go_online(&served);
+    town.world.run_for(Duration::from_secs(5));
+    assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
+}
+
+#[test]
+fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
+    for (has_paid, round_trips) in [(true, 4.0), (false, 9.0)] {
+        let mut town = Town::new(1, NODES, &[(1, 100), (3, 1000)]);
+        let (first, shop, bank) = (town.create(1), town.create(2), town.create(3));
+        let second = town.open(1, first.disk.snapshot());
+        if has_paid {
+            town.send(&second, named("earlier", &bank, 1)).unwrap();
+            town.sync(&second);
+        }
+        let second = next_command(&mut town, &second, true);
+        town.send(&bank, named("larger", &first, 500)).unwrap();
+        town.sync(&first);
+        town.go_online(&shop);
+        town.world.run_for(Duration::from_secs(5));
+        second.wallet.prepare_archive();
+        assert_eq!(pay_units(&mut town, &second, &shop, 10), round_trips);
+    }
 }
