@@ -19,6 +19,9 @@ pub struct Config {
     /// How long a neighbour may be silent before this node asks for its eviction. All periodic
     /// work runs nine times in this period.
     pub grace: Duration,
+    /// For how long a juror pings a silent neighbour before it asks for its eviction, if nobody else
+    /// seems to be missing. Without it every eviction takes the grace period.
+    pub quick_eviction: Option<Duration>,
     /// Nodes that are trusted as one group, like the network's seeds and beside them. A node with
     /// an empty disk needs them once the seeds have gone. See [`crate::Membership::neighbours`].
     pub contacts: Vec<Peer>,
@@ -36,6 +39,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             grace: Duration::from_secs(45),
+            quick_eviction: Some(Duration::from_secs(2)),
             contacts: Vec::new(),
             departed: None,
             small_fleet: 256,

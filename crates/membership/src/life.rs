@@ -14,7 +14,6 @@ use crate::context::Context;
 use crate::fact::Fact;
 use crate::message::Message;
 use crate::votes::Votes;
-use crate::watch::GRACE_TICKS;
 use crate::{Standing, sightings, tables};
 
 /// The version of everything in [`tables`].
@@ -207,9 +206,9 @@ impl Life {
         }
     }
 
-    /// Whether the node is no member, and one jury has ignored it for a whole grace period.
-    pub fn is_ignored(&self, context: &Context) -> bool {
-        let is_old = |sent: &Petition| context.now >= sent.since + context.tick * GRACE_TICKS;
+    /// Whether the node is no member, and one jury has ignored it for so many ticks.
+    pub fn is_ignored(&self, context: &Context, ticks: u32) -> bool {
+        let is_old = |sent: &Petition| context.now >= sent.since + context.tick * ticks;
         self.petition.as_ref().is_some_and(is_old)
             && context.seat().is_some_and(|seat| !seat.stage.is_live())
     }

@@ -5,13 +5,11 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use thistle_overlay::Seat;
+use thistle_overlay::{MachineShare, Seat};
 
 use crate::context::Context;
 use crate::knocks;
 
-/// One eviction at a time among this many members delays about one payment in a hundred.
-const MEMBERS_PER_EVICTION: usize = 256;
 /// How many other nodes at a silent one's address are pinged at each tick.
 const PINGED: usize = 3;
 
@@ -45,7 +43,7 @@ impl LostMachine {
             let most = groups.filter(|members| members.contains(seat)).map(lost).max();
             (std::cmp::Reverse(most), seat.key)
         };
-        let (own, at_once) = (rank(ward), (live.len() / MEMBERS_PER_EVICTION).max(1));
+        let (own, at_once) = (rank(ward), MachineShare::evictions_at_once(live.len()));
         let must_wait = siblings.iter().filter(|seat| rank(seat) < own).nth(at_once - 1).is_some();
         let nonce = *self.nonce.get_or_insert_with(|| context.random.random());
         for seat in Vec::from_iter(siblings.sample(&mut context.random, PINGED)) {

@@ -185,6 +185,11 @@ impl Petitions {
         }
     }
 
+    /// Whether the node has come or moved so often that it would have to wait for its next return.
+    pub fn is_flapping(&self, key: &PublicKey) -> bool {
+        self.strikes.get(key).is_some_and(|strikes| strikes.free_at() > strikes.latest)
+    }
+
     pub fn tick(&mut self, context: &Context) {
         self.reached.retain(|(_, at)| context.now < *at + context.tick);
         self.cases.retain(|case| context.now < case.opened + LONGEST_BACK_OFF);

@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Peer, Position, Seat};
 use thistle_protocol::Time;
 
+use crate::census::Census;
 use crate::context::Context;
 use crate::knocks;
 use crate::lost_machine::LostMachine;
@@ -78,19 +78,6 @@ impl Watched {
     }
 }
 
-struct Census {
-    nonce: u64,
-    asked: usize,
-    unanswered: Vec<PublicKey>,
-}
-
-impl Census {
-    /// Whether at least this share of the fleet answered. The suspect itself is left out.
-    fn reached(&self, numerator: usize, denominator: usize) -> bool {
-        (self.asked - self.unanswered.len()) * denominator >= self.asked * numerator
-    }
-}
-
 #[derive(Default)]
 pub struct Watch {
     watched: Vec<Watched>,
@@ -154,9 +141,7 @@ impl Watch {
             watched.heard();
         }
         self.watched.iter_mut().for_each(|watched| watched.machine.echoed(nonce));
-        if let Some(census) = self.census.as_mut().filter(|census| census.nonce == nonce) {
-            census.unanswered.retain(|key| key != from);
-        }
+        self.census.iter_mut().for_each(|census| census.echoed(from, nonce));
     }
 
     /// Brings the list of wards up to date.
@@ -218,16 +203,6 @@ impl Watch {
             }
             suspect = Some(watched.seat.key);
         }
-        self.census = suspect.map(|suspect| Self::take_census(context, suspect));
-    }
-
-    fn take_census(context: &mut Context, suspect: PublicKey) -> Census {
-        let live = context.book.roster().live();
-        let drawn = live.sample(&mut context.random, CENSUS_SIZE);
-        let sample: Vec<Seat> = drawn.filter(|seat| seat.key != suspect).copied().collect();
-        let nonce = context.random.random();
-        sample.iter().for_each(|seat| knocks::check(context, seat.peer(), nonce));
-        let unanswered = sample.iter().map(|seat| seat.key).filter(|key| *key != context.key);
-        Census { nonce, asked: sample.len(), unanswered: unanswered.collect() }
+        self.census = suspect.map(|suspect| Census::of_fleet(context, CENSUS_SIZE, suspect));
     }
 }

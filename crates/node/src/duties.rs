@@ -19,6 +19,9 @@ use crate::standbys::{Leavers, Standbys};
 /// A node that is not ready announces itself all the same once it has copied nothing for this
 /// long. What it lacks is then in a stalled cell, which may be waiting for this very node.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(8);
+/// An empty or old disk that has not copied its cells by then has the seat's incarnation ended, so
+/// that they get a working member meanwhile. Disks that start together have heard of each other by then.
+const STEP_OUT_AFTER: Duration = Duration::from_secs(2);
 
 /// What the rest of the node must look at again.
 #[derive(Clone, Copy, Default)]
@@ -40,6 +43,7 @@ pub(crate) struct Duties {
     sweeper: Sweeper,
     /// Since when it has had a seat without being a member.
     outside_since: Option<Time>,
+    steps_out_at: Option<Time>,
     courtesy: Courtesy,
     leavers: Leavers,
     siblings: Siblings,
@@ -279,6 +283,7 @@ impl Duties {
         if is_live {
             (self.outside_since, self.has_announced) = (None, false);
         }
+        self.steps_out_at = None;
         self.siblings.review(shared, is_live);
         if !shared.records.is_retiring() && self.gives_way_to().is_empty() {
             self.standbys = None;
@@ -294,14 +299,13 @@ impl Duties {
             if self.has_resigned {
                 self.courtesy.cancel();
             }
-        } else if !is_live && self.awaits_old_disk(shared) {
+        } else if is_live {
             self.courtesy.cancel();
-            // The seat's other cells get a working member in its place.
-            if self.is_stuck(shared) && is_spare(shared) {
-                shared.membership.step_out(shared.now);
-            }
-        } else if is_live || !self.is_ready(shared) {
-            self.courtesy.cancel();
+        } else if self.awaits_old_disk(shared) {
+            // The seat's other cells get a working member. Until then its groups name it as absent.
+            self.make_way(shared, ANNOUNCE_PATIENCE);
+        } else if !self.is_ready(shared) {
+            self.make_way(shared, STEP_OUT_AFTER);
         } else {
             if !self.has_announced {
                 self.replicator.expect_hearing(shared.now);
@@ -310,6 +314,20 @@ impl Duties {
             if self.has_announced {
                 shared.membership.announce(shared.now);
             }
+        }
+    }
+
+    /// While the roster takes this seat for a member, its groups are a disk short without knowing.
+    fn make_way(&mut self, shared: &mut Shared, patience: Duration) {
+        self.courtesy.cancel();
+        let due = *self.outside_since.get_or_insert(shared.now) + patience;
+        if !shared.roster().get(&shared.key).is_some_and(|seat| seat.stage.is_live()) {
+            return;
+        }
+        if shared.now < due {
+            self.steps_out_at = Some(due);
+        } else if is_spare(shared) {
+            shared.membership.step_out(shared.now);
         }
     }
 
@@ -339,7 +357,7 @@ impl Duties {
     fn next_decision(&self) -> Option<Time> {
         let notice = self.standbys.as_ref().map(Standbys::next_deadline);
         let review = (!self.siblings.is_current()).then_some(Time(0));
-        [notice, review, self.courtesy.next_deadline()].into_iter().flatten().min()
+        [notice, review, self.steps_out_at, self.courtesy.next_deadline()].into_iter().flatten().min()
     }
 
     /// Whether it has a base and a copy in every cell that someone may wait for.

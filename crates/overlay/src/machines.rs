@@ -10,6 +10,9 @@ use std::net::IpAddr;
 use crate::seats::{place, under};
 use crate::{Cell, Peer, Position, Prefix, Quorum, Seat, cells};
 
+/// One eviction at a time among this many members delays about one payment in a hundred.
+const MEMBERS_PER_EVICTION: usize = 256;
+
 impl Peer {
     /// Nodes with one IP address count as one machine.
     pub fn machine(&self) -> IpAddr {
@@ -102,6 +105,16 @@ impl MachineShare {
     pub fn of(machine: IpAddr, live: &[Seat]) -> Self {
         let here = live.iter().filter(|seat| seat.machine() == machine).count();
         Self { here, elsewhere: live.len() - here }
+    }
+
+    /// How many evictions at once a fleet of so many `members` hardly feels.
+    pub fn evictions_at_once(members: usize) -> usize {
+        (members / MEMBERS_PER_EVICTION).max(1)
+    }
+
+    /// Whether all its nodes may be evicted at once.
+    pub fn is_small(self) -> bool {
+        self.here <= Self::evictions_at_once(self.here + self.elsewhere)
     }
 
     /// Whether the fleet can do without the seats that crowd this machine's groups. If a machine

@@ -129,7 +129,7 @@ pub fn recent_rollback(trial: &mut Trial) -> Checked {
 }
 
 impl Trial {
-    fn is_live(&self, id: Id) -> bool {
+    pub fn is_live(&self, id: Id) -> bool {
         let key = self.world.peer(id).key;
         self.world.roster().get(&key).is_some_and(|seat| seat.stage.is_live())
     }

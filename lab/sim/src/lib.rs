@@ -10,6 +10,7 @@ mod disk_scripts;
 mod duels;
 mod failure;
 mod journal;
+mod loss_scripts;
 mod machines;
 mod mounts;
 mod oracle;

@@ -18,6 +18,9 @@ use crate::disk_scripts::{
     retired_backup,
 };
 use crate::failure::{Checked, require};
+use crate::loss_scripts::{
+    busy_and_deaf, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster, short_outage,
+};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
     burnt_draw, forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw,
@@ -62,6 +65,14 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "displaced-empty-start", cast: 8, liar: 2, play: displaced_empty_start },
     Script { name: "crowded-exit", cast: 4, liar: 3, play: crowded_exit },
     Script { name: "retired-backup", cast: 5, liar: 3, play: retired_backup },
+    Script { name: "lone-loss", cast: 6, liar: 3, play: lone_loss },
+    Script { name: "short-outage", cast: 6, liar: 3, play: short_outage },
+    Script { name: "busy-and-deaf", cast: 6, liar: 3, play: busy_and_deaf },
+    Script { name: "flapper", cast: 6, liar: 3, play: flapper },
+    Script { name: "forced-out", cast: 6, liar: 3, play: forced_out },
+    Script { name: "late-starter", cast: 6, liar: 3, play: late_starter },
+    Script { name: "long-copy", cast: 6, liar: 3, play: long_copy },
+    Script { name: "no-roster", cast: 6, liar: 3, play: no_roster },
     Script { name: "strangers-vouch", cast: 5, liar: 4, play: strangers_vouch },
     Script { name: "repeated-vouch", cast: 4, liar: 3, play: repeated_vouch },
     Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },

@@ -73,6 +73,9 @@ impl Trial {
         let mut config = thistle_node::Config::default();
         config.membership.grace = shape.grace;
         (config.standbys, config.standby_interval) = (shape.standbys, shape.standby_interval);
+        if !shape.is_siege {
+            config.membership.quick_eviction = Some(shape.grace / 5);
+        }
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }

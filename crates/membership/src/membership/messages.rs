@@ -30,7 +30,7 @@ impl Membership {
         if !self.budget.admits(now, from.key, is_live, &message) {
             return Ok(());
         }
-        self.watch.heard_from(&from);
+        self.heard_from(&from);
         self.trade_absences(from, &message);
         let context = &mut self.context;
         // It may have moved while this node was away. Asking must not lead to more asking.
@@ -76,8 +76,11 @@ impl Membership {
             }
             _ => false,
         };
-        if may_not_know && self.is_absent() {
-            self.context.send(from, &Message::Absent);
+        if may_not_know {
+            self.lookout.doubt(self.context.now, &from.key);
+            if self.is_absent() {
+                self.context.send(from, &Message::Absent);
+            }
         }
     }
 
@@ -105,9 +108,13 @@ impl Membership {
         match message {
             Message::Pong { nonce } => {
                 self.watch.echoed(&from.key, nonce);
+                self.lookout.echoed(&from.key, nonce);
                 self.petitions.echoed(context, votes, from, nonce);
             }
-            Message::Silent { position } => self.watch.alerted(context, &from.key, position),
+            Message::Silent { position } => {
+                self.watch.alerted(context, &from.key, position);
+                self.lookout.alerted(context, &from.key, position);
+            }
             Message::Stamp(stamp) => self.keeper.keep(context, from.key, stamp),
             Message::Recalled { run, stamp } => {
                 if self.stamper.recalled(context, from, run, stamp) {

@@ -27,6 +27,7 @@ use crate::fact::Fact;
 use crate::gossip::Gossip;
 use crate::inquiry::Inquiries;
 use crate::life::{Life, Record};
+use crate::lookout::{Hearsay, Lookout};
 use crate::message::Need;
 use crate::petitions::{Petitions, admit};
 use crate::references::References;
@@ -76,6 +77,7 @@ pub struct Membership {
     inquiries: Inquiries,
     references: References,
     watch: Watch,
+    lookout: Lookout,
     absences: Absences,
     locator: Locator,
     budget: Budget,
@@ -96,6 +98,16 @@ fn distinct(mut peers: Vec<Peer>) -> Vec<Peer> {
     peers.sort_by_key(|peer| peer.key);
     peers.dedup_by_key(|peer| peer.key);
     peers
+}
+
+impl Hearsay for (&Absences, &Petitions) {
+    fn is_absent(&self, context: &Context, key: &PublicKey) -> bool {
+        self.0.contains(context, context.now, key)
+    }
+
+    fn is_flapping(&self, key: &PublicKey) -> bool {
+        self.1.is_flapping(key)
+    }
 }
 
 impl Membership {
@@ -145,6 +157,7 @@ impl Membership {
             inquiries: Inquiries::default(),
             references: References::default(),
             watch: Watch::default(),
+            lookout: Lookout::new(&context, config.quick_eviction),
             absences: Absences::default(),
             locator: Locator::new(context.address),
             budget: Budget::default(),
@@ -160,6 +173,9 @@ impl Membership {
         };
         if record.is_some_and(|record| record.has_run) {
             membership.compare_with_neighbour();
+        }
+        if is_empty {
+            absences::tell(&mut membership.context);
         }
         membership.settle(store);
         membership.check().map(|()| membership)
@@ -268,6 +284,7 @@ impl Membership {
     /// Notes any authenticated message. It is cheap.
     pub fn heard_from(&mut self, from: &Peer) {
         self.watch.heard_from(from);
+        self.lookout.heard_from(from);
     }
 
     /// Exchanges the facts under `prefix` with `peer` at once. Calls that come too fast are ignored.
@@ -348,6 +365,7 @@ impl Membership {
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
             self.life.next_deadline(),
             self.locator.next_deadline(),
+            self.lookout.next_deadline(),
             self.stamper.next_deadline(),
             self.keeper.next_deadline(&self.context),
             self.reports.next_deadline(),
@@ -407,6 +425,7 @@ impl Membership {
             self.tick(store);
             self.context.book.shelve(store)?;
         }
+        self.lookout.advance(&mut self.context, &mut self.votes, &(&self.absences, &self.petitions));
         self.keeper.save(&self.context, store);
         self.settle(store);
         self.context.book.end_loans();
@@ -420,6 +439,7 @@ impl Membership {
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
+        self.lookout.outdate();
         self.absences.tick(&self.context);
         if self.is_absent() {
             absences::tell(&mut self.context);
@@ -431,6 +451,11 @@ impl Membership {
         sightings::tick(&mut self.context);
         if is_unanswered || self.needs_contacts() {
             sightings::tell_contact(&mut self.context);
+        }
+        // Its jury may have moved. That takes nobody's word, since a node is asked where it is.
+        if self.life.is_ignored(&self.context, 1) && self.may_compare_all() {
+            let contact = self.context.any_contact();
+            self.compare(contact, Prefix::ROOT);
         }
         // Neighbours need no new session key, and others carry facts from afar.
         if self.standing != Standing::Starting && self.context.random.random() {
@@ -472,7 +497,7 @@ impl Membership {
     /// Whether the roster may be too old for any of its groups to answer. A node that serves never
     /// takes the contacts' word, since old seeds may have passed into other hands.
     fn needs_contacts(&self) -> bool {
-        self.standing == Standing::Starting || self.life.is_ignored(&self.context)
+        self.standing == Standing::Starting || self.life.is_ignored(&self.context, GRACE_TICKS)
     }
 
     fn compare_with_anyone(&mut self) {

@@ -35,7 +35,7 @@ impl Membership {
         if !self.budget.admits_aside(now, from.key, is_live, &message) {
             return Ok(());
         }
-        self.watch.heard_from(&from);
+        self.heard_from(&from);
         let is_absent = self.is_absent();
         let (context, locator) = (&mut self.context, &mut self.locator);
         match message {
@@ -44,7 +44,10 @@ impl Membership {
             Message::Knock { address, reason } => {
                 if let Reason::Check { nonce, reply_to } = reason {
                     let knocker = Peer { address: reply_to, ..from };
-                    context.send(knocker, &message::Message::Pong { nonce });
+                    // Without a roster it cannot step out, so it has itself evicted.
+                    if self.bootstrap.is_none() {
+                        context.send(knocker, &message::Message::Pong { nonce });
+                    }
                     if is_absent {
                         context.send(knocker, &message::Message::Absent);
                     }

@@ -3,6 +3,7 @@
 use thistle_store::Store;
 
 use super::{CATCH_UP_AFTER, Membership};
+use crate::chronicle::neighbourhood;
 use crate::{Standing, absences};
 
 impl Membership {
@@ -33,7 +34,11 @@ impl Membership {
         if adopted.is_empty() {
             return false;
         }
+        let near = context.seat().map(|own| neighbourhood(context.book.roster(), own.position));
         for fact in &adopted {
+            if near.is_some_and(|near| near.contains(fact.position())) {
+                self.lookout.outdate();
+            }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
             self.petitions.adopted(context, fact);
             if fact.is_departure() {

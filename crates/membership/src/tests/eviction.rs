@@ -16,7 +16,7 @@ fn has_left(stage: Stage) -> bool {
 
 #[test]
 fn a_dead_node_is_noticed_early_and_evicted_after_the_grace_period() {
-    let mut fleet = Fleet::found(40, 1);
+    let mut fleet = Fleet::found_patient(40, 1);
     let seat = fleet.seat(20);
     let standby = fleet.numbers_of(&fleet.roster().nearest(seat.position, 12))[11];
     fleet.kill(20);
@@ -27,9 +27,9 @@ fn a_dead_node_is_noticed_early_and_evicted_after_the_grace_period() {
 }
 
 #[test]
-fn half_a_minute_of_downtime_evicts_nobody() {
+fn half_a_minute_of_downtime_is_within_the_grace_period() {
     for seed in 0..10 {
-        let mut fleet = Fleet::found(16, seed);
+        let mut fleet = Fleet::found_patient(16, seed);
         fleet.run_for(millis(20_000 + 1_700 * seed));
         fleet.kill(5);
         fleet.run_for(seconds(30));

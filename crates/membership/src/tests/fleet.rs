@@ -91,8 +91,17 @@ impl Fleet {
         Self::found_partly(count, count, faults, seed)
     }
 
+    /// One in which every eviction takes the grace period, as it does after a large loss.
+    pub fn found_patient(count: usize, seed: u64) -> Self {
+        Self::found_on(Config { quick_eviction: None, ..Config::default() }, count, count, 2, seed)
+    }
+
     /// A network of `count` founders, of which only the first few ever run.
     pub fn found_partly(count: usize, running: usize, faults: u8, seed: u64) -> Self {
+        Self::found_on(Config::default(), count, running, faults, seed)
+    }
+
+    fn found_on(config: Config, count: usize, running: usize, faults: u8, seed: u64) -> Self {
         let (network, seats) = founding(count, faults, seed);
         let mut fleet = Self {
             network,
@@ -105,7 +114,8 @@ impl Fleet {
             numbers: BTreeMap::new(),
         };
         for _ in 0..count {
-            fleet.add();
+            let number = fleet.add();
+            fleet.nodes[number].config = config.clone();
         }
         for number in 0..running {
             found(&mut fleet.nodes[number].disk, &fleet.network, &secret(number), &seats);

@@ -11,6 +11,7 @@ mod formats;
 mod helpers;
 mod joining;
 mod liars;
+mod lookout;
 mod random;
 mod reach;
 mod restart;

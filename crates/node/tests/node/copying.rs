@@ -126,7 +126,7 @@ fn two_liars_cannot_pass_a_saved_mark_to_the_others() {
 #[test]
 fn a_standby_copies_ahead_while_a_silent_member_is_still_in_the_roster() {
     let mut scene =
-        Scene::of(Plan { nodes: 8, outputs: Purse::outputs(64), ..crate::without_standbys() });
+        Scene::patient(Plan { nodes: 8, outputs: Purse::outputs(64), ..crate::without_standbys() });
     let address = chain(&mut scene, 0, 1)[0];
     let group = scene.world.group(address);
     let standby = scene.world.nodes().into_iter().find(|node| !group.contains(node)).unwrap();

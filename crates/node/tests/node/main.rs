@@ -42,6 +42,12 @@ impl Scene {
         Self::of(Plan { nodes, outputs: Purse::outputs(64), ..Plan::default() })
     }
 
+    /// One in which every eviction takes the grace period, as it does after a large loss.
+    fn patient(mut plan: Plan) -> Self {
+        plan.config.membership.quick_eviction = None;
+        Self::of(plan)
+    }
+
     fn of(plan: Plan) -> Self {
         let mut world = World::found(plan);
         world.settle();

@@ -90,7 +90,7 @@ struct Stray {
 
 fn stray(is_rival_saved: bool) -> Stray {
     let mut scene =
-        Scene::of(Plan { nodes: 20, outputs: Purse::outputs(64), ..without_standbys() });
+        Scene::patient(Plan { nodes: 20, outputs: Purse::outputs(64), ..without_standbys() });
     let [rival, shown] = [100, 101].map(|to| scene.world.purse(0).pay(to).0);
     let address = rival.address();
     let nearest = scene.world.roster().nearest(position_of(&address), 8);
