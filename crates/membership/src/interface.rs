@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use thistle_crypto::SecretKey;
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::{Network, reach};
@@ -73,6 +73,8 @@ pub enum Action {
     Stamp(Peer, Vec<u8>),
     /// Send this to exactly that address.
     SendAside(Peer, reach::Message),
+    /// This member is about to be evicted. Catch up in the cells that it would leave to this node.
+    CopyAhead(PublicKey),
     /// Find out by a quorum read whether a ticket is saved, and tell [`crate::Membership::checked`].
     CheckSaved {
         /// Names this check in the answer.

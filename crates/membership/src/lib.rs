@@ -43,6 +43,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod votes;
+mod warnings;
 mod watch;
 mod whereabouts;
 

@@ -21,6 +21,7 @@ use crate::debt::Debt;
 use crate::knocks;
 use crate::message::Message;
 use crate::votes::Votes;
+use crate::warnings::Warnings;
 use crate::watch::GRACE_TICKS;
 
 /// For how many beats a node and its nearest neighbour may be quiet before one pings the other: just
@@ -53,6 +54,7 @@ struct Probe {
     pings: u32,
     /// It began on this node's own evidence, so the jury is yet to be told.
     raises_alarm: bool,
+    has_warned: bool,
     /// Of the fleet, and of the ward's machine if that is large.
     censuses: Option<(Census, Option<Census>)>,
 }
@@ -101,7 +103,13 @@ impl Ward {
 
     fn suspect(&mut self, due: Time, raises_alarm: bool) {
         if matches!(self.state, State::Trusted) {
-            self.state = State::Probed(Probe { due, pings: 0, raises_alarm, censuses: None });
+            self.state = State::Probed(Probe {
+                due,
+                pings: 0,
+                raises_alarm,
+                has_warned: false,
+                censuses: None,
+            });
         }
     }
 }
@@ -122,6 +130,7 @@ pub struct Lookout {
     /// Until then, a ward that was never heard may just be slower to start than this node.
     starting_until: Time,
     trials: Debt,
+    pub warnings: Warnings,
 }
 
 impl Lookout {
@@ -132,6 +141,7 @@ impl Lookout {
             is_current: false,
             starting_until: context.now + context.tick * GRACE_TICKS,
             trials: Debt::default(),
+            warnings: Warnings::default(),
         }
     }
 
@@ -204,7 +214,8 @@ impl Lookout {
             if std::mem::take(&mut ward.has_echoed)
                 || has_talked && !hearsay.is_absent(context, &ward.seat.key)
             {
-                (ward.state, ward.heard_at, ward.was_ever_heard) = (State::Trusted, context.now, true);
+                (ward.state, ward.heard_at, ward.was_ever_heard) =
+                    (State::Trusted, context.now, true);
             }
         }
         for index in 0..self.wards.len() {
@@ -247,6 +258,9 @@ impl Lookout {
             // Asking a fleet that is cut off or choked again would only add to its trouble.
             if !is_isolated && fleet.reached(2, 3) {
                 [fleet].into_iter().chain(machine).for_each(|census| census.ask(context));
+            }
+            if is_isolated && !std::mem::replace(&mut probe.has_warned, true) {
+                self.warnings.give(context, seat.position);
             }
             let fact = context.book.at(seat.position).filter(|fact| fact.seat == *seat);
             if let Some(fact) = fact.filter(|_| is_isolated && probe.pings >= VERDICT_AT) {

@@ -109,6 +109,8 @@ pub enum Message {
 
     /// I run, but not as the incarnation in the roster, so I vote nowhere.
     Absent,
+    /// A juror is about to endorse this member's eviction.
+    Failing { position: Position },
 }
 
 impl Message {

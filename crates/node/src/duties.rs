@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use thistle_crypto::PublicKey;
 use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
 use thistle_overlay::{Cell, Group, Peer, Stage};
@@ -192,6 +193,14 @@ impl Duties {
         }
     }
 
+    /// Prepares as if the member had given notice.
+    pub fn expect_eviction(&mut self, shared: &mut Shared, key: PublicKey) {
+        if self.leavers.add(shared.now, key) {
+            self.choose_cells(shared);
+        }
+        self.replicator.expect_hearing(shared.now);
+    }
+
     pub fn hear_replication(
         &mut self,
         shared: &mut Shared,
@@ -357,7 +366,10 @@ impl Duties {
     fn next_decision(&self) -> Option<Time> {
         let notice = self.standbys.as_ref().map(Standbys::next_deadline);
         let review = (!self.siblings.is_current()).then_some(Time(0));
-        [notice, review, self.steps_out_at, self.courtesy.next_deadline()].into_iter().flatten().min()
+        [notice, review, self.steps_out_at, self.courtesy.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether it has a base and a copy in every cell that someone may wait for.

@@ -335,6 +335,7 @@ impl Node {
                 Action::SendAside(peer, message) => {
                     self.shared.outbox.send_now(peer, Message::Reach(message))
                 }
+                Action::CopyAhead(key) => self.duties.expect_eviction(&mut self.shared, key),
                 Action::CheckSaved { token, address, tx } => {
                     self.spends.parents.start(
                         Purpose::Ticket(token),

@@ -115,6 +115,9 @@ impl Membership {
                 self.watch.alerted(context, &from.key, position);
                 self.lookout.alerted(context, &from.key, position);
             }
+            Message::Failing { position } => {
+                self.lookout.warnings.hear(context, from.key, position)
+            }
             Message::Stamp(stamp) => self.keeper.keep(context, from.key, stamp),
             Message::Recalled { run, stamp } => {
                 if self.stamper.recalled(context, from, run, stamp) {

@@ -425,7 +425,11 @@ impl Membership {
             self.tick(store);
             self.context.book.shelve(store)?;
         }
-        self.lookout.advance(&mut self.context, &mut self.votes, &(&self.absences, &self.petitions));
+        self.lookout.advance(
+            &mut self.context,
+            &mut self.votes,
+            &(&self.absences, &self.petitions),
+        );
         self.keeper.save(&self.context, store);
         self.settle(store);
         self.context.book.end_loans();

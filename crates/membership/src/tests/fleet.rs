@@ -292,6 +292,7 @@ impl Fleet {
                 Action::SendAside(to, message) => {
                     self.wire.launch(Event::Aside { from: node.peer, to, message });
                 }
+                Action::CopyAhead(_) => {}
                 Action::CheckSaved { token, tx, .. } => {
                     membership.checked(now, token, self.saved_tickets.contains(&tx));
                 }

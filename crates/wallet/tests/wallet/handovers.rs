@@ -93,8 +93,19 @@ fn a_retirement_leaves_every_payment_under_ten_round_trips() {
 #[test]
 fn an_eviction_leaves_every_payment_under_ten_round_trips() {
     let (mut market, sound) = Market::new(3, &[Tactic::Silent]);
+    market.pay_for(Duration::from_secs(3));
     market.town.world.crash(sound[0]);
-    market.town.world.run_for(Duration::from_secs(42));
+    market.pay_through_change_of(sound[0]);
+}
+
+#[test]
+fn an_eviction_after_the_grace_period_leaves_every_payment_under_ten_round_trips() {
+    let (mut market, sound) = Market::new(3, &[Tactic::Silent]);
+    // With two more missing, the loss is no isolated one.
+    sound[..3].iter().for_each(|node| market.town.world.crash(*node));
+    market.town.world.run_for(Duration::from_secs(15));
+    sound[1..3].iter().for_each(|node| market.town.world.restart(*node));
+    market.town.world.run_for(Duration::from_secs(27));
     market.pay_through_change_of(sound[0]);
 }
 
