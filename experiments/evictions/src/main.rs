@@ -6,16 +6,18 @@ use bench::{Bench, Setting};
 use thistle_world::{Id, Verdict};
 
 /// From a loss until all who shared a group with it have sealed without it.
-fn windows(setting: Setting, count: usize, strike: impl Fn(&mut Bench, Id) -> Vec<Id>) {
+fn windows(setting: Setting, count: usize, choose: impl Fn(&Bench, Id) -> Vec<Id>) {
     let mut bench = Bench::new(setting);
-    let mut times = Vec::new();
+    let (mut times, mut earlier) = (Vec::new(), Vec::new());
     for index in 0..count {
         let victim = bench.nodes[7 + index];
-        if bench.has_left(victim, victim) {
+        let struck = choose(&bench, victim);
+        // A node that keeps coming back gets the grace period.
+        if bench.has_left(victim, victim) || struck.iter().any(|id| earlier.contains(id)) {
             continue;
         }
         let mut around = bench.nearest(victim, 14);
-        let struck = strike(&mut bench, victim);
+        earlier.extend(crash(&mut bench, struck.clone()));
         around.retain(|id| !struck.contains(id));
         let is_safe = |bench: &Bench| {
             around.iter().all(|id| bench.has_left(victim, *id))
@@ -29,10 +31,10 @@ fn windows(setting: Setting, count: usize, strike: impl Fn(&mut Bench, Id) -> Ve
     }
     times.sort_by(f64::total_cmp);
     let count = times.len();
-    let rms = (times.iter().map(|time| time * time).sum::<f64>() / count as f64).sqrt();
+    let mean = times.iter().sum::<f64>() / count as f64;
     let [least, median, p90, most] = [0, count / 2, count * 9 / 10, count - 1].map(|at| times[at]);
     let slow = times.iter().filter(|time| **time > 15.0).count();
-    println!("{count} losses: rms {rms:.2}, least {least:.2}, median {median:.2}, p90 {p90:.2}, most {most:.2}, over 15 s {slow}");
+    println!("{count} losses: mean {mean:.2}, least {least:.2}, median {median:.2}, p90 {p90:.2}, most {most:.2}, over 15 s {slow}");
 }
 
 fn crash(bench: &mut Bench, nodes: Vec<Id>) -> Vec<Id> {
@@ -169,9 +171,9 @@ fn main() {
     let x = value("x", 0.0);
     print!("{}: ", args.join(" "));
     match args.first().map(String::as_str) {
-        Some("one") => windows(setting, x as usize, |bench, id| crash(bench, vec![id])),
-        Some("pair") => windows(setting, x as usize, |bench, id| crash(bench, bench.nearest(id, 2))),
-        Some("machine") => windows(setting, x as usize, |bench, id| crash(bench, machine_of(bench, id))),
+        Some("one") => windows(setting, x as usize, |_, id| vec![id]),
+        Some("pair") => windows(setting, x as usize, |bench, id| bench.nearest(id, 2)),
+        Some("machine") => windows(setting, x as usize, machine_of),
         Some("upkeep") => upkeep(setting, x),
         Some("bad-link") => bad_link(setting, x as u64),
         Some("stalls") => stalls(setting, x),

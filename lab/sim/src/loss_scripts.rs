@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use thistle_membership::wire;
 use thistle_protocol::{Message, replication};
+use thistle_store::MemoryStore;
 use thistle_world::{Id, Verdict};
 
 use crate::failure::{Checked, require};
@@ -111,8 +112,7 @@ pub fn long_copy(trial: &mut Trial) -> Checked {
         Message::Replication(_) if envelope.to == member => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    trial.replace_disk(member, Default::default());
-    trial.expect_out(member)?;
+    trial.expect_out_on_empty_disk(member)?;
     trial.lift(slow);
     Ok(())
 }
@@ -128,8 +128,7 @@ pub fn no_roster(trial: &mut Trial) -> Checked {
             _ => Verdict::Pass,
         }
     });
-    trial.replace_disk(member, Default::default());
-    trial.expect_out(member)?;
+    trial.expect_out_on_empty_disk(member)?;
     trial.lift(slow);
     Ok(())
 }
@@ -150,6 +149,15 @@ impl Trial {
     fn expect_out(&mut self, id: Id) -> Checked {
         self.run_for(QUICKLY)?;
         require!("slow_eviction", !self.is_live(id), "{id:?} is still a member");
+        Ok(())
+    }
+
+    /// Beside the liar, a lost disk would end the promise of progress, so it gets the real one back.
+    fn expect_out_on_empty_disk(&mut self, id: Id) -> Checked {
+        let real = self.world.snapshot(id);
+        self.start_on(id, MemoryStore::new());
+        self.expect_out(id)?;
+        self.start_on(id, real);
         Ok(())
     }
 
