@@ -33,8 +33,8 @@ const STAND_IN_BEATS: u32 = 24;
 const LOOKOUTS: usize = 3;
 
 // A probe pings at every beat, and any sign of life ends it. These count its unanswered pings.
-/// A lookout tells the jury, twice in case that is lost.
-const ALARMS_AT: [u32; 2] = [2, 3];
+/// From here it is a trial, and a lookout tells the jury: twice, in case that is lost.
+const TRIAL_AT: u32 = 2;
 const CENSUS_AT: u32 = 4;
 /// From then on the juror endorses, if the loss is isolated.
 const VERDICT_AT: u32 = 8;
@@ -46,7 +46,8 @@ const CENSUS_SIZE: usize = 64;
 const MOST_OTHERS_MISSING: usize = 1;
 /// How many other nodes of a large machine are pinged. One answer shows that the machine runs.
 const SIBLINGS_PINGED: usize = 3;
-/// A juror tries this many quick evictions in a row, and as many in each further grace period.
+/// A juror holds this many trials in a row, and as many in each further grace period. Beyond that it
+/// pings nobody, since many trials mean a wider fault, or full links that pings would only burden.
 const TRIALS_PER_GRACE: u32 = 3;
 
 struct Probe {
@@ -241,15 +242,17 @@ impl Lookout {
         };
         let grace = context.tick * GRACE_TICKS;
         let is_spent = self.trials.left(context.now) > grace - grace / TRIALS_PER_GRACE;
-        if probe.pings >= GIVES_UP_AT || is_spent && probe.censuses.is_none() {
+        if probe.pings >= GIVES_UP_AT || is_spent && probe.pings <= TRIAL_AT {
             return false;
         }
-        if probe.raises_alarm && ALARMS_AT.contains(&probe.pings) {
+        if probe.pings == TRIAL_AT {
+            self.trials.add(context.now, grace / TRIALS_PER_GRACE);
+        }
+        if probe.raises_alarm && (TRIAL_AT..CENSUS_AT).contains(&probe.pings) {
             let alarm = Message::Silent { position: seat.position };
             context.send_seats(&context.book.neighbours(seat.position), &alarm);
         }
         if probe.pings == CENSUS_AT {
-            self.trials.add(context.now, grace / TRIALS_PER_GRACE);
             let fleet = Census::of_fleet(context, CENSUS_SIZE, seat.key);
             probe.censuses = Some((fleet, census_of_machine(context, seat)));
         } else if let Some((fleet, machine)) = &probe.censuses {
