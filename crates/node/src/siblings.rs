@@ -1,4 +1,5 @@
-//! Keeps this node out of groups that have `f` members on its machine already.
+//! Keeps this node out of groups that have enough members on its machine already: `f`, or in a fleet of
+//! many machines one.
 //!
 //! The roster says which seats have this node's IP address, but strangers can share an address. So a
 //! seat counts only once it has shown that it knows the machine's secret. Nobody else can push this
@@ -23,7 +24,7 @@ pub(crate) struct Siblings {
     /// The members that this node leaves its groups to. While there are any it stands aside.
     preferred: Vec<Peer>,
     first_review: Option<Time>,
-    /// The roster had `f` others of its machine in one of its groups.
+    /// The roster had too many others of its machine in one of its groups.
     is_crowding: bool,
     is_current: bool,
 }
@@ -85,18 +86,20 @@ impl Siblings {
         let own = roster.get(&shared.key).filter(|own| own.stage.is_live() == is_live);
         let Some(own) = own.filter(|_| shared.config.machine_secret.is_some()) else { return };
         let groups = own.groups_around(roster.live(), quorum);
-        let claimed = BTreeSet::from_iter(own.crowds(&groups, quorum).concat());
+        // Counting the machine's members takes a pass over the whole roster.
+        self.is_crowding = !own.crowds(&groups, 1).is_empty();
+        if !self.is_crowding {
+            return;
+        }
+        let share = MachineShare::with(own, roster.live());
+        let most = share.most_in_group(quorum, was_aside);
+        let claimed = BTreeSet::from_iter(own.crowds(&groups, most).concat());
         self.is_crowding = !claimed.is_empty();
-        let can_be_spread = || {
-            let share = MachineShare::of(own.machine(), roster.live());
-            MachineShare { here: share.here + usize::from(!is_live), ..share }
-                .can_be_spread(quorum, was_aside)
-        };
-        if claimed.is_empty() || !can_be_spread() {
+        if claimed.is_empty() || !share.can_be_spread(quorum, was_aside) {
             return;
         }
         let counts = |seat: &Seat| self.proven.contains(&seat.key) || is_starting && !is_live;
-        self.preferred = own.gives_way_to(&groups, quorum, counts).iter().map(Seat::peer).collect();
+        self.preferred = own.gives_way_to(&groups, most, counts).iter().map(Seat::peer).collect();
         if !was_aside && !self.preferred.is_empty() {
             tracing::info!(to = ?self.preferred, "standing aside for nodes on the same machine");
         }

@@ -1,7 +1,8 @@
 //! Which seats share a machine, and where too many of them share a group.
 //!
 //! A group is *crowded* if more than `f` of its members are on one machine, since losing that
-//! machine then stalls it for good. A seat that enters only pushes others out of groups, so it can
+//! machine then stalls it for good. In a fleet of many machines each keeps to one member of a group,
+//! so that it takes `f+1` separate losses. A seat that enters only pushes others out of groups, so it can
 //! crowd them with its own machine alone. One that leaves can bring any machine's seats together.
 
 use std::collections::BTreeMap;
@@ -12,6 +13,9 @@ use crate::{Cell, Peer, Position, Prefix, Quorum, Seat, cells};
 
 /// One eviction at a time among this many members delays about one payment in a hundred.
 const MEMBERS_PER_EVICTION: usize = 256;
+
+/// Keeping a machine with this share of the members to one in a group puts about a tenth of it aside.
+const MACHINES_FOR_ONE_EACH: usize = 64;
 
 impl Peer {
     /// Nodes with one IP address count as one machine.
@@ -43,24 +47,31 @@ impl Seat {
         found.map(|(cell, members)| (cell, members.iter().map(seat).collect())).collect()
     }
 
-    /// For each of `groups` that this seat crowds, the other members on its machine.
-    pub fn crowds(&self, groups: &[(Cell, Vec<Seat>)], quorum: Quorum) -> Vec<Vec<Seat>> {
+    /// Whether `live` has so many members of this seat's machine in one of its groups that it could
+    /// stay aside.
+    pub fn would_crowd(&self, live: &[Seat], quorum: Quorum) -> bool {
+        let most = MachineShare::with(self, live).most_in_group(quorum, true);
+        !self.crowds(&self.groups_around(live, quorum), most).is_empty()
+    }
+
+    /// For each of `groups` in which its machine has over `most` members, the others of them.
+    pub fn crowds(&self, groups: &[(Cell, Vec<Seat>)], most: usize) -> Vec<Vec<Seat>> {
         let is_sibling = |seat: &&Seat| seat.key != self.key && seat.machine() == self.machine();
         let own = groups.iter().filter(|(_, members)| members.contains(self));
         let siblings = own.map(|(_, members)| members.iter().filter(is_sibling).copied().collect());
-        siblings.filter(|siblings: &Vec<Seat>| siblings.len() >= quorum.faults()).collect()
+        siblings.filter(|siblings: &Vec<Seat>| siblings.len() >= most).collect()
     }
 
     /// The seats on this one's machine that it should leave its `groups` to, if any. Only those that
     /// satisfy `counts` are considered.
     ///
-    /// Of members, the `f` that serve most addresses stay. An outsider displaces a member only if it
+    /// Of members, the `most` that serve most addresses stay. An outsider displaces a member only if it
     /// would serve over twice as many. Without that, a part of the space that has lost its members
     /// could never fill again, since whoever came would be in all groups of the next part too.
     pub fn gives_way_to(
         &self,
         groups: &[(Cell, Vec<Seat>)],
-        quorum: Quorum,
+        most: usize,
         counts: impl Fn(&Seat) -> bool,
     ) -> Vec<Seat> {
         let served = |seat: &Seat| -> u128 {
@@ -72,9 +83,9 @@ impl Seat {
             false => 2 * served(other) >= served(self),
         };
         let mut found = Vec::new();
-        for mut siblings in self.crowds(groups, quorum) {
+        for mut siblings in self.crowds(groups, most) {
             siblings.retain(|other| counts(other) && goes_first(other));
-            if siblings.len() >= quorum.faults() {
+            if siblings.len() >= most {
                 found.append(&mut siblings);
             }
         }
@@ -105,6 +116,19 @@ impl MachineShare {
     pub fn of(machine: IpAddr, live: &[Seat]) -> Self {
         let here = live.iter().filter(|seat| seat.machine() == machine).count();
         Self { here, elsewhere: live.len() - here }
+    }
+
+    /// The share of the machine of `seat`, with that as a member beside `live`.
+    pub fn with(seat: &Seat, live: &[Seat]) -> Self {
+        let share = Self::of(seat.machine(), live);
+        Self { here: share.here + usize::from(!seat.stage.is_live()), ..share }
+    }
+
+    /// How many members the machine keeps in one group, if it [can be spread](Self::can_be_spread).
+    /// As there, a seat that `is_aside` stays so up to twice the share.
+    pub fn most_in_group(self, quorum: Quorum, is_aside: bool) -> usize {
+        let members = (self.here + self.elsewhere) * if is_aside { 2 } else { 1 };
+        if self.here * MACHINES_FOR_ONE_EACH <= members { 1 } else { quorum.faults() }
     }
 
     /// How many evictions at once a fleet of so many `members` hardly feels.

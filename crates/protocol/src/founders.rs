@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_overlay::{Peer, Position, Quorum, Seat, Stage};
+use thistle_overlay::{MachineShare, Peer, Position, Quorum, Seat, Stage};
 
 use crate::Rules;
 
@@ -43,10 +43,16 @@ impl Rules {
         // A machine with over `f` in every `3f+1` seats fits nowhere.
         let most = seats.len() * quorum.faults() / quorum.size();
         let mut movers = Vec::from_iter(0..seats.len());
-        movers.retain(|it| (quorum.witnesses()..=most).contains(&counts[&seats[*it].machine()]));
+        let in_group = |seat: &Seat| {
+            let here = counts[&seat.machine()];
+            MachineShare { here, elsewhere: founders.len() - here }.most_in_group(quorum, false)
+        };
+        movers.retain(|it| {
+            (in_group(&seats[*it]) + 1..=most).contains(&counts[&seats[*it].machine()])
+        });
         movers.sort_by_key(|index| seats[*index].position);
         let fits = |seat: &Seat, others: &[Seat]| {
-            seat.crowds(&seat.groups_around(others, quorum), quorum).is_empty()
+            seat.crowds(&seat.groups_around(others, quorum), in_group(seat)).is_empty()
         };
         let mut placed = seats.clone();
         placed.sort_unstable();

@@ -70,3 +70,18 @@ fn the_seeds_are_the_first_founders_but_for_the_third_of_a_machine() {
     assert_eq!(first_seeds(quorum, &list), [0, 1, 3, 4, 6, 7, 9].map(|index| list[index]));
     assert_eq!(first_seeds(quorum, &founders(1, 9)), founders(1, 7));
 }
+
+#[test]
+fn sixty_four_machines_or_more_have_one_member_in_a_group() {
+    let most_in_a_group = |machines| {
+        let quorum = Quorum::default();
+        let roster = Roster::new(quorum, Rules::spread_founders(quorum, &founders(machines, 10)));
+        let groups = (0..1 << 14).map(|top| roster.nearest(Position(top << 50), quorum.size()));
+        let together = |group: Vec<Seat>| {
+            let on = |own: &Seat| group.iter().filter(|it| it.machine() == own.machine()).count();
+            group.iter().map(on).max()
+        };
+        groups.filter_map(together).max()
+    };
+    assert_eq!([63, 64].map(most_in_a_group), [Some(2), Some(1)]);
+}

@@ -30,12 +30,14 @@ enum Rule {
     ByPosition,
     /// The product's, but with one bound for going and for coming back.
     NoMargin,
+    /// The product's, but with `f` to a group however many machines there are.
+    Pairs,
     Product,
 }
 
-const RULES: [Rule; 6] = {
+const RULES: [Rule; 7] = {
     use Rule::*;
-    [GenesisOnly, JoinersWait, Always, ByPosition, NoMargin, Product]
+    [GenesisOnly, JoinersWait, Always, ByPosition, NoMargin, Pairs, Product]
 };
 
 struct Fleet {
@@ -49,36 +51,48 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn has_room(&self, seat: &Seat, is_live: bool, is_aside: bool) -> bool {
+    fn share(&self, seat: &Seat, is_live: bool) -> MachineShare {
         let here = self.counts[&seat.machine()] + usize::from(!is_live);
-        let all = self.live.len() + usize::from(!is_live);
-        let share = MachineShare { here, elsewhere: all - here };
+        MachineShare { here, elsewhere: self.live.len() + usize::from(!is_live) - here }
+    }
+
+    fn has_room(&self, seat: &Seat, is_live: bool, is_aside: bool) -> bool {
+        let share = self.share(seat, is_live);
+        let all = share.here + share.elsewhere;
         match self.rule {
             Rule::GenesisOnly => false,
             Rule::JoinersWait => !is_live && all > self.quorum.size() + 1,
             Rule::Always => all > self.quorum.size() + 1,
             Rule::NoMargin => share.can_be_spread(self.quorum, false),
-            Rule::ByPosition | Rule::Product => share.can_be_spread(self.quorum, is_aside),
+            Rule::ByPosition | Rule::Pairs | Rule::Product => {
+                share.can_be_spread(self.quorum, is_aside)
+            }
         }
     }
 
-    fn gives_way(&self, seat: &Seat) -> bool {
+    fn gives_way(&self, seat: &Seat, is_aside: bool) -> bool {
+        let most = match self.rule {
+            Rule::Product => {
+                self.share(seat, seat.stage.is_live()).most_in_group(self.quorum, is_aside)
+            }
+            _ => self.quorum.faults(),
+        };
         let groups = seat.groups_around(&self.live, self.quorum);
-        if matches!(self.rule, Rule::Product | Rule::NoMargin) {
-            return !seat.gives_way_to(&groups, self.quorum, |_| true).is_empty();
+        if matches!(self.rule, Rule::Product | Rule::Pairs | Rule::NoMargin) {
+            return !seat.gives_way_to(&groups, most, |_| true).is_empty();
         }
         let goes_first = |other: &&Seat| !seat.stage.is_live() || other.position < seat.position;
-        let crowds = seat.crowds(&groups, self.quorum);
+        let crowds = seat.crowds(&groups, most);
         crowds.iter().any(|it| it.iter().filter(goes_first).count() >= self.quorum.faults())
     }
 
     fn must_wait(&self, seat: &Seat, is_aside: bool) -> bool {
         self.has_room(seat, false, is_aside)
-            && self.gives_way(&Seat { stage: Stage::SEATED, ..*seat })
+            && self.gives_way(&Seat { stage: Stage::SEATED, ..*seat }, is_aside)
     }
 
     fn must_go(&self, seat: &Seat) -> bool {
-        self.has_room(seat, true, false) && self.gives_way(seat)
+        self.has_room(seat, true, false) && self.gives_way(seat, false)
     }
 
     fn enter(&mut self, seat: Seat) {

@@ -169,10 +169,7 @@ impl State {
     /// Whether it says that it stands aside, and the roster agrees that it would crowd a group.
     pub fn is_aside(&self, number: Number) -> bool {
         let (live, quorum) = (self.roster.live(), self.roster.quorum());
-        let would_crowd = |seat: &Seat| {
-            !seat.stage.is_live()
-                && !seat.crowds(&seat.groups_around(live, quorum), quorum).is_empty()
-        };
+        let would_crowd = |seat: &Seat| !seat.stage.is_live() && seat.would_crowd(live, quorum);
         self.members[number].is_aside && self.seat(number).is_some_and(would_crowd)
     }
 

@@ -1,13 +1,14 @@
 //! `thistle-lab odds`: the tables of `docs/threat-model.md`.
 
+mod freeze;
 mod stall;
 
 use clap::value_parser;
 use serde::Serialize;
 use thistle_capture::{Model, Tickets};
-use thistle_overlay::Quorum;
+use thistle_overlay::{MachineShare, Quorum};
 
-/// Compute, for each f, how many tickets capture a group and how often churn stalls one.
+/// Compute, for each f, how many tickets capture a group and how often churn stalls one or freezes it for good.
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// Honest nodes.
@@ -28,6 +29,14 @@ pub struct Args {
     /// Times from an unannounced loss to full repair, in seconds.
     #[arg(long, value_delimiter = ',', default_value = "30,120,600")]
     repair_seconds: Vec<u16>,
+    /// The sizes of machine, in nodes, for which to tabulate freezes. Those over --nodes are left out.
+    #[arg(long, value_delimiter = ',', default_value = "1,40,156,500", value_parser = value_parser!(u32).range(1..))]
+    machine_nodes: Vec<u32>,
+    /// How often a year each machine loses all its disks at once, beside the churn.
+    #[arg(long, default_value_t = 1)]
+    machine_losses: u16,
+    #[command(flatten)]
+    windows: freeze::Windows,
     /// Random networks over which the median is taken.
     #[arg(long, default_value_t = 31, value_parser = value_parser!(u64).range(1..=255))]
     trials: u64,
@@ -53,12 +62,26 @@ pub struct Row {
     pub tickets: Tickets,
     /// Groups a day that lose `f+1` members at once, for each repair time.
     pub stalls_per_day: Vec<f64>,
+    /// For each size of machine.
+    pub freezes_per_year: Vec<Freezes>,
+}
+
+/// Cells that freeze for good in a year, if every departure loses its disk without notice.
+#[derive(Debug, Serialize)]
+pub struct Freezes {
+    /// The nodes on each machine.
+    pub machine_nodes: u32,
+    /// The churn takes nodes one by one, and whole machines are lost besides.
+    pub by_nodes: f64,
+    /// All of the churn takes whole machines.
+    pub by_machines: f64,
 }
 
 /// Prints the table as Markdown, and returns the same figures.
-pub fn run(args: Args) -> anyhow::Result<Report> {
+pub fn run(mut args: Args) -> anyhow::Result<Report> {
     let quorums =
         args.faults.iter().map(|&faults| Quorum::new(faults)).collect::<Result<Vec<_>, _>>()?;
+    args.machine_nodes.retain(|nodes| *nodes <= args.nodes);
     let churn_per_hour = f64::from(args.churn_percent) / 100.0;
     let model = Model {
         nodes: args.nodes as usize,
@@ -71,11 +94,23 @@ pub fn run(args: Args) -> anyhow::Result<Report> {
         let stalls =
             |&seconds: &u16| stall::per_day(groups, quorum, churn_per_hour, seconds.into());
         let stalls_per_day = args.repair_seconds.iter().map(stalls).collect();
-        Row { f: quorum.faults(), groups, tickets, stalls_per_day }
+        let freezes = |&machine_nodes: &u32| {
+            let (here, churn) = (machine_nodes as usize, churn_per_hour * 24.0 * 365.0);
+            let share = MachineShare { here, elsewhere: model.nodes - here };
+            let with = |node_losses, machine_losses| {
+                let fleet = freeze::Fleet { quorum, groups, share, node_losses, machine_losses };
+                fleet.freezes_per_year(args.windows)
+            };
+            let by_nodes = with(churn, args.machine_losses.into());
+            Freezes { machine_nodes, by_nodes, by_machines: with(0.0, churn) }
+        };
+        let freezes_per_year = args.machine_nodes.iter().map(freezes).collect();
+        Row { f: quorum.faults(), groups, tickets, stalls_per_day, freezes_per_year }
     };
     let rows: Vec<Row> =
         quorums.iter().zip(model.medians(&quorums, args.trials)).map(row).collect();
     print_table(&args, &rows);
+    print_freezes(&rows);
     Ok(Report { violations: 0, rows })
 }
 
@@ -86,10 +121,20 @@ fn print_table(args: &Args, rows: &[Row]) {
     );
     repair_seconds.iter().for_each(|seconds| print!(" Stalls a day: {seconds} s |"));
     println!("\n{}|", "|---".repeat(6 + repair_seconds.len()));
-    for Row { f, groups, tickets, stalls_per_day } in rows {
+    for Row { f, groups, tickets, stalls_per_day, .. } in rows {
         let Tickets { at_once, patient, forcing, both } = tickets;
         print!("| {f} | {groups} | {at_once} | {patient} | {forcing} | {both} |");
         stalls_per_day.iter().for_each(|stalls| print!(" {stalls:.1e} |"));
         println!();
+    }
+}
+
+fn print_freezes(rows: &[Row]) {
+    println!("\n| f | Nodes on a machine | Freezes a year: nodes go singly | whole machines go |");
+    println!("{}|", "|---".repeat(4));
+    for Row { f, freezes_per_year, .. } in rows {
+        for Freezes { machine_nodes, by_nodes, by_machines } in freezes_per_year {
+            println!("| {f} | {machine_nodes} | {by_nodes:.2e} | {by_machines:.2e} |");
+        }
     }
 }

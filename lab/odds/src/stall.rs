@@ -16,13 +16,17 @@ pub fn distinct_groups(nodes: usize, quorum: Quorum) -> usize {
     groups.collect::<HashSet<_>>().len()
 }
 
+/// The number of ways to pick `count` of `from`.
+pub fn choose(from: usize, count: usize) -> f64 {
+    (0..count).map(|taken| (from - taken) as f64 / (taken + 1) as f64).product()
+}
+
 /// A group stalls when a member vanishes while exactly `f` others await repair. Every departure is
 /// taken to be unannounced, and independent of the others.
 pub fn per_day(groups: usize, quorum: Quorum, churn_per_hour: f64, repair_seconds: f64) -> f64 {
     let missing = 1.0 - (-churn_per_hour * repair_seconds / 3_600.0).exp();
     let (others, faults) = (quorum.size() as i32 - 1, quorum.faults() as i32);
-    let ways: f64 =
-        (0..faults).map(|taken| f64::from(others - taken) / f64::from(taken + 1)).product();
+    let ways = choose(quorum.size() - 1, quorum.faults());
     let on_the_brink = ways * missing.powi(faults) * (1.0 - missing).powi(others - faults);
     (groups * quorum.size()) as f64 * churn_per_hour * 24.0 * on_the_brink
 }

@@ -71,11 +71,8 @@ impl World {
         let Some(node) = self.node(id) else { return false };
         let (status, roster) = (node.status(), node.roster());
         let may_stay_aside = |seat: &Seat| {
-            let mut share = MachineShare::of(seat.machine(), roster.live());
-            share.here += 1;
-            let groups = seat.groups_around(roster.live(), roster.quorum());
-            !seat.crowds(&groups, roster.quorum()).is_empty()
-                && share.can_be_spread(roster.quorum(), true)
+            seat.would_crowd(roster.live(), roster.quorum())
+                && MachineShare::with(seat, roster.live()).can_be_spread(roster.quorum(), true)
         };
         status.is_at_rest()
             && (status.is_serving() || roster.get(&self.peer(id).key).is_some_and(may_stay_aside))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_crypto::Hash;
 use thistle_node::{Config, Phase, Status};
-use thistle_overlay::{Position, Prefix};
+use thistle_overlay::{Position, Prefix, Seat};
 use thistle_protocol::{Message, Notice};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
@@ -214,4 +214,47 @@ fn of_two_that_crowd_a_fleet_with_room_for_one_to_go_only_one_stands_aside() {
         assert_eq!(aside(&world).len(), 1, "seed {seed}");
         assert!(stages.iter().all(|stage| stage.incarnations() == 1), "seed {seed}: {stages:?}");
     }
+}
+
+/// Pairs of nodes share 70 machines.
+fn many_machines() -> Scene {
+    Scene::of(Plan { nodes: 140, machines: 70, outputs: Purse::outputs(8), ..Plan::default() })
+}
+
+#[test]
+fn among_many_machines_each_keeps_to_one_member_of_a_group() {
+    let mut scene = many_machines();
+    scene.world.run_for(SOON);
+    scene.world.settle();
+    let roster = scene.world.roster();
+    let shares_a_group = |seat: &Seat| seat.would_crowd(roster.live(), roster.quorum());
+    assert!(!roster.live().iter().any(shares_a_group));
+    let aside = aside(&scene.world);
+    assert!((1..14).contains(&aside.len()), "{aside:?}");
+    write_all(&mut scene);
+
+    let world = &mut scene.world;
+    let sibling = world.id_of(&status(world, aside[0]).gives_way_to[0].key).unwrap();
+    world.retire(sibling);
+    assert!(world.run_until(3 * SOON, |world| status(world, aside[0]).is_serving()));
+}
+
+/// Two of 140 are too few to fail the census, and too many to be evicted at once.
+#[test]
+fn a_machine_that_stalls_keeps_its_members_and_a_node_that_dies_on_it_does_not() {
+    let mut world = many_machines().world;
+    world.run_for(SOON);
+    world.settle();
+    let (nodes, members) = (world.nodes(), world.roster().live().len());
+    let is_serving = |node: &Id| status(&world, *node).is_serving();
+    let pair = (10..70).map(|at| [nodes[at], nodes[at + 70]]).find(|it| it.iter().all(is_serving));
+    let pair = pair.unwrap();
+    pair.iter().for_each(|node| world.pause(*node));
+    world.run_for(3 * SOON);
+    assert_eq!(world.roster().live().len(), members);
+    pair.iter().for_each(|node| world.resume(*node));
+    world.run_for(2 * SOON);
+    world.crash(pair[0]);
+    world.run_for(Duration::from_secs(6));
+    assert!(!world.roster().get(&world.peer(pair[0]).key).unwrap().stage.is_live());
 }

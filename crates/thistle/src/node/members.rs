@@ -59,8 +59,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     }
     let listing = control::members(directory)?;
     let (quorum, live_count, long_gone) = (network.quorum(), listing.live.len(), listing.long_gone);
-    let would_crowd =
-        |seat: &&Seat| !seat.crowds(&seat.groups_around(&listing.live, quorum), quorum).is_empty();
+    let would_crowd = |seat: &&Seat| seat.would_crowd(&listing.live, quorum);
     let seats: Vec<Seat> =
         listing.live.iter().chain(listing.away.iter().filter(would_crowd)).copied().collect();
     let (mut driver, mut host) = Driver::host(&network)?;
