@@ -30,6 +30,8 @@ const QUIET_BEATS: u32 = 8;
 /// The next nearest stand in, in case the two are lost together. They wait just longer than the
 /// pages of a quiet log are apart.
 const STAND_IN_BEATS: u32 = 24;
+/// Or just longer than the nearest, for a ward that was busy.
+const BUSY_STAND_IN_BEATS: u32 = 10;
 const LOOKOUTS: usize = 3;
 
 // A probe pings at every beat, and any sign of life ends it. These count its unanswered pings.
@@ -74,6 +76,8 @@ struct Ward {
     state: State,
     /// Or when it became a ward.
     heard_at: Time,
+    /// Its last two signs of life came sooner than any ping would have.
+    is_busy: bool,
     was_ever_heard: bool,
     /// Since the last turn.
     has_talked: bool,
@@ -87,6 +91,7 @@ impl Ward {
             quiet_beats: None,
             state: State::Trusted,
             heard_at: now,
+            is_busy: false,
             was_ever_heard: false,
             has_talked: false,
             has_echoed: false,
@@ -96,7 +101,10 @@ impl Ward {
     /// When it is next pinged.
     fn due(&self, beat: Duration) -> Option<Time> {
         match &self.state {
-            State::Trusted => self.quiet_beats.map(|beats| self.heard_at + beat * beats),
+            State::Trusted => {
+                let most = if self.is_busy { BUSY_STAND_IN_BEATS } else { STAND_IN_BEATS };
+                self.quiet_beats.map(|beats| self.heard_at + beat * beats.min(most))
+            }
             State::Probed(probe) => Some(probe.due),
             State::LeftToWatch => None,
         }
@@ -215,6 +223,7 @@ impl Lookout {
             if std::mem::take(&mut ward.has_echoed)
                 || has_talked && !hearsay.is_absent(context, &ward.seat.key)
             {
+                ward.is_busy = context.now - ward.heard_at < beat * QUIET_BEATS;
                 (ward.state, ward.heard_at, ward.was_ever_heard) =
                     (State::Trusted, context.now, true);
             }

@@ -59,13 +59,13 @@ impl Fleet {
         let together = |count: usize| {
             let rest = fatal - count;
             let ways = choose(size, count) * choose(size - count, rest);
-            // Any member's departure may bring them together, until one has stood aside.
-            let share_of_time = match share.can_be_spread(quorum, false)
-                && count > share.most_in_group(quorum, false)
-            {
-                true => size as f64 * losses * windows.aside_window_s / YEAR_S,
-                false => 1.0,
+            // Any member's departure may draw in one too many, until that has stood aside.
+            let excess = match share.can_be_spread(quorum, false) {
+                true => count.saturating_sub(share.most_in_group(quorum, false)),
+                false => 0,
             };
+            let share_of_time =
+                (size as f64 * losses * windows.aside_window_s / YEAR_S).powi(excess as i32);
             let machine_goes_last = machine_losses * open.powi(rest as i32);
             let other_goes_last =
                 rest as f64 * losses * machine_open * open.powi(rest.max(1) as i32 - 1);
