@@ -74,19 +74,19 @@ pub fn flapper(trial: &mut Trial) -> Checked {
     trial.expect_in(member)
 }
 
-/// The members of a group are each kept down until they are evicted, or for a moment longer than that takes.
+/// The members of a group are each cut off until they are evicted, or for a moment longer than that takes.
 pub fn forced_out(trial: &mut Trial) -> Checked {
     let [one, other, third, _liar, fourth, fifth] = trial.cast();
     trial.calm_down()?;
     let mut evicted = 0;
     for id in [one, other, third, fourth, fifth].repeat(2) {
         let end = trial.world.now() + QUICKLY;
-        trial.world.crash(id);
+        trial.world.isolate(id);
         while trial.is_live(id) && trial.world.now() < end {
             trial.run_for(QUICKLY / 60)?;
         }
         evicted += usize::from(!trial.is_live(id));
-        trial.restart(id);
+        trial.world.reconnect(id);
         trial.run_for(QUICKLY / 3)?;
     }
     require!("hasty_eviction", evicted < 10, "{evicted} were forced out in about a minute");
