@@ -86,6 +86,12 @@ fn is_calm(shared: &Shared) -> bool {
     shared.writes_in_flight <= CALM_WRITES && !shared.strain.is_strained(shared.now)
 }
 
+/// An errand asks a whole group, so on a full link its repeats would be what keeps the link full.
+fn least_wait(shared: &Shared, is_awaited: bool) -> Duration {
+    let is_patient = !is_awaited && shared.strain.is_strained(shared.now);
+    if is_patient { shared.config.poll_interval * 2 } else { Duration::ZERO }
+}
+
 impl Lane {
     pub fn new(task: Task) -> Self {
         Self {
@@ -373,6 +379,7 @@ impl Lane {
             }
             errand.ask(shared);
             self.await_answer(now);
+            self.due = self.due.max(now + least_wait(shared, self.is_awaited));
             return Ok(None);
         }
         let is_urgent = matches!(goal, Goal::Tail { is_urgent: true, .. });
@@ -399,7 +406,8 @@ impl Lane {
             self.due = page.patient_until;
             return Ok(None);
         };
-        self.due = errand.ready_at(shared).unwrap_or(now + resend_after(0));
+        let wait = resend_after(0).max(least_wait(shared, self.is_awaited));
+        self.due = errand.ready_at(shared).unwrap_or(now + wait);
         self.tries = 1;
         Ok(None)
     }
