@@ -115,11 +115,16 @@ async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>
     let (name, reference) = (memo_of(reference), reference.to_owned());
     let attachment = shop.wallet.ask(move |wallet| wallet.attachment(&name)).await??;
     let backed_up = attachment.as_ref().is_some_and(|it| it.is_archived);
-    let invoice = shop.clerk.ask(move |books| {
-        adopt_all(books, attachment)?;
-        books.invoice(&reference)
-    });
-    Ok(invoice.await?.map(|invoice| (invoice, backed_up)))
+    let invoice = if attachment.is_none() {
+        shop.clerk.read(move |books| books.invoice(&reference)).await?
+    } else {
+        let adopted = shop.clerk.ask(move |books| {
+            adopt_all(books, attachment)?;
+            books.invoice(&reference)
+        });
+        adopted.await?
+    };
+    Ok(invoice.map(|invoice| (invoice, backed_up)))
 }
 
 /// `Ok` if the wallet now has every invoice that any copy of it has archived.
