@@ -294,7 +294,9 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     let served = next_command(&mut town, &second, true);
     town.go_online(&served);
     town.world.run_for(Duration::from_secs(5));
-    assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
+    let requests = count_requests(&mut town, served.id);
+    assert_eq!(pay_units(&mut town, &served, &shop, 340), 5.0);
+    assert_eq!(requests.borrow()["Accept"], 7 * (6 + 1), "six coins and the id, and no page");
 }
 
 #[test]

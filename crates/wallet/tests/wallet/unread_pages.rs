@@ -343,13 +343,16 @@ fn a_guard_counts_for_nothing_while_a_hole_may_hide_its_lift() {
 fn a_guarded_coin_is_spent_although_the_next_place_is_in_a_hole() {
     let mut scene = Scene::new(1);
     let address = scene.shop.wallet.address();
-    [60, 40].into_iter().for_each(|units| scene.pay(address, units));
+    [60, 50, 40, 30, 20].into_iter().for_each(|units| scene.pay(address, units));
     scene.town.sync(&scene.shop);
     scene.stall();
     let command = scene.town.run_again(&scene.shop);
+    // Coins fall into the hole at random.
+    let units = scene.look(&command).spendable.0;
+    assert!(units > 60, "the test needs a guarded coin");
     command.wallet.prepare_archive();
     let start = scene.town.world.now();
-    scene.town.send(&command, plain(&scene.payer, 100)).unwrap();
+    scene.town.send(&command, plain(&scene.payer, units)).unwrap();
     let took = scene.town.world.now() - start;
     assert!(took < Duration::from_secs(3), "{took:?}");
 }
