@@ -446,7 +446,7 @@ impl Round {
         self.witnesses.aim(own().map(|patch| patch.cell).collect());
         let Some(first) = own().next() else { return };
         if self.farewells_seen.replace(farewells.version()) != Some(farewells.version()) {
-            self.departed = farewells.departed(first.zone, &self.view);
+            self.departed = farewells.departed(roster, first.zone, &self.view);
         }
         if self.past.is_none() && own().any(|patch| !patch.duty.has_base) {
             self.past = Some(past_views(roster, &self.view));

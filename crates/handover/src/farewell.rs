@@ -83,6 +83,7 @@ impl Farewells {
     pub fn keep(
         &mut self,
         roster: &Roster,
+        zones: &[Prefix],
         from: Peer,
         farewell: Farewell,
         actions: &mut VecDeque<Action>,
@@ -94,7 +95,10 @@ impl Farewells {
         if extent(&farewell).1 > MAX_CELLS {
             return;
         }
-        if let Some((view, _)) = farewell.released.iter().find(|(view, _)| !roster.includes(view)) {
+        let is_followed =
+            |cell: &Cell| zones.iter().any(|zone| zone.cell().intersection(*cell).is_some());
+        let mut near = farewell.released.iter().filter(|(_, cells)| cells.iter().any(is_followed));
+        if let Some((view, _)) = near.find(|(view, _)| !roster.includes(view)) {
             return actions.push_back(Action::Reconcile(from, view.scope()));
         }
         let is_sound = |(view, cells): &(View, Vec<Cell>)| {
@@ -141,14 +145,13 @@ impl Farewells {
     }
 
     /// What the departed say of `zone` in `view`: only of cells that they released in an earlier one.
-    /// A farewell is kept only if the roster includes its views, so any other than `view` is earlier.
-    pub fn departed(&self, zone: Prefix, view: &View) -> Vec<Departed> {
+    pub fn departed(&self, roster: &Roster, zone: Prefix, view: &View) -> Vec<Departed> {
         let departed = |(position, farewell): &(Position, Farewell)| {
             let mut debts = Vec::new();
             for (last, cells) in &farewell.released {
                 let mut cells =
                     cells.iter().filter_map(|cell| cell.intersection(zone.cell())).peekable();
-                if cells.peek().is_some() && view != last {
+                if cells.peek().is_some() && view != last && roster.includes(last) {
                     let owed = vec![Arc::new(last.clone())];
                     debts.extend(cells.map(|cell| Debt {
                         cell,

@@ -33,7 +33,7 @@ use crate::answering::Answering;
 use crate::asking::Asking;
 use crate::farewell::Farewells;
 pub use crate::status::{CellState, CellStatus};
-use crate::territory::{Patch, Territory, may_be_asked};
+use crate::territory::{Patch, Territory, may_be_asked, reach};
 
 /// The node's own place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,7 +190,13 @@ impl Handover {
             Message::Report(report) => self.asking.hear(context, seat, &report, actions),
             Message::Differs { id, scope } => self.asking.differs(from, id, scope, actions),
             Message::Farewell(farewell) => {
-                self.farewells.keep(context.roster, from, *farewell, actions);
+                self.farewells.keep(
+                    context.roster,
+                    &self.territory.zones(),
+                    from,
+                    *farewell,
+                    actions,
+                );
                 self.asking.reconsider();
             }
             Message::FarewellKept => self.farewells.kept_by(from.key),
@@ -288,6 +294,17 @@ impl Handover {
         released
             .map(|patch| patch.cell)
             .chain(self.territory.resting().iter().map(|(cell, _)| *cell))
+    }
+
+    /// The longest prefix that holds all its views. No fact under it may ever be forgotten.
+    pub fn scope(&self) -> Option<Prefix> {
+        self.zones().into_iter().map(|zone| zone.widened(1)).reduce(Prefix::hull)
+    }
+
+    /// Whether a view under `prefix` may concern this node, so that it needs all facts there.
+    pub fn reaches(&self, roster: &Roster, prefix: Prefix) -> bool {
+        let covers = |zone: Prefix| reach(roster, zone.widened(1)).cell().covers(prefix.cell());
+        self.zones().into_iter().any(covers)
     }
 
     /// The zones near enough to be followed, in order.

@@ -1,25 +1,25 @@
 //! The roster, with what membership needs beside it: sums, the chronicle and the copy on disk.
 
-use std::collections::BTreeMap;
+mod ageing;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat};
+use thistle_overlay::{Peer, Position, Prefix, Quorum, Roster, Seat, Stage};
 use thistle_store::{Store, StoreError, StoreExt};
 
 use crate::changes::Changes;
 use crate::chronicle::{Chronicle, neighbourhood};
+use crate::dates::Dates;
 use crate::fact::{Certificate, Fact};
+use crate::message::{Extent, Span};
+use crate::retention::Retention;
 use crate::{Departed, tables};
 
 /// Sums are kept for every prefix of this depth. Deeper ones are small enough to hash on demand.
 const SUM_DEPTH: u8 = 8;
-/// Idle seats go to the disk once the surplus is this share of those that stay in memory. That is
-/// 64 seats, and one sync in three minutes at full scale.
-const SURPLUS_DIVISOR: usize = 64;
-/// The most facts that go to the disk in one sync.
-const MAX_SHELVED_AT_ONCE: usize = 4096;
 
 #[derive(Clone)]
 pub struct Book {
@@ -30,7 +30,16 @@ pub struct Book {
     agreed_addresses: BTreeMap<Position, SocketAddr>,
     /// Of all facts, in memory or not.
     sums: Vec<u128>,
+    /// Of the current facts. It is empty while all are.
+    current_sums: Vec<u128>,
+    /// To the current facts.
     changes: Changes,
+    dates: Dates,
+    seats_per_date: usize,
+    retention: Retention,
+    is_retention_unsaved: bool,
+    /// Members of its group that have had the same current facts since the date last moved on.
+    concurring: BTreeSet<PublicKey>,
     departed: Option<Departed>,
     /// The summands of those of its facts whose seats are in memory as well, and so do not count.
     shadowed: BTreeMap<Position, u128>,
@@ -63,13 +72,14 @@ pub fn rely_on(store: &mut dyn Store, departed: &Departed) {
 impl Book {
     pub fn load(store: &dyn Store, quorum: Quorum) -> Result<Self, StoreError> {
         let (mut seats, mut moves) = (Vec::new(), BTreeMap::new());
-        let mut sums = vec![0u128; 1 << SUM_DEPTH];
+        let (mut sums, mut dates) = (vec![0u128; 1 << SUM_DEPTH], Dates::default());
         tables::for_each(store, tables::FACTS, |fact: Fact| {
             let sum = &mut sums[bucket(fact.position())];
             *sum = sum.wrapping_add(fact.summand());
             if fact.moves > 0 {
                 moves.insert(fact.position(), fact.moves);
             }
+            dates.change(Stage::ABSENT, fact.seat.stage);
             seats.push(fact.seat);
         })?;
         let roster = Roster::new(quorum, seats);
@@ -78,7 +88,13 @@ impl Book {
             moves,
             agreed_addresses: BTreeMap::new(),
             sums,
+            current_sums: Vec::new(),
             changes: Changes::default(),
+            dates,
+            seats_per_date: usize::MAX,
+            retention: Retention::default(),
+            is_retention_unsaved: false,
+            concurring: BTreeSet::new(),
             departed: None,
             shadowed: BTreeMap::new(),
             owner: None,
@@ -92,9 +108,16 @@ impl Book {
         self.roster.share(pool);
     }
 
-    /// Takes up the chronicle that `store` has of the changes near `owner`.
-    pub fn resume(mut self, store: &dyn Store, owner: PublicKey) -> Result<Self, StoreError> {
+    /// Takes up what `store` has about the surroundings of `owner`, and reads the date.
+    pub fn resume(
+        mut self,
+        store: &dyn Store,
+        owner: PublicKey,
+        seats_per_date: usize,
+    ) -> Result<Self, StoreError> {
         (self.owner, self.chronicle) = (Some(owner), Chronicle::load(store)?);
+        (self.retention, self.seats_per_date) = (Retention::load(store)?, seats_per_date);
+        self.advance_date();
         Ok(self)
     }
 
@@ -129,30 +152,6 @@ impl Book {
         self.roster.extend_with(Arc::new(departed.clone()));
         self.departed = Some(departed.clone());
         Ok(self)
-    }
-
-    /// Moves surplus idle seats out of memory and `store`. No answer of the book changes.
-    pub fn shelve(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
-        let Some(departed) = self.departed.clone() else { return Ok(()) };
-        let kept = departed.resident_seats();
-        if self.roster.idle_count() <= kept + kept / SURPLUS_DIVISOR {
-            return Ok(());
-        }
-        let mut seats = self.roster.idle_beyond(kept);
-        seats.retain(|seat| !self.agreed_addresses.contains_key(&seat.position));
-        for seats in seats.chunks(MAX_SHELVED_AT_ONCE) {
-            departed.put(&seats.iter().map(|seat| self.fact(seat)).collect::<Vec<_>>())?;
-        }
-        self.save(store);
-        let positions: Vec<_> = seats.iter().map(|seat| seat.position).collect();
-        for position in &positions {
-            store.delete(tables::FACTS, &position.0.to_be_bytes());
-            self.moves.remove(position);
-            self.shadowed.remove(position);
-        }
-        self.roster.shelve(&positions);
-        rely_on(store, &departed);
-        Ok(())
     }
 
     /// Brings a seat back into memory, where alone it can change.
@@ -259,7 +258,19 @@ impl Book {
         let sum = &mut self.sums[bucket(position)];
         let added = fact.summand().wrapping_sub(before.map_or(0, |old| old.summand()));
         *sum = sum.wrapping_add(added);
-        self.changes.add(position, added);
+        let current = |fact: Fact| if self.is_current(&fact.seat) { fact.summand() } else { 0 };
+        let added = match self.cutoff() {
+            0 => added,
+            _ => current(fact).wrapping_sub(before.map_or(0, current)),
+        };
+        if let Some(sum) = self.current_sums.get_mut(bucket(position)) {
+            *sum = sum.wrapping_add(added);
+        }
+        if added != 0 {
+            self.changes.add(position, added);
+        }
+        self.dates.change(before.map_or(Stage::ABSENT, |old| old.seat.stage), fact.seat.stage);
+        self.advance_date();
 
         if let Some(scope) = is_near.then(|| self.own_neighbourhood()).flatten() {
             let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
@@ -292,41 +303,58 @@ impl Book {
 
     /// Whether anything near has changed since the last [`Self::save`].
     pub fn must_save(&self) -> bool {
-        self.chronicle.has_unsaved()
+        self.chronicle.has_unsaved() || self.is_retention_unsaved
     }
 
     pub fn save(&mut self, store: &mut dyn Store) {
         self.unsaved.drain(..).for_each(|fact| save_fact(store, &fact));
         self.chronicle.save(store);
+        if std::mem::take(&mut self.is_retention_unsaved) {
+            self.retention.save(store);
+        }
     }
 
-    fn resident_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
-        self.roster.resident_under(prefix).map(|seat| self.fact(seat))
+    /// The lowest `limit` facts of `extent` in `span`, in order.
+    pub fn page(&self, extent: Extent, Span { first, last }: Span, limit: usize) -> Vec<Fact> {
+        let is_whole = extent == Extent::Whole || self.cutoff() == 0;
+        let mut facts = Vec::new();
+        for seats in [self.roster.live(), self.roster.idle()] {
+            let inside = seats[seats.partition_point(|seat| seat.position < first)..].iter();
+            let inside = inside.take_while(|seat| seat.position <= last);
+            let wanted = inside.filter(|seat| is_whole || self.is_current(seat));
+            facts.extend(wanted.take(limit).map(|seat| self.fact(seat)));
+        }
+        if let Some(departed) = self.departed.as_ref().filter(|_| is_whole) {
+            let shelved = departed.facts_in(first, last);
+            let shelved = shelved.filter(|fact| !self.shadowed.contains_key(&fact.position()));
+            facts.extend(shelved.take(limit));
+        }
+        facts.sort_by_key(Fact::position);
+        facts.truncate(limit);
+        facts
     }
 
-    /// The live ones come first.
-    pub fn facts_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
-        let shelved = self.departed.iter().flat_map(move |departed| departed.facts_under(prefix));
-        let shelved = shelved.filter(|fact| !self.shadowed.contains_key(&fact.position()));
-        self.resident_under(prefix).chain(shelved)
-    }
-
-    /// The facts under `prefix` that are newer than its sum `past`, if they are few and recent.
+    /// The facts under `prefix` that are newer than its current sum `past`, if they are few and recent.
     pub fn facts_since(&self, prefix: Prefix, past: u128, limit: usize) -> Option<Vec<Fact>> {
-        let changed = self.changes.since(prefix, (past, self.sum(prefix)), limit)?;
+        let changed =
+            self.changes.since(prefix, (past, self.sum(Extent::Current, prefix)), limit)?;
         changed.into_iter().map(|position| self.at(position)).collect()
     }
 
     /// Equal sums mean equal facts.
-    pub fn sum(&self, prefix: Prefix) -> u128 {
+    pub fn sum(&self, extent: Extent, prefix: Prefix) -> u128 {
+        let is_whole = extent == Extent::Whole || self.cutoff() == 0;
         if prefix.depth() <= SUM_DEPTH {
-            let buckets = &self.sums[bucket(prefix.first())..=bucket(prefix.last())];
-            buckets.iter().copied().fold(0, u128::wrapping_add)
-        } else {
-            let shelved = self.departed.as_ref().map_or(0, |departed| departed.sum(prefix));
-            let shadowed = self.shadowed.range(prefix.first()..=prefix.last());
-            let shelved = shadowed.map(|(_, summand)| *summand).fold(shelved, u128::wrapping_sub);
-            self.resident_under(prefix).map(|fact| fact.summand()).fold(shelved, u128::wrapping_add)
+            let sums = if is_whole { &self.sums } else { &self.current_sums };
+            let buckets = &sums[bucket(prefix.first())..=bucket(prefix.last())];
+            return buckets.iter().copied().fold(0, u128::wrapping_add);
         }
+        let shelved = self.departed.as_ref().filter(|_| is_whole).map_or(0, |departed| {
+            let shadowed = self.shadowed.range(prefix.first()..=prefix.last());
+            shadowed.map(|(_, summand)| *summand).fold(departed.sum(prefix), u128::wrapping_sub)
+        });
+        let resident = self.roster.resident_under(prefix);
+        let resident = resident.filter(|seat| is_whole || self.is_current(seat));
+        resident.map(|seat| self.fact(seat).summand()).fold(shelved, u128::wrapping_add)
     }
 }

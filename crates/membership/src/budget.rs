@@ -10,7 +10,7 @@ use thistle_protocol::{Time, reach};
 
 use crate::debt::Debt;
 use crate::gossip::FEW_FACTS;
-use crate::message::{Message, Need, STEP_BITS};
+use crate::message::{Extent, Message, Need, STEP_BITS};
 
 /// A sender whose debt would take longer than this to pay off is ignored.
 const MAX_DEBT: Duration = Duration::from_secs(1);
@@ -31,6 +31,9 @@ fn cost_us(message: &Message) -> u32 {
     match message {
         Message::Petition { admission: Some(_), .. } => 2_000,
         Message::Sighted(_) => 500,
+        Message::Fetch { extent: Extent::Whole, .. } => 300,
+        Message::Seek(positions) => 20 + 5 * positions.len() as u32,
+        Message::Listed { facts, .. } | Message::Found(facts) => 50 + facts.len() as u32,
         Message::Fetch { .. } | Message::WereGrouped { .. } | Message::Grouped { .. } => 150,
         Message::Compare { need: Need::Bulk, .. } | Message::Parts { .. } => 150,
         Message::Compare { prefix, .. } if prefix.depth() <= STEP_BITS => 150,

@@ -106,7 +106,8 @@ impl Bulletins {
         }
         for fact in facts {
             let words = self.words.entry(from).or_default();
-            if words.len() >= MAX_FACTS || !context.book.lacks(fact) {
+            let is_news = context.book.lacks(fact) && !context.book.may_revive(fact);
+            if words.len() >= MAX_FACTS || !is_news {
                 continue;
             }
             words.insert(*fact, context.now + context.tick * LASTS_TICKS);

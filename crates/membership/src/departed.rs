@@ -1,6 +1,6 @@
 //! The facts of seats that have long been idle, in a store of their own, so that memory stays flat.
 //!
-//! Nothing is forgotten: the [`crate::book`] answers from here as it would from memory. A fact is
+//! The [`crate::book`] answers from here as it would from memory. A fact is
 //! synced here before the main store lets go of it, and where both have a seat, the main store's
 //! fact counts.
 
@@ -27,8 +27,8 @@ const SUMS: Table = Table(3);
 
 /// With 10 million facts, no sum then takes more than about 80 rows.
 const SUM_DEPTHS: [u8; 2] = [12, 16];
-/// How many idle seats stay in memory: 400 KB, and over three hours of departures at full scale.
-const RESIDENT_SEATS: usize = 4096;
+/// How many old idle seats stay in memory: 400 KB, and over three hours of departures at full scale.
+pub(crate) const RESIDENT_SEATS: usize = 4096;
 
 type Opened = Box<dyn Store + Send>;
 type Opener = Box<dyn Fn() -> Result<Opened, StoreError> + Send + Sync>;
@@ -137,11 +137,11 @@ impl Departed {
     }
 
     /// In order of position. They are read as they are taken.
-    pub(crate) fn facts_under(&self, prefix: Prefix) -> impl Iterator<Item = Fact> {
+    pub(crate) fn facts_in(&self, first: Position, last: Position) -> impl Iterator<Item = Fact> {
         /// Enough for a comparison to see that a prefix has more than a few.
         const PAGE_FACTS: usize = 64;
-        let page = move |first| self.facts(first, prefix.last(), PAGE_FACTS);
-        let mut next = Some(prefix.first());
+        let page = move |first| self.facts(first, last, PAGE_FACTS);
+        let mut next = Some(first);
         let pages = std::iter::from_fn(move || {
             let facts = page(next?);
             let last = facts.get(PAGE_FACTS - 1);
@@ -151,10 +151,13 @@ impl Departed {
         pages.flatten()
     }
 
-    /// The sum of [`Self::facts_under`].
+    /// The sum of the facts under `prefix`.
     pub(crate) fn sum(&self, prefix: Prefix) -> u128 {
         let Some(depth) = SUM_DEPTHS.into_iter().find(|depth| prefix.depth() <= *depth) else {
-            return self.facts_under(prefix).map(|it| it.summand()).fold(0, u128::wrapping_add);
+            return self
+                .facts_in(prefix.first(), prefix.last())
+                .map(|it| it.summand())
+                .fold(0, u128::wrapping_add);
         };
         let sums = self.read(|store| {
             let [first, last] = [prefix.first(), prefix.last()].map(|end| sum_key(depth, end));

@@ -1,6 +1,8 @@
 //! Finds the facts that a peer has and this node lacks, by comparing sums under ever longer
 //! prefixes. Equal rosters cost one small message, and a sum that the peer lately had itself is
 //! answered with just the facts since. What it finds are rumours, for [`crate::inquiry`] to confirm.
+//!
+//! Any two nodes compare their current facts. Two that keep a prefix's old facts compare those too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use thistle_overlay::{Peer, Prefix};
 use thistle_protocol::Time;
 
 use crate::context::Context;
-use crate::message::{MAX_FACTS, Message, Need, STEP_BITS, Sums};
+use crate::message::{Extent, MAX_FACTS, Message, Need, STEP_BITS, Sums};
 use crate::spread::Spread;
 
 /// A prefix with up to this many facts is sent whole, unless the need is [`Need::Bulk`].
@@ -53,7 +55,11 @@ impl Gossip {
         }
         let is_routine = need == Need::Routine;
         self.comparisons.push_back(Comparison { peer: peer.key, prefix, started: now, is_routine });
-        context.send(peer, &Message::Compare { prefix, sum: context.book.sum(prefix), need });
+        let has_old = context.book.cutoff() > 0 && context.book.retention().keeps(prefix);
+        for extent in [Extent::Current].into_iter().chain(has_old.then_some(Extent::Whole)) {
+            let sum = context.book.sum(extent, prefix);
+            context.send(peer, &Message::Compare { extent, prefix, sum, need });
+        }
     }
 
     fn with(&self, now: Time, key: PublicKey) -> impl Iterator<Item = &Comparison> {
@@ -72,35 +78,54 @@ impl Gossip {
         self.with(now, key).any(|comparison| comparison.is_routine)
     }
 
-    /// Answers [`Message::Compare`], whose sum differs from this node's.
+    /// Answers [`Message::Compare`].
     pub fn answer(
         &mut self,
         context: &mut Context,
         spread: &Spread,
         from: Peer,
-        (prefix, sum): (Prefix, u128),
+        (extent, prefix, sum): (Extent, Prefix, u128),
         mut need: Need,
     ) {
+        let is_current = extent == Extent::Current;
+        if !is_current && !context.book.retention().keeps(prefix) {
+            return;
+        }
+        let is_equal = sum == context.book.sum(extent, prefix);
+        if is_equal && is_current && prefix == Prefix::ROOT {
+            context.book.note_concurrence(from.key);
+            if need == Need::Concurrence {
+                context.send(from, &Message::Compare { extent, prefix, sum, need: Need::Routine });
+            }
+        }
+        if is_equal || need == Need::Concurrence {
+            return;
+        }
         if need == Need::Mutual {
             need = Need::Urgent;
             self.compare(context, from, prefix, need);
         }
         let limit = if need == Need::Bulk { MAX_FACTS } else { FEW_FACTS };
         let most_news = if prefix.depth() <= STEP_BITS { MAX_FACTS } else { limit };
-        let facts = context.book.facts_since(prefix, sum, most_news).or_else(|| {
-            let all: Vec<_> = context.book.facts_under(prefix).take(limit + 1).collect();
-            (all.len() <= limit).then_some(all)
+        let (book, cutoff) = (&context.book, context.book.cutoff());
+        let news = is_current.then(|| book.facts_since(prefix, sum, most_news)).flatten();
+        let listed = news.map(Message::Facts).or_else(|| {
+            let facts = book.page(extent, prefix.into(), limit + 1);
+            (facts.len() <= limit).then_some(match is_current && cutoff > 0 {
+                true => Message::Listed { prefix, cutoff, facts },
+                false => Message::Facts(facts),
+            })
         });
-        if let Some(facts) = facts {
+        if let Some(listed) = listed {
             if need == Need::Urgent {
                 spread.retell(context, from, prefix);
             }
-            context.send(from, &Message::Facts(facts));
+            context.send(from, &listed);
         } else {
             let parts = prefix.parts(STEP_BITS);
-            let sum = |index| parts.get(index).map_or(0, |part| context.book.sum(*part));
+            let sum = |index| parts.get(index).map_or(0, |part| book.sum(extent, *part));
             let sums = Box::new(std::array::from_fn(sum));
-            context.send(from, &Message::Parts { prefix, sums, need });
+            context.send(from, &Message::Parts { extent, prefix, sums, need });
         }
     }
 
@@ -109,7 +134,7 @@ impl Gossip {
         &self,
         context: &mut Context,
         from: Peer,
-        prefix: Prefix,
+        (extent, prefix): (Extent, Prefix),
         sums: &Sums,
         need: Need,
     ) {
@@ -117,10 +142,14 @@ impl Gossip {
             return;
         }
         let differing: Vec<_> = (prefix.parts(STEP_BITS).into_iter().zip(sums))
-            .map(|(part, theirs)| (part, context.book.sum(part), *theirs))
-            .filter(|(_, ours, theirs)| ours != theirs && *theirs != 0)
+            .map(|(part, theirs)| (part, context.book.sum(extent, part), *theirs))
+            // Once there are old facts, an empty part may be one that all have left.
+            .filter(|(_, ours, theirs)| {
+                ours != theirs && (*theirs != 0 || context.book.cutoff() > 0)
+            })
             .filter(|(part, _, theirs)| {
-                context.book.facts_since(*part, *theirs, MAX_FACTS).is_none()
+                extent == Extent::Whole
+                    || context.book.facts_since(*part, *theirs, MAX_FACTS).is_none()
             })
             .collect();
         // A few dozen facts make all parts of the root differ.
@@ -133,7 +162,7 @@ impl Gossip {
             _ => Need::Routine,
         };
         for (prefix, sum, _) in differing {
-            context.send(from, &Message::Compare { prefix, sum, need });
+            context.send(from, &Message::Compare { extent, prefix, sum, need });
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Confirms rumours. A fact is adopted once `f+1` members of one known group say that they hold it,
 //! so its age never matters: nobody needs to know the jury that made it. If too few hold it, the
 //! informer is asked for its certificate.
+//!
+//! One that may revive a forgotten seat takes `2f+1` of that seat's own group, who forget nothing there.
 
 use std::time::Duration;
 
@@ -50,6 +52,8 @@ impl Pace {
 struct Inquiry {
     /// It comes of a routine comparison, which is repeated anyway.
     can_wait: bool,
+    /// It is put to the group of its one rumour, which may revive a seat.
+    is_put_to_keepers: bool,
     informer: Option<PublicKey>,
     /// Who may have certificates that it has not shown yet.
     prover: Option<Peer>,
@@ -123,8 +127,7 @@ impl Inquiries {
         leeway: Leeway,
     ) {
         let book = &context.book;
-        let seat = book.roster().get(&from.key);
-        let informer = seat.map(|seat| seat.key);
+        let informer = book.roster().get(&from.key).map(|seat| seat.key);
         let limit = if leeway.in_bulk { MAX_PER_BULK_INFORMER } else { MAX_PER_INFORMER };
         let caused = self.open.iter().filter(|inquiry| inquiry.informer == informer).count();
         if caused >= limit || self.open.len() >= MAX_INQUIRIES {
@@ -136,6 +139,12 @@ impl Inquiries {
         }
         // Arrivals go before departures, so that no group is ever seen emptier than it was.
         facts.sort_by_key(|fact| !fact.seat.stage.is_live());
+        let revivals: Vec<_> = facts.extract_if(.., |fact| book.may_revive(fact)).collect();
+        for fact in revivals.into_iter().take(limit - caused - 1) {
+            self.ask_keepers(context, informer, fact);
+        }
+        let book = &context.book;
+        let seat = book.roster().get(&from.key);
         let Some(first) = facts.first() else { return };
         // A node that starts asks several peers, which all tell it the same.
         let is_same = |other: &Inquiry| other.rumours.iter().map(|(fact, _)| fact).eq(&facts);
@@ -162,12 +171,35 @@ impl Inquiries {
         let rumours = facts.into_iter().map(|fact| (fact, 0)).collect();
         let mut inquiry = Inquiry {
             can_wait: leeway.in_bulk && !leeway.with_contacts,
+            is_put_to_keepers: false,
             informer,
             prover: leeway.may_prove.then_some(from),
             id: 0,
             rumours,
             unanswered: Vec::new(),
             groups,
+            deadline: context.now,
+        };
+        inquiry.ask_next(context, &mut self.pace);
+        self.open.push(inquiry);
+    }
+
+    fn ask_keepers(&mut self, context: &mut Context, informer: Option<PublicKey>, fact: Fact) {
+        let is_asked =
+            |it: &Inquiry| it.is_put_to_keepers && it.rumours.iter().any(|it| it.0 == fact);
+        if self.open.len() >= MAX_INQUIRIES || self.open.iter().any(is_asked) {
+            return;
+        }
+        let keepers = context.book.roster().group(fact.position());
+        let mut inquiry = Inquiry {
+            can_wait: false,
+            is_put_to_keepers: true,
+            informer,
+            prover: None,
+            id: 0,
+            rumours: vec![(fact, 0)],
+            unanswered: Vec::new(),
+            groups: vec![keepers.members().iter().map(Seat::peer).collect()],
             deadline: context.now,
         };
         inquiry.ask_next(context, &mut self.pace);
@@ -183,11 +215,14 @@ impl Inquiries {
         let inquiry = &mut self.open[index];
         let Some(asked) = inquiry.unanswered.iter().position(|key| *key == from) else { return };
         inquiry.unanswered.swap_remove(asked);
-        let needed = context.quorum().witnesses();
+        let (quorum, is_put_to_keepers) = (context.quorum(), inquiry.is_put_to_keepers);
+        let needed = if is_put_to_keepers { quorum.majority() } else { quorum.witnesses() };
         for ((fact, holders), _) in inquiry.rumours.iter_mut().zip(held).filter(|(_, held)| **held)
         {
             *holders += 1;
-            if *holders == needed && context.book.lacks(fact) {
+            // The seat may have been forgotten since the question was put.
+            let is_proof = is_put_to_keepers || !context.book.may_revive(fact);
+            if is_proof && *holders == needed && context.book.lacks(fact) {
                 context.book.adopt(*fact, &Certificate::new());
                 proof::seek(context, *fact);
             }

@@ -31,6 +31,9 @@ pub struct Config {
     /// A fleet up to this size is told each fact directly. A larger one takes trees and bulletins,
     /// and staggers its returns. A simulator lowers it, to take those paths with few nodes.
     pub small_fleet: usize,
+    /// How many seats take an incarnation on one date. All nodes must agree on it. A simulator
+    /// lowers it, to grow old with few changes.
+    pub seats_per_date: usize,
     /// Only a simulator sets this.
     pub commons: Commons,
 }
@@ -43,6 +46,7 @@ impl Default for Config {
             contacts: Vec::new(),
             departed: None,
             small_fleet: 256,
+            seats_per_date: 4096,
             commons: Commons::default(),
         }
     }
@@ -93,7 +97,7 @@ pub struct Listing {
     pub live: Vec<Seat>,
     /// The seats that are not live and were not retired, so that they may be at any moment.
     pub away: Vec<Seat>,
-    /// How many more left long ago, retired or not, and lie only on the disk.
+    /// How many more left its district long ago, retired or not, and lie only on the disk.
     pub long_gone: usize,
 }
 

@@ -8,6 +8,7 @@
 //! must make the store durable before it carries out a [`Action::Send`].
 
 mod absences;
+mod backfill;
 mod book;
 mod bootstrap;
 mod budget;
@@ -17,6 +18,7 @@ mod changes;
 mod chronicle;
 mod commons;
 mod context;
+mod dates;
 mod debt;
 mod departed;
 mod equivocation;
@@ -31,9 +33,12 @@ mod lookout;
 mod lost_machine;
 mod membership;
 mod message;
+mod pages;
 mod petitions;
 mod proof;
 mod references;
+mod retention;
+mod seeking;
 mod sightings;
 mod spread;
 mod stagger;
@@ -54,9 +59,10 @@ pub use membership::{Membership, found};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {
-    pub use crate::bootstrap::page_digest;
     pub use crate::fact::{Certificate, Fact};
-    pub use crate::message::{Message, Need, Span, Sums};
+    pub use crate::message::{Extent, Message, Need, Span, Sums};
+    pub use crate::pages::page_digest;
+    pub use crate::retention::Retention;
     pub use crate::spread::relays;
     pub use crate::stamps::Stamp;
     pub use crate::tables::FACTS;

@@ -178,7 +178,8 @@ impl Life {
             }
         } else if may_change_stage && (self.wants_incarnation || self.record.retiring) {
             if self.record.claim.is_none() {
-                self.record.claim = held.seat.stage.next(context.random.random());
+                let next = held.seat.stage.next(context.random.random());
+                self.record.claim = next.map(|next| next.dated(context.book.today()));
             }
             fact.seat.stage = self.record.claim?;
             self.is_filling_in = self.record.retiring && is_needed || self.is_filling_in;

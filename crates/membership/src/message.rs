@@ -32,6 +32,21 @@ pub struct Span {
     pub last: Position,
 }
 
+impl From<Prefix> for Span {
+    fn from(prefix: Prefix) -> Self {
+        Self { first: prefix.first(), last: prefix.last() }
+    }
+}
+
+/// Which facts are meant. In a network that is too young to have old ones, both mean all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Extent {
+    /// Those that every node holds: of live seats, and of idle ones that are not old.
+    Current,
+    /// The old ones too, which only nearby nodes keep.
+    Whole,
+}
+
 /// Why rosters are being compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Need {
@@ -43,6 +58,8 @@ pub enum Need {
     Mutual,
     /// The same, in this direction only.
     Urgent,
+    /// The sender wants to know that they do not differ. If so, send your own sum. If not, nothing.
+    Concurrence,
 }
 
 /// One message. Every `id`, `nonce` and `run` is random, and comes back in the answer.
@@ -74,9 +91,9 @@ pub enum Message {
     News { fact: Fact, certificate: Certificate, relay: Option<u8> },
 
     /// My sum under a prefix. If yours differs, send [`Self::Parts`] or [`Self::Facts`].
-    Compare { prefix: Prefix, sum: u128, need: Need },
+    Compare { extent: Extent, prefix: Prefix, sum: u128, need: Need },
     /// My sums under the parts of that prefix.
-    Parts { prefix: Prefix, sums: Box<Sums>, need: Need },
+    Parts { extent: Extent, prefix: Prefix, sums: Box<Sums>, need: Need },
     /// All my facts under that prefix, or those that are newer than your sum.
     Facts(Vec<Fact>),
     /// Which of these do you hold?
@@ -85,9 +102,9 @@ pub enum Message {
     Holds { id: u64, held: Vec<bool> },
 
     /// Send the digest of the first page of your roster in `span`, and perhaps the page itself.
-    Fetch { id: u64, span: Span, with_facts: bool },
-    /// That page.
-    Page { id: u64, digest: Hash, facts: Option<Vec<Fact>> },
+    Fetch { id: u64, extent: Extent, span: Span, with_facts: bool },
+    /// That page. It lacks the idle seats that are dated before `cutoff`.
+    Page { id: u64, cutoff: u16, digest: Hash, facts: Option<Vec<Fact>> },
 
     /// This node may have moved to this address.
     Sighted(Peer),
@@ -111,6 +128,15 @@ pub enum Message {
     Absent,
     /// A juror is about to endorse this member's eviction.
     Failing { position: Position },
+
+    /// All my current facts under that prefix. Any other seat there that is dated before `cutoff` may have left.
+    Listed { prefix: Prefix, cutoff: u16, facts: Vec<Fact> },
+    /// Send your left facts for these seats.
+    Seek(Vec<Position>),
+    /// Send your fact about me, since I know neither it nor my position.
+    SeekOwn,
+    /// Those that I have.
+    Found(Vec<Fact>),
 }
 
 impl Message {

@@ -10,6 +10,7 @@ use thistle_protocol::{Network, Time};
 use thistle_ticket::{Admission, Admitted};
 
 use crate::context::Context;
+use crate::dates::MOST_DATES_AHEAD;
 use crate::fact::Fact;
 use crate::votes::Votes;
 use crate::{Action, knocks};
@@ -113,7 +114,8 @@ impl Petitions {
         if before.is_live() && after == before.left() {
             return votes.can_spare(context, fact.position());
         }
-        let is_next = after.incarnations() <= before.incarnations().saturating_add(1);
+        let latest = before.date().max(context.book.today().saturating_add(MOST_DATES_AHEAD));
+        let is_next = after.incarnations() <= before.incarnations() + 1 && after.date() <= latest;
         if fact.is_retired() && !held.is_retired() {
             return !before.is_live() && after == before;
         }

@@ -16,7 +16,7 @@ use crate::message::Message;
 pub enum Verdict {
     Valid,
     Forged,
-    /// It is incomplete, or from a jury that this node does not know.
+    /// It is incomplete, from a jury that this node does not know, or too old.
     Unproven,
 }
 
@@ -28,7 +28,8 @@ fn most_signatures(quorum: Quorum) -> usize {
 /// Whether `certificate` proves `fact` to this node.
 pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdict {
     let book = &context.book;
-    if !(1..=most_signatures(context.quorum())).contains(&certificate.len()) {
+    let has_fair_size = (1..=most_signatures(context.quorum())).contains(&certificate.len());
+    if !has_fair_size || book.may_revive(fact) {
         return Verdict::Unproven;
     }
     let digest = fact.digest(context.network);

@@ -17,6 +17,8 @@ pub const STAMPS: Table = Table(35);
 pub const CHRONICLE: Table = Table(36);
 /// How many syncs of the [`crate::Departed`] this store relies on, under the empty key.
 pub const DEPARTED_SYNCS: Table = Table(37);
+/// The node's [`crate::retention::Retention`], under the empty key.
+pub const RETENTION: Table = Table(40);
 
 /// Gives `visit` every value in `table`, in order of key.
 pub fn for_each<T: BorshDeserialize>(

@@ -69,7 +69,8 @@ impl Votes {
 
     /// The motion that `juror` may add a vote to.
     fn motion(&mut self, context: &Context, juror: &PublicKey, fact: Fact) -> Option<&mut Motion> {
-        if !context.book.lacks(&fact) || !context.book.is_juror(juror, fact.position()) {
+        let is_news = context.book.lacks(&fact) && !context.book.may_revive(&fact);
+        if !is_news || !context.book.is_juror(juror, fact.position()) {
             return None;
         }
         let has_voted = |motion: &&Motion| {

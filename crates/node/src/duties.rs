@@ -123,6 +123,7 @@ impl Duties {
         };
         let is_near = handover.follow(shared.roster(), me);
         shared.handover = Some(handover);
+        keep_views(shared);
         if is_near || is_moved {
             self.stirred.seals = true;
             self.courtesy.step_back(shared);
@@ -168,6 +169,7 @@ impl Duties {
                 message,
             );
         }
+        keep_views(shared);
     }
 
     pub fn hear_notice(&mut self, shared: &mut Shared, from: Peer, notice: Notice) {
@@ -268,6 +270,12 @@ impl Duties {
                 Action::Send(peer, message) => shared.outbox.send(peer, Message::Handover(message)),
                 Action::Copy(peer, cursor) => self.replicator.hurry(shared.now, peer, cursor),
                 Action::Reconcile(peer, prefix) => {
+                    let handover = shared.handover.as_ref();
+                    if handover.is_some_and(|it| {
+                        prefix.depth() < 64 && it.reaches(shared.roster(), prefix)
+                    }) {
+                        shared.membership.keep(prefix);
+                    }
                     shared.membership.reconcile(shared.now, peer, prefix)
                 }
                 Action::Sealed => {
@@ -446,6 +454,13 @@ impl Duties {
         .into_iter()
         .flatten()
         .min()
+    }
+}
+
+/// Must follow whatever may have the handover follow another zone, or a view there could go back.
+fn keep_views(shared: &mut Shared) {
+    if let Some(scope) = shared.handover.as_ref().and_then(Handover::scope) {
+        shared.membership.keep(scope);
     }
 }
 

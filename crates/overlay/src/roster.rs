@@ -58,15 +58,20 @@ impl Roster {
         (self.annex, self.tallies) = (Some(Annex::new(shelf)), Tallies::default());
     }
 
-    /// The seats in memory that are not live, beyond `kept` of them, in order of position. Those
-    /// that have lately changed are the last to be named.
-    pub fn idle_beyond(&self, kept: usize) -> Vec<Seat> {
+    /// The seats in memory that are not live and `may_go`, beyond `kept` of them, in order of position.
+    /// Those that have lately changed are the last to be named.
+    pub fn idle_beyond(&self, kept: usize, may_go: impl Fn(&Seat) -> bool) -> Vec<Seat> {
         let recent: BTreeSet<_> = self.changes.iter().map(|(position, _)| *position).collect();
-        let mut seats = self.seats.idle.clone();
+        let mut seats: Vec<_> = self.seats.idle.iter().copied().filter(may_go).collect();
         seats.sort_by_key(|seat| recent.contains(&seat.position));
         seats.truncate(seats.len().saturating_sub(kept));
         seats.sort_unstable_by_key(|seat| seat.position);
         seats
+    }
+
+    /// The seats in memory that are not live, in order of position.
+    pub fn idle(&self) -> &[Seat] {
+        &self.seats.idle
     }
 
     /// How many seats in memory are not live.
@@ -79,6 +84,21 @@ impl Roster {
     pub fn shelve(&mut self, positions: &[Position]) {
         self.share = None;
         Arc::make_mut(&mut self.seats).remove_idle(positions);
+    }
+
+    /// Drops the idle seats at `positions`, which are in order. No view that is in use may cover them.
+    pub fn forget(&mut self, positions: &[Position]) {
+        for position in positions {
+            let stage = self.resident_at(*position).map_or(Stage::ABSENT, |seat| seat.stage);
+            self.tallies.change(*position, stage, Stage::ABSENT);
+        }
+        self.shelve(positions);
+    }
+
+    /// Follows the shelf's gain of `seats`, which this roster did not have.
+    pub fn note_shelved(&mut self, seats: impl IntoIterator<Item = Seat>) {
+        self.tallies.drop_over(&seats.into_iter().map(|seat| seat.position).collect());
+        self.version += 2;
     }
 
     /// Takes `seat` into memory, as the shelf has it. That is no change.
@@ -288,10 +308,10 @@ impl Roster {
     }
 
     /// The seats under `prefix` that have lately changed, the newest change first, each at the stage
-    /// that it had before.
+    /// that it had before. They end at one that has been forgotten.
     pub fn changes_under(&self, prefix: Prefix) -> impl Iterator<Item = Seat> {
         let near = self.changes.iter().rev().filter(move |(changed, _)| prefix.contains(*changed));
-        near.filter_map(|&(changed, stage)| Some(Seat { stage, ..*self.at(changed)? }))
+        near.map_while(|&(changed, stage)| Some(Seat { stage, ..*self.at(changed)? }))
     }
 
     /// The groups that this roster yields or lately yielded at `position`, newest first. Only

@@ -20,8 +20,9 @@ pub struct Peer {
 
 /// How far a seat's life has gone. A stage only grows, so rosters merge by taking the larger.
 ///
-/// An even stage is a live incarnation, and the odd one after it says that it left. The high half
-/// counts incarnations. The low half is random, so that two disks of one node never take the same.
+/// An even stage is a live incarnation, and the odd one after it says that it left. The top 16 bits are its
+/// [date](Self::date), and the next 16 count incarnations. The low half is random, so that two disks of
+/// one node never take the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Stage(pub u64);
@@ -53,13 +54,24 @@ impl Stage {
 
     /// How many incarnations the seat has had.
     pub fn incarnations(self) -> u32 {
-        (self.0 >> 32) as u32
+        u32::from((self.0 >> 32) as u16)
+    }
+
+    /// When the incarnation began, by a clock that ticks once in some thousand incarnations.
+    pub fn date(self) -> u16 {
+        (self.0 >> 48) as u16
+    }
+
+    /// This stage with `date`, unless its own is later.
+    #[must_use]
+    pub fn dated(self, date: u16) -> Self {
+        self.max(Self(u64::from(date) << 48 | self.0 & u64::MAX >> 16))
     }
 
     /// A live stage for the next incarnation, unless the count is used up.
     pub fn next(self, random: u32) -> Option<Self> {
-        let count = self.incarnations().checked_add(1)?;
-        Some(Self(u64::from(count) << 32 | u64::from(random & !1)))
+        let count = (self.incarnations() as u16).checked_add(1)?;
+        Some(Self(u64::from(count) << 32 | u64::from(random & !1)).dated(self.date()))
     }
 }
 

@@ -84,6 +84,12 @@ impl Prefix {
         Self::of(self.first, self.depth.saturating_sub(bits))
     }
 
+    /// The longest prefix that holds both.
+    #[must_use]
+    pub fn hull(self, other: Self) -> Self {
+        self.cell().hull(other.cell()).prefix()
+    }
+
     /// The lower and the upper half. A single position is both of its own halves.
     pub fn halves(self) -> [Self; 2] {
         [self.first, self.last()].map(|end| Self::of(end, self.depth + 1))

@@ -1,6 +1,6 @@
 //! Sums that stand for any number of left facts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -83,6 +83,11 @@ impl Tallies {
             tallies.clear();
         }
         *tallies.entry(prefix).or_insert_with(read)
+    }
+
+    /// Has those that cover any of `positions` read again.
+    pub fn drop_over(&mut self, positions: &BTreeSet<Position>) {
+        self.lock().retain(|it, _| positions.range(it.first()..=it.last()).next().is_none());
     }
 
     /// Follows a change of the seat at `position`.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::value_parser;
 use serde::Serialize;
-use thistle_fleet::{Fleet, Plan};
+use thistle_fleet::{Fleet, Plan, Traffic};
 use thistle_history::FaultKind;
 
 use crate::window::rounded;
@@ -35,6 +35,7 @@ pub struct Args {
     hasty: bool,
 }
 
+const KINDS_TOLD: usize = 8;
 /// Marks are taken this often in a window.
 const MARKS_PER_WINDOW: usize = 2;
 
@@ -45,6 +46,8 @@ pub struct Stretch {
     /// Of all nodes, for one join and one retirement.
     cpu_ms_per_seat: f64,
     sent_kib_per_seat: f64,
+    /// The commonest kinds of message, each with its count for a seat.
+    most_sent: Vec<(String, u64)>,
 }
 
 /// What `turnover` prints.
@@ -68,24 +71,34 @@ struct Mark {
     seats: u32,
     at: Instant,
     cpu: Duration,
-    sent_bytes: u64,
+    sent: Traffic,
 }
 
 impl Mark {
     fn take(fleet: &Fleet, seats: u32) -> Result<Self> {
         let usage = fleet.usage()?;
-        Ok(Self { seats, at: Instant::now(), cpu: usage.cpu, sent_bytes: usage.sent.totals.bytes })
+        Ok(Self { seats, at: Instant::now(), cpu: usage.cpu, sent: usage.sent })
     }
 
     fn since(&self, start: &Self) -> Stretch {
         let seats = f64::from(self.seats - start.seats);
+        let per_seat = |(kind, count): (&String, &u64)| {
+            let before = start.sent.kinds.get(kind).copied().unwrap_or(0);
+            (kind.clone(), (count.saturating_sub(before) as f64 / seats) as u64)
+        };
+        let mut most_sent: Vec<_> = self.sent.kinds.iter().map(per_seat).collect();
+        most_sent.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+        most_sent.truncate(KINDS_TOLD);
         Stretch {
+            most_sent,
             seats_per_s: rounded(seats / (self.at - start.at).as_secs_f64()),
             cpu_ms_per_seat: rounded(
                 self.cpu.saturating_sub(start.cpu).as_secs_f64() * 1e3 / seats,
             ),
             sent_kib_per_seat: rounded(
-                self.sent_bytes.saturating_sub(start.sent_bytes) as f64 / 1024.0 / seats,
+                self.sent.totals.bytes.saturating_sub(start.sent.totals.bytes) as f64
+                    / 1024.0
+                    / seats,
             ),
         }
     }

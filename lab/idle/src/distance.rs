@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_daemon::Founding;
-use thistle_membership::wire::{Fact, Message, Need, relays};
+use thistle_membership::wire::{Extent, Fact, Message, Need, relays};
 use thistle_money::NetworkId;
 use thistle_overlay::{Peer, Position, Prefix, Roster, Seat, Stage};
 use thistle_transport::{Endpoint, Remote, Role};
@@ -30,7 +30,11 @@ const SPREADING: Duration = Duration::from_millis(100);
 pub struct Distance {
     network: NetworkId,
     roster: Roster,
+    /// Of the current facts.
     sum: u128,
+    cutoff: u16,
+    /// The stage of a new member.
+    newest: Stage,
     numbers: BTreeMap<PublicKey, u32>,
     home: Prefix,
     socket: UdpSocket,
@@ -44,7 +48,8 @@ fn fact(seat: Seat) -> Fact {
 impl Distance {
     pub fn new(
         Founding { network, founders, .. }: &Founding,
-        departed_sum: u128,
+        left: &[Fact],
+        (cutoff, newest): (u16, Stage),
         home: Prefix,
         socket: UdpSocket,
     ) -> Self {
@@ -54,7 +59,10 @@ impl Distance {
             sum: founders
                 .iter()
                 .map(|seat| fact(*seat).summand())
-                .fold(departed_sum, u128::wrapping_add),
+                .chain(left.iter().map(Fact::summand))
+                .fold(0, u128::wrapping_add),
+            cutoff,
+            newest,
             numbers: founders.iter().map(|seat| seat.key).zip(0..).collect(),
             home,
             socket,
@@ -105,8 +113,10 @@ impl Distance {
             (juror.position, self.secret(&juror.key).sign(&fact.digest(self.network)))
         };
         let certificate = jury.iter().take(quorum.majority()).map(sign).collect();
-        let replaced = self.roster.get(&seat.key).map_or(0, |old| self::fact(*old).summand());
-        self.sum = self.sum.wrapping_add(fact.summand()).wrapping_sub(replaced);
+        let is_current = |seat: &&Seat| seat.stage.is_live() || seat.stage.date() >= self.cutoff;
+        let [before, after] = [self.roster.get(&seat.key), Some(&seat)]
+            .map(|seat| seat.filter(is_current).map_or(0, |seat| self::fact(*seat).summand()));
+        self.sum = self.sum.wrapping_add(after).wrapping_sub(before);
         self.roster.merge(seat);
         let news = Message::News { fact, certificate, relay: Some(self.home.depth()) };
         for relay in relays(&self.roster, self.network, &fact, self.home, 0) {
@@ -135,14 +145,18 @@ impl Distance {
                     joiner = Seat { position, key, stage: Stage::SEATED, ..beside };
                     joiner
                 }
-                _ => Seat { stage: Stage::FOUNDER, ..joiner },
+                _ => Seat { stage: self.newest, ..joiner },
             };
             self.publish(seat)?;
             sleep(SPREADING.min(interval));
             let due = started.elapsed().div_duration_f64(COMPARISON_INTERVAL) * real.len() as f64;
             while (comparisons as f64) < due {
-                let comparison =
-                    Message::Compare { prefix: Prefix::ROOT, sum: self.sum, need: Need::Routine };
+                let comparison = Message::Compare {
+                    extent: Extent::Current,
+                    prefix: Prefix::ROOT,
+                    sum: self.sum,
+                    need: Need::Routine,
+                };
                 self.send(real[comparisons % real.len()].peer(), &comparison)?;
                 comparisons += 1;
             }

@@ -16,18 +16,18 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use thistle_crypto::{SecretKey, hash};
 use thistle_daemon::{Config, Founding, NodeDirectory, control};
+use thistle_membership::Wait;
 use thistle_money::{Amount, GenesisTree, OneTimeKey, Output};
 use thistle_overlay::{Peer, Position, Prefix, Quorum, Seat};
 use thistle_protocol::{Network, Rules};
 
+use crate::aging::Past;
 use crate::distance::Distance;
 use crate::process::{Process, Reading};
 
 /// About how many real processes run: one leaf of the tree that spreads facts.
 const REAL_NODES: u32 = 32;
 const START_LIMIT: Duration = Duration::from_secs(120);
-/// How much longer a first roster may take for each left fact.
-const FACT_LIMIT: Duration = Duration::from_micros(100);
 
 /// Measure an idle node's memory, CPU and traffic with a large roster that keeps changing.
 #[derive(clap::Args)]
@@ -56,6 +56,8 @@ pub struct Report {
     violations: usize,
     real_nodes: usize,
     facts: u32,
+    /// The left facts of their district, which each real node has on its disk.
+    old_facts_on_disk: usize,
     cpu_percent_of_core: f64,
     /// UDP payload.
     received_bytes_per_s: f64,
@@ -66,9 +68,10 @@ pub struct Report {
     node_anonymous_mib_max: f64,
     /// From the start of a node that was killed until it has its roster again.
     restart_s: f64,
-    /// From the start of a node with an empty disk until it has the roster, and its size then.
+    /// From the start of a node with an empty disk until it has the roster with its neighbourhood's old facts, and its size then.
     bootstrap_s: f64,
     bootstrap_rss_mib: f64,
+    bootstrap_old_facts: usize,
 }
 
 fn key_seed(number: u32) -> [u8; 32] {
@@ -77,14 +80,14 @@ fn key_seed(number: u32) -> [u8; 32] {
 
 /// Founds a network in which only the nodes under `home` have sockets and directories of their own.
 fn found(
-    count: u32,
+    past: Past,
     home: Prefix,
     rest: SocketAddr,
     root: &Path,
 ) -> Result<(Founding, Vec<NodeDirectory>)> {
     let peer =
         |number| Peer { key: SecretKey::from_seed(&key_seed(number)).public(), address: rest };
-    let mut founders = Rules::seat_founders(&(0..count).map(peer).collect::<Vec<_>>());
+    let mut founders = Rules::seat_founders(&(0..past.nodes as u32).map(peer).collect::<Vec<_>>());
     let (mut directories, mut reserved) = (Vec::new(), Vec::new());
     for (number, seat) in (0..).zip(&mut founders).filter(|(_, seat)| home.contains(seat.position))
     {
@@ -93,6 +96,9 @@ fn found(
         reserved.push(socket);
         let (path, config) = (root.join(format!("{number}")), Config::new(seat.address));
         directories.push(NodeDirectory::create_with_seed(path, &config, &key_seed(number))?);
+    }
+    for seat in founders.iter_mut().filter(|seat| !home.contains(seat.position)) {
+        seat.stage = past.member(seat.position);
     }
     let rules = Rules::new(Quorum::default(), Amount(1), &founders);
     let output = Output { key: OneTimeKey(founders[0].key), amount: Amount(1) };
@@ -119,9 +125,13 @@ pub fn run(args: &Args) -> Result<Report> {
     let program = args.program.as_ref().unwrap_or(&beside);
     let (root, socket) = (tempfile::tempdir()?, UdpSocket::bind("127.0.0.1:0")?);
     let home = Prefix::of(Position(0), (args.nodes / REAL_NODES).ilog2() as u8);
-    let (founding, directories) = found(args.nodes, home, socket.local_addr()?, root.path())?;
+    let past = Past { nodes: args.nodes.into(), departed: args.departed };
+    let (founding, directories) = found(past, home, socket.local_addr()?, root.path())?;
     let far_away = Seat { address: socket.local_addr()?, ..founding.founders[0] };
-    let departed_sum = aging::age(&directories, args.departed, far_away)?;
+    let mut left = past.resident(far_away);
+    let cutoff = past.cutoff(founding.founders.iter().chain(left.iter().map(|fact| &fact.seat)));
+    let old_facts_on_disk = aging::age(&directories, past, (home, cutoff), far_away)?;
+    left.retain(|fact| fact.seat.stage.date() >= cutoff);
     let start = |directory: &NodeDirectory| Process::start(program, directory.path());
     let mut processes = directories.iter().map(start).collect::<Result<Vec<_>>>()?;
     let status = |directory: &NodeDirectory| control::status(directory.path()).map(|it| it.node);
@@ -129,7 +139,7 @@ pub fn run(args: &Args) -> Result<Report> {
         directories.iter().all(|directory| status(directory).is_ok_and(|node| node.is_serving()))
     })?;
 
-    let mut distance = Distance::new(&founding, departed_sum, home, socket);
+    let mut distance = Distance::new(&founding, &left, (cutoff, past.newest()), home, socket);
     let read =
         |processes: &[Process]| processes.iter().map(Process::read).collect::<Result<Vec<_>>>();
     // A replacement is three facts: one node leaves, and another is seated and then goes live.
@@ -151,8 +161,11 @@ pub fn run(args: &Args) -> Result<Report> {
     drop(restarted);
     std::fs::remove_dir_all(wiped.store_path())?;
     let newcomer = start(wiped)?;
-    let limit = START_LIMIT + FACT_LIMIT.mul_f64(args.departed as f64);
-    let bootstrap = wait_until("the roster", limit, has_roster)?;
+    let is_fetching = |reason: Option<String>| reason == Some(Wait::Roster.to_string());
+    let bootstrap = wait_until("the roster", START_LIMIT, || {
+        status(wiped).is_ok_and(|node| node.members > 0 && !is_fetching(node.waiting_for))
+    })?;
+    let fetched = control::members(wiped.path())?;
 
     let rate = |of: fn(&Reading) -> u64| {
         let total = |readings: &[Reading]| readings.iter().map(of).sum::<u64>();
@@ -164,6 +177,7 @@ pub fn run(args: &Args) -> Result<Report> {
         violations,
         real_nodes: directories.len(),
         facts,
+        old_facts_on_disk,
         cpu_percent_of_core: rate(|it| it.cpu_ns) / 1e7,
         received_bytes_per_s: rate(|it| it.traffic.received_bytes),
         sent_bytes_per_s: rate(|it| it.traffic.sent_bytes),
@@ -173,5 +187,6 @@ pub fn run(args: &Args) -> Result<Report> {
         restart_s: restart.as_secs_f64(),
         bootstrap_s: bootstrap.as_secs_f64(),
         bootstrap_rss_mib: newcomer.read()?.resident_kib as f64 / 1024.0,
+        bootstrap_old_facts: fetched.long_gone,
     })
 }

@@ -23,7 +23,12 @@ impl Scene<'_> {
             }
             (Message::Fetch { id, with_facts, .. }, _) => {
                 let facts = with_facts.then(|| self.false_facts());
-                vec![Message::Page { id, digest: Hash::default(), facts }]
+                vec![Message::Page { id, cutoff: 0, digest: Hash::default(), facts }]
+            }
+            (Message::Seek(_), _) => vec![Message::Found(self.false_facts())],
+            // That every member has left, and that it is too long ago to say more.
+            (Message::Compare { prefix, .. }, Tactic::ForgeBurn) if self.has_dates() => {
+                vec![Message::Listed { prefix, cutoff: u16::MAX, facts: Vec::new() }]
             }
             (Message::Compare { .. }, Tactic::Misreport) => self.campaign(),
             (Message::Endorse(fact), _) => {
@@ -58,6 +63,10 @@ impl Scene<'_> {
             }
         }
         true
+    }
+
+    fn has_dates(&self) -> bool {
+        self.roster.live().iter().any(|seat| seat.stage.date() > 0)
     }
 
     fn vouch(&self, fact: Fact) -> Message {

@@ -4,6 +4,7 @@
 //! The [`oracle`] sees every message and every node meanwhile. Then the network heals, and must
 //! make progress.
 
+mod age_scripts;
 mod aside;
 mod churn;
 mod disk_scripts;
@@ -92,6 +93,9 @@ pub struct Args {
     /// Have nodes move each left fact to disk at once, as real ones do only after thousands.
     #[arg(long)]
     pub shelves: bool,
+    /// The same, and have each incarnation make a date, so that left facts grow old and far ones end.
+    #[arg(long)]
+    pub aged: bool,
     /// Print every fault and message on standard error. Use it on one seed.
     #[arg(long)]
     pub trace: bool,
@@ -153,7 +157,8 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     }
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
-    shape.shelves = args.shelves;
+    shape.is_aged |= args.aged;
+    shape.shelves = args.shelves || shape.is_aged;
     shape.checks_successors = !args.past_blind_successors;
     shape.standbys = args.standbys.map_or(shape.standbys, usize::from);
     let trial = || Trial::new(seed, shape, args.trace).run();

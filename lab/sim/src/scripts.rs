@@ -13,6 +13,7 @@ use thistle_protocol::replication::{Message as Copying, Query};
 use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
+use crate::age_scripts::{CROWD, long_stall, old_certificates};
 use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, recent_rollback,
     retired_backup,
@@ -89,12 +90,18 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "unaware-holder", cast: 6, liar: 1, play: unaware_holder },
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },
     Script { name: "forgotten-dealers", cast: 7, liar: 1, play: forgotten_dealers },
+    Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
+    Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },
 ];
 
 /// The founders' positions: the extras far from `coin`'s address, and then the cast in its row.
 pub fn line_up(script: &Script, coin: &Output) -> Vec<Position> {
-    let ranks = (8..8 + EXTRAS).chain(0..script.cast);
-    ranks.map(|rank| Position(position_of(&coin.key.address()).0 ^ (rank as u64) << 60)).collect()
+    let first_extra = script.cast.max(8);
+    let (ranks, bits) = (
+        (first_extra..first_extra + EXTRAS).chain(0..script.cast),
+        (first_extra + EXTRAS - 1).leading_zeros(),
+    );
+    ranks.map(|rank| Position(position_of(&coin.key.address()).0 ^ (rank as u64) << bits)).collect()
 }
 
 /// Two nodes come, save a spend and go, while `sleeper` hears nothing. Then it learns it all at
@@ -216,7 +223,7 @@ impl Trial {
     }
 
     /// Evicts `nodes`, and returns the facts that will bring them back. Only liars know those yet.
-    fn newcomers(&mut self, nodes: &[Id]) -> Checked<Vec<Fact>> {
+    pub fn newcomers(&mut self, nodes: &[Id]) -> Checked<Vec<Fact>> {
         let left: Vec<Fact> = nodes.iter().map(|id| self.eviction(*id)).collect();
         self.announce(&left, &[])?;
         nodes.iter().map(|id| self.await_petition(*id)).collect()

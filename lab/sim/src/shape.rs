@@ -48,6 +48,8 @@ pub struct Shape {
     pub has_recovery: bool,
     pub checks_successors: bool,
     pub shelves: bool,
+    /// Each incarnation makes a date.
+    pub is_aged: bool,
     pub steps: usize,
     /// Each with its share.
     pub actions: Vec<(Action, u32)>,
@@ -110,6 +112,7 @@ impl Shape {
             has_recovery: true,
             checks_successors: true,
             shelves: false,
+            is_aged: false,
             steps: random.random_range(40..=160),
             actions,
         };
@@ -136,6 +139,7 @@ impl Shape {
             script: Some(script),
             quorum,
             founders: EXTRAS + script.cast,
+            is_aged: script.cast == crate::age_scripts::CROWD,
             liars: 1,
             duels: 1,
             ..Self::draw(1)

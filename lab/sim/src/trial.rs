@@ -79,6 +79,9 @@ impl Trial {
         if shape.acts_large {
             config.membership.small_fleet = 0;
         }
+        if shape.is_aged {
+            config.membership.seats_per_date = 1;
+        }
         if shape.is_rushed {
             config.courtesy = Duration::ZERO;
         }

@@ -20,6 +20,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         safety_only: false,
         past_blind_successors: false,
         shelves: false,
+        aged: false,
         trace: false,
     }
 }

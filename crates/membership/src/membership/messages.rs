@@ -10,9 +10,11 @@ use crate::fact::Fact;
 use crate::gossip::FEW_FACTS;
 use crate::inquiry::Leeway;
 use crate::message::Message;
+use crate::pages::Page;
+use crate::retention::Retention;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{bootstrap, proof, references, sightings};
+use crate::{pages, proof, references, seeking, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -52,9 +54,15 @@ impl Membership {
                 // It was probably down when this node asked it the same.
                 self.stamper.ask(context, |key| *key == from.key);
             }
-            (Message::Page { id, digest, facts }, Some(bootstrap)) => {
-                if let Some(facts) = bootstrap.receive(context, from, id, digest, facts) {
-                    self.take_first_roster(facts, store)?;
+            (Message::Page { id, cutoff, digest, facts }, bootstrap) => {
+                let page = facts.map(|facts| Page { cutoff, facts });
+                let Some(bootstrap) = bootstrap else {
+                    self.backfill.receive(context, from, (id, digest), page, store)?;
+                    self.settle(store);
+                    return self.check();
+                };
+                if let Some(roster) = bootstrap.receive(context, from, (id, digest), page) {
+                    self.take_first_roster(roster, store)?;
                 } else if let Some(departed) = &self.departed {
                     bootstrap.shelve(departed)?;
                 }
@@ -86,9 +94,11 @@ impl Membership {
 
     fn take_first_roster(
         &mut self,
-        facts: Vec<Fact>,
+        Page { cutoff, facts }: Page,
         store: &mut dyn Store,
     ) -> Result<(), StoreError> {
+        Retention { horizon: cutoff, ..Retention::default() }.save(store);
+        self.backfill.await_all(&self.context);
         facts.into_iter().for_each(|fact| save_fact(store, &fact));
         self.departed.iter().for_each(|departed| rely_on(store, departed));
         self.context.book = self
@@ -96,7 +106,7 @@ impl Membership {
             .commons
             .load(store, self.context.quorum())?
             .extend_with(store, self.departed.as_ref())?
-            .resume(store, self.context.key)?;
+            .resume(store, self.context.key, self.seats_per_date)?;
         (self.bootstrap, self.watch, self.is_unsettled) = (None, Watch::default(), true);
         // The first pages are a few seconds old by now.
         self.compare_with_neighbour();
@@ -141,15 +151,28 @@ impl Membership {
             Message::Bulletin { depth, facts } => {
                 self.spread.bulletins.receive(context, from.key, depth, &facts);
             }
-            Message::Compare { prefix, sum, need } if sum != context.book.sum(prefix) => {
-                self.gossip.answer(context, &self.spread, from, (prefix, sum), need);
+            Message::Compare { extent, prefix, sum, need } => {
+                self.gossip.answer(context, &self.spread, from, (extent, prefix, sum), need);
             }
-            Message::Parts { prefix, sums, need } => {
-                self.gossip.descend(context, from, prefix, &sums, need);
+            Message::Parts { extent, prefix, sums, need } => {
+                self.gossip.descend(context, from, (extent, prefix), &sums, need);
             }
             Message::Facts(facts) if self.gossip.expects(context.now, from.key) => {
                 self.inquire(from, facts, true);
             }
+            Message::Listed { prefix, cutoff, facts }
+                if self.gossip.expects(context.now, from.key) =>
+            {
+                seeking::unlisted(context, from, prefix, cutoff, &facts);
+                self.inquire(from, facts, true);
+            }
+            Message::Seek(positions) => seeking::answer(context, from, &positions),
+            Message::SeekOwn => {
+                if let Some(fact) = context.book.get(&from.key) {
+                    context.send(from, &Message::Found(vec![fact]));
+                }
+            }
+            Message::Found(facts) => self.inquire(from, facts, true),
             Message::Ask { id, facts } => {
                 let held = facts.iter().map(|fact| context.book.holds(fact)).collect();
                 context.send(from, &Message::Holds { id, held });
@@ -169,8 +192,10 @@ impl Membership {
                 }
             }
             Message::Grouped { id } => self.references.confirmed(context, &from.key, id),
-            Message::Fetch { id, span, with_facts } => {
-                context.send(from, &bootstrap::page(&context.book, id, span, with_facts));
+            Message::Fetch { id, extent, span, with_facts } => {
+                if let Some(page) = pages::page(&context.book, id, extent, span, with_facts) {
+                    context.send(from, &page);
+                }
             }
             Message::Sighted(peer) => sightings::sighted(context, &from.key, peer),
             Message::Located { nonce, address } => {
@@ -183,7 +208,7 @@ impl Membership {
             | Message::Recall { .. }
             | Message::Absent
             | Message::Page { .. }
-            | Message::Compare { .. }
+            | Message::Listed { .. }
             | Message::Facts(_) => {}
         }
     }

@@ -17,6 +17,7 @@ use thistle_protocol::{Acknowledgement, Network, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::absences::{self, Absences};
+use crate::backfill::Backfill;
 use crate::book::save_fact;
 use crate::bootstrap::Bootstrap;
 use crate::budget::Budget;
@@ -31,13 +32,14 @@ use crate::lookout::{Hearsay, Lookout};
 use crate::message::Need;
 use crate::petitions::{Petitions, admit};
 use crate::references::References;
+use crate::retention::Retention;
 use crate::spread::Spread;
 use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
 use crate::whereabouts::Locator;
-use crate::{Action, Departed, Listing, Setup, Standing, Wait, sightings};
+use crate::{Action, Departed, Listing, Setup, Standing, Wait, seeking, sightings};
 
 /// A shorter grace period is stretched to nine of these.
 const SHORTEST_TICK: Duration = Duration::from_millis(10);
@@ -45,6 +47,8 @@ const SHORTEST_TICK: Duration = Duration::from_millis(10);
 const CATCH_UP_AFTER: Duration = Duration::from_millis(300);
 /// However long a burst of facts lasts, whole rosters are still compared at one tick in this many.
 const BURST_COMPARES_ONE_IN: u32 = 16;
+/// The neighbourhood's old facts are compared along with one comparison in this many.
+const OLD_COMPARES_ONE_IN: u32 = 4;
 /// A node that keeps finding facts is outside their trees. After this many catch-ups it leaves that to
 /// its ticks, each of which gives one back.
 const MOST_CATCH_UPS: u32 = 4;
@@ -57,6 +61,7 @@ pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, found
     let since = founders.iter().find(|seat| seat.key == secret.public()).map(|seat| seat.stage);
     let id = Position::of(&secret.derive("thistle/founding-life", &network.id())).0;
     Record { id, since, held: since, ..Record::default() }.save(store);
+    Retention::default().save(store);
 }
 
 /// One node's part in keeping the roster.
@@ -64,7 +69,9 @@ pub struct Membership {
     context: Context,
     /// Present until there is a roster.
     bootstrap: Option<Bootstrap>,
+    backfill: Backfill,
     departed: Option<Departed>,
+    seats_per_date: usize,
     life: Life,
     has_admission: bool,
     stamper: Stamper,
@@ -118,8 +125,11 @@ impl Membership {
         let mut random =
             ChaCha8Rng::from_seed(secret.derive("thistle/membership-random", &(seed, now.0)).0);
         let book = config.commons.load(store, network.quorum())?;
-        let mut book =
-            book.extend_with(store, config.departed.as_ref())?.resume(store, secret.public())?;
+        let mut book = book.extend_with(store, config.departed.as_ref())?.resume(
+            store,
+            secret.public(),
+            config.seats_per_date,
+        )?;
         book.shelve(store)?;
         let mut context = Context {
             small_fleet: config.small_fleet,
@@ -144,7 +154,9 @@ impl Membership {
         let is_empty = context.book.roster().live().is_empty();
         let mut membership = Self {
             bootstrap: is_empty.then(|| Bootstrap::start(&mut context)),
+            backfill: Backfill::default(),
             departed: config.departed,
+            seats_per_date: config.seats_per_date,
             life: Life::new(record, ticket, &mut context),
             has_admission,
             stamper: Stamper::new(&context, record),
@@ -200,7 +212,7 @@ impl Membership {
     /// Why the node is [`Standing::Starting`], if it is.
     pub fn waiting_for(&self) -> Option<Wait> {
         match self.context.seat() {
-            _ if self.bootstrap.is_some() => Some(Wait::Roster),
+            _ if self.bootstrap.is_some() || self.backfill.is_awaited() => Some(Wait::Roster),
             Some(_) if self.life.is_revoked(&self.context) => Some(Wait::Retired),
             Some(_) if !self.stamper.is_confirmed() => Some(Wait::Neighbours),
             Some(_) => (!self.locator.may_serve()).then_some(Wait::Copy),
@@ -295,6 +307,13 @@ impl Membership {
         }
     }
 
+    /// Forgets no fact under `prefix` from now on, and fetches those that it lacks. The host must call
+    /// this before it acts on a view there.
+    pub fn keep(&mut self, prefix: Prefix) {
+        self.is_unsettled |= !self.context.book.retention().keeps(prefix);
+        self.context.book.keep(prefix);
+    }
+
     /// Gives the node's durable write counter: once after [`Self::open`], then at the end of each
     /// turn. A stamp that is nearly due is sent then.
     pub fn progress(&mut self, now: Time, counter: u64) {
@@ -363,6 +382,7 @@ impl Membership {
             self.stagger.next_deadline(),
             self.is_unsettled.then_some(self.context.now),
             self.bootstrap.as_ref().and_then(Bootstrap::next_deadline),
+            self.backfill.next_deadline(),
             self.life.next_deadline(),
             self.locator.next_deadline(),
             self.lookout.next_deadline(),
@@ -453,6 +473,10 @@ impl Membership {
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
         sightings::tick(&mut self.context);
+        seeking::concurrence(&mut self.context);
+        if self.life.drawn().is_none() {
+            seeking::own_seat(&mut self.context);
+        }
         if is_unanswered || self.needs_contacts() {
             sightings::tell_contact(&mut self.context);
         }
@@ -493,6 +517,11 @@ impl Membership {
         if self.may_compare_all() {
             let juror = self.context.any_of(&self.context.book.neighbours(position));
             self.compare(juror, Prefix::ROOT);
+            if self.context.book.cutoff() > 0
+                && self.context.random.random_ratio(1, OLD_COMPARES_ONE_IN)
+            {
+                self.compare_near(position);
+            }
         } else {
             self.compare_near(position);
         }

@@ -11,6 +11,10 @@ impl Membership {
     pub(super) fn settle(&mut self, store: &mut dyn Store) {
         loop {
             while self.follow_adopted() {}
+            if self.is_unsettled && self.bootstrap.is_none() {
+                self.keep_neighbourhood();
+            }
+            self.is_unsettled |= self.backfill.advance(&mut self.context);
             if !std::mem::take(&mut self.is_unsettled) || self.bootstrap.is_some() {
                 break;
             }
@@ -21,6 +25,14 @@ impl Membership {
         self.votes.save(&self.context, store);
         if self.context.book.must_save() || store.is_dirty() {
             self.save_roster(store);
+        }
+    }
+
+    /// A node whose seat is old finds it among the facts near its ticket's position.
+    fn keep_neighbourhood(&mut self) {
+        let own = self.context.seat().map(|seat| seat.position).or(self.life.drawn());
+        if let Some(near) = own.map(|position| neighbourhood(self.roster(), position)) {
+            self.context.book.keep(near);
         }
     }
 
@@ -70,6 +82,7 @@ impl Membership {
             self.life.withdraw();
         }
         let is_placed = self.stamper.is_confirmed()
+            && !self.backfill.is_awaited()
             && !self.life.is_revoked(context)
             && self.locator.may_serve();
         let standing = match context.seat() {

@@ -12,9 +12,9 @@ use thistle_store::{MemoryStore, Store, StoreError, Table};
 use super::fleet::{Fleet, Node, departed, founding};
 use super::wire::{address, seconds};
 use crate::book::{Book, save_fact};
-use crate::bootstrap::page;
 use crate::fact::{Certificate, Fact};
-use crate::message::{Message, Span};
+use crate::message::{Extent, Message, Span};
+use crate::pages::page;
 use crate::tables;
 
 fn left(position: Position) -> Fact {
@@ -50,10 +50,8 @@ fn rows(store: &MemoryStore, table: Table) -> usize {
     count
 }
 
-fn sorted(facts: impl Iterator<Item = Fact>) -> Vec<Fact> {
-    let mut facts: Vec<_> = facts.collect();
-    facts.sort_unstable();
-    facts
+fn facts_under(book: &Book, prefix: Prefix) -> Vec<Fact> {
+    book.page(Extent::Whole, prefix.into(), usize::MAX)
 }
 
 fn assert_alike(book: &Book, plain: &Book, around: &Fact) {
@@ -75,12 +73,15 @@ fn assert_alike(book: &Book, plain: &Book, around: &Fact) {
         assert_eq!(roster.includes(&other), whole.includes(&other));
     }
     for prefix in [0, 5, 8, 9, 12, 13, 16, 17, 40, 64].map(|depth| Prefix::of(position, depth)) {
-        assert_eq!(book.sum(prefix), plain.sum(prefix), "{prefix:?}");
+        assert_eq!(book.sum(Extent::Whole, prefix), plain.sum(Extent::Whole, prefix), "{prefix:?}");
         assert!(roster.seats_under(prefix).eq(whole.seats_under(prefix)));
-        assert_eq!(sorted(book.facts_under(prefix)), sorted(plain.facts_under(prefix)));
+        assert_eq!(facts_under(book, prefix), facts_under(plain, prefix));
     }
     let span = Span { first: position, last: Position(u64::MAX) };
-    assert_eq!(page(book, 0, span, true), page(plain, 0, span, true));
+    assert_eq!(
+        page(book, 0, Extent::Current, span, true),
+        page(plain, 0, Extent::Current, span, true)
+    );
 }
 
 /// A change to `held`, an old fact of its seat, or an attempt to give its key or position to another.
@@ -111,7 +112,7 @@ fn a_book_with_a_shelf_answers_as_one_without_through_changes_and_restarts() {
         let mut plain = open(&plain_disk, None).unwrap();
         for _ in 0..300 {
             // A few seats get most of the changes, so that they go to and fro.
-            let facts = sorted(plain.facts_under(Prefix::ROOT));
+            let facts = facts_under(&plain, Prefix::ROOT);
             let count = if random.random() { 12 } else { facts.len() };
             let fact = offer(*facts[..count].choose(&mut random).unwrap(), &mut random);
             assert_eq!(book.lacks(&fact), plain.lacks(&fact));
@@ -274,7 +275,7 @@ fn a_first_roster_goes_to_the_shelf_as_it_comes_and_survives_an_interruption() {
     assert!(fleet.agrees());
     let sum = |node: &Node| {
         let shelf = departed(node.shelf.as_ref().unwrap(), 0);
-        open(&node.disk, Some(&shelf)).unwrap().sum(Prefix::ROOT)
+        open(&node.disk, Some(&shelf)).unwrap().sum(Extent::Whole, Prefix::ROOT)
     };
     assert_eq!(sum(&fleet.nodes[newcomer]), sum(&fleet.nodes[0]));
 }

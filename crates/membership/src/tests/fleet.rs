@@ -77,6 +77,7 @@ pub struct Fleet {
     pub wire: Wire,
     pub filter: Option<Filter>,
     pub saved_tickets: BTreeSet<TxId>,
+    pub seats_per_date: usize,
     pub delivered_bytes: usize,
     pub delivered_messages: usize,
     numbers: BTreeMap<PublicKey, usize>,
@@ -109,6 +110,7 @@ impl Fleet {
             wire: Wire::new(seed),
             filter: None,
             saved_tickets: BTreeSet::new(),
+            seats_per_date: Config::default().seats_per_date,
             delivered_bytes: 0,
             delivered_messages: 0,
             numbers: BTreeMap::new(),
@@ -143,7 +145,7 @@ impl Fleet {
                 .and_then(|first| first.shelf.as_ref())
                 .map(|_| MemoryStore::new()),
             admission: None,
-            config: Config::default(),
+            config: Config { seats_per_date: self.seats_per_date, ..Config::default() },
             counter: 0,
             is_eager: true,
             is_paused: false,
@@ -260,6 +262,13 @@ impl Fleet {
             self.nodes[number].shelf = Some(MemoryStore::new());
             self.start(number);
         }
+    }
+
+    /// The same, and from now on every `seats_per_date` incarnations make a date.
+    pub fn hasten_dates(&mut self, seats_per_date: usize) {
+        self.seats_per_date = seats_per_date;
+        self.nodes.iter_mut().for_each(|node| node.config.seats_per_date = seats_per_date);
+        self.give_shelves();
     }
 
     pub fn wipe(&mut self, number: usize) {

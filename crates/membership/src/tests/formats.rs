@@ -9,7 +9,7 @@ use super::fleet::{founding, secret};
 use super::wire::address;
 use crate::fact::Fact;
 use crate::life::Record;
-use crate::message::{Message, Need, Span};
+use crate::message::{Extent, Message, Need, Span};
 use crate::stamps::Stamp;
 use crate::{found, tables};
 
@@ -28,17 +28,18 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::Endorse(fact),
         Message::Vouch { fact, signature, again: true },
         Message::News { fact, certificate: vec![(position, signature); 5], relay: Some(2) },
-        Message::Compare { prefix, sum: 7, need },
-        Message::Parts { prefix, sums: Box::new([8; 16]), need },
+        Message::Compare { extent: Extent::Current, prefix, sum: 7, need },
+        Message::Parts { extent: Extent::Whole, prefix, sums: Box::new([8; 16]), need },
         Message::Facts(vec![fact]),
         Message::Ask { id: 9, facts: vec![fact] },
         Message::Holds { id: 9, held: vec![true] },
         Message::Fetch {
             id: 9,
+            extent: Extent::Whole,
             span: Span { first: Position(0), last: position },
             with_facts: true,
         },
-        Message::Page { id: 9, digest: Hash([1; 32]), facts: Some(vec![fact]) },
+        Message::Page { id: 9, cutoff: 3, digest: Hash([1; 32]), facts: Some(vec![fact]) },
         Message::Sighted(fact.seat.peer()),
         Message::Locate { nonce: 1 },
         Message::Located { nonce: 1, address: fact.seat.address },
@@ -46,6 +47,10 @@ pub fn samples(fact: Fact) -> Vec<Message> {
         Message::WereGrouped { id: 9, position, keys: vec![fact.seat.key] },
         Message::Grouped { id: 9 },
         Message::Bulletin { depth: 2, facts: vec![fact] },
+        Message::Listed { prefix, cutoff: 3, facts: vec![fact] },
+        Message::Seek(vec![position]),
+        Message::SeekOwn,
+        Message::Found(vec![fact]),
     ]
 }
 
@@ -60,7 +65,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "5c6ae19e14f9de8f39fa0ad11c53eebbf1899f31855ce7e5da1c49b8b8a790df"
+        "f3defbdf2dfef9b57b70ccd820df6c7cecd857270b4b342d1409108feac95fbb"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

@@ -7,8 +7,8 @@ use thistle_overlay::Prefix;
 
 use super::fleet::Fleet;
 use super::wire::seconds;
-use crate::bootstrap::page_digest;
 use crate::message::{Message, Span};
+use crate::pages::page_digest;
 
 const FOUNDERS: usize = 600;
 const SEEDS: usize = 7;
@@ -45,7 +45,12 @@ fn the_seeds_send_only_the_first_page_unless_helpers_lie_or_keep_silent() {
     let leave_one_out = |page, span| {
         let Message::Page { id, facts: Some(mut facts), .. } = page else { return None };
         facts.pop();
-        Some(Message::Page { id, digest: page_digest(span, &facts), facts: Some(facts) })
+        Some(Message::Page {
+            id,
+            cutoff: 0,
+            digest: page_digest(span, 0, &facts),
+            facts: Some(facts),
+        })
     };
     assert!(fetch(leave_one_out) > 0);
 }

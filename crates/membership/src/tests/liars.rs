@@ -6,9 +6,9 @@ use thistle_overlay::{Position, Prefix, Seat, Stage};
 
 use super::fleet::{Fleet, secret};
 use super::wire::{address, millis, seconds};
-use crate::bootstrap::page_digest;
 use crate::fact::{Certificate, Fact};
-use crate::message::{Message, Need, Span};
+use crate::message::{Extent, Message, Need, Span};
+use crate::pages::page_digest;
 
 fn vouch(fleet: &Fleet, juror: usize, fact: Fact) -> Message {
     Message::Vouch {
@@ -55,7 +55,12 @@ fn two_jurors_can_plant_nothing() {
             let mut messages = vec![
                 Message::Endorse(fact),
                 vouch(&fleet, liar, fact),
-                Message::Compare { prefix: Prefix::ROOT, sum: 1, need: Need::Mutual },
+                Message::Compare {
+                    extent: Extent::Current,
+                    prefix: Prefix::ROOT,
+                    sum: 1,
+                    need: Need::Mutual,
+                },
             ];
             let news = |certificate| Message::News { fact, certificate, relay: Some(1) };
             messages.extend(certificates.iter().cloned().map(news));
@@ -147,12 +152,13 @@ fn two_lying_seeds_can_neither_add_nor_hide_a_seat() {
     fleet.filter = Some(Box::new(move |from, _, message| match message {
         Message::Page { id, .. } if from == 0 => Some(Message::Page {
             id,
-            digest: page_digest(whole, &facts),
+            cutoff: 0,
+            digest: page_digest(whole, 0, &facts),
             facts: Some(facts.clone()),
         }),
         // The true digest with a false page.
         Message::Page { id, digest, .. } if from == 1 => {
-            Some(Message::Page { id, digest, facts: Some(facts.clone()) })
+            Some(Message::Page { id, cutoff: 0, digest, facts: Some(facts.clone()) })
         }
         other => Some(other),
     }));
@@ -201,8 +207,13 @@ fn a_flood_is_cut_off_and_starves_nobody_else() {
     let flooder = fleet.add();
     let span = Span { first: Position::of(&hash("any", &0u8)), last: Position(u64::MAX) };
     let before = fleet.delivered_messages;
-    (0..10_000)
-        .for_each(|id| fleet.forge(flooder, 0, &Message::Fetch { id, span, with_facts: true }));
+    (0..10_000).for_each(|id| {
+        fleet.forge(
+            flooder,
+            0,
+            &Message::Fetch { id, extent: Extent::Current, span, with_facts: true },
+        )
+    });
     fleet.kill(1);
     fleet.start(1);
     fleet.run_for(millis(200));

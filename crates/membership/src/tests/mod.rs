@@ -1,6 +1,7 @@
 //! Many [`crate::Membership`]s on a virtual network. The tests live inside the crate so that their
 //! liars can forge its messages.
 
+mod ageing;
 mod agreement;
 mod bursts;
 mod catching_up;

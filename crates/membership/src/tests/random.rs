@@ -74,6 +74,15 @@ fn so_does_each_when_idle_seats_go_straight_to_the_disk() {
 }
 
 #[test]
+fn and_each_when_dates_pass_quickly() {
+    for seed in 0..40 {
+        let mut fleet = Fleet::found(14 + seed as usize % 20, seed);
+        fleet.hasten_dates(1 + seed as usize % 2);
+        run_fleet(fleet, seed);
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn many_more_random_schedules_end_in_agreement() {
     std::thread::scope(|scope| {

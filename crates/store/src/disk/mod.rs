@@ -39,8 +39,9 @@ use tree::{Checkpoint, Tree};
 const JOURNAL_BYTES: u64 = 2 << 20;
 /// The block cache. The operating system's cache does the rest, and gives way when memory is short.
 const CACHE_BYTES: u64 = 2 << 20;
-/// A small store's cache, and the syncs after which its journal counts as full.
+/// A small store's cache, and the size and the syncs at which its journal is full.
 const SMALL_CACHE_BYTES: u64 = 256 << 10;
+const SMALL_JOURNAL_BYTES: u64 = 128 << 10;
 const SMALL_JOURNAL_SYNCS: u64 = 16;
 
 /// A store in a directory, which one process at a time may have open.
@@ -163,12 +164,13 @@ impl DiskStore {
         self.journals[self.active].append(self.recent.seal(self.head.salt(), self.synced + 1))?;
         self.synced += 1;
         self.head.record(self.synced)?;
-        if self.journals[self.active].used_bytes() >= JOURNAL_BYTES
+        let full = if self.is_small { SMALL_JOURNAL_BYTES } else { JOURNAL_BYTES };
+        if self.journals[self.active].used_bytes() >= full
             || self.is_small && self.synced.is_multiple_of(SMALL_JOURNAL_SYNCS)
         {
             // This waits for the flush before, so the other journal is free to be overwritten.
             self.checkpoint()?;
-            self.journals[self.active].reuse(2 * JOURNAL_BYTES)?;
+            self.journals[self.active].reuse(2 * full)?;
         }
         Ok(())
     }

@@ -177,7 +177,9 @@ fn membership_kind(message: wire::Message) -> &'static str {
         News { .. } => "certificates",
         Bulletin { .. } => "bulletins",
         Compare { need: Need::Urgent | Need::Mutual, .. } | Prove(_) => "urgent_comparisons",
-        Compare { .. } | Parts { .. } | Facts(_) => "comparisons",
+        Compare { .. } | Parts { .. } | Facts(_) | Listed { .. } | Seek(_) | SeekOwn | Found(_) => {
+            "comparisons"
+        }
         Ask { .. } | Holds { .. } => "inquiries",
         Pong { .. } | Silent { .. } => "pings",
         Stamp(_) | Recall { .. } | Recalled { .. } => "stamps",

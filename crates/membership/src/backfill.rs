@@ -1,0 +1,99 @@
+//! Fetches the old facts of the district's missing zones, each from the members that hold its addresses.
+
+use thistle_crypto::Hash;
+use thistle_overlay::{Peer, Prefix, Seat};
+use thistle_protocol::Time;
+use thistle_store::{Store, StoreError};
+
+use crate::context::Context;
+use crate::fact::Fact;
+use crate::message::{Extent, Span};
+use crate::pages::{Lane, MAX_LANES, Page, Source};
+use crate::watch::GRACE_TICKS;
+
+/// So many facts go to the disk at once.
+const BATCH_FACTS: usize = 4096;
+
+#[derive(Default)]
+pub struct Backfill {
+    lanes: Vec<(Prefix, Lane)>,
+    /// Believed, and not yet in the book.
+    facts: Vec<Fact>,
+    /// A node with a first roster waits for its old facts until then, since its views are not yet its neighbours'.
+    awaited_until: Option<Time>,
+}
+
+fn keepers(context: &Context, zone: Prefix) -> [Vec<Peer>; 2] {
+    let group = |end| context.book.roster().group(end).members().iter().map(Seat::peer).collect();
+    [zone.first(), zone.last()].map(group)
+}
+
+impl Backfill {
+    /// Has the node wait for as long as pages keep coming.
+    pub fn await_all(&mut self, context: &Context) {
+        self.awaited_until = Some(context.now + context.tick);
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.awaited_until.is_some()
+    }
+
+    fn open(&mut self, context: &mut Context, zone: Prefix, span: Span, source: Source) {
+        let (lists, longest_retry) = (keepers(context, zone), context.tick * GRACE_TICKS);
+        let lane = Lane::open(context, &lists, (Extent::Whole, span), source, longest_retry);
+        self.lanes.push((zone, lane));
+    }
+
+    /// Takes a page's digest.
+    pub fn receive(
+        &mut self,
+        context: &mut Context,
+        from: Peer,
+        (id, digest): (u64, Hash),
+        page: Option<Page>,
+        store: &mut dyn Store,
+    ) -> Result<(), StoreError> {
+        let Some(index) = self.lanes.iter().position(|(_, lane)| lane.id == id) else {
+            return Ok(());
+        };
+        let (zone, lane) = &mut self.lanes[index];
+        let lists = keepers(context, *zone);
+        let Some((provider, page)) = lane.receive(context, &lists, from, digest, page) else {
+            return Ok(());
+        };
+        let (zone, lane) = self.lanes.swap_remove(index);
+        let rest = lane.rest(&page);
+        self.facts.extend(page.facts);
+        if rest.is_none() || self.facts.len() >= BATCH_FACTS {
+            context.book.fill_in(std::mem::take(&mut self.facts), store)?;
+        }
+        match rest {
+            Some(rest) => self.open(context, zone, rest, Source::Listed(provider)),
+            None => context.book.complete(zone),
+        }
+        if self.is_awaited() {
+            self.await_all(context);
+        }
+        Ok(())
+    }
+
+    /// Asks for what is missing. Returns whether the node's wait has just ended.
+    pub fn advance(&mut self, context: &mut Context) -> bool {
+        for (zone, lane) in &mut self.lanes {
+            if lane.retry.fires(context.now) {
+                lane.ask(context, &keepers(context, *zone), None);
+            }
+        }
+        let missing = context.book.retention().missing.clone();
+        for &zone in &missing {
+            if self.lanes.len() < MAX_LANES && self.lanes.iter().all(|(open, _)| *open != zone) {
+                self.open(context, zone, zone.into(), Source::AllListed);
+            }
+        }
+        self.awaited_until.take_if(|end| missing.is_empty() || context.now >= *end).is_some()
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.lanes.iter().map(|(_, lane)| lane.retry.due).chain(self.awaited_until).min()
+    }
+}

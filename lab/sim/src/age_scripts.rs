@@ -1,0 +1,72 @@
+//! [Scripts](crate::scripts) in which much time passes.
+
+use thistle_membership::wire::Fact;
+use thistle_overlay::Stage;
+use thistle_store::MemoryStore;
+use thistle_world::Id;
+
+use crate::failure::{Checked, require};
+use crate::recovery::REPAIR_LIMIT;
+use crate::scripts::SCENE;
+use crate::trial::Trial;
+
+/// With the extras, enough for one half of the fleet to be far from the other.
+pub const CROWD: usize = 60;
+
+/// Members are down while others pass through their stalled groups and vanish. Then they come back.
+pub fn long_stall(trial: &mut Trial) -> Checked {
+    let [first, second, third, one, other, another, _, _liar] = trial.cast();
+    let passers = [first, second, third];
+    let arrivals = trial.newcomers(&passers)?;
+    let absent = [one, other, another];
+    absent.into_iter().for_each(|id| trial.world.crash(id));
+    for arrival in arrivals {
+        trial.announce(&[arrival], &[])?;
+    }
+    for passer in passers {
+        trial.vanish(passer);
+    }
+    for passer in passers {
+        let left = trial.eviction(passer);
+        trial.announce(&[left], &[])?;
+    }
+    absent.into_iter().for_each(|id| trial.restart(id));
+    Ok(())
+}
+
+/// A node retires, and the far half forgets it. Then all are shown that it is a member, by today's jury.
+pub fn old_certificates(trial: &mut Trial) -> Checked {
+    let cast: [Id; CROWD] = trial.cast();
+    let (leaver, keeper, wiped, sleeper, far) = (cast[0], cast[1], cast[44], cast[50], cast[56]);
+    let key = trial.world.peer(leaver).key;
+    let member = Fact { seat: *trial.world.roster().get(&key).expect("it is a founder"), moves: 0 };
+    let stage_at = move |trial: &Trial, id: Id| {
+        let seat = trial.world.node(id).and_then(|node| node.roster().get(&key));
+        seat.map_or(Stage::ABSENT, |seat| seat.stage)
+    };
+    trial.raise_siege()?;
+    trial.world.crash(sleeper);
+    for id in [cast[10], cast[16], cast[22], cast[28]] {
+        let left = trial.eviction(id);
+        trial.announce(&[left], &[])?;
+    }
+    trial.retire_node(leaver);
+    trial.await_exit(leaver)?;
+    trial.run_for(SCENE * 4)?;
+    require!("script", stage_at(trial, far) == Stage::ABSENT, "{far:?} has not forgotten");
+    require!("view_went_back", stage_at(trial, keeper).has_left(), "{keeper:?} has forgotten");
+
+    trial.restart(sleeper);
+    trial.wait_until("stuck", REPAIR_LIMIT, |trial| {
+        stage_at(trial, sleeper).is_live().then(|| format!("{sleeper:?} has not caught up"))
+    })?;
+    trial.replace_disk(wiped, MemoryStore::new());
+    trial.run_for(SCENE)?;
+    trial.world.nodes().into_iter().for_each(|id| trial.tell(id, &[member]));
+    for _ in 0..50 {
+        trial.run_for(SCENE / 50)?;
+        let believer = trial.world.nodes().into_iter().find(|id| stage_at(trial, *id).is_live());
+        require!("revived", believer.is_none(), "{believer:?} takes the leaver for a member");
+    }
+    Ok(())
+}
