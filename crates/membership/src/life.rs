@@ -136,10 +136,15 @@ impl Life {
     pub fn review(&mut self, context: &mut Context) {
         let Some(stage) = context.seat().map(|seat| seat.stage) else { return };
         let is_past = |own: Option<Stage>| own.is_some_and(|own| stage > own.left());
-        if let Some(claim) = self.record.claim.filter(|claim| claim.left() == stage.left()) {
-            self.record.since.get_or_insert(claim);
-            (self.record.held, self.record.claim) = (Some(claim), None);
+        // A claim that has waited long is made again with a later date, and either may come through.
+        let is_own = |own: Stage| own.dated(u16::MAX).left() == stage.dated(u16::MAX).left();
+        if self.record.claim.is_some_and(is_own) {
+            self.record.since.get_or_insert(stage.entered());
+            (self.record.held, self.record.claim) = (Some(stage.entered()), None);
             self.wants_incarnation = false;
+        } else if self.record.held.is_some_and(is_own) && is_past(self.record.held) {
+            self.record.held = Some(stage.entered());
+            self.record.claim.take_if(|claim| *claim < stage);
         } else if is_past(self.record.held) {
             // This disk never asked for that incarnation, so another disk did.
             self.renew(context);
@@ -180,6 +185,9 @@ impl Life {
             if self.record.claim.is_none() {
                 let next = held.seat.stage.next(context.random.random());
                 self.record.claim = next.map(|next| next.dated(context.book.today()));
+            }
+            if let Some(old) = self.record.claim.filter(|it| it.date() < context.book.cutoff()) {
+                self.record.claim = Some(old.dated(context.book.today()));
             }
             fact.seat.stage = self.record.claim?;
             self.is_filling_in = self.record.retiring && is_needed || self.is_filling_in;

@@ -14,6 +14,8 @@ pub struct Retention {
     pub horizon: u16,
     /// Where nothing is forgotten. It only widens, so no view in it ever goes back.
     pub district: Option<Prefix>,
+    /// The part of the district in which it has never forgotten anything.
+    pub intact: Option<Prefix>,
     /// The zones of the district whose old facts have yet to be fetched.
     pub missing: Vec<Prefix>,
 }
@@ -21,7 +23,8 @@ pub struct Retention {
 impl Retention {
     /// A store without one is from a release that forgot nothing, and may have had any view.
     pub(crate) fn load(store: &dyn Store) -> Result<Self, StoreError> {
-        let everything = Self { district: Some(Prefix::ROOT), ..Self::default() };
+        let all = Some(Prefix::ROOT);
+        let everything = Self { district: all, intact: all, ..Self::default() };
         Ok(store.load(tables::RETENTION, &[])?.unwrap_or(everything))
     }
 
@@ -42,6 +45,12 @@ impl Retention {
                 && self.missing.iter().all(|zone| zone.last() < first || last < zone.first())
     }
 
+    /// Whether it has every left fact at `position` that it ever had, or that its first roster had.
+    /// Pages that it fetches later may come from a node that knew less.
+    pub(crate) fn remembers(&self, position: Position) -> bool {
+        self.intact.is_some_and(|it| it.contains(position)) && self.is_whole(position, position)
+    }
+
     /// Widens the district to hold `prefix`. Returns whether it had to.
     pub(crate) fn keep(&mut self, roster: &Roster, prefix: Prefix) -> bool {
         if self.keeps(prefix) {
@@ -49,6 +58,9 @@ impl Retention {
         }
         let before = self.district;
         let district = *self.district.insert(before.map_or(prefix, |before| before.hull(prefix)));
+        if self.horizon == 0 || before.is_none() {
+            self.intact = Some(district);
+        }
         if self.horizon > 0 {
             for gained in district.cell().without(before.map(Prefix::cell)) {
                 let zones = roster.zones_over(gained).into_iter();

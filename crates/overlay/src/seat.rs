@@ -62,6 +62,12 @@ impl Stage {
         (self.0 >> 48) as u16
     }
 
+    /// The live stage of this incarnation.
+    #[must_use]
+    pub fn entered(self) -> Self {
+        Self(self.0 & !1)
+    }
+
     /// This stage with `date`, unless its own is later.
     #[must_use]
     pub fn dated(self, date: u16) -> Self {

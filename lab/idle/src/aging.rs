@@ -127,7 +127,8 @@ pub fn age(
     for directory in directories {
         let mut store = DiskStore::open(directory.store_path())?;
         resident.iter().for_each(|fact| store.save(FACTS, &fact.position().0.to_be_bytes(), fact));
-        Retention { horizon, district: Some(district), missing: Vec::new() }.save(&mut store);
+        Retention { horizon, district: Some(district), intact: Some(home), missing: Vec::new() }
+            .save(&mut store);
         store.sync()?;
     }
     Ok(old.len())

@@ -50,7 +50,7 @@ impl Book {
         let position = fact.position();
         fact.seat.stage.is_live()
             && fact.seat.stage.date() < self.retention.horizon
-            && !self.retention.is_whole(position, position)
+            && !self.retention.remembers(position)
             && self.roster.resident_at(position).is_none_or(|held| !held.stage.is_live())
     }
 
@@ -91,6 +91,10 @@ impl Book {
 
     /// Moves surplus idle seats out of memory and `store`. No answer about the district changes.
     pub fn shelve(&mut self, store: &mut dyn Store) -> Result<(), StoreError> {
+        // Its first district must be one in which it has forgotten nothing.
+        if self.retention.district.is_none() && self.retention.horizon > 0 {
+            return Ok(());
+        }
         let kept = self.departed.as_ref().map_or(RESIDENT_SEATS, Departed::resident_seats);
         let is_shelved = |seat: &Seat| {
             let is_kept = self.retention.keeps(Prefix::of(seat.position, 64));
@@ -146,7 +150,8 @@ impl Book {
                 && self.at(fact.position()).is_none()
                 && self.get(&fact.seat.key).is_none()
         };
-        let (old, others): (Vec<_>, Vec<_>) = facts.into_iter().partition(is_new_and_old);
+        let facts = facts.into_iter().filter(|fact| !self.may_revive(fact));
+        let (old, others): (Vec<_>, Vec<_>) = facts.partition(is_new_and_old);
         if let Some(departed) = self.departed.as_ref().filter(|_| !old.is_empty()) {
             departed.put(&old)?;
             rely_on(store, departed);

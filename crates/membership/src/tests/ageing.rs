@@ -249,3 +249,50 @@ fn jurors_refuse_a_date_that_is_far_ahead() {
         assert_eq!(fleet.all_see(LEAVER, |held| held == stage), is_granted, "{date}");
     }
 }
+
+#[test]
+fn pages_that_lack_a_forgotten_left_fact_do_not_open_the_way_for_its_certificate() {
+    let (mut fleet, fact) = aged(Membership::retire);
+    let far = around(&fleet, fact.seat, 0)[0];
+    let mut spans = std::collections::BTreeMap::new();
+    fleet.filter = Some(Box::new(move |_, to, message| match message {
+        Message::Fetch { id, span, .. } => {
+            spans.insert(id, span);
+            Some(message)
+        }
+        Message::Page { id, .. } => {
+            let digest = crate::pages::page_digest(spans[&id], 0, &[fact]);
+            Some(Message::Page { id, cutoff: 0, digest, facts: Some(vec![fact]) })
+        }
+        Message::Facts(_) if to == far => None,
+        other => Some(other),
+    }));
+    fleet.act(far, |node, _| node.keep(Prefix::ROOT));
+    fleet.run_for(seconds(2));
+    let jury = fleet.roster().nearest(fact.position(), 4);
+    let news = Message::News { fact, certificate: fleet.certificate(&jury, &fact), relay: None };
+    fleet.forge(0, far, &news);
+    fleet.run_for(seconds(2));
+    assert_eq!(fleet.stage_at(far, LEAVER), Stage::ABSENT);
+}
+
+#[test]
+fn a_claim_that_has_grown_old_takes_a_new_date_and_keeps_its_life() {
+    let mut fleet = founded();
+    fleet.run_for(seconds(2));
+    leave(&mut fleet, LEAVER, Membership::step_out);
+    fleet.cut(|from, _| from == LEAVER);
+    fleet.step_in(LEAVER);
+    let before = fleet.node(LEAVER).standing();
+    fleet.kill(LEAVER);
+    fleet.filter = None;
+    pass_dates(&mut fleet, 20..24);
+    // Its first petitions are lost, so that it has caught up before one is heard.
+    fleet.filter =
+        Some(Box::new(|_, _, it| (!matches!(it, Message::Petition { .. })).then_some(it)));
+    fleet.start(LEAVER);
+    fleet.run_for(seconds(10));
+    fleet.filter = None;
+    fleet.run_until(seconds(10), |fleet| fleet.all_see(LEAVER, Stage::is_live));
+    assert_eq!((fleet.seat(LEAVER).stage.date(), fleet.node(LEAVER).standing()), (5, before));
+}
