@@ -78,7 +78,7 @@ A second store, and not tables in the first, lets the roster read without a lock
 of writes: the second store syncs first, the first one's fact counts where both have a seat, and the first notes how many syncs
 it relies on. Sums are stored for prefixes of 12 and 16 bits, so a comparison reads rows by the dozen, and a restart reads no old fact.
 
-[The figures](../docs/membership.md#old-left-facts) miss the targets at a year: 42 MiB against 20, 0.33% of a core against 0.1, and
+That missed the targets at a year: 42 MiB against 20, 0.33% of a core against 0.1, and
 a first roster in 523 s against 10. That run shared its cores with a build and the simulator, and nearly all members that
 the newcomer could ask for pages were silent. The seeds' budget alone would make it 2 minutes.
 
@@ -90,9 +90,7 @@ the newcomer could ask for pages were silent. The seeds' budget alone would make
   of keys, to save the hole that its move leaves, gained nothing.
 - With every idle seat moved at once, 2,500 simulated seeds (`sim --shelves`) and a `storm` on 40 real processes broke no promise.
 
-So a year still needs left facts to end, in views too. That means eras which views carry, and so a change to handover's *later
-than*, with a model of its own. Before that, a newcomer could take its pages' digests from a group on the pages that it already
-believes, which would spare the seeds.
+So a year still needed left facts to end, in views too. [Old networks](old-networks.md) says how they came to.
 
 ## Spreading
 
