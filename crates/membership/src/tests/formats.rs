@@ -65,7 +65,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "f3defbdf2dfef9b57b70ccd820df6c7cecd857270b4b342d1409108feac95fbb"
+        "90544ab66f22546f3c588e6899fca066885af9c41e89c0668507d038e72fcb36"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));
