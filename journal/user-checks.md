@@ -51,3 +51,12 @@ found three faults that its own tests had missed, all with two served copies:
 | One copy cannot pay for a minute | 3 of the first 7 runs of `shops` | Four payments at one copy, a restart of the other, and one more payment. No node fails. |
 | An invoice or a complete balance lacks a payment that the other copy has just made final | 2 of the first 9 runs with shops | Not reduced. The window was up to 1 s. |
 | A complete balance counts a credited payment as `pending` too, for good | 1 of the first 2 runs of `shops-evictions` | Not reduced. The copy was restored during a partition, while the payer was killed again and again. |
+
+## Two stray failures
+
+`early-ids-evictions` once got 422 from `POST /v1/payment-ids`. So much of a network of 12 was listed as stalled that 64 draws found no id outside, and that was reported as
+a refused payment. Minting promises nothing, so it now gives an id anyway, whose order waits like any other.
+
+A test's first `send` on a fresh devnet once timed out. Devnets that started together could choose the same ports, since they only probed them, and now each holds a claim while
+it runs. But a taken port ends a devnet with "did not start", so that does not explain the time-out. With the claim, 600 fresh devnets, four at a time on a busy machine, all
+paid at once. The cause is unknown.

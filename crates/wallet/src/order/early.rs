@@ -58,7 +58,8 @@ impl Wallet {
     /// It sends and stores nothing, so the caller must remember the id to repeat the payment.
     pub fn new_id(&self) -> Result<String, SendError> {
         self.0.keys.spending().map_err(|_| SendError::WatchOnly)?;
-        let id = self.draw_id().ok_or(SendError::Stalled)?;
+        // When nearly all is stalled, that is an outage. Its order waits, as one with the caller's own id does.
+        let id = self.draw_id().unwrap_or_else(|| self.random_id());
         // No ballot is lower, and no other run has drawn this id.
         let opening = Opening { generation: 0, ballot: self.client().author_ballot() };
         self.0.orders.early.keep(name_of(&id), opening);

@@ -174,10 +174,13 @@ impl Wallet {
         Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
     }
 
+    fn random_id(&self) -> String {
+        format!("send-{}", hex::encode(self.client().random_bytes::<12>()))
+    }
+
     /// A random id whose slot is in no cell that is known to be stalled. `None` if nearly all are.
     fn draw_id(&self) -> Option<String> {
-        let draw = || format!("send-{}", hex::encode(self.client().random_bytes::<12>()));
-        std::iter::repeat_with(draw)
+        std::iter::repeat_with(|| self.random_id())
             .take(MAX_DRAWS)
             .find(|id| !self.is_slot_stalled(&Lasting::Id(id)))
     }

@@ -267,6 +267,26 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
 }
 
 #[test]
+fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken_back() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let holes = Holes::new(["*".parse().unwrap()]);
+    for node in town.world.nodes() {
+        let hint = thistle_protocol::holes::Message::Hint { id: 0, holes: holes.clone() };
+        town.world.deliver(node, payer.id, thistle_protocol::Message::Holes(hint));
+    }
+    town.world.run_for(Duration::from_secs(1));
+    assert_eq!(*town.world.client(payer.id).holes(), holes);
+    let id = payer.wallet.new_id().unwrap();
+    assert_eq!(town.send(&payer, named(&id, &shop, 10)), Err(SendError::IdStalled));
+    town.go_online(&payer);
+    town.go_online(&shop);
+    town.world.run_for(Duration::from_secs(60));
+    town.send(&payer, named(&id, &shop, 10)).unwrap();
+    town.wait_for(&shop, 10);
+}
+
+#[test]
 fn a_bare_key_in_a_hole_is_refused() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let payer = town.create(1);
