@@ -13,7 +13,7 @@ use futures_util::future::LocalBoxFuture;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId, Position, Zone};
-use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off};
+use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off, straggler_due};
 use thistle_protocol::{Peer, Refusal, Reply, Request, Time, position_of};
 
 use crate::client::OpenCall;
@@ -88,6 +88,9 @@ pub(crate) struct Exchange {
     alarm: Option<Time>,
     /// When to ask those again who have answered, since another member names a different group.
     doubts_at: Option<Time>,
+    /// When to ask the silent again, since only one answer is lacking. That happens once.
+    stragglers_at: Option<Time>,
+    has_lacked_one: bool,
     tick: Retry,
     search: Retry,
     timer: Option<(Time, Sleep)>,
@@ -146,6 +149,8 @@ impl Exchange {
             deadline: now + patience,
             alarm: None,
             doubts_at: None,
+            stragglers_at: None,
+            has_lacked_one: false,
             tick: Retry::new(now, tick, LONGEST_TICK),
             search,
             timer: None,
@@ -276,7 +281,9 @@ impl Exchange {
                     member.call.repeat_now();
                 }
             }
-            let due = [self.alarm, self.doubts_at, self.may_be_stale().then_some(self.tick.due)]
+            self.stragglers_at = self.stragglers_at.filter(|_| self.is_short());
+            let tick = self.may_be_stale().then_some(self.tick.due);
+            let due = [self.alarm, self.doubts_at, self.stragglers_at, tick]
                 .into_iter()
                 .flatten()
                 .fold(self.deadline, Time::min);
@@ -309,6 +316,10 @@ impl Exchange {
         if self.doubts_at.take_if(|due| *due <= now).is_some() {
             let answered = self.members.iter().filter(|member| member.named == self.group.id());
             answered.for_each(|member| member.call.repeat_now());
+        }
+        if self.stragglers_at.take_if(|due| *due <= now).is_some() && !self.client.is_network_busy()
+        {
+            self.members.iter().for_each(|member| self.client.links().copy(member.call.id));
         }
         let is_in_vain = self.is_short()
             && now - self.started >= PROBE
@@ -386,6 +397,10 @@ impl Exchange {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
+        } else if self.answered() + 1 == self.client.quorum().majority()
+            && !std::mem::replace(&mut self.has_lacked_one, true)
+        {
+            self.stragglers_at = Some(straggler_due(self.started, self.client.now()));
         }
         let Reply::Zone(zone) = reply else { return Some(Answer { from, group, reply }) };
         self.hear_zone(index, zone);

@@ -140,6 +140,13 @@ impl Links {
         }
     }
 
+    /// Sends a copy of a first send that has had no reply. That is no timeout, and no sign of strain.
+    pub fn copy(&mut self, id: u64) {
+        if let Call { flight: Some((_, waited_ms)), sends: 1, .. } = *self.call(id) {
+            self.transmit(id, waited_ms, true);
+        }
+    }
+
     pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
         let id = delivery.call;
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.peer.key == *from) else {
@@ -222,7 +229,6 @@ impl Links {
     }
 
     fn send(&mut self, now: Time, id: u64) {
-        let digest = self.belief.digest();
         let call = self.call(id);
         assert!(call.mailbox.is_some(), "nothing is sent for an operation that has ended");
         let is_large = || borsh::object_length(&*call.request).unwrap_or(0) > UNFRAGMENTED_BYTES;
@@ -230,15 +236,20 @@ impl Links {
             Some((_, earlier)) if is_large() => earlier,
             _ => (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX),
         };
-        let (peer, group, body) = (call.peer, call.group, Request::clone(&call.request));
         let is_repeat = call.sends > 0 || call.is_answered;
         (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
+        self.transmit(id, waited_ms, is_repeat);
+        self.wait(now, id);
+    }
+
+    fn transmit(&mut self, id: u64, waited_ms: u32, is_repeat: bool) {
+        let (digest, call) = (self.belief.digest(), self.call(id));
+        let (peer, group, body) = (call.peer, call.group, Request::clone(&call.request));
         // Only a member of a known group is worth hearing on this.
         let holes = (group != GroupId::NONE).then_some(digest);
         self.outbox.push_back((peer, Message::Request { id, group, waited_ms, holes, body }));
         self.stats.requests += 1;
         self.stats.retransmissions += u64::from(is_repeat);
-        self.wait(now, id);
     }
 
     /// Jitter keeps the clients that one outage silenced from all returning at once.

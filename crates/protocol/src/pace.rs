@@ -17,6 +17,10 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 /// sometimes off the processor or in a slow fsync.
 const LEAST_SLACK: Duration = Duration::from_millis(60);
 
+/// The least wait for the last answer of a quorum, after the one before it. Less would often repeat
+/// a question to a member that is only far away.
+const STRAGGLER_SLACK: Duration = Duration::from_millis(30);
+
 /// A window halves at most this often in the time that it takes to double. The work that was under
 /// way when it last halved has by then ended.
 const HALVINGS_PER_DOUBLING: u32 = 4;
@@ -24,6 +28,12 @@ const HALVINGS_PER_DOUBLING: u32 = 4;
 /// The pause after so many earlier `tries`: `first`, doubled for each, and `longest` at most.
 pub fn back_off(first: Duration, tries: u32, longest: Duration) -> Duration {
     first.saturating_mul(2u32.saturating_pow(tries)).min(longest)
+}
+
+/// When to repeat a question that left at `sent_at`, now that its quorum lacks only one answer. The
+/// others show that nothing common to all is slow, so this one was probably lost.
+pub fn straggler_due(sent_at: Time, now: Time) -> Time {
+    now + STRAGGLER_SLACK.max((now - sent_at) / 3)
 }
 
 /// A timer that backs off.

@@ -170,11 +170,11 @@ fn pay(seed: u64, load: Load) {
     };
     let mut waits = Vec::from_iter(arrivals.borrow().iter().map(took));
     waits.sort_unstable();
-    let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
+    let [p50, p95, p99] = [50, 95, 99].map(|percent| waits[waits.len() * percent / 100]);
     let each = |sum: u64| sum as f64 / f64::from(count);
     println!(
-        "{} of {count} in {:.1} s, p50 {p50} ms, p99 {p99} ms; each {:.0} messages, {:.2} resends, \
-         {:.2} checks",
+        "{} of {count} in {:.1} s, p50 {p50} ms, p95 {p95} ms, p99 {p99} ms; each {:.0} messages, \
+         {:.2} resends, {:.2} checks",
         waits.len(),
         (world.now() - start).as_secs_f64(),
         each(world.traffic().messages - before.0),

@@ -11,7 +11,7 @@ use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::pace::{LATE, RoundTrip};
+use thistle_protocol::pace::{LATE, RoundTrip, straggler_due};
 use thistle_protocol::{Recent, Refusal, Reply, Time, Vouch};
 use thistle_rules::{Finding, Vouched};
 
@@ -129,6 +129,14 @@ impl ParentChecks {
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, group: GroupId, reply: Reply) {
         let Some(running) = self.running.get_mut(&id) else { return };
         running.read.hear(shared, from, group, reply);
+        if running.resends == 0
+            && running.read.lacks_one(shared)
+            && !running.purposes.iter().all(|purpose| self.repeats.is_crowded(purpose))
+        {
+            self.timers.remove(&(running.due, id));
+            running.due = running.due.min(straggler_due(running.started, shared.now));
+            self.timers.insert((running.due, id));
+        }
         self.conclude(shared, id, false);
     }
 

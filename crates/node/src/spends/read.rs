@@ -68,6 +68,13 @@ impl Read {
         }
     }
 
+    /// Whether one more vouch would make a majority.
+    pub fn lacks_one(&self, shared: &Shared) -> bool {
+        let vouches = || self.newest().count(|key| self.words.has_vouched(*key, self.newest()));
+        let needed = shared.network.quorum().majority() - 1;
+        self.words.count() >= needed && vouches() == needed
+    }
+
     fn ask_one(&self, shared: &mut Shared, member: Peer, wait: bool) {
         let Subject { address, is_ticket, .. } = self.subject;
         let body =

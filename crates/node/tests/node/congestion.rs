@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use thistle_money::Spend;
-use thistle_protocol::Message;
-use thistle_world::{Id, Plan, Purse, Verdict, World};
+use thistle_protocol::{Message, Reply, Request};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{Scene, record};
 
@@ -85,4 +85,32 @@ fn a_calm_node_soon_asks_again_for_a_lost_answer() {
         |world: &World| record(world, group[0], spend.address()).is_some_and(|it| it.is_marked());
     assert!(!scene.world.run_until(Duration::from_millis(100), is_marked));
     assert!(scene.world.run_until(Duration::from_secs(1), is_marked));
+}
+
+/// With two members down, each of the other five is needed. A timeout would be 400 ms or more here.
+#[test]
+fn a_lost_write_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
+    let losses: [fn(&Message) -> bool; 3] = [
+        |message| matches!(message, Message::Request { body: Request::Write { .. }, .. }),
+        |message| matches!(message, Message::Vouch(_)),
+        |message| matches!(message, Message::Reply { body: Reply::Acknowledged(_), .. }),
+    ];
+    for (case, is_lost) in losses.into_iter().enumerate() {
+        let mut scene = Scene::new(7);
+        let delay = Duration::from_millis(40);
+        scene.world.set_links(Links { delay, jitter: Duration::ZERO, ..Links::default() });
+        let spend = scene.paid(100).pay(1000).0;
+        scene.world.run_for(Duration::from_secs(1));
+        let down = scene.world.nodes()[..2].to_vec();
+        down.iter().for_each(|node| scene.world.crash(*node));
+        let mut is_first = true;
+        scene.world.filter(move |envelope| {
+            let may_be_lost = is_lost(&envelope.message) && !down.contains(&envelope.to);
+            if may_be_lost && std::mem::take(&mut is_first) { Verdict::Drop } else { Verdict::Pass }
+        });
+        let start = scene.world.now();
+        scene.write(&spend).unwrap();
+        let took = scene.world.now() - start;
+        assert!(took > delay * 5 && took < delay * 13 / 2, "case {case} took {took:?}");
+    }
 }
