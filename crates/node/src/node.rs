@@ -409,6 +409,10 @@ impl Machine for Node {
         self.shared.outbox.poll().filter(|_| self.failure.is_none())
     }
 
+    fn is_dirty(&self) -> bool {
+        self.shared.records.store().is_dirty()
+    }
+
     fn commit(&mut self) -> std::result::Result<(), Fatal> {
         self.guarded(self.shared.now, Self::sync);
         self.failure.clone().map_or(Ok(()), |failure| Err(failure.into()))

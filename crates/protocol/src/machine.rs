@@ -46,6 +46,11 @@ pub trait Machine {
     /// The next message that may be sent.
     fn poll_transmit(&mut self) -> Option<(Peer, Message)>;
 
+    /// Whether the next [`commit`](Self::commit) has writes to make durable.
+    fn is_dirty(&self) -> bool {
+        false
+    }
+
     /// Makes this turn's writes durable, and then releases the messages that waited for that.
     fn commit(&mut self) -> Result<(), Fatal>;
 
@@ -67,6 +72,10 @@ impl<M: Machine + ?Sized> Machine for Box<M> {
 
     fn poll_transmit(&mut self) -> Option<(Peer, Message)> {
         (**self).poll_transmit()
+    }
+
+    fn is_dirty(&self) -> bool {
+        (**self).is_dirty()
     }
 
     fn commit(&mut self) -> Result<(), Fatal> {

@@ -175,10 +175,12 @@ impl Driver {
         let start = now();
         machine.advance(start);
         self.transmit(machine);
+        let sync_start = machine.is_dirty().then(now);
         machine.commit().map_err(RuntimeError::Machine)?;
+        let sync = sync_start.map(|start| now() - start);
         self.transmit(machine);
         (self.last_start, self.last_work) = (start, now() - start);
-        self.pacing.note_turn(woken, self.statistics.datagrams_received - received, &System);
+        self.pacing.note_turn(woken, self.statistics.datagrams_received - received, sync, &System);
         Ok(())
     }
 

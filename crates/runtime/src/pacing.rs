@@ -1,8 +1,11 @@
-//! Fewer, larger turns for a busy process on a machine that has no core to spare.
+//! Fewer, larger turns for a busy process on a machine whose cores or disk have no time to spare.
 //!
 //! A turn costs a wake-up, cold caches, an fsync and a signature, however little it does. While
 //! turns must queue for a core anyway, they are spaced by a multiple of that wait. A process that
 //! gets a core when it asks, whose cores are often idle, or that takes few turns, never pauses.
+//!
+//! Turns that sync are spaced in the same way while syncs queue for a disk that many nodes share.
+//! A request then waits for part of one pause, and not for the rest of a slow sync and all of the next.
 
 use std::time::Duration;
 
@@ -18,6 +21,10 @@ const LONGEST_NODE_SPACING: Duration = Duration::from_millis(9);
 const LONGEST_CLIENT_SPACING: Duration = Duration::from_millis(4);
 /// A half-idle machine has such waits too, and there a pause would only lengthen the tail.
 const NEGLIGIBLE_WAIT: Duration = Duration::from_micros(250);
+/// The same three for a turn that syncs, and the time by which a usual sync outlasts the quickest.
+const SPACING_PER_DISK_WAIT: u32 = 8;
+const LONGEST_SYNC_SPACING: Duration = Duration::from_millis(16);
+const NEGLIGIBLE_DISK_WAIT: Duration = Duration::from_micros(750);
 /// Turns that may follow each other at once. One payment takes about 15 at each of its nodes.
 const BURST_TURNS: u32 = 32;
 /// A turn with this many datagrams is large enough, and a pause could overflow the socket's buffer.
@@ -45,6 +52,10 @@ pub(crate) struct Pacing {
     last_look: Option<(Time, Ticks)>,
     /// How much of the spacing applies, in percent.
     fullness: u32,
+    /// It creeps up, since a disk may slow down for good.
+    quickest_sync: Option<Duration>,
+    /// A moving average, for one sync.
+    usual_disk_wait: Duration,
 }
 
 impl Pacing {
@@ -62,6 +73,8 @@ impl Pacing {
             run_began: Time(0),
             last_look: None,
             fullness: 0,
+            quickest_sync: None,
+            usual_disk_wait: Duration::ZERO,
         }
     }
 
@@ -70,8 +83,15 @@ impl Pacing {
         self.next_turn - now
     }
 
-    /// Counts a turn.
-    pub fn note_turn(&mut self, start: Time, datagrams: u64, gauges: &impl Gauges) {
+    /// Counts a turn, and how long its `sync` took if it had one.
+    pub fn note_turn(
+        &mut self,
+        start: Time,
+        datagrams: u64,
+        sync: Option<Duration>,
+        gauges: &impl Gauges,
+    ) {
+        let for_disk = sync.map_or(Duration::ZERO, |took| self.note_sync(took));
         self.turns = (self.turns + 1) % TURNS_PER_LOOK;
         if self.turns.is_multiple_of(TURNS_PER_SAMPLE) {
             let total = gauges.total_wait();
@@ -93,8 +113,19 @@ impl Pacing {
             let spacing = spacing.min(self.longest_spacing) * self.fullness / 100;
             let credit_micros = (self.longest_spacing * BURST_TURNS).as_micros() as u64;
             let earliest = Time(start.0.saturating_sub(credit_micros));
-            self.next_turn = self.next_turn.clamp(earliest, start) + spacing;
+            self.next_turn = self.next_turn.clamp(earliest, start) + spacing.max(for_disk);
         }
+    }
+
+    /// Returns the spacing that the disk calls for.
+    fn note_sync(&mut self, took: Duration) -> Duration {
+        let quickest = self.quickest_sync.map_or(took, |old| took.min(old + old / 4096));
+        let wait = (took - quickest).min(LONGEST_SYNC_SPACING);
+        self.quickest_sync = Some(quickest);
+        self.usual_disk_wait = (self.usual_disk_wait * 7 + wait) / 8;
+        let spacing =
+            self.usual_disk_wait.saturating_sub(NEGLIGIBLE_DISK_WAIT) * SPACING_PER_DISK_WAIT;
+        spacing.min(LONGEST_SYNC_SPACING)
     }
 
     fn look_at_cores(&mut self, now: Time, gauges: &impl Gauges) {
@@ -139,7 +170,7 @@ mod tests {
         let turn = |number: u32| {
             let pause = pacing.pause(now + gap);
             now = now + gap + pause;
-            pacing.note_turn(now, datagrams, &After(number, load));
+            pacing.note_turn(now, datagrams, None, &After(number, load));
             pause
         };
         (0..5000).map(turn).collect()
@@ -176,13 +207,30 @@ mod tests {
     }
 
     #[test]
+    fn syncs_are_spaced_on_a_disk_with_a_queue_but_not_on_one_that_is_only_slow() {
+        let last_pause = |gap, first_ms, then_ms| {
+            let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
+            for number in 0..200 {
+                now = now + gap + pacing.pause(now + gap);
+                let sync = Duration::from_millis(if number == 0 { first_ms } else { then_ms });
+                pacing.note_turn(now, 1, Some(sync), &After(number, None));
+            }
+            pacing.pause(now + gap)
+        };
+        let gap = Duration::from_millis(6);
+        assert_eq!(last_pause(gap, 1, 6), LONGEST_SYNC_SPACING - gap);
+        assert_eq!(last_pause(gap, 6, 6), Duration::ZERO);
+        assert_eq!(last_pause(Duration::from_millis(20), 1, 6), Duration::ZERO);
+    }
+
+    #[test]
     fn one_payments_turns_follow_at_once_on_a_crowded_machine() {
         let (mut pacing, mut now) = (Pacing::new(Role::Node), Time(1 << 30));
         pacing.fullness = 100;
         for number in 0..1000 {
             now = now + if number % 20 == 0 { Duration::from_millis(300) } else { BUSY };
             assert_eq!(pacing.pause(now), Duration::ZERO);
-            pacing.note_turn(now, 1, &After(number, CROWDED));
+            pacing.note_turn(now, 1, None, &After(number, CROWDED));
         }
     }
 }

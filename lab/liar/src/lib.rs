@@ -127,6 +127,10 @@ impl Machine for Liar {
         self.lies.pop_front().or_else(|| self.node.poll_transmit())
     }
 
+    fn is_dirty(&self) -> bool {
+        self.node.is_dirty()
+    }
+
     fn commit(&mut self) -> Result<(), Fatal> {
         self.node.commit()
     }
