@@ -317,7 +317,9 @@ impl Exchange {
             let answered = self.members.iter().filter(|member| member.named == self.group.id());
             answered.for_each(|member| member.call.repeat_now());
         }
-        if self.stragglers_at.take_if(|due| *due <= now).is_some() && !self.client.is_network_busy()
+        if self.stragglers_at.take_if(|due| *due <= now).is_some()
+            && !self.queue.is_crowded()
+            && !self.client.is_network_busy()
         {
             self.members.iter().for_each(|member| self.client.links().copy(member.call.id));
         }

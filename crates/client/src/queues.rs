@@ -80,9 +80,14 @@ impl Queue {
         // One that has sat out an outage says nothing of the load.
         let is_slow =
             sent_at >= self.works_since.get() && now - sent_at > self.quickest.get() + SLOW;
-        if is_slow && self.places.borrow().len() > FEW_REQUESTS {
+        if is_slow && self.is_crowded() {
             self.halve(now);
         }
+    }
+
+    /// Whether so many requests are under way that a late one may only be behind the others.
+    pub fn is_crowded(&self) -> bool {
+        self.places.borrow().len() > FEW_REQUESTS
     }
 
     /// Counts a step of a payment as held up, until the result is dropped. A stalled or very slow
