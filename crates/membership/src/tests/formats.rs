@@ -64,6 +64,10 @@ fn messages_keep_their_encoding() {
     let encoded: Vec<_> = samples(fact()).iter().map(Message::encode).collect();
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
+        Message::Failing { position: Position(2) }.encode(),
+        [1, 24, 2, 0, 0, 0, 0, 0, 0, 0]
+    );
+    assert_eq!(
         hash("pin", &encoded).to_string(),
         "90544ab66f22546f3c588e6899fca066885af9c41e89c0668507d038e72fcb36"
     );

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use serde::Serialize;
 use thistle_fleet::{Kinds, Percentiles, Usage};
 use thistle_history::{Event, FaultKind, Verdict};
+use thistle_overlay::Prefix;
 use thistle_protocol::Time;
 
 use super::{bystanders::Floods, course::Course, game::Game};
@@ -37,6 +38,7 @@ pub struct Figures {
     floods: Option<Floods>,
     cold_verify_ms: Option<Percentiles>,
     backlog_max: usize,
+    departures: u32,
     final_by_second: Vec<usize>,
     node_cpu_us_per_spend: Option<f64>,
     wallet_cpu_us_per_payment: Option<f64>,
@@ -143,6 +145,9 @@ impl Figures {
             floods: Floods::of(game, &score, final_wait),
             cold_verify_ms: Percentiles::of(score.cold_verifications.clone()),
             backlog_max: score.backlog_max,
+            departures: (game.fleet.roster().seats_under(Prefix::ROOT))
+                .map(|seat| seat.stage.incarnations() - u32::from(seat.stage.is_live()))
+                .sum(),
             final_by_second,
             node_cpu_us_per_spend: ratio(costs.node_cpu.as_micros() as f64, costs.spends as f64),
             wallet_cpu_us_per_payment: ratio(
