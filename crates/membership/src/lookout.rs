@@ -30,7 +30,7 @@ const QUIET_BEATS: u32 = 8;
 /// The next nearest stand in, in case the two are lost together. They wait just longer than the
 /// pages of a quiet log are apart.
 const STAND_IN_BEATS: u32 = 24;
-/// Or just longer than the nearest, for a ward that was busy.
+/// Or just longer than the nearest, for a ward that was writing when it was last heard.
 const BUSY_STAND_IN_BEATS: u32 = 10;
 const LOOKOUTS: usize = 3;
 
@@ -76,8 +76,7 @@ struct Ward {
     state: State,
     /// Or when it became a ward.
     heard_at: Time,
-    /// Its last two signs of life came sooner than any ping would have.
-    is_busy: bool,
+    stamped_at: Option<Time>,
     was_ever_heard: bool,
     /// Since the last turn.
     has_talked: bool,
@@ -91,7 +90,7 @@ impl Ward {
             quiet_beats: None,
             state: State::Trusted,
             heard_at: now,
-            is_busy: false,
+            stamped_at: None,
             was_ever_heard: false,
             has_talked: false,
             has_echoed: false,
@@ -102,7 +101,9 @@ impl Ward {
     fn due(&self, beat: Duration) -> Option<Time> {
         match &self.state {
             State::Trusted => {
-                let most = if self.is_busy { BUSY_STAND_IN_BEATS } else { STAND_IN_BEATS };
+                let is_busy =
+                    self.stamped_at.is_some_and(|at| self.heard_at < at + beat * QUIET_BEATS);
+                let most = if is_busy { BUSY_STAND_IN_BEATS } else { STAND_IN_BEATS };
                 self.quiet_beats.map(|beats| self.heard_at + beat * beats.min(most))
             }
             State::Probed(probe) => Some(probe.due),
@@ -168,6 +169,10 @@ impl Lookout {
         }
     }
 
+    pub fn stamped(&mut self, now: Time, from: &PublicKey) {
+        self.ward(from).into_iter().for_each(|ward| ward.stamped_at = Some(now));
+    }
+
     pub fn echoed(&mut self, from: &PublicKey, nonce: u64) {
         self.ward(from).into_iter().for_each(|ward| ward.has_echoed = true);
         for ward in &mut self.wards {
@@ -223,7 +228,6 @@ impl Lookout {
             if std::mem::take(&mut ward.has_echoed)
                 || has_talked && !hearsay.is_absent(context, &ward.seat.key)
             {
-                ward.is_busy = context.now - ward.heard_at < beat * QUIET_BEATS;
                 (ward.state, ward.heard_at, ward.was_ever_heard) =
                     (State::Trusted, context.now, true);
             }

@@ -128,7 +128,10 @@ impl Membership {
             Message::Failing { position } => {
                 self.lookout.warnings.hear(context, from.key, position)
             }
-            Message::Stamp(stamp) => self.keeper.keep(context, from.key, stamp),
+            Message::Stamp(stamp) => {
+                self.keeper.keep(context, from.key, stamp);
+                self.lookout.stamped(context.now, &from.key);
+            }
             Message::Recalled { run, stamp } => {
                 if self.stamper.recalled(context, from, run, stamp) {
                     self.life.renew(context);
