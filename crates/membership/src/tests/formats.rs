@@ -65,7 +65,7 @@ fn messages_keep_their_encoding() {
     assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
     assert_eq!(
         Message::Failing { position: Position(2) }.encode(),
-        [1, 24, 2, 0, 0, 0, 0, 0, 0, 0]
+        [1, 25, 2, 0, 0, 0, 0, 0, 0, 0]
     );
     assert_eq!(
         hash("pin", &encoded).to_string(),

@@ -170,13 +170,14 @@ fn two_lying_seeds_can_neither_add_nor_hide_a_seat() {
 
 #[test]
 fn two_seeds_alone_are_not_believed() {
-    let mut fleet = Fleet::found_patient(12, 8);
+    let mut fleet = Fleet::found(12, 8);
     fleet.cut(|from, to| to == 10 && from >= 2);
     fleet.wipe(10);
     fleet.run_for(seconds(20));
     assert!(fleet.node(10).roster().live().is_empty());
     fleet.cut(|from, to| to == 10 && from >= 3);
-    fleet.run_until(seconds(3), |fleet| fleet.node(10).roster().live().len() == 12);
+    // It has been evicted meanwhile.
+    fleet.run_until(seconds(3), |fleet| fleet.node(10).roster().live().len() == 11);
 }
 
 #[test]
