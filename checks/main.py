@@ -28,13 +28,13 @@ def report(name: str, verdict: Verdict) -> bool:
     return not verdict.violations
 
 
-def play(job: runs.Run | drive.Session, programs: Path, seed: int) -> bool:
+def play(job: runs.Run | drive.Session, programs: Path, released: Path | None, seed: int) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"thistle-check-{job.name}-"))
     start_s = time.monotonic()
     if isinstance(job, runs.Run):
         verdict = runs.play(job, programs / "thistle-lab", folder, seed)
     else:
-        verdict = drive.play(job, programs / "thistle", folder, seed)
+        verdict = drive.play(job, programs / "thistle", released, folder, seed)
     verdict.counts["seconds"] = round(time.monotonic() - start_s)
     if verdict.violations:
         return report(f"{job.name}, kept in {folder}", verdict)
@@ -59,12 +59,15 @@ def main() -> bool:
     parser.add_argument("--seed", type=int, default=1, help="fixes workloads and victims, but not timing")
     parser.add_argument("--jobs", type=int, default=1, help="runs at a time; each wants about 2 cores")
     parser.add_argument("--programs", type=Path, required=True, help="where thistle and thistle-lab are")
+    parser.add_argument("--released", type=Path, help="an earlier release's thistle; adds the run `upgrade`")
     parser.add_argument("--history", type=Path, help="check this recorded history, and play nothing")
     options = parser.parse_args()
     if options.history:
         return check_file(options.history)
     short: list[runs.Run | drive.Session] = [*drive.SHORT, *runs.SHORT]
     every: list[runs.Run | drive.Session] = [*drive.LONG, *drive.SHORT, *runs.LONG]
+    released = options.released.resolve() if options.released else None
+    every += [drive.UPGRADE] if released else []
     jobs = every if options.long else short
     if options.only:
         by_name = {job.name: job for job in every}
@@ -72,7 +75,9 @@ def main() -> bool:
             parser.error(f"no run is named {sorted(unknown)}; there are {list(by_name)}")
         jobs = [by_name[name] for name in options.only]
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda job: play(job, options.programs.resolve(), options.seed), jobs))
+        results = list(
+            pool.map(lambda job: play(job, options.programs.resolve(), released, options.seed), jobs)
+        )
     print(f"{sum(results)} of {len(results)} runs kept every promise")
     return all(results)
 

@@ -40,6 +40,25 @@ that lay unread in a socket would count as asking again.
 `early-ids` is `shops` with every id minted or prepared, at the paying copy, the other or both. Some ids are asked to pay two things at once,
 and two nodes return with disks 4 s old. It is a run of its own, so that `shops` keeps the workload that its seeds stand for.
 
+## Savers
+
+Guards let a sync skip coins that rest. The older runs could not see a fault there: their owners pay a few tokens out of 50,000, so only the largest
+coin is ever spent, and that one has no guard. Savers pay each other most of what they have, one order at a time, so a balance's bounds are nearly exact.
+A copy sets guards only after 17 pages of its own, and a spend of its largest coin leads it to the rest. So an *ambush* gives one copy
+17 receipts and then a larger coin, and has the other pay from what it still knows.
+
+To see whether the run can fail, we built a wallet that passes a guard without lifting it. `savers` broke `balance_above` in its first run.
+
+The lab's liar runs on a real node's folder, so these runs have liars without a second implementation.
+
+## Codes that were too readily accepted
+
+Any command could exit 1, any request could get 503 or no answer, and any 422 counted as a refusal. Now `balance` must exit 0, a 503 needs a fault
+in the last 20 s, a lost answer needs a stop of that server, and `burnt` and `expired` are never true here.
+
+The driver was wrong once. It drew payout amounts from 9,999 values, and `payout` has since come to refuse the same amount to the same address.
+Two long runs waited in vain for such a payout. A drawn amount that the owner has used is now raised until it is new.
+
 ## What the runs found
 
 On 0.2.0, `shops` with seed 3 broke `refused_but_paid`, `balance_above`, `balance_below`, `paid_twice`, `invoice` and

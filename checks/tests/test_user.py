@@ -53,6 +53,10 @@ class Story:
         pays = [{"memo": "rent", "to": "ann", "amount": 30}]
         return self.add("send", {"owner": "treasury", "pays": pays}, {"key": key})
 
+    def network_file(self, **about: object) -> None:
+        true = {"path": "n", "seeds": [*"abcdefg"], "members": [*"abcde"], "former": [*"fg"]}
+        self.add("network_file", true | {"must_be_fresh": True, "lost_names": []} | about, None)
+
     def rules(self) -> set[str]:
         return {violation.rule for violation in check(self.record).violations}
 
@@ -83,6 +87,11 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("progress", lambda s: s.add("sync", {}, None, code=101)),
     ("progress", lambda s: s.add("sync", {}, None, code=-9).update({"end_s": 999})),
     ("progress", lambda s: s.record.pop()),
+    ("progress", lambda s: s.add("balance", {}, None, code=1)),
+    ("exit_code", lambda s: s.add("sync", {"owner": "ann"}, s.balance | {"complete": False})),
+    ("false_seed", lambda s: s.network_file(former=["f"])),
+    ("stale_file", lambda s: s.network_file(members=[*"abcd"], former=[*"efg"])),
+    ("stale_file", lambda s: s.network_file(lost_names=["h"])),
 ]
 
 
@@ -91,6 +100,12 @@ def test_a_broken_record_is_refused_by_its_rule(rule: str, damage: Callable[[Sto
     story = Story()
     damage(story)
     assert rule in story.rules()
+
+
+def test_a_file_with_five_members_is_fresh() -> None:
+    story = Story()
+    story.network_file()
+    assert story.rules() == set()
 
 
 def test_a_repeat_that_names_the_same_key_breaks_nothing() -> None:

@@ -8,6 +8,7 @@ from user.program import Entry
 from verdict import Violation, Violations
 
 NOT_FOUND = 404
+UNAVAILABLE = 503
 TIMED_OUT = 504
 CALM_S = 20
 """Twice what a payment may take once the network is whole."""
@@ -29,21 +30,28 @@ def refusals(books: Books) -> Violations:
 
 
 def stalls(books: Books) -> Violations:
-    """No order times out after a long calm, although a repeat at another copy might get it through."""
+    """After a long calm no order times out and nothing is unavailable, although another copy might do."""
     for entry in books.record:
-        if entry["kind"] in ("send", "cancel") and entry["code"] == TIMED_OUT:
-            faults = (fault for fault in books.answers("fault") if fault["start_s"] < entry["end_s"])
-            if all(
-                fault["end_s"] < entry["end_s"] - CALM_S for fault in faults if "folder" not in fault["about"]
-            ):
-                yield Violation("stall", f"{name_of(entry)} timed out on a whole network: {entry['about']}")
+        is_late = entry["kind"] in ("send", "cancel") and entry["code"] == TIMED_OUT
+        if not is_late and entry["code"] != UNAVAILABLE:
+            continue
+        # A server that stops or has just started may be unavailable, but may not keep an order waiting.
+        excuses = [None] if is_late else [None, entry["about"]["folder"]]
+        if not any(
+            fault["about"].get("folder") in excuses
+            and fault["start_s"] < entry["end_s"] <= fault["end_s"] + CALM_S
+            for fault in books.faults
+        ):
+            yield Violation(
+                "stall", f"{name_of(entry)} gave {entry['code']} on a whole network: {entry['about']}"
+            )
 
 
 def complete_balances(books: Books) -> list[Entry]:
     return [
         entry
         for entry in books.answers("sync", "restore", "balance", "served_balance")
-        if entry["answer"]["complete"]
+        if entry["answer"]["complete"] and not entry["about"].get("released")
     ]
 
 
@@ -52,7 +60,7 @@ def balances(books: Books) -> Violations:
     for entry in complete_balances(books):
         shown = sum(entry["answer"].get(part, 0) for part in ("spendable", "pending", "frozen"))
         owner, least, most = entry["about"]["owner"], 0, books.bounds(entry)[1]
-        for payment in books.payments.values():
+        for payment in books.by_owner[owner]:
             least += payment.amount * (payment.payee == owner and payment.final_s < entry["start_s"])
             least -= payment.amount * (payment.payer == owner and _may_hold_coins(payment, entry))
         if shown > most:
@@ -63,6 +71,13 @@ def balances(books: Books) -> Violations:
             yield Violation(
                 "balance_below", f"{name_of(entry)} shows {entry['answer']}, {least - shown} too little"
             )
+
+
+def exits(books: Books) -> Violations:
+    """`sync` and `restore` exit 0 only with a complete balance."""
+    for entry in books.answers("sync", "restore"):
+        if not entry["answer"]["complete"] and not entry["about"].get("released"):
+            yield Violation("exit_code", f"{name_of(entry)} exited 0 with {entry['answer']}")
 
 
 def _may_hold_coins(payment: Payment, during: Entry) -> bool:
@@ -115,4 +130,4 @@ def addresses(books: Books) -> Violations:
             yield Violation("key_reuse", f"{address} was handed out as fresh {count} times")
 
 
-RULES = [refusals, stalls, balances, finality, invoices, addresses]
+RULES = [refusals, stalls, balances, exits, finality, invoices, addresses]

@@ -1,6 +1,7 @@
 """What a record says of each payment: when it was asked for, refused, paid and final."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -43,6 +44,7 @@ class Books:
     def __init__(self, record: list[Entry]) -> None:
         self.record = record
         self.payments: dict[str, Payment] = {}
+        self.faults = self.answers("fault")
         self.counted = {e["about"]["owner"] for e in self.answers("history") if e["about"].get("last")}
         for entry in record:
             self._read_asks(entry)
@@ -52,6 +54,10 @@ class Books:
         for entry, line in self.receipts():
             if payment := self.payments.get(trace(line)):
                 _show_final(entry, payment)
+        self.by_owner: defaultdict[str, list[Payment]] = defaultdict(list)
+        for payment in self.payments.values():
+            for owner in {payment.payer, payment.payee}:
+                self.by_owner[owner].append(payment)
 
     def answers(self, *kinds: str) -> list[Entry]:
         return [entry for entry in self.record if entry["kind"] in kinds and entry["code"] == 0]
@@ -69,7 +75,7 @@ class Books:
     def bounds(self, entry: Entry) -> tuple[int, int]:
         """The least and the most that the owner can have had while a command ran."""
         least = most = 0
-        for payment in self.payments.values():
+        for payment in self.by_owner[entry["about"]["owner"]]:
             surely = payment.amount * (payment.paid_s < entry["start_s"])
             maybe = payment.amount * self.may_be_paid(payment, entry["end_s"])
             if payment.payee == entry["about"]["owner"]:

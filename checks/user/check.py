@@ -1,10 +1,11 @@
 """Checks a record of commands and answers: no money is made, lost or paid twice."""
 
+import json
 import math
 from collections import Counter, defaultdict
 
-from user import answers, events
-from user.books import Books, name_of, trace
+from user import answers, events, seeds
+from user.books import REFUSED, Books, name_of, trace
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
 
@@ -16,6 +17,9 @@ FURTHER_CODES: dict[str, tuple[int, ...]] = {
     "prove": (404,),
     "invoice": (404,),
 }
+NEVER_FAIL = ("create", "view-key", "watch", "balance")
+FALSE_REFUSALS = ("burnt", "expired")
+"""No wallet here cheats, and no request expires."""
 CONFLICT = 409
 AUDIT_PATIENCE_S = 15
 LISTED_AFTER_S = 30
@@ -34,12 +38,27 @@ def commands(books: Books) -> Violations:
             yield Violation("progress", entry["about"]["what"])
         elif not is_documented or (entry["code"] and entry["about"].get("last")):
             yield Violation("progress", f"{name_of(entry)} ended with {entry['code']}: {entry['error']}")
+        elif entry["code"] == 1 and entry["kind"] in NEVER_FAIL:
+            yield Violation("progress", f"{name_of(entry)} failed: {entry['error']}")
+        elif entry["code"] == KILLED and entry["about"].get("was_up") and not _met_stop(books, entry):
+            yield Violation("progress", f"{name_of(entry)} got no answer: {entry['error']}")
+        elif entry["code"] == REFUSED and json.loads(entry["error"] or "{}").get("code") in FALSE_REFUSALS:
+            yield Violation("progress", f"{name_of(entry)} was refused with {entry['error']}")
         elif entry["end_s"] - entry["start_s"] >= PATIENCE_S:
             yield Violation("progress", f"{name_of(entry)} hung")
         elif entry["code"] == 0 and entry["about"].get("must_fail"):
             yield Violation("paid_twice", f"{name_of(entry)} reused an id")
     if not any(entry["about"].get("last") for entry in books.answers("audit")):
         yield Violation("progress", "the money was never counted")
+
+
+def _met_stop(books: Books, request: Entry) -> bool:
+    return any(
+        fault["about"].get("folder") == request["about"]["folder"]
+        and fault["start_s"] <= request["end_s"]
+        and request["start_s"] <= fault["end_s"]
+        for fault in books.faults
+    )
 
 
 def payments(books: Books) -> Violations:
@@ -143,7 +162,7 @@ def _met_long_outage(books: Books, entry: Entry) -> bool:
         is_listed = (
             until_s - fault["start_s"] >= LISTED_AFTER_S and entry["start_s"] < fault["end_s"] + RELISTED_S
         )
-        if (fault["about"]["no_quorum"] or fault["about"].get("fault") == "split") and (
+        if (fault["about"]["no_quorum"] or fault["about"].get("fault") in ("split", "stall")) and (
             has_waited or is_listed
         ):
             return True
@@ -152,7 +171,17 @@ def _met_long_outage(books: Books, entry: Entry) -> bool:
 
 def check(record: list[Entry]) -> Verdict:
     books = Books(record)
-    rules = [commands, payments, ids, histories, balances, audits, *answers.RULES, *events.RULES]
+    rules = [
+        commands,
+        payments,
+        ids,
+        histories,
+        balances,
+        audits,
+        *answers.RULES,
+        *events.RULES,
+        *seeds.RULES,
+    ]
     counts = {
         "commands": sum(bool(entry["arguments"]) for entry in record),
         "killed": sum(entry["code"] == KILLED for entry in record),
@@ -163,6 +192,11 @@ def check(record: list[Entry]) -> Verdict:
         "refusals": sum(bool(payment.refusals) for payment in books.payments.values()),
         "early_ids": len(books.answers("mint", "prepare")),
         "complete_balances": len(answers.complete_balances(books)),
+        "frozen_balances": sum(bool(e["answer"].get("frozen")) for e in answers.complete_balances(books)),
+        "slowest_repair_s": round(
+            max((e["end_s"] - e["start_s"] for e in books.answers("repair")), default=0)
+        ),
+        "return_s": round(sum(e["end_s"] - e["start_s"] for e in books.answers("return"))),
         "webhooks": len(books.answers("webhook")),
     }
     return Verdict([violation for rule in rules for violation in rule(books)], counts)

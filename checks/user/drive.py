@@ -10,11 +10,13 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from user import storms
 from user.check import check
 from user.fleet import FAULTS, NETWORK, SUPPLY_TOKENS, TREASURY, Fleet
 from user.market import Market
 from user.people import STAKE, Bungler, Holder, Owner
 from user.program import Program, StuckError, wait_for
+from user.savers import Savers
 from user.wires import Wires
 from verdict import Verdict
 
@@ -35,6 +37,12 @@ class Session:
     """Further owners, who each serve two copies of their wallet. All but the last trade."""
     has_early_ids: bool = False
     """The shops mint or prepare their ids, and nodes also come back with old disks, which forget them."""
+    savers: int = 0
+    """Pairs of further owners, who pay each other most of what they have."""
+    storm: storms.Storm | None = None
+    """In place of one of each fault."""
+    is_upgraded: bool = False
+    """An earlier release makes the network, the wallets, and the savers' first payments and backups."""
 
 
 SHORT = [
@@ -60,31 +68,51 @@ LONG = [
         shops=3,
         has_early_ids=True,
     ),
+    Session("savers", nodes=12, owners=0, rounds=2, outage_s=2, partition_s=3, savers=3),
+    Session("savers-liars", 10, 0, 1, 0, partition_s=3, savers=3, storm=storms.liars),
+    Session("savers-stalls", 24, 0, 1, 0, savers=4, storm=storms.stalls),
+    Session("savers-stalls-liars", 24, 0, 1, 0, savers=4, storm=storms.stalls_with_liars),
+    Session("shops-disks", 12, 1, 1, 0, partition_s=3, shops=3, savers=1, storm=storms.disks),
+    Session("shops-turnover", 10, 1, 1, 0, partition_s=3, shops=3, savers=1, storm=storms.turnover),
 ]
+UPGRADE = Session("upgrade", 12, 2, 1, 0, savers=3, storm=storms.disks, is_upgraded=True)
 
 
-def play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
+def play(session: Session, path: Path, released: Path | None, folder: Path, seed: int) -> Verdict:
     """A namespace belongs to a thread, so each session gets a new one."""
     with ThreadPoolExecutor(1) as thread:
-        return thread.submit(_play, session, path, folder, seed).result()
+        return thread.submit(_play, session, path, released, folder, seed).result()
 
 
-def _play(session: Session, path: Path, folder: Path, seed: int) -> Verdict:
+def _play(session: Session, path: Path, released: Path | None, folder: Path, seed: int) -> Verdict:
     program = Program(path, folder, Wires() if session.partition_s else None)
+    if session.is_upgraded and released:
+        program.path, program.is_released = released, True
     fleet = Fleet(program, random.Random(seed))
     market = Market(program, seed, session.has_early_ids)
     try:
         fleet.found(session.nodes)
+        if session.storm is storms.turnover:
+            fleet.publish_names()
         program.note("genesis", {"owner": "treasury", "amount": SUPPLY_TOKENS * 10**6})
         treasury = Holder(program, Owner("treasury", "", ""), TREASURY, str(seed))
         holders = _open_wallets(
             treasury, "owner", session.owners, Bungler if session.partition_s else Holder, seed
         )
         market.open(_open_wallets(treasury, "shop", session.shops, Holder, seed))
-        _live(program, fleet, session, holders, market, treasury)
+        thrifty = _open_wallets(treasury, "saver", 2 * session.savers, Holder, seed)
+        savers = [Savers(thrifty[at : at + 4], f"{seed} {at}") for at in range(0, len(thrifty), 4)]
+        for pair in savers:
+            pair.begin()
+        if session.is_upgraded:
+            fleet.upgrade(path)
+        _live(program, fleet, session, holders, savers, market, treasury)
         fleet.settle()
         market.finish()
-        _count(program, treasury, [*holders, *market.holders()])
+        everyone = [*holders, *thrifty, *market.holders()]
+        _count(program, treasury, everyone)
+        for holder in everyone:
+            fleet.show_network_file(f"{holder.folder}/network.toml", has_names=True)
     except StuckError as error:
         program.note("failure", {"what": str(error)})
     finally:
@@ -107,7 +135,13 @@ def _open_wallets(treasury: Holder, prefix: str, count: int, kind: type[Holder],
 
 
 def _live(
-    program: Program, fleet: Fleet, session: Session, holders: list[Holder], market: Market, treasury: Holder
+    program: Program,
+    fleet: Fleet,
+    session: Session,
+    holders: list[Holder],
+    savers: list[Savers],
+    market: Market,
+    treasury: Holder,
 ) -> None:
     stop = threading.Event()
     everyone = [*holders, *(till.holder for till in market.tills)]
@@ -119,11 +153,16 @@ def _live(
 
     jobs: list[Callable[[], None]] = [audit, *market.jobs(stop, treasury, fleet.hosts())]
     jobs += [partial(h.live, [owner for owner in owners if owner != h.owner], stop) for h in holders]
+    jobs += [partial(pair.live, stop) for pair in savers]
+    wallets = [holder.folder for holder in [*everyone, *(h for pair in savers for h in pair.holders)]]
     with ThreadPoolExecutor(len(jobs)) as pool:
         tasks = [pool.submit(job) for job in jobs]
         try:
             for _ in range(session.rounds):
-                _strike(fleet, session, [holder.folder for holder in everyone])
+                if session.storm:
+                    session.storm(fleet, wallets)
+                else:
+                    _strike(fleet, session, wallets)
         finally:
             stop.set()
         for task in tasks:

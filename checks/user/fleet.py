@@ -7,8 +7,11 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from collections.abc import Iterable
 from itertools import product
+from pathlib import Path
+from typing import Any
 
 from user.program import Program, wait_for
 from user.wires import between
@@ -18,6 +21,8 @@ TREASURY = "net/treasury"
 SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
 FAULTS = 2
+NAMED_SEEDS = 7
+FIRST_NAMED_PORT = 7300
 
 
 class Fleet:
@@ -26,6 +31,9 @@ class Fleet:
         self._draw = draw
         self._nodes: dict[int, subprocess.Popen[bytes]] = {}
         self._made = 0
+        self._keys: dict[int, str] = {}
+        self._liars: list[int] = []
+        self._kept: list[int] = []
 
     def found(self, size: int) -> None:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
@@ -40,14 +48,91 @@ class Fleet:
         self._start(range(size))
         self.settle()
 
+    def publish_names(self) -> None:
+        """Its ports are fixed, so the run needs a namespace."""
+        named = self._pick(NAMED_SEEDS)
+        self._kill(named)
+        with (self._program.folder / "names.toml").open("w") as names:
+            for port, number in enumerate(named, FIRST_NAMED_PORT):
+                command = [str(self._program.path), "node", "seed", f"--dir={_folder(number)}"]
+                command.append(f"localhost:{port}")
+                subprocess.run(
+                    command, cwd=self._program.folder, stdout=names, stderr=subprocess.PIPE, check=True
+                )
+        self._start(named)
+        self.settle()
+        command = ["network", f"--from={NETWORK}", "--names=names.toml", f"--out={NETWORK}"]
+        self._program.run("network", {"last": True}, command)
+        for number in self._nodes:
+            shutil.copy(self._program.folder / NETWORK, self._path(number) / "new.toml")
+            (self._path(number) / "new.toml").rename(self._path(number) / "network.toml")
+
+    def hand_on_name(self, leaver: int) -> None:
+        """To the newest node."""
+        if (key := self._path(leaver) / "seed.key").exists():
+            heir = self._made - 1
+            self._kill([heir])
+            key.rename(self._path(heir) / key.name)
+            self._hold("kill", [heir], 0)
+            self._start([heir])
+
+    def write_network_file(self) -> None:
+        self.settle()
+        command = ["network", f"--from={_folder(self._pick(1)[0])}", "--out=fresh.toml"]
+        if self._program.run("network", {"last": True}, command)["code"] == 0:
+            self.show_network_file("fresh.toml", must_be_fresh=True)
+
+    def show_network_files(self) -> None:
+        for number in self._nodes:
+            self.show_network_file(f"{_folder(number)}/network.toml", must_be_fresh=True)
+
+    def show_network_file(self, path: str, must_be_fresh: bool = False, has_names: bool = False) -> None:
+        def seeds(of: str, are_named: bool) -> set[str]:
+            listed = tomllib.loads((self._program.folder / of).read_text())["seeds"]
+            return {seed["key"] for seed in listed if seed["address"].startswith("localhost") == are_named}
+
+        about = {
+            "path": path,
+            "must_be_fresh": must_be_fresh,
+            "seeds": sorted(seeds(path, False)),
+            "lost_names": sorted(seeds(NETWORK, True) - seeds(path, True)) if has_names else [],
+            "members": [key for number, key in self._keys.items() if number in self._nodes],
+            "former": [key for number, key in self._keys.items() if number not in self._nodes],
+        }
+        self._program.note("network_file", about)
+
+    def upgrade(self, path: Path) -> None:
+        """All nodes change together. Two stores are kept, to come back later as old disks."""
+        everyone, self._kept = self._pick(None), self._pick(FAULTS)
+        self._kill(everyone)
+        for number in self._kept:
+            shutil.copytree(self._path(number) / "store", self._path(number) / "old-store")
+        self._program.path, self._program.is_released = path, False
+        self._start(everyone)
+        self.settle()
+
+    def return_kept_disks(self) -> None:
+        if kept := self._kept:
+            self._kept = []
+            self._go_back(kept)
+
+    def corrupt(self) -> None:
+        self._liars = self._pick(FAULTS)
+        self._kill(self._liars)
+        self._start(self._liars)
+        self._hold("lie", self._liars, 0)
+
     def close(self) -> None:
         for node in self._nodes.values():
             node.kill()
             node.wait()
 
     def settle(self) -> None:
-        for number in self._nodes:
+        for number in self._nodes.keys() - self._liars:
             self._await_sealed(number)
+
+    def shuffled(self) -> list[int]:
+        return self._pick(None)
 
     def kill(self, count: int | None, for_s: float) -> None:
         victims = self._pick(count)
@@ -63,13 +148,13 @@ class Fleet:
         for number in victims:
             self._nodes[number].send_signal(signal.SIGCONT)
 
-    def wipe(self, for_s: float) -> None:
+    def wipe(self, for_s: float, victims: list[int] | None = None) -> None:
         """Waits for calm before and after, as more than f lost disks at once may lose money."""
         self.settle()
-        victims = self._pick(FAULTS)
+        victims = victims or self._pick(FAULTS)
         self._kill(victims)
         for number in victims:
-            shutil.rmtree(self._program.folder / _folder(number) / "store")
+            shutil.rmtree(self._path(number) / "store")
         self._hold("wipe", victims, for_s)
         self._start(victims)
         self.settle()
@@ -78,18 +163,40 @@ class Fleet:
         """Some nodes return with their disks of `by_s` earlier. Like a wipe, it waits for calm."""
         self.settle()
         victims = self._pick(FAULTS)
-        stores = [self._program.folder / _folder(number) / "store" for number in victims]
+        stores = [self._path(number) / "store" for number in victims]
         self._kill(victims)
         for store in stores:
             shutil.copytree(store, store.with_name("old-store"))
         self._start(victims)
         self.settle()
         time.sleep(by_s)
+        self._go_back(victims)
+
+    def lose(self, number: int) -> None:
+        """A node goes for good, without a word. The record has how long its cells lacked a member."""
+        self.settle()
+        self._kill([number])
+        self._hold("lose", [number], 0)
+        del self._nodes[number]
+        start_s = time.monotonic()
+        self._await_members(f"node {number} to be replaced")
+        self._program.note("repair", {"node": number}, start_s)
+
+    def wake(self, number: int) -> None:
+        start_s = time.monotonic()
+        self._start([number])
+        self._await_members(f"node {number} to return")
+        self._program.note("return", {"node": number}, start_s)
+
+    def stall(self, for_s: float) -> None:
+        """One member too many of some group is down."""
+        self.settle()
+        honest = sorted(self._nodes.keys() - self._liars)
+        cell = self._draw.choice(self._status(self._draw.choice(honest))["cells"])
+        keys = {member["key"] for member in cell["members"]}
+        victims = self._draw.sample([n for n in honest if self._keys[n] in keys], FAULTS + 1)
         self._kill(victims)
-        for store in stores:
-            shutil.rmtree(store)
-            store.with_name("old-store").rename(store)
-        self._hold("rollback", victims, 0)
+        self._hold("stall", victims, for_s)
         self._start(victims)
         self.settle()
 
@@ -125,22 +232,43 @@ class Fleet:
             wait_for("a join", lambda: self._program.run("join", about, command)["code"] == 0)
         self._start([number])
 
-    def retire(self) -> None:
-        """The seeds stay, since a restore starts from the network file."""
+    def retire(self, number: int | None = None) -> None:
+        """Unless one is named, the seeds stay, since a restore starts from the network file."""
         self.settle()
-        number = self._draw.choice([number for number in self._nodes if number > 3 * FAULTS])
+        if number is None:
+            number = self._draw.choice([number for number in self._nodes if number > 3 * FAULTS])
         command = ["node", "retire", "--yes", f"--dir={_folder(number)}"]
         self._program.run("retire", {"node": number}, command)
         wait_for(f"node {number} to retire", lambda: self._nodes[number].poll() is not None)
         del self._nodes[number]
+
+    def _go_back(self, victims: list[int]) -> None:
+        self._kill(victims)
+        for store in (self._path(number) / "store" for number in victims):
+            shutil.rmtree(store)
+            store.with_name("old-store").rename(store)
+        self._hold("rollback", victims, 0)
+        self._start(victims)
+        self.settle()
+
+    def _path(self, number: int) -> Path:
+        return self._program.folder / _folder(number)
+
+    def _key_file(self, number: int) -> dict[str, Any]:
+        return tomllib.loads((self._path(number) / "node.key").read_text())
 
     def _pick(self, count: int | None) -> list[int]:
         return self._draw.sample(sorted(self._nodes), count or len(self._nodes))
 
     def _start(self, numbers: Iterable[int]) -> None:
         for number in numbers:
-            log = self._program.folder / _folder(number) / "node.log"
-            self._nodes[number] = self._program.start(["node", "run", f"--dir={_folder(number)}"], log)
+            self._keys[number] = self._key_file(number)["public"]
+            if number in self._liars:
+                seeds = [list(bytes.fromhex(self._key_file(liar)["seed"])) for liar in self._liars]
+                self._nodes[number] = self._program.start_liar(_folder(number), seeds)
+            else:
+                log = self._path(number) / "node.log"
+                self._nodes[number] = self._program.start(["node", "run", f"--dir={_folder(number)}"], log)
 
     def _kill(self, victims: list[int]) -> None:
         for number in victims:
@@ -168,17 +296,28 @@ class Fleet:
             self._program.note("failure", {"what": f"node {number} ended by itself with {code}"})
             self._start([number])
 
-    def _await_sealed(self, number: int) -> None:
-        def is_sealed() -> bool:
-            self._check_alive(number)
-            command = [str(self._program.path), "node", "status", f"--dir={_folder(number)}", "--json"]
-            answer = subprocess.run(command, cwd=self._program.folder, capture_output=True)
-            if answer.returncode:
-                return False
-            status = json.loads(answer.stdout)
-            return bool(status["phase"] == "member" and status["sealed"] and not status["unsealed"])
+    def _status(self, number: int) -> dict[str, Any]:
+        """Empty if the node does not answer."""
+        self._check_alive(number)
+        command = [str(self._program.path), "node", "status", f"--dir={_folder(number)}", "--json"]
+        answer = subprocess.run(command, cwd=self._program.folder, capture_output=True)
+        return {} if answer.returncode else dict(json.loads(answer.stdout))
 
-        wait_for(f"node {number} to be a sealed member", is_sealed)
+    def _await_members(self, what: str) -> None:
+        """Until every node is sealed, and counts just those that run."""
+
+        def is_whole(number: int) -> bool:
+            status = self._status(number)
+            return _is_sealed(status) and status["members"] == len(self._nodes)
+
+        wait_for(what, lambda: all(map(is_whole, self._nodes)))
+
+    def _await_sealed(self, number: int) -> None:
+        wait_for(f"node {number} to be a sealed member", lambda: _is_sealed(self._status(number)))
+
+
+def _is_sealed(status: dict[str, Any]) -> bool:
+    return bool(status.get("phase") == "member" and status["sealed"] and not status["unsealed"])
 
 
 def _folder(number: int) -> str:

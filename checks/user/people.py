@@ -5,7 +5,7 @@ import random
 import shutil
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from user.fleet import NETWORK
 from user.program import PATIENCE_S, Entry, Program, wait_for
@@ -18,6 +18,7 @@ class Owner:
     name: str
     address: str
     words: str
+    row_amounts: set[int] = field(default_factory=set, compare=False)
 
 
 Row = tuple[str, Owner, int]
@@ -76,18 +77,18 @@ class Holder:
                     self.wallet("history")
                 case ["misuse"] if self._last_payment:
                     name, paid, amount = self._last_payment
-                    self.wallet("send", paid.address, _tokens(amount + 1), f"--id={name}", must_fail=True)
+                    self.wallet("send", paid.address, tokens(amount + 1), f"--id={name}", must_fail=True)
                 case ["move"]:
                     self._draw.choice([self.back_up, self.go_back, self.restore])()
 
     def send(self, name: str, payee: Owner, amount: int) -> None:
-        arguments = [payee.address, _tokens(amount), f"--id={name}", f"--memo={name}"]
+        arguments = [payee.address, tokens(amount), f"--id={name}", f"--memo={name}"]
         self._pay("send", arguments, [(name, payee, amount)])
         self._last_payment = (name, payee, amount)
 
-    def restore(self) -> None:
+    def restore(self, *options: str) -> None:
         shutil.rmtree(self.program.folder / self.folder, ignore_errors=True)
-        self.wallet("restore", f"--network={NETWORK}", text=self.owner.words)
+        self.wallet("restore", f"--network={NETWORK}", *options, text=self.owner.words)
 
     def _payout(self, others: list[Owner]) -> None:
         name, rows = self._sheet(others)
@@ -96,14 +97,20 @@ class Holder:
 
     def _sheet(self, others: list[Owner]) -> tuple[str, list[Row]]:
         name = self._name()
-        rows = [
-            (f"{name}-{row}", self._draw.choice(others), self._draw.randrange(1, 9999)) for row in range(8)
-        ]
-        self._save(name, rows, ",")
+        rows = [(f"{name}-{row}", self._draw.choice(others), self._new_amount()) for row in range(8)]
+        self.save(name, rows, ",")
         return name, rows
 
-    def _save(self, name: str, rows: list[Row], separator: str) -> None:
-        table = [("address", "amount", "memo"), *((to.address, _tokens(n), memo) for memo, to, n in rows)]
+    def _new_amount(self) -> int:
+        """`payout` takes the same amount to the same address for a repeat, and refuses it."""
+        amount = self._draw.randrange(1, 9999)
+        while amount in self.owner.row_amounts:
+            amount += 9999
+        self.owner.row_amounts.add(amount)
+        return amount
+
+    def save(self, name: str, rows: list[Row], separator: str) -> None:
+        table = [("address", "amount", "memo"), *((to.address, tokens(n), memo) for memo, to, n in rows)]
         lines = [separator.join(cells) + "\n" for cells in table]
         (self.program.folder / f"{name}.csv").write_text("".join(lines))
 
@@ -111,8 +118,8 @@ class Holder:
         pays = paying(rows)
         while self.owner.words and self._draw.random() < 0.45:
             self._interrupt(verb, *arguments, pays=pays)
-            for move in self._draw.choices([[], [self.go_back], [self.restore]], [6, 2, 1])[0]:
-                move()
+            moves: list[Callable[[], None]] = [lambda: None, self.go_back, self.restore]
+            self._draw.choices(moves, [6, 2, 1])[0]()
         self.insist(verb, *arguments, pays=pays)
 
     def _interrupt(self, verb: str, *arguments: str, **about: object) -> None:
@@ -144,14 +151,14 @@ class Bungler(Holder):
         self._interrupt("payout", *right, "--ignore-unfinished", pays=paying(rows))
         self._lose_track()
         self._draw.shuffle(rows)
-        self._save(name, rows, self._draw.choice(",;\t"))
+        self.save(name, rows, self._draw.choice(",;\t"))
         slip = self._draw.choice([[], [f"--id={name}x"]])
         if self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))["code"]:
             self.insist("payout", *right, "--ignore-unfinished", pays=paying(rows))
             self._lose_track()
             self.wallet("payout", f"{name}.csv", *slip, pays=paying(rows))
             memo, payee, amount = rows[0]
-            self._save(name, [(memo, payee, amount + 1), *rows[1:]], ",")
+            self.save(name, [(memo, payee, amount + 1), *rows[1:]], ",")
             self.wallet("payout", *right, must_fail=True)
         else:
             self.wallet("payout", *right, pays=paying(rows))
@@ -159,7 +166,7 @@ class Bungler(Holder):
     def send(self, name: str, payee: Owner, amount: int) -> None:
         if "shared" in name or self._draw.random() < 0.6:
             return super().send(name, payee, amount)
-        arguments = [payee.address, _tokens(amount), f"--id={name}", f"--memo={name}"]
+        arguments = [payee.address, tokens(amount), f"--id={name}", f"--memo={name}"]
         self._interrupt("send", *arguments, pays=paying([(name, payee, amount)]))
         # The backup now holds the order, and must not pay it when it is put back after the `cancel`.
         self.back_up()
@@ -177,5 +184,5 @@ def paying(rows: list[Row]) -> list[dict[str, object]]:
     return [{"memo": memo, "to": payee.name, "amount": amount} for memo, payee, amount in rows]
 
 
-def _tokens(amount: int) -> str:
+def tokens(amount: int) -> str:
     return f"{amount // 10**6}.{amount % 10**6:06}"

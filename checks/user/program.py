@@ -16,6 +16,10 @@ ENVIRONMENT = os.environ | {"THISTLE_PASSPHRASE": ""}
 PATIENCE_S = 180
 KILLED = -9
 """The code of a command that was killed, and of a request that got no answer."""
+NO_TIME = {"secs": 0, "nanos": 0}
+PLAIN_LINKS = {"delay": NO_TIME, "spread": NO_TIME, "loss": 0, "is_hasty": False} | {
+    name: list[str]() for name in ("insiders", "cuts", "far_clients")
+}
 
 
 class Entry(TypedDict):
@@ -49,6 +53,8 @@ def wait_for(what: str, condition: Callable[[], bool]) -> None:
 class Program:
     def __init__(self, path: Path, folder: Path, wires: Wires | None = None) -> None:
         self.path = path
+        self.is_released = False
+        """Whether `path` is an earlier release, whose balances are held to nothing."""
         self.wires = wires
         self.folder = folder
         self.record: list[Entry] = []
@@ -65,6 +71,23 @@ class Program:
                 stderr=output,
                 group=self._group(arguments),
             )
+
+    def start_liar(self, folder: str, seeds: list[list[int]]) -> subprocess.Popen[bytes]:
+        """The lab's node on a node's own folder. It colludes with the holders of `seeds`."""
+        (dial := self.folder / folder / "dial").touch()
+        with (self.folder / folder / "node.log").open("ab") as output:
+            liar = subprocess.Popen(
+                [self.path.with_name("thistle-lab"), "node-process", folder, dial],
+                cwd=self.folder,
+                stdin=subprocess.PIPE,
+                stdout=output,
+                stderr=output,
+                group=self._group([f"--dir={folder}"]),
+                bufsize=0,
+            )
+        assert liar.stdin
+        liar.stdin.write(json.dumps([PLAIN_LINKS, {"Lying": seeds}]).encode() + b"\n")
+        return liar
 
     def run(
         self,
@@ -120,7 +143,7 @@ class Program:
     def _entry(self, kind: str, about: Mapping[str, object], start_s: float) -> Entry:
         return Entry(
             kind=kind,
-            about=dict(about),
+            about={**about, "released": True} if self.is_released else dict(about),
             start_s=start_s,
             end_s=time.monotonic(),
             arguments=[],

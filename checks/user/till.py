@@ -41,7 +41,7 @@ class Till:
     def request(self, kind: str, path: str, body: object = None, **about: object) -> Entry:
         start_s, is_up = time.monotonic(), self._is_up.is_set()
         code, answer, error = self._call(path, body) if is_up else (KILLED, None, "the server is down")
-        return self._record(kind, about, start_s, path, code, answer, error)
+        return self._record(kind, about | {"was_up": is_up}, start_s, path, code, answer, error)
 
     def events(self, **about: object) -> list[dict[str, Any]] | None:
         """The whole list, if one run of the server gave all its pages."""
