@@ -8,7 +8,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_liar::Plot;
 use thistle_money::OneTimeKey;
-use thistle_protocol::Request;
+use thistle_protocol::{Peer, Reply, Request};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Wallet};
 use thistle_world::{Links, Verdict};
@@ -29,6 +29,10 @@ fn counted(holder: &Holder) -> BTreeSet<OneTimeKey> {
     holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
 }
 
+fn is_guarded(_: &Peer, reply: Reply) -> Option<()> {
+    matches!(reply, Reply::Slot { slot, .. } if slot.highest().is_some_and(|it| it.round >= 1 << 30)).then_some(())
+}
+
 /// The other copy knows only the smaller coins, so nothing but the archive leads to its payment.
 fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &Holder) -> Holder) {
     const MAX_MESSAGES: u32 = 240;
@@ -42,11 +46,17 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
         let (keeper, shop) =
             (town.create(messages + 1), town.open(1000 + messages, MemoryStore::new()));
         let (spender, smaller) = (prepare(&mut town, &keeper), counted(&keeper));
+        let keeper = town.run_again(&keeper);
         town.send(&bank, plain(&keeper, 1000)).unwrap();
         // A page would tell the other copy of the large coin.
         let no_page = drop_requests(&mut town, &keeper, |it| matches!(it, Request::Accept { .. }));
         town.try_sync(&keeper).unwrap_err();
         town.world.lift(no_page);
+        let (client, lead) = (town.world.client(bank.id), keeper.wallet.coins().unwrap()[1].key);
+        let slot = town.world.block_on(bank.id, async move {
+            client.ask_group(Request::Peek(lead.0), is_guarded).await
+        });
+        assert_eq!(slot, Ok(()), "the test needs a guard");
         let was_cut = kill_after(&mut town, &spender, messages, |town| {
             town.start(&spender, named("a", &shop, 70))
         });
@@ -95,14 +105,28 @@ fn a_copy_that_meets_a_guard_is_found_out_wherever_it_is_killed() {
     });
 }
 
+fn copy_with_prepared_coins(town: &mut Town, keeper: &Holder) -> Holder {
+    let copy = town.open(keeper.name, keeper.disk.snapshot());
+    town.go_online(&copy);
+    copy.wallet.go_offline();
+    town.world.run_for(Duration::from_secs(2));
+    copy
+}
+
 #[test]
 fn so_is_one_whose_coin_was_prepared_before_its_guard_was_set() {
-    kill_a_spender_at_every_message(&[100], |town, keeper| {
-        let copy = town.open(keeper.name, keeper.disk.snapshot());
-        town.go_online(&copy);
-        copy.wallet.go_offline();
+    kill_a_spender_at_every_message(&[100], copy_with_prepared_coins);
+}
+
+#[test]
+fn and_one_that_pays_with_such_a_coin_and_a_lifted_one() {
+    kill_a_spender_at_every_message(&[60, 40], |town, keeper| {
+        // The keeper lifts the smaller coin's guard itself, since the copy's page would keep it from setting any.
+        town.go_online(keeper);
         town.world.run_for(Duration::from_secs(2));
-        copy
+        keeper.wallet.go_offline();
+        town.sync(keeper);
+        copy_with_prepared_coins(town, keeper)
     });
 }
 
@@ -166,7 +190,7 @@ fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
 #[test]
 fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
     let mut complete_syncs = 0;
-    for seed in seeds("GUARD_SEEDS", 0..8) {
+    for seed in seeds("GUARD_SEEDS", 0..12) {
         let mut town = Town::new(seed, 10, &[(1, 1_000_000), (2, 50), (2, 40), (2, 30)]);
         let (bank, first) = (town.create(1), town.create(2));
         let mut backups = vec![first.disk.snapshot()];
@@ -183,7 +207,7 @@ fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
             Verdict::Pass
         });
         let mut syncs = BTreeMap::new();
-        for step in 0..120u32 {
+        for step in 0..150u32 {
             if step % 30 == 0 {
                 keep_house_alone(&mut town, &bank, &copies[step as usize / 30 % 3]);
             }
