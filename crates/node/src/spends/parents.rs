@@ -213,10 +213,16 @@ impl ParentChecks {
                 self.conclude(shared, id, true);
                 continue;
             }
-            running.read.ask(shared, running.read.subject.wait && now < held_until);
+            let Subject { wait, token, .. } = running.read.subject;
             let round_trip = &mut self.round_trips[running.read.subject.kind()];
-            round_trip.time_out(running.started, now);
-            running.resends += 1;
+            let (may_be_held, has_asked) =
+                (wait && now < held_until, token.is_none() || running.resends > 0);
+            // Members hold a check until they mark the parent, so silence from all of them is no loss.
+            if !(may_be_held && has_asked && running.read.is_unanswered()) {
+                running.read.ask(shared, may_be_held);
+                round_trip.time_out(running.started, now);
+                running.resends += 1;
+            }
             running.due =
                 deadline.min(now + round_trip.timeout(running.resends).min(LONGEST_RESEND));
             self.timers.insert((running.due, id));

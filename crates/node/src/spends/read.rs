@@ -68,6 +68,10 @@ impl Read {
         }
     }
 
+    pub fn is_unanswered(&self) -> bool {
+        self.words.count() == 0
+    }
+
     /// Whether one more vouch would make a majority.
     pub fn lacks_one(&self, shared: &Shared) -> bool {
         let vouches = || self.newest().count(|key| self.words.has_vouched(*key, self.newest()));

@@ -1,9 +1,9 @@
 //! All nodes share one link, which carries less than their retries could send.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use thistle_money::Spend;
-use thistle_protocol::{Message, Reply, Request};
+use thistle_protocol::{Message, Reply, Request, position_of};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{Scene, record};
@@ -113,4 +113,28 @@ fn a_lost_write_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
         let took = scene.world.now() - start;
         assert!(took > delay * 5 && took < delay * 13 / 2, "case {case} took {took:?}");
     }
+}
+
+#[test]
+fn a_check_that_every_member_holds_is_not_repeated_meanwhile() {
+    let mut scene = Scene::new(7);
+    let (parent, coin) = scene.world.purse(0).pay(100);
+    let (child, node) = (coin.pay(1000).0, scene.world.nodes()[0]);
+    let checks = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&checks);
+    scene.world.filter(move |envelope| {
+        let is_check =
+            matches!(envelope.message, Message::Request { body: Request::Check { .. }, .. });
+        counted.update(|count| count + u32::from(is_check && envelope.from == node));
+        Verdict::Pass
+    });
+    let group = scene.world.roster().group(position_of(&child.address())).id();
+    let write =
+        Request::Write { spend: Box::new(child.clone()), wait_for_parents: true, is_tipped: false };
+    scene.world.send(scene.client, node, Message::request(1, group, write));
+    scene.world.run_for(Duration::from_millis(1700));
+    scene.write(&parent).unwrap();
+    scene.world.run_for(Duration::from_millis(50));
+    assert!(record(&scene.world, node, child.address()).is_some_and(|it| it.is_marked()));
+    assert_eq!(checks.get(), 6);
 }
