@@ -109,6 +109,27 @@ and should keep its spacing. The alternative was a shorter limit everywhere, whi
 **The gain was not measured with this change,** since the machine at hand had no idle core. It passed the runtime's tests and a run with crashes on full cores.
 [Single runs afterwards](real-wallets.md#the-last-runs) were better in Peak and worse in Shops, on hosts that were not equally busy.
 
+[Alternating runs](a-shared-disk.md) later showed no difference between the two rules, and that the waits in Shops were for the disk.
+
+## Fewer and shorter turns, on idle cores
+
+The earlier trials ran on a crowded machine, where waking a core is cheap. These are of Sparse itself for 10 s, with no delay and thin LTO, on a quiet 32-core VM, three times each.
+`experiments/turns/quiet-gate-and-syncs.patch` has the switches.
+
+| Change | Turns | Node CPU, ms | Change of the median |
+|---|---|---|---|
+| None | 253 | 42.3–45.8 | |
+| [Stamps wake nobody](upkeep.md#losers) | 224–225 | 41.6–43.2 | −4% |
+| Nor do fed pages | 194–196 | 39.3–41.1 | −8% |
+| A turn with only requests and vouches skips all upkeep that is not due | 252–253 | 43.6–44.8 | +1% |
+
+None was kept. The second socket takes 200 lines and a filter in the kernel, and with pages a log may be read later than the promised 6 s. The skipped upkeep had been 8% of a profile,
+so we expected 5%. The likely reason for nothing is that its misses of the cache only move to the next code that touches the same pages.
+
+**We had guessed that a turn costs the mean, 170 µs here. One that only takes a stamp costs 60.** So all of upkeep's wake-ups are about a tenth of a payment, and not the third that their number suggests.
+The rest is in the turns that verify, store and sync. A new profile was as flat as the first: 39% in system calls, of which waiting is 12, sending 11, syncing 9, writing 3 and receiving 2; signatures 4;
+`malloc` and `memmove` 2 each; page faults under 1. At 25 busy nodes it was as flat, with signatures at about a tenth.
+
 ## AVX-512 outside a checkout
 
 `curve25519-dalek` builds its AVX-512 back end only under a `--cfg`, or when the whole program requires AVX-512. It has no feature for that.

@@ -88,6 +88,24 @@ that wait. Tips now leave with their write.
   payments waited 3 to 6 s. Without the exception `surge-crowd` went from 73 to 67 s. The price is that wallets read first for a
   while after an overload: in `choke`, p99 is 450 ms for 280 in the next half minute.
 
+## A crowd, again
+
+`surge-crowd` sent 126 parent checks a payment, for two reads of 49. A settle often arrives seconds before its parent, the parent's group holds the check in silence, and the member
+took that for loss. The rows are seeds 0 and 1, or 0 to 2, and seeds differ by a tenth. All but the last are in `experiments/calls/switches-for-a-crowd.patch`.
+
+| Change | Median wait, s | Messages |
+|---|---|---|
+| None | 45, 39, 43 | 511, 470, 515 |
+| Three times the pause after `Busy` | 46, 39 | 537, 458 |
+| No search for a route in the first 3 s | 46, 38 | 545, 451 |
+| Resends only every 3 s while nodes are busy | 44, 40 | 513, 472 |
+| A payer tips its own parents even then | 42, 34 | 497, 414 |
+| An untipped check that may be held is never repeated | 37, 23, 27 | 451, 347, 420 |
+| **Kept: it is not repeated until some member has answered** | 40, 30, 35 | 490, 396, 454 |
+
+Never repeating gains more. But a newcomer's checks are untipped too, and during a handover answers may name another group. A repeat mends that in a round trip, where this would take 3 s.
+The tail under churn matters more than a crowd's. The price of the kept rule is that a check of which all 7 copies are lost waits 2 s. The payer's tips may be a gain too, but one host's surge was not run with them.
+
 ## Still open
 
 - The node's parent read is a second, small reader of quorums, without I/O or tasks. It shares the timers but not `Exchange`.

@@ -86,3 +86,30 @@ These were judged on paper.
 
 A node's count of drops covers all its cells, so a release in one zone still voids its report in another. That costs two
 more round trips when two changes come within a second of each other.
+
+## The slowest percent without votes
+
+With payments at three round trips, p99 was four even in a calm fleet: 323 ms in Sparse. In the everyday traffic 2% of the recipients are offline, and one that came online
+listed its inbox, took the note, and only then settled. Now the listing that starts a watch brings the first 4 notes. That replaced two ways of fetching ahead of the listing.
+In virtual time the note comes after one round trip, not two. The price is bytes: notes that are settled but not yet cleared come from five members and not from one.
+Having only three members send them would save bytes, but the others' ids would then often arrive first and start a listing.
+
+## One lost message
+
+With two faulty members in a group, every message of the other five is needed: about 90 for a payment. At 0.5% loss a sixth of the payments lose one that matters, so p99 is
+two losses, or one with a bad timer. `calls peak-loss` and `calls peak-spread`, with seeds 0 to 2, in virtual time:
+
+| When a quorum lacks one answer, the silent are asked again | p99 with loss, ms | Messages with unequal delays and no loss |
+|---|---|---|
+| At the usual timeout | 536–646 | 227–228 |
+| 20 ms later, but not before that member's mean | 411–565 | 228–231 |
+| 20 ms later | 388–443 | 234–240 |
+| 20 ms later, or a third of the time so far | 390–459 | 231–233 |
+| **30 ms later, or a third of the time so far** | **388–391** | **227–230** |
+
+We expected the second row to be best, since it knows who is far away. But the messages of the slowest payments showed that the estimates were themselves the tail. A first sample gives a timeout of
+three round trips, a timeout doubles it, and a write that waited for another's loss counts as a sample. The chosen rule uses no estimate. A client's early copy is no timeout and no sign of strain.
+
+`fast_members_do_not_run_ahead_of_the_fifth` caught a fault in it: under a backlog the fifth member is always late, and copies doubled its load. So none goes to a group with over 16 requests under way.
+
+A single loss still costs about 110 ms. Only sending everything twice would spare that. If all three relays of a tip fail, no vouch comes at all, and the usual timeout applies.
