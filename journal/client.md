@@ -35,6 +35,10 @@ with the watch's age, and broke the wallet's test of what an idle wallet may sen
 for 45 s after it starts or meets an outage, and otherwise about once for each note, between 3 and 30 s. An old,
 idle watch can still be deaf for 30 s after all its members restart.
 
+A watch now starts at 5 members, and asks the others after a timeout. Any note that a majority holds is at an honest one of those. On 30 nodes, `List`s, their
+replies and pushes went from 36.9 to 29.0 messages a payment in `shops` at 100 a second, and from 37.1 to 30.1 in `calm`. The second runs also had first answers that carry notes,
+which account for up to 0.3 of it. About 5 of the 12 `List`s that remain are the young renewals, which we kept: they are what ends deafness after a restart.
+
 ## Overload
 
 Offered twice its best rate, a group of 7 kept only a third of its throughput, and each spend cost nearly three

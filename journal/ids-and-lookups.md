@@ -68,9 +68,24 @@ None of these was built, but for the last.
 | Not waiting for a sync's clearance | The process may exit first, and the next sync then fetches the note again. |
 | Asking about one known zone every 30 s | An idle wallet sent more than its renewals, and would need 3 days for 10,000 zones. The first request to a changed group corrects it anyway. |
 
+## The caller's id in three round trips
+
+We looked again, on paper, for a way to send the id's Accept with the first write. All fail on one point: a later run hears 5 members, 2 of whom lie, and must tell which of
+two values that nobody prepared may have been signed.
+
+| Option | Why it fails |
+|---|---|
+| The Prepare carries the pointer, and a run that sees no other signs at once | Two runs cannot both sign. But a third that finds both pointers cannot tell which did: 3 honest members against 2 and the liars looks like 1 and the liars against 4. |
+| The same, with 6 or 7 members needed | Then it can count, but handovers and copying merge slots by ballot and would lose the count. With 6 it can also wait for ever on two dead members. |
+| One run holds round 0 of all ids, as it does of the next page | The right can never be taken back from a run that may still be alive, so the first crash ends it for good. |
+
+So we took out what waiting we found: the shop's event no longer waits for the wallet's fsync before that of the books. It cannot be seen in [the measurement](real-wallets.md#measured-again).
+Of 343 ms, 320 are the delay, 11.5 the tunnels, about 6 the four rounds at the nodes, and 5.5 both ends' HTTP, keys and disks: that split follows from the rows of three and four round trips.
+With the nodes' disks in memory it was 343 and 346 ms, against 343 and 344 on disk, so their fsyncs are not the cause.
+
 ## Requests: a miss
 
-The aim was 80 for a `send` and a `sync` together. They make 172, and 7 more for each coin that the recipient already has. 0.2.0 made 120 to 134.
+This was the state before [guards](guards.md). The aim was 80 for a `send` and a `sync` together. They make 172, and 7 more for each coin that the recipient already has. 0.2.0 made 120 to 134.
 
 | | Requests |
 |---|---|

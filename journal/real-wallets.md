@@ -50,6 +50,18 @@ We suspect the host, and have not shown it.
 
 The shop's API has slowed since `f6fb458`, from a p50 of 17 ms and a p99 of 27 to 38–41 and 93–321. Invoices and payments now wait for the archive, which is the likely cause.
 
+## Measured again
+
+At `83c1d98`, with [guards](guards.md), on other VMs of the same kind. Their tunnels added 2.8 ms at the median. The earlier code was not run on them, so the two columns cannot tell code from machines.
+
+| Real wallets, median ms | `09330bf` | `83c1d98`: three runs |
+|---|---|---|
+| POST to a known shop | 340–342 | 349, 343, 343 |
+| Minted id | 256–259 | 263, 258, 259 |
+| Lab wallets in the same runs, which keep no disk | Not noted | 258, 257, 254 |
+| `sync` | 496–538 | 505, 543, 495 |
+| Requests of `send` and `sync` | 179–242 | 137 |
+
 ## The last runs
 
 One each, of `5c002e8`, which [spaces turns only on full cores](a-turn.md#spacing-turns-only-on-full-cores). The last column is how long the VM's processors waited for the host's.

@@ -22,7 +22,7 @@ show its marks.
 | Check the 256 largest coins (0.2.0) | A busy shop has thousands, and pays with small ones too. |
 | Check coins once a run, and trust the archive afterwards | A page is up to a minute late, and never comes if that copy dies. |
 | A slot that every copy writes before it pays, so that one peek covers all coins | It adds a write to each command's payment. Not built. |
-| **Peek at every coin whenever a balance is shown** | Chosen. 7 requests a coin, one round trip. |
+| **Peek at every coin whenever a balance is shown** | Chosen. 7 requests a coin, one round trip. [Guards](guards.md) have since spared a sync most of them. |
 
 That is also the answer to a puzzle in the cost of a payment, where successive receiving syncs sent 14, 21, 28 and 35 `Peek`s: each receipt
 leaves one more coin, and every sync peeks at each coin at 7 members. It stops growing near 192 coins, where merging begins. An idle sync

@@ -25,11 +25,14 @@ the first came under a second id, and a receiver that skips by that header, as S
 | Pages, named by their hash (0.2.0, a release build) | No | 3,592 |
 | Pages whose bounds are stored before the post (not built) | Not after old or lost books | |
 | **One event, named by its own id, in order** | Yes | 41 |
-| The same, 64 at once (`--webhook-posts 64`) | Yes | 868 |
+| The same, 64 at once, in any order (built, then removed) | Yes | 868 |
+| Pages of 100, in order (`--webhook-events 100`); of 1,000 | Only in the body | 4,158; 37,971 |
 
 One run each of `experiments/invoices/webhook-rate`. An event's id follows from its output's key, so it needs no state and
-survives anything. The price is the rate. Posting many at once wins much of it back but gives up the order, which the manual
-of 0.2.0 promised, so it is a switch. `GET /v1/events` still gives 1,000 in order for one round trip. The body is still a
+survives anything. The price is the rate, and no default has all three of order, one id and rate. In order, a receiver that takes 20 ms
+gets 50 posts a second, so posts must be pages. A page is grouped otherwise after lost books or at another copy, and a receiver that skips by the header then credits twice. Agreeing on pages in
+the archive would put a write to the network before every post. Posting many at once gives up the order, which the manual promises. So the default keeps both promises, and the switch brings back
+0.2.0's pages for receivers that skip by each event's id, as its manual asked. In the run of the last row, the default gave 44 and 0.2.0 gave 3,790. `GET /v1/events` still gives 1,000 in order for one round trip. The body is still a
 page, of one, so receivers need no change. The webhook's place is saved beside the posts and not between them, since a crash
 then only repeats some.
 

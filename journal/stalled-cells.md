@@ -74,7 +74,7 @@ Those runs did not count wallets with [unread places](unread-pages.md), which ca
 
 ## Costs and judgements
 
-- An idle sync asks 11 groups beside its coins', and used to ask 3. A place that was passed over can reopen empty, and only reading on finds the pages
+- Before [the two flags](guards.md#stalls-that-have-ended), an idle sync asked 11 groups beside its coins', and used to ask 3. A place that was passed over can reopen empty, and only reading on finds the pages
   behind it. A second fixed place for each page would cost 2 reads, but two copies could then fill both and each miss the other's.
 - A wallet whose first inbox is in a hole is never `complete`, since notes from before may lie there. It still receives, pays and refuses.
 - A note that waits for a hole does not make a wallet incomplete, because anyone can make one for nothing.
