@@ -71,7 +71,12 @@ impl Fleet {
             }
             _ => {
                 let nodes = self.choose(kind, wanted, &mut standing.random, |state, number| {
-                    kind != FaultKind::Rollback || state.members[number].has_old_disk
+                    // A disk is copied some time before its rollback, whose victim must stay till then.
+                    match kind {
+                        FaultKind::Rollback => state.members[number].has_old_disk,
+                        FaultKind::Retire | FaultKind::Leave => !state.members[number].has_old_disk,
+                        _ => true,
+                    }
                 });
                 self.apply(kind, &nodes)?;
                 standing.faults.extend(kind.undone_by().map(|_| (kind, nodes.clone())));
