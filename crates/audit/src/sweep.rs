@@ -56,9 +56,9 @@ impl Walker {
         // Keys alone are listed while the cache has nearly all of them, and whole spends otherwise.
         let mut is_brief = true;
         let (mut position, mut reach) = (slice.first(), Reach::Start);
-        let (mut router, mut routed_at, mut stalls) = (self.client.clone(), self.client.now(), 0);
+        let (mut routed_at, mut stalls) = (self.client.now(), 0);
         loop {
-            let Ok(zone) = zone(&router, position).await else {
+            let Ok(zone) = zone(&self.client, position).await else {
                 self.give_up_on(slice);
                 return Ok(());
             };
@@ -89,7 +89,9 @@ impl Walker {
                 (reach, stalls) = (Reach::End, 0);
             }
             if stalls > 0 || self.client.now() > routed_at + ZONE_LIFETIME {
-                (router, routed_at) = (self.client.cold(), self.client.now());
+                // What lies ahead in the slice may have been looked up as long ago.
+                self.client.forget_zones(slice);
+                routed_at = self.client.now();
             }
             match reach {
                 Reach::Start => {}
@@ -162,8 +164,8 @@ impl Walker {
     }
 }
 
-async fn zone(router: &Client, position: Position) -> Result<Zone, Error> {
+async fn zone(client: &Client, position: Position) -> Result<Zone, Error> {
     let mut address = Hash::default();
     address.0[..8].copy_from_slice(&position.0.to_be_bytes());
-    router.zone(Address(address)).await.map_err(|_| Error::Unavailable(position))
+    client.zone(Address(address)).await.map_err(|_| Error::Unavailable(position))
 }

@@ -84,6 +84,11 @@ impl Client {
         self.routes().zone(position_of(&address)).cloned().ok_or(Error::Unavailable)
     }
 
+    /// Has the zones that overlap `prefix` looked up again before they are next used.
+    pub fn forget_zones(&self, prefix: Prefix) {
+        self.routes().forget(prefix);
+    }
+
     /// The extent of the zone around `position`, or a guess at it if it has not been looked up.
     pub fn likely_zone(&self, position: Position) -> Prefix {
         self.routes().likely_zone(position)

@@ -163,17 +163,22 @@ impl Routes {
         self.replace(zone);
     }
 
-    /// Puts `zone` in place of all that overlap it.
-    fn replace(&mut self, zone: Zone) {
-        let (first, last) = (zone.prefix.first(), zone.prefix.last());
-        if self.frozen || self.zone(first) == Some(&zone) {
-            return;
-        }
-        let start = self.zone(first).map_or(first, |wider| wider.prefix.first());
-        for (_, (version, old)) in self.zones.extract_if(start..=last, |_, _| true) {
+    /// Drops every zone that overlaps `prefix`.
+    pub fn forget(&mut self, prefix: Prefix) {
+        let start = self.zone(prefix.first()).map_or(prefix, |wider| wider.prefix).first();
+        for (_, (version, old)) in self.zones.extract_if(start..=prefix.last(), |_, _| true) {
             self.covered -= width(old.prefix);
             self.by_age.remove(&version);
         }
+    }
+
+    /// Puts `zone` in place of all that overlap it.
+    fn replace(&mut self, zone: Zone) {
+        let first = zone.prefix.first();
+        if self.frozen || self.zone(first) == Some(&zone) {
+            return;
+        }
+        self.forget(zone.prefix);
         if self.zones.len() == MAX_ZONES
             && let Some((_, oldest)) = self.by_age.pop_first()
             && let Some((_, old)) = self.zones.remove(&oldest)

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use thistle_daemon::NodeDirectory;
 use thistle_program::files::read_network;
@@ -161,8 +163,17 @@ fn sleepers_restores_and_new_nodes_get_in_after_every_node_has_left() {
     server.signal(rustix::process::Signal::TERM);
     server.end();
     assert_eq!(folder.synced_balance("shop"), TOKEN + paid);
-    let audit = folder.json("audit --network published.toml --genesis launch/genesis.bin");
-    assert_eq!(audit["destroyed"], 10 * 100 * TOKEN);
+    let audit = "audit --network published.toml --genesis launch/genesis.bin";
+    assert_eq!(folder.json(audit)["destroyed"], 10 * 100 * TOKEN);
+
+    // An audit that stalls looks its zones up again, and the file's own addresses are of no use for that.
+    let paused = &heirs[3..];
+    paused.iter().for_each(|heir| heir.signal(rustix::process::Signal::STOP));
+    let waiting = folder.command(audit).stdout(Stdio::piped()).spawn().unwrap();
+    thread::sleep(Duration::from_secs(4));
+    paused.iter().for_each(|heir| heir.signal(rustix::process::Signal::CONT));
+    let output = waiting.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 #[test]
