@@ -18,14 +18,15 @@ pub struct Config {
     pub poll_interval: Duration,
     /// About how long the neighbourhood must have been still before the node joins or retires.
     pub courtesy: Duration,
-    /// How many entries a second the node lists for repair, its own and its neighbours' together.
-    /// Copying a record counts as 25, and an entry takes about a microsecond.
+    /// The work a second that the node does for repair, its own and its neighbours' together. A unit
+    /// takes about a microsecond: listing an entry counts as 2, and copying a record as 25.
     pub repair_entries_per_s: u32,
     /// How many nodes beyond a group keep a copy of its cell, so that a loss needs no copying first.
     pub standbys: usize,
     /// The longest that a standby leaves new records unfetched.
     pub standby_interval: Duration,
-    /// How fast a node copies the history of cells in which it has become a standby.
+    /// How fast a node copies the history of cells in which it has become a standby. Where it is
+    /// next in line, it goes [`crate::NEXT_IN_LINE_HASTE`] times as fast.
     pub refill_bytes_per_s: u32,
     /// The room for notes and slots, beyond 1 KiB for each saved spend. Their toll rises as it fills.
     pub unbacked_quota_bytes: u64,
@@ -42,7 +43,7 @@ impl Default for Config {
             repair_entries_per_s: 800_000,
             standbys: thistle_overlay::STANDBYS,
             standby_interval: Duration::from_secs(300),
-            refill_bytes_per_s: 2_000_000,
+            refill_bytes_per_s: 1_000_000,
             unbacked_quota_bytes: 16 << 30,
             machine_secret: None,
         }

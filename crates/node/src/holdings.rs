@@ -26,6 +26,8 @@ pub(crate) struct Holdings {
     pub neighbours: BTreeSet<PublicKey>,
     /// The cells in which it is a standby. Nobody waits for those.
     pub spare: Vec<Cell>,
+    /// The parts of those in which it is next in line.
+    pub next: Vec<Cell>,
     /// The other members and standbys of all those cells.
     pub acquaintances: BTreeSet<PublicKey>,
 }
@@ -59,6 +61,7 @@ impl Holdings {
                 if is_entering {
                     chosen.close.extend(merged(within(holders, cell), &chosen.close));
                 }
+                chosen.next.extend(merged(within(roster.quorum().size() + 1, cell), &chosen.close));
                 let kept = within(holders + STANDBY_SLACK, cell)
                     .flat_map(|near| before.iter().filter_map(move |held| held.intersection(near)));
                 chosen.spare.extend(merged(within(holders, cell).chain(kept), &chosen.close));

@@ -28,8 +28,6 @@ const HEADER_BYTES: u64 = 28;
 const STEP: Duration = Duration::from_secs(10);
 const LIMIT: Duration = Duration::from_micros(REPAIR_LIMIT_US);
 
-/// How long the standbys may take to refill. No promise covers that.
-const REFILL_LIMIT: Duration = Duration::from_secs(3600);
 /// Nodes must have said for this long that they copy nothing.
 const REFILLED_FOR: Duration = Duration::from_secs(3);
 
@@ -55,6 +53,9 @@ pub struct Args {
     /// Nodes to destroy, each as soon as the loss before is repaired. They share a group.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
     losses: u8,
+    /// Watch the standbys refill for at most this many seconds.
+    #[arg(long, default_value_t = 600)]
+    refill_s: u16,
     /// Spends a second while the repair runs.
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u32).range(1..=100_000))]
     rate: u32,
@@ -89,7 +90,7 @@ pub struct Report {
     /// Its 99th percentile of `saved_ms` in each 10 s.
     pub saved_p99_ms_by_10_s: Vec<f64>,
     /// Until every node had finished copying and comparing, so that the cells had standbys again.
-    pub refilled_s: f64,
+    pub refilled_s: Option<f64>,
     /// The same in the model of `horizon`.
     pub refilled_s_predicted: f64,
     /// The load meanwhile, after the records had been checked.
@@ -102,7 +103,7 @@ pub struct Report {
     pub disk_bytes_per_record: f64,
     /// All that the nodes sent until they had refilled, over the records copied. That includes
     /// the load's traffic, so it is the repair's own cost only at a low `--rate`.
-    pub wire_bytes_per_record: f64,
+    pub wire_bytes_per_record: Option<f64>,
     /// From starting all the filled nodes until all were sealed.
     pub restart_s: f64,
     /// The largest resident size of any node.
@@ -172,9 +173,17 @@ pub fn run(args: &Args) -> Result<Report> {
                     .collect::<Result<Vec<_>>>()
             })?;
             let all_s = since(start, is_replicated(&fleet, lost, start)?);
-            let (refill, refilled_at) = Window::around(&fleet, meter, || await_refill(&fleet))?;
+            let (refill, refilled_at) =
+                Window::around(&fleet, meter, || await_refill(&fleet, args.refill_s))?;
             let sent = fleet.usage()?.since(&before).sent.totals;
-            Ok((calm, during, refill, sent, losses, (all_s, (refilled_at - start).as_secs_f64())))
+            Ok((
+                calm,
+                during,
+                refill,
+                sent,
+                losses,
+                (all_s, refilled_at.map(|at| rounded((at - start).as_secs_f64()))),
+            ))
         })?;
     forecast.run_until(Model::is_refilled);
 
@@ -195,7 +204,7 @@ pub fn run(args: &Args) -> Result<Report> {
         evicted_s: losses[0].evicted_s,
         sample_repaired_s: losses[0].repaired_s,
         losses,
-        refilled_s: rounded(refilled_s),
+        refilled_s,
         refilled_s_predicted: rounded(forecast.now_s),
         refill: refill.figures(&generator),
         refill_p99_ms_by_10_s: refill.saved_p99_ms_by(STEP, &generator),
@@ -203,10 +212,10 @@ pub fn run(args: &Args) -> Result<Report> {
         during: during.figures(&generator),
         saved_p99_ms_by_10_s: during.saved_p99_ms_by(STEP, &generator),
         disk_bytes_per_record: rounded(disk_bytes / most_records as f64),
-        wire_bytes_per_record: rounded(
-            (sent.bytes + sent.datagrams * HEADER_BYTES) as f64 * item_bytes
-                / forecast.model.copied_bytes,
-        ),
+        wire_bytes_per_record: refilled_s.map(|_| {
+            let bytes = sent.bytes + sent.datagrams * HEADER_BYTES;
+            rounded(bytes as f64 * item_bytes / forecast.model.copied_bytes)
+        }),
         restart_s,
         calm: calm.figures(&generator),
         node_rss_mib_max: fleet.usage()?.rss_mib_max,
@@ -261,16 +270,17 @@ fn lose(
     Ok(Loss { evicted_s, repaired_s, repaired_s_predicted: rounded(forecast.now_s - start_s) })
 }
 
-/// Returns when the last node stopped copying.
-fn await_refill(fleet: &Fleet) -> Result<Instant> {
-    let mut busy_at = Instant::now();
-    fleet.wait_until(REFILL_LIMIT, "the standbys have refilled", |fleet| {
+/// Returns when the last node stopped copying, if that was within `limit_s`.
+fn await_refill(fleet: &Fleet, limit_s: u16) -> Result<Option<Instant>> {
+    let (start, limit) = (Instant::now(), Duration::from_secs(limit_s.into()));
+    let mut busy_at = start;
+    fleet.wait_until(Duration::MAX, "the standbys have refilled", |fleet| {
         if fleet.is_copying() {
             busy_at = Instant::now();
         }
-        busy_at.elapsed() >= REFILLED_FOR
+        busy_at.elapsed() >= REFILLED_FOR || start.elapsed() >= limit
     })?;
-    Ok(busy_at)
+    Ok((busy_at.elapsed() >= REFILLED_FOR).then_some(busy_at))
 }
 
 /// Which of `keys` each node holds, as a member or as one of so many standbys.

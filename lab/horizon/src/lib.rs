@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "1,3,10", value_parser = value_parser!(u8).range(1..))]
     years: Vec<u8>,
     /// What a spend leaves on a node, with its share of slots and clearances.
-    #[arg(long, default_value_t = 780, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 731, value_parser = value_parser!(u16).range(1..))]
     spend_bytes: u16,
     /// Each node's link.
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(1..))]
@@ -42,6 +42,9 @@ pub struct Args {
     /// Their pace, in kilobytes a second [default: the product's].
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     refill_kb: Option<u32>,
+    /// How many times faster the one next in line goes [default: the product's].
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    haste: Option<u8>,
     /// Seconds from a loss to its eviction. The default is that of a loss that is not isolated.
     #[arg(long, default_value_t = 48)]
     evicted_s: u16,
@@ -98,6 +101,7 @@ fn row(args: &Args, years: u8) -> Row {
     rates.standbys = args.standbys.map_or(rates.standbys, usize::from);
     rates.refill_bytes_per_s =
         args.refill_kb.map_or(rates.refill_bytes_per_s, |kb| 1e3 * f64::from(kb));
+    rates.haste = args.haste.map_or(rates.haste, f64::from);
     let mut random = ChaCha8Rng::seed_from_u64(args.seed);
     let founders = (0..args.nodes).map(|_| Position(random.random())).collect();
     let mut model = Model::new(quorum, founders, rates);

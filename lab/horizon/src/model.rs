@@ -1,12 +1,13 @@
 //! Who holds which addresses, and how fast the others copy them. There are no messages in it.
 //!
 //! The address space is cut into equal *atoms*. A node copies one atom at a time, first those in
-//! which it is a member. The sources' links are not modelled: six members share that work.
+//! which it is a member, and then those in which it is next in line. The sources' links are not modelled: six members share that work.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use thistle_node::{Config, STANDBY_SLACK, planned_copy_time};
+use thistle_node::{Config, NEXT_IN_LINE_HASTE, STANDBY_SLACK, planned_copy_time};
 use thistle_overlay::{Position, Prefix, Quorum};
 
 /// Atoms for each node, as a power of two. Few cells are finer.
@@ -21,6 +22,8 @@ pub struct Rates {
     pub link_bytes_per_s: f64,
     /// The pace of a standby.
     pub refill_bytes_per_s: f64,
+    /// How many times faster it goes where it is next in line.
+    pub haste: f64,
     /// Standbys for each cell.
     pub standbys: usize,
 }
@@ -30,7 +33,13 @@ impl Rates {
     pub fn new(history_bytes: f64, link_bytes_per_s: f64) -> Self {
         let Config { refill_bytes_per_s, standbys, .. } = Config::default();
         let refill_bytes_per_s = refill_bytes_per_s.into();
-        Self { history_bytes, link_bytes_per_s, refill_bytes_per_s, standbys }
+        Self {
+            history_bytes,
+            link_bytes_per_s,
+            refill_bytes_per_s,
+            haste: NEXT_IN_LINE_HASTE.into(),
+            standbys,
+        }
     }
 }
 
@@ -46,7 +55,9 @@ struct Atom {
 #[derive(Default)]
 struct Work {
     atoms: BTreeSet<usize>,
-    /// Its pace where it is a member, or 0 if it lacks nothing there.
+    /// The one that it is copying, and its rank there. Any change nearby clears it.
+    current: Option<(usize, usize)>,
+    /// Its pace where it is a member.
     pressing_bytes_per_s: f64,
 }
 
@@ -123,16 +134,18 @@ impl Model {
         let (atom_bytes, size) = (self.atom_bytes(), self.size);
         let Self { work, atoms, rates, copied_bytes, .. } = self;
         work.retain(|node, work| {
-            let is_member = |atom: &Atom| atom.near.iter().take(size).any(|it| it == node);
+            let rank = |atom: &Atom| atom.near.iter().position(|it| it == node).expect("it holds");
             let mut left_s = seconds;
             while left_s > 0.0 {
-                let mut own = work.atoms.iter().take_while(|_| work.pressing_bytes_per_s > 0.0);
-                let pressing = own.find(|atom| is_member(&atoms[**atom]));
-                if pressing.is_none() {
-                    work.pressing_bytes_per_s = 0.0;
-                }
-                let Some(&atom) = pressing.or(work.atoms.first()) else { break };
-                let pace = pressing.map_or(rates.refill_bytes_per_s, |_| work.pressing_bytes_per_s);
+                let ranked = work.atoms.iter().map(|atom| (*atom, rank(&atoms[*atom])));
+                let first = || ranked.min_by_key(|(_, rank)| (*rank).clamp(size - 1, size + 1));
+                work.current = work.current.or_else(first);
+                let Some((atom, rank)) = work.current else { break };
+                let pace = match rank.cmp(&size) {
+                    Ordering::Less => work.pressing_bytes_per_s,
+                    Ordering::Equal => rates.refill_bytes_per_s * rates.haste,
+                    Ordering::Greater => rates.refill_bytes_per_s,
+                };
                 let pace = pace.min(rates.link_bytes_per_s);
                 let held = atoms[atom].holders.get_mut(node).expect("work is for holders");
                 let (lacking, most) = (1.0 - *held, left_s * pace / atom_bytes);
@@ -143,6 +156,7 @@ impl Model {
                 }
                 (*held, left_s) = (1.0, left_s - lacking * atom_bytes / pace);
                 work.atoms.remove(&atom);
+                work.current = None;
             }
             !work.atoms.is_empty()
         });
@@ -192,13 +206,18 @@ impl Model {
         let Self { atoms, work, .. } = self;
         let holders = &mut atoms[index].holders;
         for (node, _) in holders.extract_if(.., |node, _| !near.contains(node)) {
-            work.entry(node).and_modify(|work| _ = work.atoms.remove(&index));
+            if let Some(work) = work.get_mut(&node) {
+                work.atoms.remove(&index);
+                work.current = None;
+            }
         }
         for node in near.iter().copied().take(self.size + self.rates.standbys) {
             let first = f64::from(has_copied(node) && !holders.contains_key(&node));
             self.copied_bytes += first * atom_bytes;
             if *holders.entry(node).or_insert(first) < 1.0 {
-                work.entry(node).or_default().atoms.insert(index);
+                let work = work.entry(node).or_default();
+                work.atoms.insert(index);
+                work.current = None;
             }
         }
         atoms[index].near = near;

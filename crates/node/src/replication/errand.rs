@@ -96,6 +96,10 @@ impl Errand {
         Ok(errand)
     }
 
+    pub fn size(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_bulk(&self) -> bool {
         self.entries.len() > SMALL_QUERY
     }

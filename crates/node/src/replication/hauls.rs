@@ -17,6 +17,7 @@ use super::schedule::Schedule;
 use super::touches;
 use super::window::Window;
 use crate::Result;
+use crate::holdings::Holdings;
 use crate::records::CHUNK_BYTES;
 use crate::shared::Shared;
 
@@ -31,6 +32,32 @@ const MAX_SKIPS: usize = 256;
 /// How long the scans have to use what the hauls found out.
 const MEMORY: Duration = Duration::from_secs(120);
 
+/// A standby that is next in line is all that its cell has in reserve, so it refills this much faster.
+pub const NEXT_IN_LINE_HASTE: u32 = 4;
+
+/// How soon a part is needed.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// Someone may wait for it.
+    Pressing,
+    /// After one more loss.
+    Next,
+    #[default]
+    Spare,
+}
+
+impl Need {
+    fn of(cell: Cell, holdings: &Holdings) -> Self {
+        if touches(&holdings.close, cell) {
+            Self::Pressing
+        } else if touches(&holdings.next, cell) {
+            Self::Next
+        } else {
+            Self::Spare
+        }
+    }
+}
+
 /// A range from above one key through another. `None` is the start and the end of the cell.
 type Range = (Option<Key>, Option<Key>);
 
@@ -40,8 +67,7 @@ struct Part {
     after: Option<Key>,
     is_running: bool,
     is_exhausted: bool,
-    /// Someone may wait for it. Any other part is a standby's, and goes slowly.
-    is_pressing: bool,
+    need: Need,
     failures: u32,
     /// The members that agreed last time, which are the best sources.
     agreeing: Vec<PublicKey>,
@@ -64,7 +90,7 @@ impl Part {
 #[derive(Default)]
 pub(super) struct Hauls {
     parts: BTreeMap<Cell, Part>,
-    /// Running parts that wait for room in the window.
+    /// Running parts that wait for room in the window, in order of need.
     queue: VecDeque<Cell>,
     /// Oldest first.
     under_way: Vec<(Cell, Haul)>,
@@ -74,8 +100,7 @@ pub(super) struct Hauls {
     /// The last few sources that failed. A liar would, so they are asked only for digests.
     passed: Vec<PublicKey>,
     schedule: Schedule,
-    /// The cells that someone may wait for.
-    close: Vec<Cell>,
+    holdings: Holdings,
     /// When a standby's next chunk may be asked for.
     refill_at: Time,
     active_at: Time,
@@ -90,24 +115,26 @@ impl Hauls {
         let part = self.parts.entry(cell).or_default();
         if !part.is_running && !part.is_exhausted && (is_new || after > part.after) {
             (part.after, part.is_running, part.failures) = (after, true, 0);
-            self.queue.push_back(cell);
-            part.is_pressing = touches(&self.close, cell);
-            if part.is_pressing {
+            part.need = Need::of(cell, &self.holdings);
+            if part.need == Need::Pressing {
                 self.schedule.plan(cell, after);
             }
+            let need = part.need;
+            self.queue.insert(self.queue.partition_point(|other| self.need(other) <= need), cell);
         }
-        part.is_running
+        self.parts[&cell].is_running
     }
 
     /// The awaited cells that are being copied, with those of their parts that are done.
     pub fn cells(&self) -> impl Iterator<Item = Cell> {
         let is_pressed = self.is_pressed();
         let parts = self.parts.iter().take_while(move |_| is_pressed);
-        parts.filter(|(_, part)| part.is_pressing).map(|(cell, _)| *cell)
+        parts.filter(|(_, part)| part.need == Need::Pressing).map(|(cell, _)| *cell)
     }
 
     fn is_pressed(&self) -> bool {
-        !self.is_idle() && self.parts.values().any(|part| part.is_running && part.is_pressing)
+        !self.is_idle()
+            && self.parts.values().any(|part| part.is_running && part.need == Need::Pressing)
     }
 
     fn is_idle(&self) -> bool {
@@ -145,7 +172,7 @@ impl Hauls {
     }
 
     /// Drops the work in cells that are no longer held, and what is too old to be of use.
-    pub fn keep_to(&mut self, now: Time, held: &[Cell], close: &[Cell]) {
+    pub fn keep_to(&mut self, now: Time, holdings: &Holdings) {
         let is_idle = self.is_idle();
         if is_idle && now - self.active_at >= MEMORY {
             *self = Self { has_ended: self.has_ended, ..Self::default() };
@@ -153,17 +180,20 @@ impl Hauls {
         if !self.is_pressed() {
             self.schedule = Schedule::default();
         }
-        close.clone_into(&mut self.close);
+        if *holdings != self.holdings {
+            self.holdings = holdings.clone();
+        }
         for (cell, part) in self.parts.iter_mut().filter(|(_, part)| part.is_running) {
-            let was_pressing = std::mem::replace(&mut part.is_pressing, touches(close, *cell));
-            if part.is_pressing && !was_pressing {
+            let before = std::mem::replace(&mut part.need, Need::of(*cell, holdings));
+            if part.need == Need::Pressing && before != Need::Pressing {
                 self.schedule.plan(*cell, part.after);
             }
         }
         let count = self.parts.len();
-        self.parts.retain(|cell, _| cell.without(held.iter().copied()).is_empty());
+        self.parts.retain(|cell, _| cell.without(holdings.cells()).is_empty());
         self.has_ended |= self.parts.len() < count;
         self.queue.retain(|cell| self.parts.contains_key(cell));
+        self.queue.make_contiguous().sort_by_key(|cell| self.parts[cell].need);
         self.under_way.retain(|(cell, _)| self.parts.contains_key(cell));
         self.stored.retain(|(_, chunk, _)| self.parts.contains_key(&chunk.cell));
     }
@@ -207,7 +237,7 @@ impl Hauls {
             self.fail(shared, cell, &haul);
             return Ok(true);
         };
-        if self.is_pressing(&cell) {
+        if self.need(&cell) == Need::Pressing {
             self.schedule.note_stored(&chunk, bytes);
             if new > 0 {
                 *last_copied = shared.now;
@@ -240,7 +270,8 @@ impl Hauls {
         self.parts.entry(cell).or_default().is_running = is_running;
         if is_running {
             // Few parts at a time keep the new items close together, which spares the store merges.
-            self.queue.push_front(cell);
+            let need = self.need(&cell);
+            self.queue.insert(self.queue.partition_point(|other| self.need(other) < need), cell);
         }
         self.has_ended |= !is_running;
     }
@@ -256,8 +287,8 @@ impl Hauls {
             self.fail(shared, cell, &haul);
         }
         self.schedule.pacer.begin_turn(shared.now);
-        while let Some((index, _)) = self.next_start().filter(|(_, at)| *at <= shared.now)
-            && let Some(cell) = self.queue.remove(index)
+        while self.next_start().is_some_and(|at| at <= shared.now)
+            && let Some(cell) = self.queue.pop_front()
         {
             match self.next_haul(shared, cell) {
                 Some(haul) => self.under_way.push((cell, haul)),
@@ -266,17 +297,15 @@ impl Hauls {
         }
     }
 
-    fn is_pressing(&self, cell: &Cell) -> bool {
-        self.parts.get(cell).is_some_and(|part| part.is_pressing)
+    fn need(&self, cell: &Cell) -> Need {
+        self.parts.get(cell).map_or(Need::Spare, |part| part.need)
     }
 
-    /// Which part of the queue goes next and when, if the window has room.
-    fn next_start(&self) -> Option<(usize, Time)> {
-        if self.queue.is_empty() || self.under_way.len() >= self.window.chunks() {
-            return None;
-        }
-        let pressing = self.queue.iter().position(|cell| self.is_pressing(cell));
-        Some(pressing.map_or((0, self.refill_at), |index| (index, self.schedule.pacer.free_at())))
+    /// When the first part of the queue may go, if the window has room.
+    fn next_start(&self) -> Option<Time> {
+        let first = self.queue.front().filter(|_| self.under_way.len() < self.window.chunks())?;
+        let is_pressing = self.need(first) == Need::Pressing;
+        Some(if is_pressing { self.schedule.pacer.free_at() } else { self.refill_at })
     }
 
     fn next_haul(&mut self, shared: &mut Shared, cell: Cell) -> Option<Haul> {
@@ -294,12 +323,15 @@ impl Hauls {
             (self.passed.contains(member), !part.agreeing.contains(member), load)
         })?;
         self.active_at = shared.now;
-        if !part.is_pressing {
+        if part.need != Need::Pressing {
             let each = Duration::from_secs(CHUNK_BYTES as u64) / shared.config.refill_bytes_per_s;
-            self.refill_at = shared.now + each;
+            let each = if part.need == Need::Next { each / NEXT_IN_LINE_HASTE } else { each };
+            // A late turn does not slow it down, and a pause saves nothing up.
+            self.refill_at = (self.refill_at + each).max(shared.now + each / 2);
         } else if members.len() + 1 >= size {
             // A group that is short of a second member cannot wait.
-            self.schedule.note_asked(shared.now, self.close.iter().map(|cell| cell.share()).sum());
+            self.schedule
+                .note_asked(shared.now, self.holdings.close.iter().map(|cell| cell.share()).sum());
         }
         Some(Haul::start(shared, (cell, part.after), &members, source))
     }
@@ -310,7 +342,7 @@ impl Hauls {
             Outcome::Agreed(_) => shared.pacer.free_at(),
             Outcome::Late | Outcome::Disputed => shared.now,
         };
-        let next = self.next_start().map(|(_, at)| at);
+        let next = self.next_start();
         self.under_way.iter().map(due).chain(next).chain(self.has_ended.then_some(shared.now)).min()
     }
 }

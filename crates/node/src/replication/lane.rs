@@ -390,6 +390,13 @@ impl Lane {
             self.due = shared.pacer.free_at();
             return Ok(None);
         }
+        if matches!(self.task, Task::Batch) && !common.awaited.contains_key(&peer) {
+            if !common.round_pacer.is_free(now) {
+                self.due = common.round_pacer.free_at();
+                return Ok(None);
+            }
+            common.round_pacer.charge(now, page.work());
+        }
         let lacking = page.sift(shared, common)?;
         if lacking == 0 {
             return Ok(self.reach(shared, common, &peer, is_hurried));

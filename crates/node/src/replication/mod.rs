@@ -34,6 +34,7 @@ use thistle_store::decode;
 use self::arrears::{Arrears, Rounds};
 use self::doubts::Doubts;
 use self::hauls::Hauls;
+pub use self::hauls::NEXT_IN_LINE_HASTE;
 use self::link::Link;
 pub use self::schedule::planned_copy_time;
 use self::serve::Server;
@@ -51,8 +52,10 @@ const LINGER: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Enough for a fact to be made and to spread.
 const HEARING_WITHIN: Duration = Duration::from_secs(2);
-/// The pace of comparisons that nobody waits for.
-const IDLE_ENTRIES_PER_S: u32 = 25_000;
+/// The pace of comparisons that nobody waits for. It is about that of a refill.
+const IDLE_ENTRIES_PER_S: u32 = 8000;
+/// The pace of a round's fetching, which is about a third of a core.
+const ROUND_ITEMS_PER_S: u32 = 10_000;
 const MAX_LINKS: usize = 512;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 const LAST_RESEND: Duration = Duration::from_secs(2);
@@ -81,6 +84,8 @@ struct Common {
     arrears: Arrears,
     /// For comparisons that nobody waits for.
     idle_pacer: Pacer,
+    /// For arrears that nobody waits for.
+    round_pacer: Pacer,
     /// What some link is fetching, so that six neighbours do not all send it.
     fetching: BTreeSet<Key>,
     doubts: Doubts,
@@ -103,6 +108,7 @@ impl Default for Common {
             awaited: BTreeMap::new(),
             arrears: Arrears::default(),
             idle_pacer: Pacer::new(IDLE_ENTRIES_PER_S),
+            round_pacer: Pacer::new(ROUND_ITEMS_PER_S),
             fetching: BTreeSet::new(),
             doubts: Doubts::default(),
             has_grown: false,
@@ -174,7 +180,7 @@ impl Replicator {
         let Holdings { close, neighbours, acquaintances, .. } = holdings;
         let (common, held) = (&mut self.common, Vec::from_iter(holdings.cells()));
         let is_changed = held != common.held || *close != common.close;
-        common.hauls.keep_to(shared.now, &held, close);
+        common.hauls.keep_to(shared.now, holdings);
         common.awaited.retain(|_, until| *until > shared.now);
         if is_changed {
             common.arrears.keep_to(&held, close);
@@ -281,6 +287,8 @@ impl Replicator {
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         shared.pacer.begin_turn(shared.now);
+        self.common.idle_pacer.begin_turn(shared.now);
+        self.common.round_pacer.begin_turn(shared.now);
         self.advance_round(shared);
         if self.due.is_some_and(|due| due <= shared.now) {
             for link in self.links.values_mut() {

@@ -17,6 +17,9 @@ use crate::shared::Shared;
 /// How long a page waits for another lane that is fetching the same items, perhaps from a liar.
 const SHARING_PATIENCE: Duration = Duration::from_millis(300);
 
+/// Storing one item costs about as much as looking up this many.
+const LOOKUPS_PER_ITEM: usize = 16;
+
 pub(super) struct Page {
     entries: Vec<Entry>,
     pub errand: Option<Errand>,
@@ -35,6 +38,11 @@ impl Page {
             let is_spare = !is_in(close, &entry.key) && is_in(held, &entry.key);
             !(is_spare && arrears.add(now, peer, after.entries, entry))
         });
+    }
+
+    /// What [`Self::sift`] is about to cost, in items stored.
+    pub fn work(&self) -> usize {
+        self.errand.as_ref().map_or(0, Errand::size) + self.entries.len() / LOOKUPS_PER_ITEM
     }
 
     /// Stores what the errand brought, and returns how many entries are still lacking.

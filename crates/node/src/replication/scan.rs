@@ -6,6 +6,7 @@ use thistle_protocol::limits::MAX_PAGE_ENTRIES;
 use thistle_protocol::replication::{Chunk, Entry, Key, Query};
 
 use super::hauls::Hauls;
+use super::serve::LISTING_COST;
 use crate::Result;
 use crate::shared::Shared;
 
@@ -97,7 +98,7 @@ impl Scan {
     pub fn query(self, shared: &mut Shared) -> Result<(Query, usize)> {
         let Self { cell, after, .. } = self;
         let (own, until) = shared.records.list(cell, after, self.end(), MAX_PAGE_ENTRIES)?;
-        shared.pacer.charge(shared.now, own.len() + 1);
+        shared.pacer.charge(shared.now, own.len() * LISTING_COST + 1);
         Ok((Query::Range { cell, after, until, digest: digest(&own) }, own.len()))
     }
 }

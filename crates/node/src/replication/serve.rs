@@ -21,8 +21,10 @@ const LISTING_BITS: u8 = 5;
 pub(super) const ANSWER_BYTES: usize = 48 * 1024;
 /// A question about this few items is part of a seal, and skips the queue of repairs.
 pub(super) const SMALL_QUERY: usize = 16;
-/// Reading and hashing this much costs about as much as listing an entry, and so does sending it.
-const BYTES_READ_PER_UNIT: usize = 192;
+/// Reading and hashing this much takes about a microsecond, and so does sending it.
+const BYTES_READ_PER_UNIT: usize = 96;
+/// What listing an entry costs.
+pub(super) const LISTING_COST: usize = 2;
 const MAX_QUEUED_PER_PEER: usize = 160;
 const MAX_QUEUED: usize = 512;
 
@@ -136,7 +138,7 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
         Query::Range { cell, after, until, digest: theirs } => {
             let (mut entries, through) =
                 shared.records.list(cell, after, until, MAX_PAGE_ENTRIES + 1)?;
-            let cost = entries.len() + 1;
+            let cost = entries.len() * LISTING_COST + 1;
             let inside =
                 entries.partition_point(|entry| until.is_none_or(|until| entry.key <= until));
             if digest(&entries[..inside]) == theirs {
