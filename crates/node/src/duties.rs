@@ -138,16 +138,17 @@ impl Duties {
     fn choose_cells(&mut self, shared: &mut Shared) {
         let (Some(me), Some(handover)) = (self.me, &shared.handover) else { return };
         let is_live = self.is_live(shared);
+        let is_entering = !is_live && self.gives_way_to().is_empty();
         if me.is_retiring && !is_live {
             (self.likely, self.holdings) = (Vec::new(), Some(Holdings::default()));
         } else {
             let likely = likely_cells(shared, me.position, &self.leavers);
-            self.holdings.take_if(|_| likely != self.likely);
+            self.holdings.take_if(|it| likely != self.likely || it.is_entering != is_entering);
             self.likely = likely;
         }
         let holdings = self.holdings.get_or_insert_with(|| {
             let (likely, before) = (self.likely.clone(), self.replicator.held());
-            Holdings::choose(shared, me.position, likely, before, !is_live)
+            Holdings::choose(shared, me.position, likely, before, is_entering)
         });
         let unwanted = handover.released_cells().flat_map(|cell| cell.without(holdings.cells()));
         self.sweeper.aim(shared.now, unwanted.collect());

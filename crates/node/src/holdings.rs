@@ -20,6 +20,8 @@ const STANDBY_BITS: u8 = 4;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Holdings {
+    /// The node is about to announce itself. It may displace a standby, so it must be as good as one.
+    pub is_entering: bool,
     /// The cells in which the node is a member, or may be one at any moment.
     pub close: Vec<Cell>,
     /// Their present members.
@@ -38,7 +40,7 @@ impl Holdings {
     }
 
     /// The holdings of the node at `me`, which is likely to be a member in `likely` and has held
-    /// `before`. One that is `entering` may displace a standby, so it must be as good as that one.
+    /// `before`.
     pub fn choose(
         shared: &Shared,
         me: Position,
@@ -48,7 +50,7 @@ impl Holdings {
     ) -> Self {
         let (roster, standbys) = (shared.roster(), shared.config.standbys);
         let holders = roster.quorum().size() + standbys;
-        let mut chosen = Self { close: likely, ..Self::default() };
+        let mut chosen = Self { is_entering, close: likely, ..Self::default() };
         let zones = shared.handover.iter().flat_map(|handover| handover.zones());
         for zone in zones.filter(|zone| standbys > 0 && zone.widened(STANDBY_BITS).contains(me)) {
             let around = around(roster, zone, holders + STANDBY_SLACK, me);

@@ -390,7 +390,8 @@ impl Lane {
             self.due = shared.pacer.free_at();
             return Ok(None);
         }
-        if matches!(self.task, Task::Batch) && !common.awaited.contains_key(&peer) {
+        page.is_idle = matches!(self.task, Task::Batch) && !common.awaited.contains_key(&peer);
+        if page.is_idle {
             if !common.round_pacer.is_free(now) {
                 self.due = common.round_pacer.free_at();
                 return Ok(None);
@@ -410,7 +411,7 @@ impl Lane {
         }
         page.fetch(shared, common, peer, is_urgent)?;
         let Some(errand) = &page.errand else {
-            self.due = page.patient_until;
+            self.due = page.patient_until();
             return Ok(None);
         };
         let wait = resend_after(0).max(least_wait(shared, self.is_awaited));

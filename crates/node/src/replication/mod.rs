@@ -228,6 +228,7 @@ impl Replicator {
             && let Some(link) = self.links.get_mut(&peer)
         {
             link.start_waiting(&self.common);
+            link.wake_pages(now);
             self.due = Some(now);
         }
         if self.link(now, peer).is_some_and(|link| link.hurry(now, cursor)) {
@@ -327,7 +328,9 @@ impl Replicator {
             self.links.values_mut().for_each(|link| link.start_batch(shared.now, arrears));
             self.due = Some(shared.now);
         }
-        if self.rounds.begin(shared.now, &shared.config, shared.records.log_end().entries) {
+        if !shared.strain.is_strained(shared.now)
+            && self.rounds.begin(shared.now, &shared.config, shared.records.log_end().entries)
+        {
             let rare = self.links.iter_mut().filter(|(key, _)| acquaintances.contains(key));
             rare.for_each(|(_, link)| link.poll_now(shared.now));
             self.due = Some(shared.now);

@@ -17,18 +17,22 @@ use crate::shared::Shared;
 /// How long a page waits for another lane that is fetching the same items, perhaps from a liar.
 const SHARING_PATIENCE: Duration = Duration::from_millis(300);
 
+/// All members list a standby's arrears, so on a slow link it would otherwise fetch them from each.
+const IDLE_PATIENCE: Duration = Duration::from_secs(10);
 /// Storing one item costs about as much as looking up this many.
 const LOOKUPS_PER_ITEM: usize = 16;
 
 pub(super) struct Page {
     entries: Vec<Entry>,
     pub errand: Option<Errand>,
-    pub patient_until: Time,
+    patient_since: Time,
+    /// It holds arrears that nobody waits for.
+    pub is_idle: bool,
 }
 
 impl Page {
     pub fn new(now: Time, entries: Vec<Entry>) -> Self {
-        Self { entries, errand: None, patient_until: now + SHARING_PATIENCE }
+        Self { entries, errand: None, patient_since: now, is_idle: false }
     }
 
     /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
@@ -40,6 +44,10 @@ impl Page {
         });
     }
 
+    pub fn patient_until(&self) -> Time {
+        self.patient_since + if self.is_idle { IDLE_PATIENCE } else { SHARING_PATIENCE }
+    }
+
     /// What [`Self::sift`] is about to cost, in items stored.
     pub fn work(&self) -> usize {
         self.errand.as_ref().map_or(0, Errand::size) + self.entries.len() / LOOKUPS_PER_ITEM
@@ -49,7 +57,7 @@ impl Page {
     pub fn sift(&mut self, shared: &mut Shared, common: &mut Common) -> Result<usize> {
         if let Some(errand) = self.errand.take() {
             self.entries.extend(errand.finish(shared, common)?);
-            self.patient_until = shared.now + SHARING_PATIENCE;
+            self.patient_since = shared.now;
         }
         shared.records.remove_held(&mut self.entries);
         shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
@@ -72,7 +80,7 @@ impl Page {
         // Another lane's source may lie, or hold a different version, and each such turn would
         // cost a seal one more round trip.
         let is_one_answer = self.entries.iter().map(likely_bytes).sum::<usize>() <= ANSWER_BYTES;
-        let is_patient = shared.now < self.patient_until && !(is_urgent && is_one_answer);
+        let is_patient = shared.now < self.patient_until() && !(is_urgent && is_one_answer);
         let mut bytes = 0;
         let is_taken = |entry: &mut Entry| {
             let is_free = !is_patient || !common.fetching.contains(&entry.key);
