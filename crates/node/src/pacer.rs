@@ -35,6 +35,11 @@ impl Pacer {
         }
     }
 
+    /// Starts nothing before `time`.
+    pub fn rest_until(&mut self, time: Time) {
+        self.free_at = self.free_at.max(time);
+    }
+
     pub fn charge(&mut self, now: Time, units: usize) {
         let earliest = Time(now.0.saturating_sub(BURST.as_micros() as u64));
         let cost = Duration::from_secs(units as u64) / self.units_per_s;

@@ -137,6 +137,8 @@ pub fn run(args: &Args) -> Result<Report> {
     })?;
     let mut generator = Generator::start(&fleet, args.threads)?;
     let spends = (args.records * args.nodes as u64).div_ceil(group as u64);
+    // What is planted is in no log, so it must come after the nodes' first comparisons.
+    await_refill(&fleet, u16::MAX)?;
     eprintln!("Filling the stores with {spends} spends");
     let keys = backfill::fill(&fleet, &stores, spends, CHECKED_SPENDS)?;
     let restarted_at = Instant::now();

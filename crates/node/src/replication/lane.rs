@@ -16,6 +16,8 @@ use crate::shared::Shared;
 
 /// A scan that lacks this much of a page has the rest copied in chunks.
 const LEAST_HAULED: usize = MAX_PAGE_ENTRIES / 4;
+/// What an idle comparison counts as at least. An empty range here may be a full page at the neighbour.
+const LEAST_LISTED: usize = MAX_PAGE_ENTRIES / 8;
 /// A lane that only asks about marks again gives up on a silent source after this many tries.
 const RECONSIDER_TRIES: u32 = 3;
 /// After a page this long, or when a hearing is near, the log is read again sooner. What is not
@@ -323,7 +325,7 @@ impl Lane {
                 }
                 let (query, listed) = scan.query(shared)?;
                 if is_idle {
-                    common.idle_pacer.charge(shared.now, listed);
+                    common.idle_pacer.charge(shared.now, listed.max(LEAST_LISTED));
                 } else if listed > 0 {
                     // A long comparison is progress too.
                     common.last_copied = shared.now;

@@ -52,6 +52,8 @@ const LINGER: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Enough for a fact to be made and to spread.
 const HEARING_WITHIN: Duration = Duration::from_secs(2);
+/// Payments wait for a hearing, so comparisons that nobody waits for rest this long when one begins.
+const HEARING_LASTS: Duration = Duration::from_millis(500);
 /// The pace of comparisons that nobody waits for. It is about that of a refill.
 const IDLE_ENTRIES_PER_S: u32 = 8000;
 /// The pace of a round's fetching, which is about a third of a core.
@@ -229,6 +231,7 @@ impl Replicator {
         {
             link.start_waiting(&self.common);
             link.wake_pages(now);
+            self.common.idle_pacer.rest_until(now + HEARING_LASTS);
             self.due = Some(now);
         }
         if self.link(now, peer).is_some_and(|link| link.hurry(now, cursor)) {
