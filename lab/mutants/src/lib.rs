@@ -106,9 +106,9 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
             .with_context(|| format!("mutant {}: the simulator printed no report", mutant.name))?;
         Ok(report.failures)
     };
-    let mut arguments = mutant.hunt.clone();
-    // A standby's copy would make up for a broken handover.
-    arguments.extend(["--standbys", "0"].map(str::to_owned));
+    // A standby's copy would make up for a broken handover. A hunt may ask for standbys all the same.
+    let mut arguments = Vec::from(["--standbys", "0"].map(str::to_owned));
+    arguments.extend(mutant.hunt.clone());
     arguments.extend(["--until".to_owned(), mutant.caught_by.join(",")]);
     let mut failures = hunt(&mutant.name, &arguments)?.into_iter();
     let Some(failure) = failures.find(|failure| mutant.caught_by.contains(&failure.check)) else {

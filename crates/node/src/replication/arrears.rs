@@ -12,6 +12,7 @@ use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
 use thistle_protocol::{Time, position_of};
 
 use crate::Config;
+use crate::shared::Shared;
 
 /// Of one neighbour. Further entries are fetched with their page.
 const MAX_ENTRIES: usize = 2048;
@@ -120,25 +121,35 @@ pub(super) fn is_in(cells: &[Cell], key: &Key) -> bool {
 #[derive(Default)]
 pub(super) struct Rounds {
     next_at: Time,
-    /// Where this node's log ended when the last one began.
-    log_end: u64,
+    /// The next one also begins when this node's log is so long.
+    next_end: u64,
     /// When the one under way began, and when it fetches.
     under_way: Option<(Time, Time)>,
 }
 
 impl Rounds {
-    pub fn new(first_at: Time, log_end: u64) -> Self {
-        Self { next_at: first_at, log_end, under_way: None }
+    /// Nodes that start together have their rounds at different times, so a quorum is never held up.
+    pub fn new(shared: &Shared) -> Self {
+        let phase = u32::from(shared.key.0[0]) + 1;
+        Self {
+            next_at: shared.now + shared.config.standby_interval * phase / 256,
+            next_end: shared.records.log_end().entries + ROUND_ENTRIES * u64::from(phase) / 256,
+            under_way: None,
+        }
     }
 
     /// Starts a round if one is due, and returns whether it did. It sets no timer of its own.
     pub fn begin(&mut self, now: Time, config: &Config, log_end: u64) -> bool {
-        let is_busy = log_end - self.log_end >= ROUND_ENTRIES;
+        let is_busy = log_end >= self.next_end;
         let is_due = self.under_way.is_none() && (is_busy || now >= self.next_at);
         if is_due {
             let wait = if is_busy { config.poll_interval / 2 } else { config.poll_interval * 2 };
             let under_way = Some((now, now + wait));
-            *self = Self { next_at: now + config.standby_interval, log_end, under_way };
+            *self = Self {
+                next_at: now + config.standby_interval,
+                next_end: log_end + ROUND_ENTRIES,
+                under_way,
+            };
         }
         is_due
     }

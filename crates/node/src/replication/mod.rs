@@ -56,8 +56,8 @@ const HEARING_WITHIN: Duration = Duration::from_secs(2);
 const HEARING_LASTS: Duration = Duration::from_millis(500);
 /// The pace of comparisons that nobody waits for. It is about that of a refill.
 const IDLE_ENTRIES_PER_S: u32 = 8000;
-/// The pace of a round's fetching, which is about a third of a core.
-const ROUND_ITEMS_PER_S: u32 = 10_000;
+/// The pace of a round's fetching, which is about an eighth of a core.
+const ROUND_ITEMS_PER_S: u32 = 4000;
 const MAX_LINKS: usize = 512;
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 const LAST_RESEND: Duration = Duration::from_secs(2);
@@ -153,10 +153,7 @@ impl Replicator {
             rows.push((decode(LINKS, key), decode(LINKS, value)));
             std::ops::ControlFlow::Continue(())
         })?;
-        // Nodes that start together have their rounds at different times.
-        let first_at =
-            shared.now + shared.config.standby_interval * u32::from(shared.key.0[0]) / 256;
-        let rounds = Rounds::new(first_at, shared.records.log_end().entries);
+        let rounds = Rounds::new(shared);
         let mut replicator = Self { saved_at: shared.now, rounds, ..Self::default() };
         replicator.common.last_copied = shared.now;
         for (key, coverage) in rows {

@@ -12,7 +12,8 @@ use crate::{SOON, Scene, record};
 
 /// Groups of 4, with the nodes in order of their distance from the address of [`coin`].
 fn in_a_row(nodes: u64) -> (Scene, Vec<Id>) {
-    let (mut scene, nodes) = in_a_row_at(Address::of(&Purse::secret(50).public()), nodes);
+    let (mut scene, nodes) =
+        in_a_row_at(Address::of(&Purse::secret(50).public()), nodes, Plan::default());
     scene.paid(50);
     scene.world.run_for(SOON);
     (scene, nodes)
@@ -22,16 +23,11 @@ fn coin(scene: &Scene) -> Purse {
     scene.world.purse(0).pay(50).1
 }
 
-fn in_a_row_at(address: Address, nodes: u64) -> (Scene, Vec<Id>) {
+fn in_a_row_at(address: Address, nodes: u64, plan: Plan) -> (Scene, Vec<Id>) {
     let target = position_of(&address);
     let positions = (1..=nodes).map(|rank| Position(target.0 ^ (rank << 59))).collect();
-    let plan = Plan {
-        nodes: nodes as usize,
-        faults: 1,
-        positions,
-        outputs: Purse::outputs(1),
-        ..crate::without_standbys()
-    };
+    let plan =
+        Plan { nodes: nodes as usize, faults: 1, positions, outputs: Purse::outputs(1), ..plan };
     let scene = Scene::of(plan);
     let nodes = scene.world.nodes();
     (scene, nodes)
@@ -59,7 +55,7 @@ fn gag(scene: &mut Scene, node: Id) -> Filter {
 #[test]
 fn members_that_were_displaced_from_a_drawing_group_still_open_the_draw() {
     let address = Address::of(&draw_secret(&Purse::secret(0)).public());
-    let (mut scene, nodes) = in_a_row_at(address, 10);
+    let (mut scene, nodes) = in_a_row_at(address, 10, crate::without_standbys());
     for near in &nodes[2..6] {
         scene.world.crash(*near);
         run_until_evicted(&mut scene, *near);
