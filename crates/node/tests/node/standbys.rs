@@ -110,6 +110,22 @@ fn two_losses_are_each_whole_a_second_after_their_eviction_with_no_history_copie
 }
 
 #[test]
+fn one_silent_loss_is_whole_within_15_s_with_no_history_copied_also_on_lossy_links() {
+    for (seed, loss) in [(0, 0.0), (1, 0.0), (2, 0.01), (3, 0.01)] {
+        let (mut scene, mut addresses) = aged(Plan { seed, nodes: 40, ..Plan::default() }, 3000);
+        scene.world.run_for(ROUND);
+        addresses.extend(chain(&mut scene, 0, 40));
+        let world = &mut scene.world;
+        world.set_links(Links { delay: Duration::from_millis(40), loss, ..Links::default() });
+        stop_copying_history(world);
+        let victim = nearest(world, addresses[0], 1)[0];
+        world.crash(victim);
+        world.run_for(Duration::from_secs(15));
+        assert!(world.is_settled() && are_held(world, &addresses, 7), "seed {seed}");
+    }
+}
+
+#[test]
 fn standbys_refill_slowly_and_then_cover_further_losses() {
     let mut plan = Plan::default();
     plan.config.refill_bytes_per_s = 20_000;

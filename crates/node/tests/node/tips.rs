@@ -43,8 +43,10 @@ fn write_tipped(scene: &mut Scene, child: &Spend) {
     send_to_all(scene, Request::Write { spend, wait_for_parents: false, is_tipped: true });
 }
 
+/// The standbys are left out, since they copy from the members in their own time.
 fn holders(scene: &Scene, spend: &Spend) -> usize {
-    let nodes = scene.world.nodes().into_iter();
+    let standbys = crate::standbys::nearest(&scene.world, spend.address(), 9).split_off(7);
+    let nodes = scene.world.nodes().into_iter().filter(|node| !standbys.contains(node));
     nodes.filter(|node| record(&scene.world, *node, spend.address()).is_some()).count()
 }
 
