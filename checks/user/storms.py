@@ -67,5 +67,9 @@ def turnover(fleet: Fleet, _: list[str]) -> None:
         faults[turn % len(faults)]()
         fleet.write_network_file()
     fleet.wake(founders[0])
+    # Some of these stop an audit halfway, which must then find its way again without a seed's address.
+    for _pause in range(6):
+        time.sleep(3)
+        fleet.pause(None, 4)
     time.sleep(10)
     fleet.show_network_files()
