@@ -105,6 +105,9 @@ def _play(session: Session, path: Path, released: Path | None, folder: Path, see
         for pair in savers:
             pair.begin()
         if session.is_upgraded:
+            # The stores then hold left facts and past views too.
+            fleet.join()
+            fleet.retire()
             fleet.upgrade(path)
         _live(program, fleet, session, holders, savers, market, treasury)
         fleet.settle()
