@@ -114,6 +114,7 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("finality", lambda t: t.add("proof", PAID, t.proof | {"final": False})),
     ("finality", lambda t: t.proof.update(amount=11)),
     ("invoice", lambda t: t.invoice(0, "open")),
+    ("invoice", lambda t: t.invoice(0, "unknown")["answer"].update(amount=11)),
     ("invoice", lambda t: t.made["answer"].update(received=10, status="paid")),
     ("invoice", lambda t: t.add("invoice", t.till(reference="17"), None, 404)),
     ("invoice", lambda t: t.listed[0].update(completes_invoice=False)),

@@ -101,17 +101,20 @@ def finality(books: Books) -> Violations:
 
 
 def invoices(books: Books) -> Violations:
-    """A backed-up invoice is never denied, and unless it says `unknown` it counts all final parts."""
+    """An invoice keeps its terms, is not denied once backed up, and has all final parts or is `unknown`."""
     parts: dict[str, list[Payment]] = {}
     for name, payment in books.payments.items():
         parts.setdefault(name.partition("+")[0], []).append(payment)
     saved_s: dict[str, float] = {}
+    amounts: dict[str, int] = {}
     for entry in (entry for entry in books.record if entry["kind"] == "invoice"):
         reference, answer = entry["about"]["reference"], entry["answer"]
         if entry["code"] == NOT_FOUND and saved_s.get(reference, math.inf) < entry["start_s"]:
             yield Violation("invoice", f"{name_of(entry)} lost an invoice that was backed up")
         if entry["code"]:
             continue
+        if amounts.setdefault(reference, answer["amount"]) != answer["amount"]:
+            yield Violation("invoice", f"{name_of(entry)} shows {answer}, which had other terms before")
         if answer.get("backed_up"):
             saved_s.setdefault(reference, entry["end_s"])
         own = parts.get(INVOICE + reference, [])

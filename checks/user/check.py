@@ -32,7 +32,8 @@ def commands(books: Books) -> Violations:
     """Nothing crashes or hangs, a used id pays nothing else, and the last commands all succeed."""
     for entry in books.record:
         is_documented = entry["code"] in USUAL_CODES + FURTHER_CODES.get(entry["kind"], ()) or (
-            entry["code"] == CONFLICT and entry["about"].keys() & {"must_fail", "may_clash"}
+            entry["code"] == CONFLICT
+            and entry["about"].keys() & {"must_fail", "may_clash", "has_rival_terms"}
         )
         if entry["kind"] == "failure":
             yield Violation("progress", entry["about"]["what"])

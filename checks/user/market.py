@@ -281,12 +281,19 @@ class Market:
             time.sleep(number * 0.002)
             order(stray, rows[number])
 
+        def bill(till: Till) -> Entry:
+            """Each copy has terms of its own for one reference."""
+            terms = {"reference": "rivals", "amount": 1 + self._quiet.index(till)}
+            return till.request("invoice", "invoices", terms, reference="rivals", has_rival_terms=True)
+
         start_s = time.monotonic()
-        pool = ThreadPoolExecutor(len(rows))
+        pool = ThreadPoolExecutor(len(rows) + 1)
         placed = pool.map(place, range(len(rows)))
         # The cut falls among the orders, and so catches them at every step.
         with pool, self._program.wires.cut(between(nodes, [stray.holder.folder])):
+            pool.submit(bill, stray)
             list(placed)
+            until_answered(partial(bill, other))
             for halvings in range(1, 9):
                 until_answered(partial(order, other, (f"drain-{halvings}", payee, STAKE >> halvings)))
             # The last quarter is left to the stray copy.
@@ -297,6 +304,7 @@ class Market:
         self._program.note("fault", {"fault": "stray", "no_quorum": False}, start_s)
         for row in rows:
             until_answered(partial(find, stray, row))
+        until_answered(partial(bill, stray))
 
     def _all(self) -> list[Till]:
         return [*self.tills, *self._quiet]
