@@ -91,7 +91,7 @@ that wait. Tips now leave with their write.
 ## A crowd, again
 
 `surge-crowd` sent 126 parent checks a payment, for two reads of 49. A settle often arrives seconds before its parent, the parent's group holds the check in silence, and the member
-took that for loss. The rows are seeds 0 and 1, or 0 to 2, and seeds differ by a tenth. All but the last are in `experiments/calls/switches-for-a-crowd.patch`.
+took that for loss. The rows are seeds 0 and 1, or 0 to 2, and seeds differ by a tenth. All but the last two are in `experiments/calls/switches-for-a-crowd.patch`.
 
 | Change | Median wait, s | Messages |
 |---|---|---|
@@ -102,9 +102,11 @@ took that for loss. The rows are seeds 0 and 1, or 0 to 2, and seeds differ by a
 | A payer tips its own parents even then | 42, 34 | 497, 414 |
 | An untipped check that may be held is never repeated | 37, 23, 27 | 451, 347, 420 |
 | **Kept: it is not repeated until some member has answered** | 40, 30, 35 | 490, 396, 454 |
+| **Kept too: a payer's tips,** on later code, which gave 43, 29, 39 without them | 36, 24, 31 | 449, 350, 417 |
 
 Never repeating gains more. But a newcomer's checks are untipped too, and during a handover answers may name another group. A repeat mends that in a round trip, where this would take 3 s.
-The tail under churn matters more than a crowd's. The price of the kept rule is that a check of which all 7 copies are lost waits 2 s. The payer's tips may be a gain too, but one host's surge was not run with them.
+The tail under churn matters more than a crowd's. The price of the kept rule is that a check of which all 7 copies are lost waits 2 s.
+All tips while busy had lost, but a payer's parents are saved already, so its tips are answered at once and spare 42 messages. `surge`, `backlog` and `choke` did not notice them.
 
 ## Still open
 

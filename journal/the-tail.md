@@ -111,5 +111,6 @@ We expected the second row to be best, since it knows who is far away. But the m
 three round trips, a timeout doubles it, and a write that waited for another's loss counts as a sample. The chosen rule uses no estimate. A client's early copy is no timeout and no sign of strain.
 
 `fast_members_do_not_run_ahead_of_the_fifth` caught a fault in it: under a backlog the fifth member is always late, and copies doubled its load. So none goes to a group with over 16 requests under way.
+A node had the same fault, which only `calls backlog` showed: 1,330 spends a second for 1,607. It now asks early only while it reads at most 32 parents, and makes 1,610.
 
 A single loss still costs about 110 ms. Only sending everything twice would spare that. If all three relays of a tip fail, no vouch comes at all, and the usual timeout applies.

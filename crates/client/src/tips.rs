@@ -54,8 +54,8 @@ impl Client {
         token: thistle_crypto::Hash,
         payer: Payer,
     ) -> Option<Tips> {
-        // A write may then wait at the nodes for longer than vouches are kept.
-        if self.is_network_busy() {
+        // Another wallet's spend may then come too late for a tip that waits for it.
+        if self.is_network_busy() && payer != Payer::Writer {
             return None;
         }
         let summary = spend.origin.summary.as_ref()?;

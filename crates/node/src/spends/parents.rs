@@ -23,6 +23,8 @@ use crate::shared::Shared;
 pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1));
 /// So that every read asks more than once.
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
+/// With more under way, a late vouch is probably only behind others.
+const FEW_READS: usize = 32;
 /// A client may have a lookup to make between its tip and its write, so early vouches are kept this long.
 const EARLY_LIFETIME: Duration = Duration::from_secs(1);
 /// The most parents that they are kept for. A lost vouch is asked for.
@@ -127,9 +129,11 @@ impl ParentChecks {
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, group: GroupId, reply: Reply) {
+        let is_calm = self.running.len() <= FEW_READS;
         let Some(running) = self.running.get_mut(&id) else { return };
         running.read.hear(shared, from, group, reply);
-        if running.resends == 0
+        if is_calm
+            && running.resends == 0
             && running.read.lacks_one(shared)
             && !running.purposes.iter().all(|purpose| self.repeats.is_crowded(purpose))
         {
