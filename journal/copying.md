@@ -41,6 +41,6 @@ a cell takes it in [chunks](long-cells.md) instead.
 
 ## Standbys
 
-Keeping the eighth-closest node warm all the time would add a seventh to the cost of every spend. Instead a
-node starts copying a cell when one of its members has been silent for a few seconds, which is long before
-the eviction.
+Keeping the eighth-closest node warm all the time would add a seventh to the cost of every spend. So at first a
+node started copying a cell when one of its members had been silent for a few seconds, which was long before
+the eviction. That fails once history is long, and the cost turned out avoidable: see [standbys](standbys.md).

@@ -93,6 +93,8 @@ repaired after 98 s. The load fell to 4,200 a second meanwhile.
 
 ## The horizon
 
+This is the horizon without [standbys](standbys.md), which came later.
+
 A record of about 300 bytes costs 371 on the wire, with all digests and headers (`repair --records 1000000 --rate 1`).
 Copying starts about 15 s after a loss, which leaves 585 s. These figures are computed, for one node that copies everything.
 
