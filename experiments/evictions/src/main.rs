@@ -102,11 +102,12 @@ fn partition(setting: Setting, count: usize) {
         _ => bench.nodes[7..7 + count].to_vec(),
     };
     let rest = Vec::from_iter(bench.nodes.iter().copied().filter(|id| !side.contains(id)));
+    let before = bench.departures();
     bench.world.partition(&side, &rest);
     bench.run(30.0);
     bench.world.heal();
     bench.run(30.0);
-    println!("{} of {} were evicted", bench.departures(), side.len());
+    println!("{} of {} were evicted", bench.departures() - before, side.len());
 }
 
 /// The time to force out 10 neighbours, of which `at_once` that are still members are kept down.

@@ -36,13 +36,14 @@ pub fn late_empty_start(trial: &mut Trial) -> Checked {
     let [one, other, _, _liar] = trial.cast();
     trial.raise_siege()?;
     let slow = trial.add_filter(move |envelope| match envelope.message {
-        Message::Replication(_) if envelope.to == one => Verdict::Drop,
+        Message::Replication(_) if envelope.to == one => Verdict::Hold,
         _ => Verdict::Pass,
     });
     trial.take_disks(&[one]);
     trial.run_for(WHILE / 10)?;
     trial.take_disks(&[other]);
-    trial.run_for(WHILE / 10)?;
+    // The first has yet to step out.
+    trial.run_for(WHILE / 50)?;
     trial.lift(slow);
     trial.run_for(WHILE)?;
     trial.reopen()
