@@ -42,10 +42,10 @@ and Paxos then prepares again by itself.
 | With two or three coins; from a second copy that has synced | 5 | 5, and one more page. The lift goes beside the late Prepare |
 | A served wallet's | 4 or 5 | The same. It lifts all when it goes online |
 | From a copy that has paid, and not synced since | 4 | 4. Its page keeps the other copy from setting guards for 16 pages |
-| From a copy that has been silent, and whose largest coin has been guarded since | 4 | **9**, once |
+| From a copy that has been silent, and whose largest coin has been guarded since | 4 | **8 or 9**, once |
 | With several coins, while the archive's next place is in a listed cell | 5 | **About 11** until it is saved, once. Before the cell is listed it waits |
 
-The last two are the price. The first version lacked the rules of the third and fourth rows, and every second copy paid the 9.
+The last two are the price. The first version lacked the rules of the third and fourth rows, and every second copy paid that.
 
 **Wrong guesses.** I first guarded the 192 largest coins of any wallet. With equal amounts those are also the smallest, which are merged next, and merges then hung while the
 archive was out of reach. I also deleted a lift once its generation was over. A late answer could then have brought the guard back, so what is known of one now only rises.

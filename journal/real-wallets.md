@@ -48,7 +48,7 @@ The longer loads ran once each, with thin LTO, so they show no spread.
 In that Peak run the VM's processors waited 206 s for the host's, against 1 to 11 s in the other five. The long waits lie in two windows of 5 s, and the rest have p99s of 337 to 526 ms.
 We suspect the host, and have not shown it.
 
-The shop's API has slowed since `f6fb458`, from a p50 of 17 ms and a p99 of 27 to 38–41 and 93–321. Invoices and payments now wait for the archive, which is the likely cause.
+The shop's API has slowed since `f6fb458`, from a p50 of 17 ms and a p99 of 27 to 38–41 and 93–321. [The causes](shop-api.md#why-the-api-slowed-after-020) were traced later.
 
 ## Measured again
 

@@ -50,3 +50,26 @@ have paid. Nor can it call `is_paid`, which cancels. So it peeks, and says 504 i
 **What broke generated clients** (openapi-generator 7.26): the untagged webhook overwrote the untagged paths, integers with no
 format became 32 bits wide, and in Go the schema `NewInvoice` clashed with the constructor of `Invoice`. CI generates Go, which
 shows all three.
+
+## Why the API slowed after 0.2.0
+
+`shop --rate 1000 --payers 2 --seconds 10` had a p99 of 27 ms at `f6fb458`, and later 93 to 321. Part of that was the machine: run alternately with today's code, 0.2.0 takes 46 to 86.
+Part is new work that a promise needs: an invoice waits for its page, and an order for its fsync. The rest was waiting that nothing needs. Three runs each on a quiet 32-core VM,
+with the switches of `experiments/guards/without-one-rule.patch`:
+
+| Server | p50, ms | p99 |
+|---|---|---|
+| 0.2.0 | 24–27 | 46–86 |
+| Before these four changes | 37–41 | 78–94 |
+| **With all** | 30–31 | 71–108 |
+| But an event waits for the wallet's fsync before the books' | 38–40 | 76–91 |
+| But each page waits for the clearing of the last one's notes | 26–31 | 66–92 |
+| But a new invoice asks for a complete balance, and not only for all receipts | 25–30 | 68–89 |
+| But reads of the books wait for their batch's fsync | 27–30 | 68–90 |
+
+Only the first change shows here, and none shows in the p99. The second shows at 80 ms and 200 a second: a p50 of 472 to 473 against 508 to 511, and a p99 after the first
+quarter second of 512 to 515 against 596 to 598. The last two gained nothing that we could measure. Much of the tail is the start, when each payer has one coin and no
+connection is open: without the first half second, today's p99 is 64 to 86.
+
+**Wrong guesses.** I expected the 10 ms between a wallet's fsyncs to matter. With 2 ms the p99 was 77 to 138 against 65 to 118, on a disk that 12 nodes share. The shop's wallet
+thread computes about 0.8 ms for each payment in a debug build, and its profile is flat. Only 4% was waste, the inbox's key, which is now kept.

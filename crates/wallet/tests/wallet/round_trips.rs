@@ -282,8 +282,8 @@ fn guards_cost_a_command_no_round_trip() {
     assert_eq!(times, [4.0, 4.0, 5.0, 5.0]);
 }
 
-#[test]
-fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
+/// The second copy pays by a command, and is then served.
+fn served_second_copy() -> (Town, Holder, Holder) {
     let (mut town, first, shop) = guarded_pair();
     let second = town.open(1, first.disk.snapshot());
     town.sync(&second);
@@ -294,6 +294,14 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     let served = next_command(&mut town, &second, true);
     town.go_online(&served);
     town.world.run_for(Duration::from_secs(5));
+    (town, served, shop)
+}
+
+#[test]
+fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
+    let (mut town, served, shop) = served_second_copy();
+    assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
+    let (mut town, served, shop) = served_second_copy();
     let requests = count_requests(&mut town, served.id);
     assert_eq!(pay_units(&mut town, &served, &shop, 340), 5.0);
     assert_eq!(requests.borrow()["Accept"], 7 * (6 + 1), "six coins and the id, and no page");
@@ -301,8 +309,10 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
 
 #[test]
 fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
-    for (has_paid, round_trips) in [(true, 4.0), (false, 9.0)] {
-        let mut town = Town::new(1, NODES, &[(1, 100), (3, 1000)]);
+    // Whether one of its Prepares is outbid goes by random nonces.
+    let cases = (1..=6).flat_map(|seed| [(seed, true, 4.0..=4.0), (seed, false, 8.0..=9.0)]);
+    for (seed, has_paid, round_trips) in cases {
+        let mut town = Town::new(seed, NODES, &[(1, 100), (3, 1000)]);
         let (first, shop, bank) = (town.create(1), town.create(2), town.create(3));
         let second = town.open(1, first.disk.snapshot());
         if has_paid {
@@ -315,6 +325,7 @@ fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
         town.go_online(&shop);
         town.world.run_for(Duration::from_secs(5));
         second.wallet.prepare_archive();
-        assert_eq!(pay_units(&mut town, &second, &shop, 10), round_trips);
+        let taken = pay_units(&mut town, &second, &shop, 10);
+        assert!(round_trips.contains(&taken), "seed {seed}: {taken}");
     }
 }
