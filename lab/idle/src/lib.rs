@@ -28,6 +28,8 @@ use crate::process::{Process, Reading};
 /// About how many real processes run: one leaf of the tree that spreads facts.
 const REAL_NODES: u32 = 32;
 const START_LIMIT: Duration = Duration::from_secs(120);
+/// The left facts change every view, and bystanders put their hearings off for up to 12 s.
+const SETTLING: Duration = Duration::from_secs(15);
 
 /// Measure an idle node's memory, CPU and traffic with a large roster that keeps changing.
 #[derive(clap::Args)]
@@ -138,6 +140,8 @@ pub fn run(args: &Args) -> Result<Report> {
     wait_until("the nodes to serve", START_LIMIT, || {
         directories.iter().all(|directory| status(directory).is_ok_and(|node| node.is_serving()))
     })?;
+
+    sleep(SETTLING);
 
     let mut distance = Distance::new(&founding, &left, (cutoff, past.newest()), home, socket);
     let read =
