@@ -18,15 +18,17 @@ pub fn long_stall(trial: &mut Trial) -> Checked {
     let [first, second, third, one, other, another, _, _liar] = trial.cast();
     let passers = [first, second, third];
     let arrivals = trial.newcomers(&passers)?;
+    trial.silence_liars();
     let absent = [one, other, another];
     absent.into_iter().for_each(|id| trial.world.crash(id));
     for arrival in arrivals {
         trial.announce(&[arrival], &[])?;
     }
-    for passer in passers {
+    // The first view after the base is owed, and the silent liar is its one fault.
+    for passer in [second, third] {
         trial.vanish(passer);
     }
-    for passer in passers {
+    for passer in [second, third] {
         let left = trial.eviction(passer);
         trial.announce(&[left], &[])?;
     }
@@ -56,13 +58,21 @@ pub fn old_certificates(trial: &mut Trial) -> Checked {
     require!("script", stage_at(trial, far) == Stage::ABSENT, "{far:?} has not forgotten");
     require!("view_went_back", stage_at(trial, keeper).has_left(), "{keeper:?} has forgotten");
 
+    // Nobody can then tell the sleeper just what has changed since it stopped.
+    for id in trial.world.nodes().into_iter().filter(|id| ![leaver, sleeper].contains(id)) {
+        trial.restart(id);
+    }
+    trial.run_for(SCENE)?;
     trial.restart(sleeper);
     trial.wait_until("stuck", REPAIR_LIMIT, |trial| {
         stage_at(trial, sleeper).is_live().then(|| format!("{sleeper:?} has not caught up"))
     })?;
     trial.replace_disk(wiped, MemoryStore::new());
-    trial.run_for(SCENE)?;
-    trial.world.nodes().into_iter().for_each(|id| trial.tell(id, &[member]));
+    trial.wait_until("stuck", REPAIR_LIMIT, |trial| {
+        let has_roster = trial.world.node(wiped).is_some_and(|it| !it.roster().live().is_empty());
+        (!has_roster).then(|| format!("{wiped:?} has no roster"))
+    })?;
+    trial.world.nodes().into_iter().for_each(|id| trial.tell_if(id, &[member], |_, _| true));
     for _ in 0..50 {
         trial.run_for(SCENE / 50)?;
         let believer = trial.world.nodes().into_iter().find(|id| stage_at(trial, *id).is_live());

@@ -77,12 +77,17 @@ impl Trial {
 
     /// Gives a node those of `facts` that it lacks, each certified by the jury that it knows.
     pub fn tell(&mut self, id: Id, facts: &[Fact]) {
+        self.tell_if(id, facts, lacks);
+    }
+
+    /// The same for those that `is_told`, given the node's roster.
+    pub fn tell_if(&mut self, id: Id, facts: &[Fact], is_told: fn(&Roster, &Fact) -> bool) {
         let Some(mut roster) = self.world.node(id).map(|node| node.roster().clone()) else {
             return;
         };
         let (network, quorum) = (self.world.network().id(), self.shape.quorum);
         for fact in facts {
-            if !lacks(&roster, fact) {
+            if !is_told(&roster, fact) {
                 continue;
             }
             let mut jury = roster.nearest(fact.seat.position, quorum.size() + 1);
