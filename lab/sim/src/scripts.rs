@@ -54,6 +54,7 @@ pub const SCRIPTS: &[Script] = &[
         liar: 3,
         play: |trial| missed_group(trial, true),
     },
+    Script { name: "unsealed-reporters", cast: 6, liar: 3, play: unsealed_reporters },
     Script { name: "empty-hands", cast: 7, liar: 3, play: empty_hands },
     Script { name: "lone-speaker", cast: 5, liar: 1, play: lone_speaker },
     Script { name: "vanished-group", cast: 6, liar: 3, play: vanished_group },
@@ -121,6 +122,26 @@ fn missed_group(trial: &mut Trial, has_farewell: bool) -> Checked {
     trial.tell(sleeper, &left);
     trial.tell(stayer, &left);
     trial.announce(&[&left[..], &facts].concat(), &[])
+}
+
+/// The same, but the old members only report in the view between, and neither seal nor are released in it.
+fn unsealed_reporters(trial: &mut Trial) -> Checked {
+    let [first, second, stayer, _liar, displaced, sleeper] = trial.cast();
+    let facts = trial.newcomers(&[first, second])?;
+    let deafness = trial.add_filter(move |envelope| match envelope.message {
+        Message::Handover(thistle_protocol::handover::Message::Report(_))
+            if [stayer, displaced].contains(&envelope.to) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    trial.announce(&facts, &[sleeper])?;
+    trial.save_only_at(&[first, second])?;
+    let left = [trial.eviction(first), trial.eviction(second)];
+    [stayer, displaced, sleeper].into_iter().for_each(|id| trial.tell(id, &left));
+    trial.lift(deafness);
+    trial.announce(&left, &[])
 }
 
 /// `late` hears a successor before that has the spend, and a speaker after that has dropped it.
