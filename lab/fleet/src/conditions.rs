@@ -33,6 +33,9 @@ pub struct Conditions {
     pub cuts: Vec<(FaultKind, BTreeSet<PublicKey>)>,
     /// Nodes join and retire at once, without waiting their turn.
     pub is_hasty: bool,
+    /// Each incarnation makes a date, so that left facts grow old at once.
+    #[serde(default)]
+    pub is_aged: bool,
     /// Clients that are on the cut-off side of every partition.
     pub far_clients: BTreeSet<SocketAddr>,
 }
@@ -72,6 +75,10 @@ impl Links {
     /// Replaces the conditions.
     pub fn set(&self, conditions: Conditions) {
         *self.0.write().expect("no holder panics") = conditions;
+    }
+
+    pub(crate) fn is_aged(&self) -> bool {
+        self.0.read().expect("no holder panics").is_aged
     }
 
     pub(crate) fn is_hasty(&self) -> bool {

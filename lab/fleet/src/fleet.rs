@@ -60,6 +60,8 @@ pub struct Plan {
     pub beyond_premise: bool,
     /// Nodes join and retire at once, without waiting their turn.
     pub is_hasty: bool,
+    /// Each incarnation makes a date, so that left facts grow old at once.
+    pub is_aged: bool,
     /// The product's wallet programs will run on this machine. The nodes delay and count what they send.
     pub has_outsiders: bool,
     /// A `thistle-lab` program, to run the nodes.
@@ -91,6 +93,7 @@ impl Plan {
             seed: 0,
             beyond_premise: false,
             is_hasty: false,
+            is_aged: false,
             has_outsiders: false,
             program: std::env::current_exe().unwrap_or_default(),
             directory: std::env::temp_dir(),
@@ -193,6 +196,7 @@ impl Fleet {
             delay: plan.round_trip / 2,
             spread: plan.spread / 2,
             is_hasty: plan.is_hasty,
+            is_aged: plan.is_aged,
             ..Conditions::default()
         };
         let mut state = State::new(roster, conditions, machines.max(1), doomed);

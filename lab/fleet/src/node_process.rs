@@ -116,6 +116,9 @@ impl Hooks for Lab {
     type Machine = Liar;
 
     fn configure(&mut self, config: &mut thistle_node::Config) {
+        if self.links.is_aged() {
+            config.membership.seats_per_date = 1;
+        }
         if self.links.is_hasty() {
             config.courtesy = Duration::ZERO;
         }

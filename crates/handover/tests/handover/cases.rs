@@ -1,10 +1,14 @@
 //! Scripted handovers, in groups of four. Node `n` is the `n`-th closest to [`ADDRESS`] unless a
 //! test says otherwise.
 
-use thistle_handover::CellState;
-use thistle_overlay::{Position, Prefix, Seat, View};
+use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_handover::{CellState, Handover};
+use thistle_money::NetworkId;
+use thistle_overlay::{Cell, Position, Prefix, Seat, Stage, View};
 use thistle_protocol::handover::{Claim, Message};
+use thistle_store::{MemoryStore, StoreExt, Table};
 
+use crate::node::secret;
 use crate::world::{Packet, World};
 
 const ADDRESS: Position = Position(0);
@@ -228,4 +232,50 @@ fn stall_through(changes: usize, restarts: bool) {
 fn a_cell_that_was_stalled_through_many_changes_reopens_when_its_members_return() {
     stall_through(600, false);
     stall_through(40, true);
+}
+
+#[test]
+fn a_leaver_exits_with_a_small_farewell_however_many_have_left_before() {
+    let mut world = sealed(&[0, 16, 32, 48, 8], 5);
+    let leaver = |number: u64| {
+        let key = PublicKey(hash("leaver", &number).0);
+        Seat {
+            position: Position::of(&Hash(key.0)),
+            key,
+            stage: Stage::FOUNDER.left(),
+            ..world.seat(0)
+        }
+    };
+    let past: Vec<_> = (0..20_000).map(leaver).collect();
+    world.tell_all(&past);
+    world.run(6, |_| true);
+    let left = world.leave(0, true);
+    world.tell_all(&[left]);
+    let mut sizes = Vec::new();
+    for _ in 0..40 {
+        world.turn(0);
+        sizes.extend(world.in_flight.iter().filter_map(|(_, _, packet)| match packet {
+            Packet::Handover(message) => borsh::object_length(message).ok(),
+            _ => None,
+        }));
+        world.run(1, |_| true);
+    }
+    assert!(
+        world.nodes[0].is_gone && world.nodes[1].handover.has_farewell(&world.issued, &left.key)
+    );
+    assert!(sizes.iter().max().is_some_and(|bytes| (500..2000).contains(bytes)), "{sizes:?}");
+}
+
+#[test]
+fn a_farewell_that_0_2_0_kept_is_still_kept() {
+    let mut world = sealed(&[0, 1, 2, 3, 4], 5);
+    let (left, mut store) = (world.leave(0, true), MemoryStore::new());
+    let stages =
+        Vec::from_iter(world.issued.seats_under(Prefix::ROOT).map(|it| (it.position, it.stage)));
+    let released = vec![((Prefix::ROOT, stages), vec![Cell::ALL])];
+    let farewell = (left.key, Stage::FOUNDER, left.stage, released, [0u8; 64]);
+    store.save(Table(16), b"farewells", &vec![(left.position, farewell)]);
+    let (network, me) = (NetworkId(Hash([1; 32])), world.nodes[1].me);
+    let handover = Handover::open(&store, network, secret(1), me, 0).unwrap();
+    assert!(handover.has_farewell(&world.issued, &left.key));
 }

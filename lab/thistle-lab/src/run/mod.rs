@@ -81,6 +81,9 @@ pub struct Args {
     /// Make nodes join and retire at once, without waiting their turn.
     #[arg(long)]
     hasty: bool,
+    /// Have each incarnation make a date, so that left facts grow old at once and newcomers lack the far ones.
+    #[arg(long)]
+    aged: bool,
     /// How many members of a group may lie. A group has 3f+1.
     #[arg(long = "f", short = 'f', default_value_t = 2)]
     faults: u8,
@@ -190,6 +193,7 @@ pub fn run(args: &Args) -> Result<Report> {
         seed: args.seed,
         beyond_premise: args.beyond_premise,
         is_hasty: args.hasty,
+        is_aged: args.aged,
         has_outsiders: args.real_wallets,
         directory: args.directory(),
         sites: args.sites.concat(),
