@@ -84,6 +84,8 @@ The date takes the top half of the count of incarnations, so every stored fact a
 - **That a founder would find its seat beside its saved neighbours.** A random schedule wiped one that had none. It now asks around.
 - **That fetched pages are as good as memory.** Two liars and one member that never learnt of a departure can agree on a page. A node that had known and
   forgotten the seat would then take its old certificate. So the horizon goes on guarding whatever a district gains later.
+- **That a key can have only one seat, since it has only one ticket.** A review by reading found the founders, who have had none. Those who remembered the
+  first seat would have refused the second for good. Founders cannot be told from their facts, so rosters now merge by position.
 
 ## Still open
 

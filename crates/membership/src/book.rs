@@ -232,7 +232,9 @@ impl Book {
     pub fn lacks(&self, fact: &Fact) -> bool {
         match self.at(fact.position()) {
             Some(held) => fact.supersedes(&held),
-            None => self.get(&fact.seat.key).is_none(),
+            // A jury may have forgotten that the key is a founder's, and sold it a second seat.
+            // Those who remember must take both, or their views could never agree with the rest.
+            None => self.cutoff() > 0 || self.get(&fact.seat.key).is_none(),
         }
     }
 
@@ -245,11 +247,11 @@ impl Book {
         let position = fact.position();
         let (before, is_near) = (self.at(position), self.is_near(position));
         before.into_iter().for_each(|held| self.unshelve(held));
-        self.roster.merge(fact.seat);
+        self.roster.merge_by_position(fact.seat);
         if before.is_none_or(|old| (old.seat.address, old.moves) != (fact.seat.address, fact.moves))
         {
             self.agreed_addresses.remove(&position);
-            self.roster.set_address(&fact.seat.key, fact.seat.address);
+            self.roster.set_address_at(position, fact.seat.address);
         }
         match fact.moves {
             0 => self.moves.remove(&position),

@@ -148,7 +148,9 @@ impl Life {
         } else if is_past(self.record.held) {
             // This disk never asked for that incarnation, so another disk did.
             self.renew(context);
-        } else if is_past(self.record.claim) {
+        } else if is_past(self.record.claim)
+            || self.record.claim.is_some_and(|claim| claim.incarnations() < stage.incarnations())
+        {
             self.record.claim = None;
         }
     }

@@ -81,7 +81,8 @@ impl Petitions {
             return;
         }
         let held = book.at(fact.position());
-        if held.is_some_and(|held| !self.may_follow(context, votes, &held, &fact)) {
+        let is_taken = held.is_none() && book.get(&fact.seat.key).is_some();
+        if is_taken || held.is_some_and(|held| !self.may_follow(context, votes, &held, &fact)) {
             return;
         }
         // Only a node that leaves need not show that it can be reached.
@@ -115,7 +116,8 @@ impl Petitions {
             return votes.can_spare(context, fact.position());
         }
         let latest = before.date().max(context.book.today().saturating_add(MOST_DATES_AHEAD));
-        let is_next = after.incarnations() <= before.incarnations() + 1 && after.date() <= latest;
+        let counts = before.incarnations()..=before.incarnations() + 1;
+        let is_next = counts.contains(&after.incarnations()) && after.date() <= latest;
         if fact.is_retired() && !held.is_retired() {
             return !before.is_live() && after == before;
         }

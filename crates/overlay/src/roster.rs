@@ -129,11 +129,17 @@ impl Roster {
 
     /// Adopts a fact, and returns whether it was new. A known seat keeps its address. A fact that
     /// would move a key, or put a second key at a position, is ignored.
-    pub fn merge(&mut self, mut seat: Seat) -> bool {
-        let before = match (self.get(&seat.key), self.at(seat.position)) {
-            (None, None) => Seat { stage: Stage::ABSENT, ..seat },
-            (Some(known), _) if known.position == seat.position => *known,
-            _ => return false,
+    pub fn merge(&mut self, seat: Seat) -> bool {
+        let moves_key = self.at(seat.position).is_none() && self.get(&seat.key).is_some();
+        !moves_key && self.merge_by_position(seat)
+    }
+
+    /// The same, but the key may have a seat elsewhere too.
+    pub fn merge_by_position(&mut self, mut seat: Seat) -> bool {
+        let before = match self.at(seat.position) {
+            None => Seat { stage: Stage::ABSENT, ..seat },
+            Some(known) if known.key == seat.key => *known,
+            Some(_) => return false,
         };
         if seat.stage <= before.stage {
             return false;
@@ -150,7 +156,13 @@ impl Roster {
 
     /// Changes where a seat is reached, and returns whether that was a change.
     pub fn set_address(&mut self, key: &PublicKey, address: SocketAddr) -> bool {
-        let moved = self.get(key).copied().filter(|seat| seat.address != address);
+        let position = self.get(key).map(|seat| seat.position);
+        position.is_some_and(|position| self.set_address_at(position, address))
+    }
+
+    /// The same for the seat at `position`.
+    pub fn set_address_at(&mut self, position: Position, address: SocketAddr) -> bool {
+        let moved = self.at(position).copied().filter(|seat| seat.address != address);
         moved.map(|seat| self.put(Seat { address, ..seat })).is_some()
     }
 
@@ -162,7 +174,7 @@ impl Roster {
         (self.version, self.last_changed) = (self.version + 1, seat.position);
     }
 
-    /// The seat of `key`, live or not.
+    /// The seat of `key`, live or not. Of two, it is the later live one.
     pub fn get(&self, key: &PublicKey) -> Option<&Seat> {
         self.get_resident(key).or_else(|| self.annex.as_ref()?.lend(|shelf| shelf.get(key)))
     }

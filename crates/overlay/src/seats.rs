@@ -81,7 +81,8 @@ impl Seats {
         let order = key_order(key);
         let start = count_before(&self.by_key, order, |(other, _)| *other);
         let candidates = self.by_key[start..].iter().take_while(|(other, _)| *other == order);
-        candidates.filter_map(|(_, position)| self.at(*position)).find(|seat| seat.key == *key)
+        let seats = candidates.filter_map(|(_, position)| self.at(*position));
+        seats.filter(|seat| seat.key == *key).max_by_key(|seat| (seat.stage.is_live(), seat.stage))
     }
 
     pub fn at(&self, position: Position) -> Option<&Seat> {

@@ -148,7 +148,6 @@ impl Book {
             self.departed.is_some()
                 && self.may_shelve(&fact.seat)
                 && self.at(fact.position()).is_none()
-                && self.get(&fact.seat.key).is_none()
         };
         let facts = facts.into_iter().filter(|fact| !self.may_revive(fact));
         let (old, others): (Vec<_>, Vec<_>) = facts.partition(is_new_and_old);

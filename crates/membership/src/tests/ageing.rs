@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use thistle_overlay::{Prefix, Seat, Stage};
+use thistle_overlay::{Position, Prefix, Seat, Stage};
 
 use super::fleet::Fleet;
 use super::wire::seconds;
@@ -294,5 +294,71 @@ fn a_claim_that_has_grown_old_takes_a_new_date_and_keeps_its_life() {
     fleet.run_for(seconds(10));
     fleet.filter = None;
     fleet.run_until(seconds(10), |fleet| fleet.all_see(LEAVER, Stage::is_live));
-    assert_eq!((fleet.seat(LEAVER).stage.date(), fleet.node(LEAVER).standing()), (5, before));
+    // It first asked with date 1. The cutoff is now 3, and it renews as soon as it sees that one has passed.
+    assert!((3..=5).contains(&fleet.seat(LEAVER).stage.date()));
+    assert_eq!(fleet.node(LEAVER).standing(), before);
+}
+
+#[test]
+fn a_forgotten_founder_that_gets_a_second_seat_splits_no_view() {
+    let (mut fleet, first) = aged(Membership::retire);
+    let (near, far) = (around(&fleet, first.seat, 3), around(&fleet, first.seat, 0));
+    let position = Position(fleet.seat(far[0]).position.0 ^ 1);
+    let stage = Stage::FOUNDER.dated(fleet.seat(21).stage.date());
+    let second = Fact { seat: Seat { position, stage, ..first.seat }, ..first };
+    let certificate = fleet.certificate(&fleet.roster().nearest(position, 4), &second);
+    let news = Message::News { fact: second, certificate, relay: None };
+    fleet.running().into_iter().for_each(|number| fleet.forge(far[0], number, &news));
+    fleet.run_for(seconds(1));
+    fleet.nodes[near[0]].is_eager = false;
+    fleet.wipe(near[0]);
+    fleet.run_until(seconds(2), |fleet| fleet.node(near[0]).waiting_for().is_none());
+    assert!(have_the_same_members(&fleet) && fleet.all_see(LEAVER, |held| held == stage));
+    let view = |number| fleet.node(number).roster().view(first.position());
+    assert_eq!(view(near[0]), view(near[1]));
+    let old = fleet.node(near[0]).roster().at(first.position());
+    assert_eq!(old, Some(&first.left().seat));
+}
+
+#[test]
+fn jurors_refuse_a_later_date_with_a_lower_count() {
+    let mut fleet = founded();
+    pass_dates(&mut fleet, [LEAVER]);
+    leave(&mut fleet, LEAVER, Membership::step_out);
+    let left = fleet.fact(LEAVER);
+    let fact = Fact { seat: Seat { stage: Stage::FOUNDER.dated(2), ..left.seat }, ..left };
+    assert!(fact.supersedes(&left));
+    let petition = Message::Petition { fact, admission: None };
+    fleet.jury(LEAVER).into_iter().for_each(|juror| fleet.forge(LEAVER, juror, &petition));
+    fleet.run_for(seconds(3));
+    assert!(fleet.all_see(LEAVER, |held| held == left.seat.stage));
+}
+
+#[test]
+fn a_forgotten_founder_cannot_split_the_rosters_with_a_ticket() {
+    let (mut fleet, fact) = aged(Membership::retire);
+    // Its jury is to lie in the other half. The dealers' order decides the draw.
+    let mut dealers = fleet.ticket_group(LEAVER);
+    let is_far = |at: Position| at.distance(fact.position()).leading_zeros() == 0;
+    let mut draws = (0..4).map(|_| {
+        dealers.rotate_left(1);
+        fleet.draw(LEAVER, &dealers)
+    });
+    let (admission, tx) = draws.find(|(it, _)| is_far(it.position())).unwrap();
+    fleet.saved_tickets.insert(tx);
+    let position = admission.position();
+    // It runs with the roster of a far node, which has forgotten it.
+    fleet.nodes[LEAVER].admission = Some(admission);
+    fleet.nodes[LEAVER].is_eager = true;
+    fleet.filter = Some(Box::new(|_, to, message| {
+        (to != LEAVER || !matches!(message, Message::Found(_))).then_some(message)
+    }));
+    fleet.wipe(LEAVER);
+    fleet.run_for(seconds(60));
+    let near = around(&fleet, fact.seat, 3);
+    fleet.wipe(near[0]);
+    fleet.run_for(seconds(60));
+    let view = |number| fleet.node(number).roster().view(fact.position());
+    assert_eq!(view(near[0]), view(near[1]));
+    assert!(have_the_same_members(&fleet) && fleet.roster().at(position).is_some());
 }
