@@ -44,6 +44,19 @@ its page before its first request, so it knew no list and closed nothing. It now
 A copy with an unread place cannot know that a reference is new. Refusing would close the shop for good, so it bills, with the status `unknown`. A conflict needs two copies, one reference with
 two amounts, and the one page that was written last before the stall. Copies used to keep whichever value they read first, and so disagreed for ever; the earlier place now wins on all.
 
+## What a review found
+
+Each of these was a wrong answer in a test before it was fixed.
+
+| Schedule | Answer | Cause, and fix |
+|---|---|---|
+| A place is passed over and reopens empty. The page beyond it lifts a guard, and its group is silent for 2 s. | `sync` called 100 complete, of 60. | Silence beyond an empty place counted as no page. Up to the flagged place it now fails the reading, and a stalled place there is unread. |
+| The same gap, and a server that is paused from before the stall until after it. | It had "all receipts", without the payment that another copy had collected. | We took an online wallet to see every cell reopen, and so let it stop at the first empty place. So did `read_archive`. Every reading that answers for the whole archive now asks the flags: two more peeks, beside the first. |
+| No fault but a slow listing, while another copy syncs. | `balance` called 0 complete, of 30. | It read the archive and the inbox at once, and the note moved between them. The archive now comes second, as in a sync. That adds one step to an offline `balance`. |
+
+A flag in a stalled cell could make every stalled place ahead unread. That would be exact, but with 6% of the space stalled, one wallet in eight would by our estimate lack
+a complete balance a third of the time. So that case is still [a limit](../docs/stalled-cells.md#limits).
+
 ## Checks
 
 `crates/wallet/tests/wallet/unread_pages.rs` has a scene for each rule, and a random one: three copies, one of them served, collect and give out addresses while a hole opens and heals. Of 106 seeds, 105 passed.

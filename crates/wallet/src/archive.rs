@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use thistle_client::sync::Semaphore;
 use thistle_client::{Ballot, NoteId, Peeked};
 use thistle_crypto::Hash;
@@ -19,6 +19,7 @@ use thistle_store::{StoreError, StoreExt};
 
 use crate::books::{Books, CHORES, Fate, Source};
 use crate::claim::{Claim, Collector};
+use crate::gaps::Gaps;
 use crate::history::{Cause, Posting};
 use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
@@ -341,7 +342,7 @@ impl Wallet {
     /// Takes in what other copies, and earlier lives of this one, have archived. Only `Ok` says that
     /// this is all: [`WalletError::UnreadPages`] comes after taking in every page that can be read.
     pub async fn read_archive(&self) -> Result<(), WalletError> {
-        self.run(async |wallet| wallet.catch_up(Until::FirstEmptyPlace).await).await?;
+        self.run(async |wallet| wallet.catch_up_wholly().await).await?;
         self.check_archive()
     }
 
@@ -355,6 +356,25 @@ impl Wallet {
     pub(crate) async fn catch_up(&self, until: Until) -> Result<(), WalletError> {
         let _turn = self.0.archive.turn.acquire().await;
         self.read_pages(until).await
+    }
+
+    /// Takes in every page that was decided before this call.
+    pub(crate) async fn catch_up_wholly(&self) -> Result<(), WalletError> {
+        self.catch_up_after(self.catch_up(Until::FirstEmptyPlace)).await.map(drop)
+    }
+
+    /// Asks the flags during a `reading` to the first empty place, and reads on if they say so.
+    /// Returns what they said, unless it has read on.
+    pub(crate) async fn catch_up_after(
+        &self,
+        reading: impl Future<Output = Result<(), WalletError>>,
+    ) -> Result<Option<Gaps>, WalletError> {
+        let (read, gaps) = join(reading, self.read_gaps()).await;
+        read?;
+        if gaps.end <= self.next_page()? {
+            return Ok(Some(gaps));
+        }
+        self.catch_up(Until::NoPageCanFollow(gaps)).await.map(|()| None)
     }
 
     /// As [`Wallet::catch_up`] to the first empty place, for a caller that will soon write a page. The

@@ -16,6 +16,15 @@ use crate::{Wallet, WalletError};
 /// A flag that does not answer is taken as raised, so it must not hold a search up.
 const FLAG_PATIENCE: Duration = Duration::from_secs(1);
 
+/// What the flags say of the pages that were decided before they were read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Gaps {
+    /// The highest place that a flag names.
+    pub flagged: u64,
+    /// No page that directly follows an empty place lies beyond this one. It is `flagged`, if both flags answered.
+    pub end: u64,
+}
+
 impl Wallet {
     fn gap_flags(&self) -> [Lasting<'static>; 2] {
         let half = |flag: &Lasting| self.address_of(flag).0.0[0] >> 7;
@@ -40,18 +49,26 @@ impl Wallet {
         select_ok(self.gap_flags().map(|flag| raise(flag).boxed_local())).await.map(drop)
     }
 
-    /// No page that was decided before this call has an empty place before it, from this number on.
-    pub(crate) async fn end_of_gaps(&self) -> u64 {
-        let client = self.client().with_patience(FLAG_PATIENCE);
+    pub(crate) async fn read_gaps(&self) -> Gaps {
+        let client = self.client();
         let read = async |flag: Lasting<'static>| {
-            let peek = client.peek(self.0.keys.public_owner(&flag));
+            let owner = self.0.keys.public_owner(&flag);
+            let peek = async {
+                match client.with_patience(FLAG_PATIENCE).peek(owner).await {
+                    // Reading on cannot stand in for the flag if the page is in a stalled cell.
+                    Err(_) if !client.holes().is_empty() => client.peek(owner).await,
+                    peeked => peeked,
+                }
+            };
             match self.unless_stalled(|| self.address_of(&flag), peek).await {
                 Some(Ok(Peeked::Empty { generation, .. })) if generation < u32::MAX => {
-                    generation.into()
+                    Some(u64::from(generation))
                 }
-                _ => u64::MAX,
+                _ => None,
             }
         };
-        join_all(self.gap_flags().map(read)).await.into_iter().fold(0, u64::max)
+        let flags = join_all(self.gap_flags().map(read)).await;
+        let flagged = flags.iter().flatten().copied().fold(0, u64::max);
+        Gaps { flagged, end: if flags.contains(&None) { u64::MAX } else { flagged } }
     }
 }

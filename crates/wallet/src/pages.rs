@@ -18,6 +18,7 @@ use thistle_client::{Client, Decision, Peeked, Prepared};
 
 use crate::archive::{Chore, Record};
 use crate::books::Books;
+use crate::gaps::Gaps;
 use crate::keyring::Lasting;
 use crate::{Wallet, WalletError};
 
@@ -29,9 +30,9 @@ const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
 /// How far a reading goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Until {
-    /// Enough for a wallet that has been online since its last search, and so saw any cell reopen.
+    /// Enough for a writer. Whoever concludes that there is no further page must ask the flags.
     FirstEmptyPlace,
-    NoPageCanFollow,
+    NoPageCanFollow(Gaps),
 }
 
 enum Place {
@@ -169,22 +170,43 @@ impl Wallet {
     /// Whether a reading would find a page. It notes the places that it cannot read.
     pub(crate) async fn has_new_pages(&self) -> Result<bool, WalletError> {
         let first = self.next_page()?;
-        let (mut places, end_of_gaps) = join(self.peek_places(first, 1), self.end_of_gaps()).await;
-        if end_of_gaps > first || self.has_passed_places()? || matches!(places[0], Place::Stalled) {
+        let (mut places, gaps) = join(self.peek_places(first, 1), self.read_gaps()).await;
+        if gaps.end > first || self.has_passed_places()? || matches!(places[0], Place::Stalled) {
             places.extend(self.peek_places(first + 1, MAX_SKIPPED).await);
         }
         if places.iter().any(|place| matches!(place, Place::Page { .. })) {
             return Ok(true);
         }
+        let mut first_empty = None;
         for (number, place) in (first..).zip(places) {
-            match place {
-                _ if self.is_closed(number)? => {}
-                Place::Stalled => {}
-                Place::Empty => return self.pass_over(first..number).map(|()| false),
-                _ => break,
+            if !self.go_past(number, &place, Until::NoPageCanFollow(gaps), &mut first_empty)? {
+                return Err(WalletError::Unavailable);
             }
         }
-        Err(WalletError::Unavailable)
+        self.pass_over(first..first_empty.ok_or(WalletError::Unavailable)?).map(|()| false)
+    }
+
+    /// Takes in a place that has shown no page. Returns false if a reading cannot do without its answer.
+    fn go_past(
+        &self,
+        number: u64,
+        place: &Place,
+        until: Until,
+        first_empty: &mut Option<u64>,
+    ) -> Result<bool, WalletError> {
+        let gaps = match until {
+            Until::FirstEmptyPlace => Gaps { flagged: 0, end: 0 },
+            Until::NoPageCanFollow(gaps) => gaps,
+        };
+        match place {
+            _ if self.is_closed(number)? => {}
+            Place::Empty => *first_empty = first_empty.or(Some(number)),
+            // An empty place before it proves nothing, since some writer has passed over that.
+            Place::Stalled if number <= gaps.flagged => self.pass_over(number..number + 1)?,
+            Place::Silent => return Ok(first_empty.is_some() && number > gaps.end),
+            Place::Stalled | Place::Page { .. } => {}
+        }
+        Ok(true)
     }
 
     /// Takes in the pages that other copies have written.
@@ -192,7 +214,7 @@ impl Wallet {
         self.read_new_pages(until).await?;
         let passed: Vec<u64> = self.read(|Books { places, .. }| {
             // A closed place has a page only from a writer that could not read the page which closed it.
-            let closed = (until == Until::NoPageCanFollow).then_some(&places.closed);
+            let closed = (until != Until::FirstEmptyPlace).then_some(&places.closed);
             Ok(places.unread.iter().chain(closed.into_iter().flatten()).copied().collect())
         })?;
         for number in passed.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
@@ -224,12 +246,9 @@ impl Wallet {
                         }
                         (end, first_empty) = (number + 1, None);
                     }
-                    _ if self.is_closed(number)? => {}
-                    Place::Empty => first_empty = first_empty.or(Some(number)),
-                    Place::Stalled => {}
-                    Place::Silent if first_empty.is_some() => {}
-                    Place::Silent if index == 0 => return Err(WalletError::Unavailable),
-                    Place::Silent => break,
+                    _ if self.go_past(number, &place, until, &mut first_empty)? => {}
+                    _ if index == 0 => return Err(WalletError::Unavailable),
+                    _ => break,
                 }
                 number += 1;
                 if number - end > MAX_SKIPPED

@@ -120,7 +120,7 @@ impl<'a> Search<'a> {
     /// Learns what other copies have done, for a wallet that watches its inboxes.
     pub async fn look(&self) -> Result<(), WalletError> {
         let (caught_up, surveyed) =
-            join(self.wallet.catch_up(Until::FirstEmptyPlace), self.coins.look_at_all()).await;
+            join(self.wallet.catch_up_wholly(), self.coins.look_at_all()).await;
         self.wallet.heed_holes()?;
         surveyed.and(self.coins.check(false).await).and(caught_up)
     }
@@ -156,12 +156,8 @@ impl<'a> Search<'a> {
                     })
                 },
             );
-            let (claimed, retried, caught_up) = join3(
-                try_join_all(claims),
-                collector.retry(met),
-                wallet.catch_up(Until::FirstEmptyPlace),
-            )
-            .await;
+            let (claimed, retried, caught_up) =
+                join3(try_join_all(claims), collector.retry(met), wallet.catch_up_wholly()).await;
             claimed.and(retried).and(caught_up)
         };
         let (listed, retried) = join(listed, collector.retry(open.clone())).await;
@@ -174,8 +170,9 @@ impl<'a> Search<'a> {
         let wallet = self.wallet;
         let strays = self.coins.begin()?;
         let survey = || self.coins.look_at_rest(Thrift::TrustGuards);
-        let (listings, has_pages, surveyed) =
-            join3(self.list(&BTreeSet::new()), wallet.has_new_pages(), survey()).await;
+        // The archive comes second, since another copy may be moving a note there.
+        let news = async { (self.list(&BTreeSet::new()).await, wallet.has_new_pages().await) };
+        let ((listings, has_pages), surveyed) = join(news, survey()).await;
         surveyed?;
         wallet.heed_holes()?;
         // A cell that has turned out stalled may hide a lift.
@@ -277,10 +274,10 @@ impl<'a> Search<'a> {
                     false => wallet.catch_up(Until::FirstEmptyPlace).await,
                 }
             };
-            let (read, end_of_gaps) = join(to_first_empty, wallet.end_of_gaps()).await;
-            read?;
-            if end_of_gaps > wallet.next_page()? || wallet.has_passed_places()? {
-                wallet.catch_up(Until::NoPageCanFollow).await?;
+            if let Some(gaps) = wallet.catch_up_after(to_first_empty).await?
+                && wallet.has_passed_places()?
+            {
+                wallet.catch_up(Until::NoPageCanFollow(gaps)).await?;
             }
             Ok(())
         };

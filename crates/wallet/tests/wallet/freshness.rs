@@ -330,3 +330,19 @@ fn a_check_finds_what_another_copy_has_just_settled() {
         assert_eq!(served.received(), ["cheat"]);
     }
 }
+
+#[test]
+fn a_look_misses_no_payment_that_another_copy_moves_to_the_archive_meanwhile() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, collector, looker) = (town.create(1), town.create(2), town.restore(2));
+    town.send(&payer, plain(&collector, 30)).unwrap();
+    let late = drop_requests(&mut town, &looker, |it| matches!(it, Request::List { .. }));
+    let wallet = looker.wallet.clone();
+    let look = async move { wallet.checked_balance(Duration::from_secs(10)).await };
+    let look = town.world.spawn(looker.id, look);
+    town.world.run_for(Duration::from_millis(200));
+    town.sync(&collector);
+    town.world.lift(late);
+    let balance = town.world.finish(look);
+    assert!(!balance.complete || balance == settled(30), "{balance:?}");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
 use thistle_wallet::{Balance, Payment, Wallet, WalletError, address_of};
-use thistle_world::{Id, Verdict};
+use thistle_world::{Filter, Id, Verdict};
 
 use crate::holes::lasting;
 use crate::town::{Holder, Town, plain, seed, seeds, settled};
@@ -88,6 +88,16 @@ impl Scene {
 /// Coins fall into the hole at random, so the frozen ones count too.
 fn owned(balance: Balance) -> (u64, bool, bool) {
     (balance.spendable.0 + balance.frozen.0, balance.complete, balance.has_stalled_records)
+}
+
+/// Drops what `copy` asks about these addresses.
+fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filter {
+    let id = copy.id;
+    town.world.filter(move |envelope| {
+        let is_lost = envelope.from == id
+            && crate::town::request(envelope).is_some_and(|it| addresses.contains(&it.address()));
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    })
 }
 
 fn value(copy: &Holder, name: &str) -> Option<u8> {
@@ -326,11 +336,7 @@ fn a_guard_counts_for_nothing_while_a_hole_may_hide_its_lift() {
     let spender = scene.town.open(name, scene.shop.disk.snapshot());
     // Only the guarded coin is used, so nothing else leads to the payment.
     let largest = spender.wallet.coins().unwrap()[0].key.address();
-    let silence = scene.town.world.filter(move |envelope| {
-        let is_lost = envelope.from == spender.id
-            && crate::town::request(envelope).is_some_and(|it| it.address() == largest);
-        if is_lost { Verdict::Drop } else { Verdict::Pass }
-    });
+    let silence = silence(&mut scene.town, &spender, vec![largest]);
     scene.town.send(&spender, plain(&scene.payer, 40)).unwrap();
     scene.town.crash(&spender);
     scene.town.world.lift(silence);
@@ -355,4 +361,99 @@ fn a_guarded_coin_is_spent_although_the_next_place_is_in_a_hole() {
     scene.town.send(&command, plain(&scene.payer, units)).unwrap();
     let took = scene.town.world.now() - start;
     assert!(took < Duration::from_secs(3), "{took:?}");
+}
+
+/// A copy collects a payment and attaches a value beyond a stalled place, which then reopens empty.
+fn write_beyond_a_gap(scene: &mut Scene) {
+    let writer = scene.copy();
+    let lost = scene.stall();
+    scene.pay(writer.wallet.address(), 30);
+    scene.town.sync(&writer);
+    scene.attach(&writer, "name", 1);
+    scene.town.crash(&writer);
+    scene.town.reopen(&lost);
+}
+
+#[test]
+fn a_reading_that_says_it_has_all_has_the_pages_beyond_a_place_that_reopened_empty() {
+    let mut scene = Scene::new(0);
+    let stale = scene.copy();
+    write_beyond_a_gap(&mut scene);
+    let command = scene.town.run_again(&stale);
+    assert_eq!((scene.read(&command), value(&command, "name")), (Ok(()), Some(1)));
+}
+
+#[test]
+fn a_server_that_slept_through_a_hole_finds_the_pages_beyond_it() {
+    let mut scene = Scene::new(0);
+    let server = scene.copy();
+    scene.town.go_online(&server);
+    scene.town.world.run_for(Duration::from_secs(5));
+    scene.town.world.pause(server.id);
+    write_beyond_a_gap(&mut scene);
+    scene.town.world.resume(server.id);
+    scene.town.world.run_for(Duration::from_secs(5));
+    let has_all = scene.ask(&server, async |it| it.has_all_receipts(Duration::from_secs(5)).await);
+    assert_eq!((has_all, server.wallet.balance().spendable.0), (true, 30));
+    assert_eq!(scene.look(&server), settled(30));
+}
+
+/// The shop has guarded a coin. Another copy spends it, with its lift in the place after a stalled one,
+/// which then reopens empty. Returns the address of that page.
+fn lift_beyond_a_gap(scene: &mut Scene) -> Address {
+    let (address, name) = (scene.shop.wallet.address(), scene.shop.name);
+    [60, 40].into_iter().for_each(|units| scene.pay(address, units));
+    scene.town.sync(&scene.shop);
+    let spender = scene.town.open(name, scene.shop.disk.snapshot());
+    let lost = scene.stall();
+    let largest = spender.wallet.coins().unwrap()[0].key.address();
+    let silence = silence(&mut scene.town, &spender, vec![largest]);
+    scene.town.send(&spender, plain(&scene.payer, 40)).unwrap();
+    scene.town.crash(&spender);
+    scene.town.world.lift(silence);
+    scene.town.reopen(&lost);
+    // The place after an unread one gets an empty page.
+    page(&scene.town, name, 3)
+}
+
+#[test]
+fn a_flagged_page_that_does_not_answer_may_hide_a_lift() {
+    let mut scene = Scene::new(1);
+    let lift = lift_beyond_a_gap(&mut scene);
+    let shop = scene.town.run_again(&scene.shop);
+    let pages = vec![page(&scene.town, shop.name, 2), lift];
+    let silence = silence(&mut scene.town, &shop, pages);
+    assert!(!scene.look(&shop).complete);
+    assert!(scene.town.try_sync(&shop).is_err() && !shop.wallet.balance().complete);
+    scene.town.world.lift(silence);
+    scene.town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(60));
+}
+
+#[test]
+fn a_flagged_place_in_a_hole_is_unread_although_the_one_before_it_is_empty() {
+    let mut scene = Scene::new(0);
+    let town = &scene.town;
+    // The later holes must take nothing else: the inbox, the first place, or a flag.
+    let is_apart = |name: &u32| {
+        let lost = [1, 2].map(|it| town.world.group(page(town, *name, it))[..3].to_vec()).concat();
+        let inbox = Address::of(&address_of(&seed(*name), town.world.network().id()).inbox_key());
+        let flags = (0..3u32).map(|it| lasting(town, *name, (2u8, it)));
+        let is_hit = |it| town.world.group(it).iter().any(|node| lost.contains(node));
+        !flags.chain([inbox, page(town, *name, 0)]).any(is_hit)
+    };
+    let name = (2..).find(is_apart).unwrap();
+    (scene.place, scene.shop) = (page(town, name, 0), scene.town.create(name));
+    let (writer, stale) = (scene.copy(), scene.copy());
+    let lost = scene.stall();
+    scene.attach(&writer, "name", 1);
+    scene.town.crash(&writer);
+    scene.town.reopen(&lost);
+    let pages = [1, 2].map(|number| page(&scene.town, name, number));
+    let lost = pages.map(|page| scene.town.make_hole(page).0).concat();
+    let (looker, reader) = (scene.town.open(name, stale.disk.snapshot()), stale);
+    assert_eq!(owned(scene.look(&looker)), (0, false, true));
+    assert_eq!(scene.read(&reader), Err(WalletError::UnreadPages));
+    scene.town.reopen(&lost);
+    assert_eq!((scene.read(&reader), value(&reader, "name")), (Ok(()), Some(1)));
 }
