@@ -14,7 +14,7 @@ use crate::{Cell, Peer, Position, Prefix, Quorum, Seat, cells};
 /// One eviction at a time among this many members delays about one payment in a hundred.
 const MEMBERS_PER_EVICTION: usize = 256;
 
-/// Keeping a machine with this share of the members to one in a group puts about a tenth of it aside.
+/// Keeping a machine with this share of the members to one in a group puts up to a tenth of it aside.
 const MACHINES_FOR_ONE_EACH: usize = 64;
 
 impl Peer {

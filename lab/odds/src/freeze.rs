@@ -14,7 +14,7 @@ const YEAR_S: f64 = 365.0 * 86_400.0;
 #[derive(clap::Args, Clone, Copy, Debug)]
 pub struct Windows {
     /// Seconds from an isolated loss until its groups have sealed without it.
-    #[arg(long, default_value_t = 4.6, value_parser = seconds)]
+    #[arg(long, default_value_t = 4.3, value_parser = seconds)]
     pub window_s: f64,
     /// The same for the nodes of a machine that is too large to be evicted at once.
     #[arg(long, default_value_t = 55.0, value_parser = seconds)]
