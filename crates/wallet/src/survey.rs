@@ -9,6 +9,8 @@ use thistle_client::Peeked;
 use thistle_money::OneTimeKey;
 
 use crate::books::{Books, End, UNCHECKED};
+use crate::keyring::Lasting;
+use crate::pages::MAX_SKIPPED;
 use crate::sync::STALL;
 use crate::tending::MAX_COINS_AT_REST;
 use crate::{Wallet, WalletError};
@@ -65,7 +67,10 @@ impl<'a> Survey<'a> {
     pub async fn look_at_rest(&self, thrift: Thrift) -> Result<(), WalletError> {
         let wallet = self.wallet;
         // A page that cannot be read may hold any lift.
-        let thrift = if wallet.has_passed_places()? { Thrift::None } else { thrift };
+        let next = wallet.next_page()?;
+        let is_stalled = |number| wallet.is_slot_stalled(&Lasting::Page(number));
+        let has_gap = wallet.has_passed_places()? || (next..=next + MAX_SKIPPED).any(is_stalled);
+        let thrift = if has_gap { Thrift::None } else { thrift };
         let to_guard =
             if thrift == Thrift::SetGuards { self.coins_to_guard()? } else { BTreeSet::new() };
         let look = async |(_, key): (u64, OneTimeKey)| {

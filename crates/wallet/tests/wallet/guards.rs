@@ -15,6 +15,7 @@ use thistle_world::{Links, Verdict};
 
 use crate::copies::kill_after;
 use crate::freshness::drop_requests;
+use crate::holes::lasting;
 use crate::town::{Holder, Town, named, plain, request, seeds, settled};
 
 type Keys = Rc<RefCell<BTreeSet<OneTimeKey>>>;
@@ -183,6 +184,21 @@ fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
         town.sync(&watcher);
         assert_eq!(watcher.wallet.balance(), settled(left));
     }
+}
+
+/// A page may lie there although the next place is empty, and its flag may have stalled too.
+#[test]
+fn no_guard_is_trusted_while_a_place_just_ahead_is_in_a_hole() {
+    let mut town = Town::new(1, 100, &[500, 60, 50, 40, 30, 20].map(|units| (1, units)));
+    let holder = town.create(1);
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &holder), 1);
+    let page = |number: u64| lasting(&town, 1, (1u8, number));
+    let next = town.world.group(page(1));
+    let ahead = (2..=8).map(page).find(|it| !next.contains(&town.world.group(*it)[0])).unwrap();
+    let (_, holes) = town.make_hole(ahead);
+    let in_reach = counted(&holder).iter().filter(|key| !holes.contains(&key.address())).count();
+    town.sync(&holder);
+    assert!(in_reach > 1 && coins_asked_after_by_a_sync(&mut town, &holder) >= in_reach);
 }
 
 /// Three copies of one wallet run commands side by side, are killed, and come back from backups.
