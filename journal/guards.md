@@ -79,3 +79,6 @@ The last row saves a look at the coin that the receipt is about to replace as th
 
 The patch also takes out six rules that keep answers right, and each fails a test: the lift, waiting for it, the check at each proposal, distrusting
 guards beside an unread place, raising a flag, and looking again after the archive is read. The tests kill a second copy at every message, with 2 liars.
+
+[A review](unread-pages.md#what-a-review-found) then found what they had missed: beyond a gap, a page that was only silent counted as none, and so hid a lift. Before guards that
+slip could only leave a balance too low. So whatever a reading can miss now matters twice, and a guard is also distrusted while any of the next 8 places is in a stalled cell.

@@ -25,7 +25,7 @@ the first came under a second id, and a receiver that skips by that header, as S
 | Pages, named by their hash (0.2.0, a release build) | No | 3,592 |
 | Pages whose bounds are stored before the post (not built) | Not after old or lost books | |
 | **One event, named by its own id, in order** | Yes | 41 |
-| The same, 64 at once, in any order (built, then removed) | Yes | 868 |
+| The same, 64 at once, in any order (`experiments/invoices/posts-at-once.patch`) | Yes | 868 |
 | Pages of 100, in order (`--webhook-events 100`); of 1,000 | Only in the body | 4,158; 37,971 |
 
 One run each of `experiments/invoices/webhook-rate`. An event's id follows from its output's key, so it needs no state and
