@@ -16,10 +16,10 @@ use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 use thistle_client::Client;
 use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request};
 
-/// How many addresses of one name are tried, and for how long each.
+/// How many addresses of one name are tried.
 const MOST_ADDRESSES: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(2);
-/// The least time between two rounds of questions to the resolver.
+/// The least time between two rounds of questions to the resolver. A name's addresses share all of it,
+/// so that a silent seed is being asked whenever it comes back.
 pub const INTERVAL: Duration = Duration::from_secs(5);
 
 /// Gives the addresses of a name. It may block.
@@ -45,7 +45,7 @@ pub enum NameError {
 }
 
 async fn introduce(
-    client: Client,
+    client: &Client,
     seed: &NamedSeed,
     family: Family,
     resolver: Resolver,
@@ -54,9 +54,11 @@ async fn introduce(
     thread::Builder::new().name("resolver".into()).spawn(move || sender.send(resolver(&name)))?;
     let addresses = resolved.await.map_err(io::Error::other)??;
     let usable = addresses.into_iter().filter(|address| Family::of(*address) == family);
+    let usable = Vec::from_iter(usable.take(MOST_ADDRESSES));
+    let client = client.with_patience(INTERVAL / usable.len().max(1) as u32);
     let mut error = NameError::Family(family);
     // One after the other, since the transport keeps one address for a key.
-    for address in usable.take(MOST_ADDRESSES) {
+    for address in usable {
         let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         let peer = Peer { key: seed.key, address };
         match client.call(peer, Request::Introduce).await {
@@ -74,8 +76,8 @@ pub fn introductions<'a>(
     resolver: Resolver,
 ) -> impl Stream<Item = (&'a NamedSeed, Result<Peer, NameError>)> + Unpin + use<'a> {
     let ask = |seed| {
-        let client = client.with_patience(PATIENCE);
-        async move { (seed, introduce(client, seed, file.family(), resolver).await) }
+        let client = client.clone();
+        async move { (seed, introduce(&client, seed, file.family(), resolver).await) }
     };
     file.named_seeds().iter().map(ask).collect::<FuturesUnordered<_>>()
 }
@@ -103,13 +105,13 @@ pub async fn resolve(
 pub async fn follow(client: Client, resolver: Resolver) {
     loop {
         client.needs_seeds().await;
-        let file = client.network_file();
+        let (file, start) = (client.network_file(), client.now());
         let take = |group: Vec<Peer>| {
             if client.network_file() == file {
                 client.set_named_group(&group);
             }
         };
         resolve(&client, &file, resolver, take).await;
-        client.sleep(INTERVAL).await;
+        client.sleep_until(start + INTERVAL).await;
     }
 }
