@@ -52,6 +52,7 @@ Each of these was a wrong answer in a test before it was fixed.
 |---|---|---|
 | A place is passed over and reopens empty. The page beyond it lifts a guard, and its group is silent for 2 s. | `sync` called 100 complete, of 60. | Silence beyond an empty place counted as no page. Up to the flagged place it now fails the reading, and a stalled place there is unread. |
 | The same gap, and a server that is paused from before the stall until after it. | It had "all receipts", without the payment that another copy had collected. | We took an online wallet to see every cell reopen, and so let it stop at the first empty place. So did `read_archive`. Every reading that answers for the whole archive now asks the flags: two more peeks, beside the first. |
+| A server is paused while its inbox stalls and reopens. A payer uses the spare. | It had "all receipts", without that payment, until its next routine round. | The same belief. Each look now lists the spares too: one more listing for each address, beside the first. |
 | No fault but a slow listing, while another copy syncs. | `balance` called 0 complete, of 30. | It read the archive and the inbox at once, and the note moved between them. The archive now comes second, as in a sync. That adds one step to an offline `balance`. |
 
 A flag in a stalled cell could make every stalled place ahead unread. That would be exact, but with 6% of the space stalled, one wallet in eight would by our estimate lack

@@ -190,7 +190,7 @@ impl Wallet {
             let (search, coins) =
                 (Search::new(self), self.read(|books| Ok(books.totals.unspent_coins))?);
             let mut items = self.read(|books| books.count(PARKED, u64::MAX))?
-                + self.address_numbers()?.skip(1).len() as u64;
+                + 2 * self.address_numbers()?.skip(1).len() as u64;
             let looked = match scope {
                 Scope::Receipts => search.find_receipts().await,
                 Scope::Coins => {

@@ -139,7 +139,10 @@ impl<'a> Search<'a> {
                 let (notes, listed) = wallet.list_notes(number).await;
                 listed.map(|()| notes)?
             } else {
-                client.list_except(&inbox, |note| wallet.0.claims.has_met(note)).await?
+                // A payer may have seen a hole that this wallet never did.
+                let first = client.list_except(&inbox, |note| wallet.0.claims.has_met(note));
+                let (first, spare) = join(first, wallet.list_spare(&inbox)).await;
+                [first?, spare?].concat()
             };
             Ok::<_, WalletError>((number, notes))
         };

@@ -314,3 +314,21 @@ fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
     town.reopen(&lost);
     town.wait_for(&restored, 30);
 }
+
+#[test]
+fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
+    let mut town = Town::new(1, 100, &[(1, 1000); 6]);
+    let (payer, server) = (town.create(1), town.create(2));
+    [&payer, &server].into_iter().for_each(|holder| town.go_online(holder));
+    town.world.run_for(Duration::from_secs(5));
+    town.world.pause(server.id);
+    let lost = town.make_hole(inbox_of(&server)).0;
+    town.send(&payer, plain(&server, 30)).unwrap();
+    town.reopen(&lost);
+    town.world.resume(server.id);
+    town.world.run_for(Duration::from_secs(5));
+    let wallet = server.wallet.clone();
+    let look = async move { wallet.has_all_receipts(Duration::from_secs(5)).await };
+    assert!(town.world.block_on(server.id, look));
+    assert_eq!(server.wallet.balance().spendable.0, 30);
+}
