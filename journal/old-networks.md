@@ -46,6 +46,9 @@ only excusing and farewells need.
 The model has no farewells, and in half of its schedules released leavers vanish, which is why even the old rule gets stuck. It never found the chain
 that the check guards against, even with one part. So the check rests on [the argument](../docs/handover.md#weighing-views) alone, and no mutant shows it.
 
+The check first counted in the coarsest parts of three views, the present one included, as the model still does. In seed 4926 of `sim --aged`, a fleet in groups of 4 shrank from 28 to 5,
+four members of a base lay in one such part, and a cell stalled for good. It now counts in the parts of the two views that are weighed, and by halves.
+
 The sum of hashes is additive, so that it can follow the roster. A liar picks 31 bits of each of its own stages. By our estimate of a generalised
 birthday search it needs over 100 seats in one scope to make two sets of left facts collide, and they must also have equal weights and members.
 

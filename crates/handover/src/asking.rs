@@ -326,7 +326,7 @@ impl Round {
             if was_custodian && context.now < self.started + RELEASE_PAUSE {
                 return false;
             }
-            let judge = Judge { quorum, view, owed, past: &[] };
+            let judge = Judge { quorum, roster: context.roster, view, owed, past: &[] };
             let parts = judge.releasable(patch.cell, self.reporters(|_| true), was_custodian);
             for part in &parts {
                 territory.update(*part, |duty| duty.release(self.left));
@@ -340,7 +340,7 @@ impl Round {
             context.copies.has_copied(&one.key, patch.cell, one.cursor)
                 && context.copies.drops_of(&one.key) <= one.drops
         };
-        let parts = self.judge(quorum, me, patch, is_copied, Judge::sealable);
+        let parts = self.judge(context.roster, me, patch, is_copied, Judge::sealable);
         for part in &parts {
             territory.update(*part, Duty::seal);
             actions.push_back(Action::Sealed);
@@ -357,7 +357,7 @@ impl Round {
         if !patch.is_member || patch.group.members().len() < quorum.size() || !debts.any(is_loose) {
             return;
         }
-        for part in self.judge(quorum, me, patch, |_| true, Judge::promising) {
+        for part in self.judge(context.roster, me, patch, |_| true, Judge::promising) {
             if self.sealable.len() < MAX_CELLS && self.sealable.iter().all(|it| !it.covers(part)) {
                 self.sealable.push(part);
                 self.asked.clear();
@@ -377,7 +377,7 @@ impl Round {
     /// The parts of a member's `patch` that pass `test`, on the word of the reporters, the departed and itself.
     fn judge<'a>(
         &'a self,
-        quorum: Quorum,
+        roster: &'a Roster,
         me: Me,
         patch: &'a Patch,
         counts: impl Fn(&Hearing) -> bool,
@@ -394,11 +394,12 @@ impl Round {
             stages: one.stages.clone(),
             debts: &one.debts,
         }));
+        let quorum = roster.quorum();
         if voices.len() < quorum.witnesses() {
             return Vec::new();
         }
         let past = self.past.as_deref().filter(|_| !has_base).unwrap_or_default();
-        test(&Judge { quorum, view, owed, past }, cell, voices)
+        test(&Judge { quorum, roster, view, owed, past }, cell, voices)
     }
 
     /// Asks those not asked yet, or everyone again if it is time.

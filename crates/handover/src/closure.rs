@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use thistle_overlay::{Cell, Position, Quorum, Stage, View};
+use thistle_overlay::{Cell, Position, Quorum, Roster, Stage, View};
 
 /// The most regions judged for one patch at a time. Honest reports need a few dozen at most.
 const MAX_REGIONS: usize = 512;
@@ -39,6 +39,7 @@ struct Heard<'a> {
 /// Judges the addresses of one patch.
 pub(crate) struct Judge<'a> {
     pub quorum: Quorum,
+    pub roster: &'a Roster,
     /// The view that the asker and all the voices share.
     pub view: &'a Arc<View>,
     /// The views that the asker itself owes.
@@ -131,7 +132,7 @@ impl Judge<'_> {
         if base == &**self.view {
             return base != view;
         }
-        base.outweighs(view) && !base.may_have_narrowed(view, self.view, self.quorum)
+        base.outweighs(view) && !base.may_have_narrowed(view, self.view, self.roster)
     }
 
     /// The members in `view` at the region's first address.

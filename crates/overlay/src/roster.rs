@@ -286,7 +286,7 @@ impl Roster {
         self.view_under(self.enclosing(position, self.quorum.size()).0)
     }
 
-    fn view_under(&self, scope: Prefix) -> View {
+    pub(crate) fn view_under(&self, scope: Prefix) -> View {
         let members = self.live_under(scope).iter().map(|seat| (seat.position, seat.stage));
         let is_young = self.annex.is_none() && under(&self.seats.idle, scope).is_empty();
         View::of(scope, members.collect(), |part| match is_young {

@@ -7,7 +7,7 @@ mod aging;
 mod distance;
 mod process;
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -93,7 +93,8 @@ fn found(
     let (mut directories, mut reserved) = (Vec::new(), Vec::new());
     for (number, seat) in (0..).zip(&mut founders).filter(|(_, seat)| home.contains(seat.position))
     {
-        let socket = UdpSocket::bind("127.0.0.1:0")?;
+        // Each on a machine of its own, or all would report crowded groups.
+        let socket = UdpSocket::bind((Ipv4Addr::new(127, 0, 1, 1 + reserved.len() as u8), 0))?;
         seat.address = socket.local_addr()?;
         reserved.push(socket);
         let (path, config) = (root.join(format!("{number}")), Config::new(seat.address));
