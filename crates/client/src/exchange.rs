@@ -349,7 +349,12 @@ impl Exchange {
     }
 
     fn weigh_holes(&self) {
-        self.client.links().belief.weigh(self.client.now(), self.client.quorum(), &self.group);
+        let (now, quorum) = (self.client.now(), self.client.quorum());
+        let is_in_doubt = self.client.links().belief.weigh(now, quorum, &self.group);
+        // Liars can answer and withhold their lists. Nothing else would then seek members that have moved.
+        if is_in_doubt {
+            drop(self.client.refresh(self.address));
+        }
     }
 
     /// Whether the wait is overload, in a group that is still there. No search would help.

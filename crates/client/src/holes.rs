@@ -50,13 +50,14 @@ impl Belief {
         self.words.push_front((from, now, list));
     }
 
-    /// Believes what enough members of `group` have lately said.
-    pub fn weigh(&mut self, now: Time, quorum: Quorum, group: &Group) {
+    /// Believes what enough members of `group` have lately said. Returns whether a cell stays listed
+    /// although an honest member denies it, so that the rest of the group must be heard.
+    pub fn weigh(&mut self, now: Time, quorum: Quorum, group: &Group) -> bool {
         while self.words.pop_back_if(|(_, at, _)| now - *at >= WORD_LASTS).is_some() {}
         let members = self.words.iter().filter(|(key, ..)| group.contains(key));
         let lists: Vec<&Holes> = members.map(|(.., list)| list).collect();
         if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.holes) {
-            return;
+            return false;
         }
         let naming = |cell: &Cell| lists.iter().filter(|list| list.lists(cell)).count();
         let named = lists.iter().flat_map(|list| list.cells());
@@ -64,12 +65,15 @@ impl Belief {
         let kept =
             self.holes.cells().iter().filter(|it| lists.len() - naming(it) < quorum.majority());
         let holes = Holes::new(added.chain(kept).copied());
+        let is_in_doubt =
+            holes.cells().iter().any(|it| lists.len() - naming(it) >= quorum.witnesses());
         if holes != *self.holes {
             (self.digest, self.holes) = (holes.digest(), Rc::new(holes));
             // What other groups said before is older than what has just been believed.
             self.words.retain(|(key, ..)| group.contains(key));
             self.changed.notify_all();
         }
+        is_in_doubt
     }
 }
 

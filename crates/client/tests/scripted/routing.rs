@@ -222,6 +222,36 @@ fn a_read_that_needs_a_member_who_has_moved_finds_it_although_a_majority_has_ans
 }
 
 #[test]
+fn a_member_who_has_moved_is_found_when_a_cell_cannot_be_unlisted_without_its_word() {
+    use thistle_protocol::{Machine, Message, holes};
+    let (mut stage, spend, _) = warm();
+    let mut seats = Vec::from_iter((0..7).map(seat));
+    seats[0].address.set_port(9);
+    stage.roster = Rc::new(Roster::new(Quorum::default(), seats.clone()));
+    stage.members.values_mut().for_each(|member| member.roster = Rc::clone(&stage.roster));
+    let (key, moved) = (spend.key(), seats[0].peer());
+    let is_found = |stage: &mut Stage| {
+        stage.run(async move |client| client.read(key).await).unwrap();
+        stage.pass(Duration::from_secs(1));
+        let located = stage.run(async move |client| client.locate(key.address()).await);
+        located.unwrap().peers.contains(&moved)
+    };
+    let hint = |stage: &mut Stage, from: &[thistle_overlay::Seat], holes: holes::Holes| {
+        for seat in from {
+            let hint = holes::Message::Hint { id: 0, holes: holes.clone() };
+            stage.host.handle(stage.now, seat.peer(), Message::Holes(hint));
+        }
+    };
+    assert!(!is_found(&mut stage));
+    hint(&mut stage, &seats[1..], holes::Holes::new(["00000000*".parse().unwrap()]));
+    assert!(!is_found(&mut stage));
+    // Two liars answer, and keep to their old lists.
+    hint(&mut stage, &seats[3..], holes::Holes::default());
+    assert_eq!(stage.client().holes().cells().len(), 1);
+    assert!(is_found(&mut stage));
+}
+
+#[test]
 fn a_read_with_no_route_takes_time_to_fail() {
     let mut stage = Stage::new(7);
     let key = stage.spend(0, 1).key();
