@@ -51,6 +51,15 @@ To see whether the run can fail, we built a wallet that passes a guard without l
 
 The lab's liar runs on a real node's folder, so these runs have liars without a second implementation.
 
+## A whole turnover
+
+`shops-turnover` replaces every founder under load, and never renews the published file. It found two faults that the tests of named seeds had missed, since those stop no node:
+
+| Fault | Cause |
+|---|---|
+| After a pause of the nodes, an audit gave up healthy cells | It looked its zones up again from the file's own addresses, which had all left. |
+| An audit did not get in for 30 s, although the nodes ran 3 s of every 7 | Names were asked for 2 s and then left for 5, which fell in step with the pauses. |
+
 ## Codes that were too readily accepted
 
 Any command could exit 1, any request could get 503 or no answer, and any 422 counted as a refusal. Now `balance` must exit 0, a 503 needs a fault

@@ -25,6 +25,7 @@ class Run:
     nodes: int = 30
     rate_per_s: int = 40
     rtt_ms: int = 0
+    is_aged: bool = False
 
 
 def _crashes(fraction: float, for_ms: int) -> list[list[Step]]:
@@ -41,6 +42,7 @@ LIARS: Step = ("lie", 0.3, 1000)
 TWO_LIARS: Step = ("lie", 0.06, 1000)
 """For runs in which any honest node may be evicted, which would draw a third into a group."""
 TWO_LIARS_IN_A_CROWD: Step = ("lie", 0.006, 1000)
+TWO_LIARS_IN_100: Step = ("lie", 0.02, 1000)
 DISKS: list[list[Step]] = [[("wipe", 0.04, 2500)], [("rollback", 0.04, 2500)]]
 
 SHORT = [
@@ -63,6 +65,10 @@ LONG = [
     Run("beyond-fixed-roster", [LIARS, *(step for fault in _disasters(4000) for step in fault)], True),
     Run("beyond-lossy", [("loss", 0.05, 0), *in_handover(*_disasters(3000)), ("loss", 1e-9, 1000)], True),
     Run("liars-in-churn", [LIARS, *in_handover(*[[("join", 0.1, 3000)]] * 8)], rtt_ms=20),
+    # Only a fleet of over about 56 has far seats, whose left facts it forgets.
+    Run(
+        "aged", [TWO_LIARS_IN_100, *in_handover(*[*_crashes(0.1, 2000), *DISKS] * 2)], nodes=100, is_aged=True
+    ),
     # Each fault outlasts the 45 s after which a silent node is evicted.
     Run("evictions", [("leave", 0.04, 500), *in_handover(outage("partition", 0.15, 60_000, 8000))]),
     Run("long-outage", [TWO_LIARS, *in_handover(outage("kill", 0.4, 60_000, 8000))], True, rate_per_s=20),
@@ -82,7 +88,7 @@ def play(run: Run, program: Path, folder: Path, seed: int) -> Verdict:
     trace_file.write_text("\n".join(trace) + "\n")
     command = [str(program), "run", str(trace_file), f"--history={history_file}", f"--seed={seed}"]
     command += [f"--nodes={run.nodes}", f"--rtt-ms={run.rtt_ms}", "--threads=2"]
-    command += ["--beyond-premise"] * run.beyond_premise
+    command += ["--beyond-premise"] * run.beyond_premise + ["--aged"] * run.is_aged
     with (folder / "lab.log").open("w") as log:
         print(*command, file=log, flush=True)
         lab = subprocess.run(command, stdout=subprocess.PIPE, stderr=log, text=True, timeout=RUN_LIMIT_S)
