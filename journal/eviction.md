@@ -4,6 +4,8 @@
 members stalls, so eviction must be quick. But a restart must not cause one, and in a partition each
 side sees the other as dead.
 
+An isolated loss has since been given [a quicker way out](quick-eviction.md). This is about all others.
+
 ## Silence
 
 Silence is counted in the juror's own ticks, nine to a grace period. Comparing timestamps was rejected
