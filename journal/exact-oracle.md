@@ -11,7 +11,7 @@ debugging added, until the cause could be seen. Seeds below 2,000,000 first fail
 | 1007154 | `slow_burn` | Half of a conflict that only a non-member had copied | [Strays](conflicts.md#strays) |
 | 2000190 | `stuck` | A second copy of a node dropped five cells, and was stopped. Neighbours keep the highest count of drops that they have heard, and ignore a report with a lower one. The first copy had the same log and a count of 1. So it looked healthy, and was never heard in a handover again. One more loss stalled a cell | A lower count starts the comparison afresh, as a new disk does |
 | 2003756 | `stuck` | Two stand-in disks and a liar evicted a node, with `f = 1`. One honest node adopted that on their word. Then the real disks came back and the liar fell silent. That node had no certificate to show, and kept another roster for good | A near node that adopts a fact without its certificate asks the jury for it |
-| 2057214 | `stuck` | In a fleet of 6 with room for one to stand aside, two did so at once. The 4 that were left could spare nobody, so both came back. The jury's back-off then kept them in step, 16 times | One waits while the fleet could not do without it and the earlier leavers too |
+| 2057214 | `stuck` | In a fleet of 6 with room for one to stand aside, two did so at once. The 4 that were left could spare nobody, so both came back. The jury's back-off then kept them in step until the seed ended | One waits while the fleet could not do without it and the earlier leavers too |
 
 Each has a test that fails without its fix. For 2000190, `status` named only the dead node as unheard, and we first looked for a fault in the views.
 
