@@ -1,9 +1,11 @@
 //! This node's own seat: which incarnations belong to this disk, and what it asks its jury for.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::RngExt;
+use thistle_crypto::PublicKey;
 use thistle_overlay::{Position, Seat, Stage};
 use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
@@ -68,6 +70,8 @@ pub struct Life {
     /// It came back to fill a group, and waits a random time before it tries to leave again.
     is_filling_in: bool,
     petition: Option<Petition>,
+    /// Since when a retired seat has heard no more than these few of its neighbours.
+    stranded: Option<(Time, BTreeSet<PublicKey>)>,
 }
 
 impl Life {
@@ -86,6 +90,7 @@ impl Life {
             steps_out_of: None,
             is_filling_in: false,
             petition: None,
+            stranded: None,
         }
     }
 
@@ -219,9 +224,23 @@ impl Life {
 
     /// Whether the node is no member, and one jury has ignored it for so many ticks.
     pub fn is_ignored(&self, context: &Context, ticks: u32) -> bool {
-        let is_old = |sent: &Petition| context.now >= sent.since + context.tick * ticks;
-        self.petition.as_ref().is_some_and(is_old)
+        let since = self
+            .petition
+            .as_ref()
+            .map(|sent| sent.since)
+            .or(self.stranded.as_ref().map(|(since, _)| *since));
+        since.is_some_and(|since| context.now >= since + context.tick * ticks)
             && context.seat().is_some_and(|seat| !seat.stage.is_live())
+    }
+
+    /// A retired seat has nothing left to ask for, but must find the members that take its records.
+    pub fn heard_from(&mut self, context: &Context, key: PublicKey) {
+        let Some((_, heard)) = &mut self.stranded else { return };
+        let near = context.seat().map(|own| context.book.neighbours(own.position));
+        heard.extend(near.iter().flatten().map(|seat| seat.key).find(|near| *near == key));
+        if heard.len() >= context.quorum().witnesses() {
+            self.stranded = None;
+        }
     }
 
     /// Drops the petition, until the next [`Self::plead`].
@@ -232,6 +251,9 @@ impl Life {
     /// Returns whether the node now wants something else. Leavers that all came back and all left
     /// again at once would repeat their race.
     pub fn tick(&mut self, context: &mut Context) -> bool {
+        let is_retired = context.book.get(&context.key).is_some_and(|own| own.is_retired());
+        let stranded = self.stranded.take().unwrap_or((context.now, BTreeSet::new()));
+        self.stranded = is_retired.then_some(stranded);
         let is_over = self.is_filling_in && self.is_leaving() && context.random.random_ratio(1, 3);
         self.is_filling_in &= !is_over;
         is_over

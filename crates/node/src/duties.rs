@@ -353,7 +353,8 @@ impl Duties {
     fn stand_aside(&mut self, shared: &mut Shared, is_live: bool) {
         if !is_live
             || self.has_stood_aside
-            || self.may_resign(shared) && self.leavers.leave_room(shared)
+            || self.may_resign(shared)
+                && self.standbys.as_ref().is_some_and(|it| it.has_room(shared, &self.leavers))
         {
             (self.has_stood_aside, self.standbys) = (is_live, None);
             (self.outside_since, self.has_announced) = (None, false);

@@ -41,7 +41,7 @@ impl Leavers {
 
     /// Whether the fleet could still evict a member if this node stood aside, and all that lie before
     /// it and have given notice went too. Two that went at once would both come back, and go again.
-    pub fn leave_room(&self, shared: &Shared) -> bool {
+    fn leave_room(&self, shared: &Shared) -> bool {
         let live = shared.roster().live();
         let Some(own) = shared.roster().get(&shared.key) else { return true };
         let is_ahead = |key: &&PublicKey| {
@@ -103,6 +103,12 @@ impl Standbys {
         let is_overdue = shared.records.is_retiring() && waited >= STALL_PATIENCE;
         (waited >= PATIENCE || self.awaited.values().all(|until| *until <= now))
             && (is_overdue || !self.would_stall(now, shared.network.quorum().faults()))
+    }
+
+    /// Whether this node need not stay for the sake of `leavers`. An honest one has gone after
+    /// [`PATIENCE`], and a liar may give notice for ever.
+    pub fn has_room(&self, shared: &Shared, leavers: &Leavers) -> bool {
+        leavers.leave_room(shared) || shared.now - self.since >= 2 * PATIENCE
     }
 
     /// Whether its going could draw a silent node into a group that has `f` already. That happens

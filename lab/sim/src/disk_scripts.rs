@@ -76,6 +76,18 @@ pub fn crowded_exit(trial: &mut Trial) -> Checked {
     Ok(())
 }
 
+/// A cell is shut until nodes list it as stalled, and then reopens.
+pub fn listed_stall(trial: &mut Trial) -> Checked {
+    let [one, other, _, _liar, _, _] = trial.cast();
+    trial.raise_siege()?;
+    trial.take_disks(&[one, other]);
+    trial.wait_until("script", REPAIR_LIMIT, |trial| {
+        let unaware = trial.world.honest_nodes().find(|(_, node)| node.holes().is_empty());
+        unaware.map(|(id, _)| format!("{id:?} lists no cell"))
+    })?;
+    trial.reopen()
+}
+
 /// A node retires, and its key is started again.
 pub fn retired_backup(trial: &mut Trial) -> Checked {
     let [leaver, _, _, _liar, _] = trial.cast();

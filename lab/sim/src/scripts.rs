@@ -15,8 +15,8 @@ use thistle_world::{Filter, Id, Verdict};
 
 use crate::age_scripts::{CROWD, long_stall, old_certificates};
 use crate::disk_scripts::{
-    crowded_exit, displaced_empty_start, empty_starts, late_empty_start, recent_rollback,
-    retired_backup,
+    crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
+    recent_rollback, retired_backup,
 };
 use crate::failure::{Checked, require};
 use crate::loss_scripts::{
@@ -66,6 +66,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "late-empty-start", cast: 4, liar: 3, play: late_empty_start },
     Script { name: "displaced-empty-start", cast: 8, liar: 2, play: displaced_empty_start },
     Script { name: "crowded-exit", cast: 4, liar: 3, play: crowded_exit },
+    Script { name: "listed-stall", cast: 6, liar: 3, play: listed_stall },
     Script { name: "retired-backup", cast: 5, liar: 3, play: retired_backup },
     Script { name: "lone-loss", cast: 6, liar: 3, play: lone_loss },
     Script { name: "short-outage", cast: 6, liar: 3, play: short_outage },

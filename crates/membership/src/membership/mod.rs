@@ -297,6 +297,7 @@ impl Membership {
     pub fn heard_from(&mut self, from: &Peer) {
         self.watch.heard_from(from);
         self.lookout.heard_from(from);
+        self.life.heard_from(&self.context, from.key);
     }
 
     /// Exchanges the facts under `prefix` with `peer` at once. Calls that come too fast are ignored.

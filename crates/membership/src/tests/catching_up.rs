@@ -57,10 +57,14 @@ fn a_node_that_knows_no_living_member_returns_through_fresh_seeds() {
     fleet.run_until(seconds(30), Fleet::is_settled);
 }
 
-#[test]
-fn an_evicted_node_whose_members_have_all_gone_returns_through_the_seeds_without_a_restart() {
+/// Node 15 is no member, and all the members that it knows have gone.
+fn strand(is_retiring: bool) -> Fleet {
     let mut fleet = Fleet::found(16, 9);
     fleet.step_out((0..7).chain([15]));
+    if is_retiring {
+        fleet.act(15, |node, now| node.retire(now));
+        fleet.run_until(seconds(60), |fleet| fleet.node(15).is_retired());
+    }
     fleet.cut(|from, to| from == 15 || to == 15);
     (0..7).for_each(|seed| fleet.step_in(seed));
     fleet.run_until(seconds(60), |fleet| (0..7).all(|seed| fleet.stage_at(0, seed).is_live()));
@@ -71,8 +75,22 @@ fn an_evicted_node_whose_members_have_all_gone_returns_through_the_seeds_without
         fleet.kill(leaver);
     }
     fleet.filter = None;
+    fleet
+}
+
+#[test]
+fn an_evicted_node_whose_members_have_all_gone_returns_through_the_seeds_without_a_restart() {
+    let mut fleet = strand(false);
     fleet.step_in(15);
     fleet.run_until(seconds(120), Fleet::is_settled);
+}
+
+#[test]
+fn a_leaver_whose_members_have_all_gone_finds_their_successors_through_the_seeds() {
+    let mut fleet = strand(true);
+    fleet.run_until(seconds(120), |fleet| {
+        fleet.node(15).roster().live() == fleet.node(0).roster().live()
+    });
 }
 
 #[test]

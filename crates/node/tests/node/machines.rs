@@ -258,3 +258,19 @@ fn a_machine_that_stalls_keeps_its_members_and_a_node_that_dies_on_it_does_not()
     world.run_for(Duration::from_secs(6));
     assert!(!world.roster().get(&world.peer(pair[0]).key).unwrap().stage.is_live());
 }
+
+#[test]
+fn a_neighbour_that_gives_notice_for_ever_keeps_nobody_from_standing_aside() {
+    let positions = (0..6).map(|node| Position(((node + 3) % 6) << 61)).collect();
+    let mut world =
+        World::found(Plan { nodes: 6, machines: 5, faults: 1, positions, ..Plan::default() });
+    let nodes = world.nodes();
+    for second in 0..150 {
+        for sibling in [nodes[0], nodes[5]] {
+            world.deliver(nodes[3], sibling, Message::Notice(Notice::Leaving));
+        }
+        world.run_for(Duration::from_secs(1));
+        assert!(second > 100 || aside(&world).is_empty());
+    }
+    assert_eq!(aside(&world).len(), 1);
+}
