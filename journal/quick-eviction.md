@@ -21,14 +21,17 @@ unless it says otherwise. [The docs](../docs/lost-disks.md) have today's figures
 | An idle node: turns; messages a second | 3.54; 2.77 | 4.23; 3.23 |
 | A busy one | 34.24; 31.75 | 34.25; 31.76 |
 | `idle` among 40,000: messages a second; KB/s received | 4.2; 0.96–1.01 | 4.8; 1.00–1.06 |
-| Its CPU, % of a core, side by side on a VM with a load of 130 to 330 | 0.17–0.18 | 0.20–0.21 |
+| Its CPU, % of a core, side by side on a VM with a load of 130 to 330 | 0.17–0.18 | 0.19–0.21 |
 | Evictions in 20 node-hours, all links losing 20 or 40% | 0 | 0 |
 | Of 10 nodes whose own links lose 30, 50, 70% for 5 minutes | 0, 0, 5 | 0, 1, 10 |
 | Forcing 10 neighbours out, by the best of four strategies | 198 s; 1,390 s of floods | 63 s; 356 s of floods |
 | Peak on a quiet 32-core VM, three runs: p99 | 502, 580, 616 ms | 451, 546, 592 ms |
 | Its slowest repair; messages a payment | 89 s; 254–256 | 7.6–8.4 s; 257–260 |
 
-That load about doubles an idle node's CPU. Whether it still keeps within 0.1% on a quiet machine was not measured. Peak was built without link-time optimisation. Both sides are far above its published 348 ms, with the worst 5 s when the killed nodes restart, and that was not traced.
+On 4-core VMs that ran nothing else, an idle node took 0.18 and 0.24% without the lookout, and 0.17, 0.21 and 0.22% with it. **Both miss the budget of 0.1%** there,
+where earlier commits on other machines took 0.06 to 0.12. Whether the machines, the build or other changes cause that was not traced.
+
+Peak was built without link-time optimisation. Both sides are far above its published 348 ms, with the worst 5 s when the killed nodes restart, and that was not traced.
 On a 32-core VM with a load of 130 to 220, 40 real nodes had five losses 20 s apart, a wipe and a rollback: the slowest repair took 6.5 s against 129, and the p99 was 647 ms against 427, one run each at different times.
 There 80 real nodes ran for 5 minutes, half of that with 10% loss on every link, and none was evicted.
 
