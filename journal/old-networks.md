@@ -18,6 +18,13 @@ cores, so only CPU time and bytes mean much. Each is for one join and one retire
 So views were most of the CPU, and little of the traffic. What still grows is the spends. Each ticket leaves a draw of about 5 KB, and
 in a fleet of 14 a newcomer copies half of all of them. By kind, only replication's messages become more, and the profile is led by the store's reads.
 
+With everything below, in a release build, waves of 7 and nodes that wait their turn, 1,500 seats passed without a failure, the last 240 at 0.94 times the rate of the first 210.
+The waiting hides the copying: CPU for a seat rose from 0.7 to 3.5 s. With `--hasty` the rate fell from 2.9 to 1.7 seats a second by seat 840, and a time limit ended that run at 903.
+We did not run the old code in that way.
+
+The idle lab's first figures were 0.12 to 0.19% of a core at any age. A profile gave 28% of that to counting the members of one machine, because all the lab's nodes shared an address and so kept reporting
+crowded groups. With an address each it is 0.10 to 0.16%, which still misses 0.1%. A real node in a crowded group pays for that count.
+
 ## Views
 
 Left facts do two things in a view. They keep it from recurring, for which a sum is enough. And they tell which of two views is later, which
@@ -87,6 +94,8 @@ The date takes the top half of the count of incarnations, so every stored fact a
 - **That a founder would find its seat beside its saved neighbours.** A random schedule wiped one that had none. It now asks around.
 - **That fetched pages are as good as memory.** Two liars and one member that never learnt of a departure can agree on a page. A node that had known and
   forgotten the seat would then take its old certificate. So the horizon goes on guarding whatever a district gains later.
+- **That a script which passes shows something.** Four of five mutants first survived the two new scripts. The replay skipped seats that a node did not know, and a liar's
+  old report stood in for the member that owed too much.
 - **That a key can have only one seat, since it has only one ticket.** A review by reading found the founders, who have had none. Those who remembered the
   first seat would have refused the second for good. Founders cannot be told from their facts, so rosters now merge by position.
 

@@ -37,7 +37,7 @@ pub struct Args {
 
 const KINDS_TOLD: usize = 8;
 /// Marks are taken this often in a window.
-const MARKS_PER_WINDOW: usize = 2;
+const MARKS_PER_WINDOW: u32 = 2;
 
 /// Some waves in a row.
 #[derive(Debug, Serialize)]
@@ -117,7 +117,7 @@ pub fn run(args: &Args) -> Result<Report> {
         fleet.wait_until(STEP_LIMIT, "the leavers have exited", Fleet::is_settled)
     };
     let (mut marks, mut seats, mut violations) = (vec![Mark::take(&fleet, 0)?], 0, 0);
-    let (step, mut slowest) = (args.window / MARKS_PER_WINDOW as u32, Duration::ZERO);
+    let (step, mut slowest) = (args.window / MARKS_PER_WINDOW, Duration::ZERO);
     while seats < args.seats {
         let (count, started) = (args.wave.min(args.seats - seats), Instant::now());
         if let Err(error) = replace(count as usize) {
@@ -133,9 +133,10 @@ pub fn run(args: &Args) -> Result<Report> {
             marks.push(mark);
         }
     }
-    let end = marks.len() - 1;
-    let first = marks[MARKS_PER_WINDOW.min(end)].since(&marks[0]);
-    let last = marks[end].since(&marks[end.saturating_sub(MARKS_PER_WINDOW)]);
+    let (start, end) = (&marks[0], &marks[marks.len() - 1]);
+    let first = marks.iter().find(|mark| mark.seats >= args.window).unwrap_or(end).since(start);
+    let last = marks.iter().rfind(|mark| end.seats - mark.seats >= args.window);
+    let last = end.since(last.unwrap_or(start));
     let usage = fleet.usage()?;
     Ok(Report {
         violations,
