@@ -85,7 +85,8 @@ pub fn listed_stall(trial: &mut Trial) -> Checked {
         let unaware = trial.world.honest_nodes().find(|(_, node)| node.holes().is_empty());
         unaware.map(|(id, _)| format!("{id:?} lists no cell"))
     })?;
-    trial.reopen()
+    trial.remount();
+    Ok(())
 }
 
 /// A node retires, and its key is started again.
