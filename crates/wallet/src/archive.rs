@@ -417,7 +417,7 @@ impl Wallet {
         let built = Built::new(Transfer::Planned(plan), &[], &self.0.keys)?;
         if self.read(|books| books.fate(&built.id()))? != Some(Fate::Paid) {
             self.write(|books| books.record_sent(&built, Source::Archive, 0))?;
-            self.forget_coins(built.inputs());
+            self.note_decided(&built);
         }
         Ok(())
     }

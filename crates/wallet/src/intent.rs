@@ -182,6 +182,10 @@ impl Built {
         })
     }
 
+    pub fn ids(&self) -> Vec<&String> {
+        self.orders().filter_map(|(order, _)| order.id.as_ref()).collect()
+    }
+
     /// Each note, and the inbox that it goes to.
     pub fn notes(&self, network: NetworkId) -> Vec<(PublicKey, &Note)> {
         let lines = self.orders().flat_map(|(order, paid)| order.lines.iter().zip(paid));

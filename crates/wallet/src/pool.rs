@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thistle_client::Ballot;
+use thistle_crypto::Hash;
 use thistle_money::{Amount, Input, OneTimeKey};
 use thistle_protocol::Time;
 
@@ -29,6 +30,15 @@ pub(crate) struct Candidate {
     pub saved: bool,
 }
 
+/// An undecided intent that pays somebody.
+struct Paying {
+    inputs: Vec<OneTimeKey>,
+    ids: BTreeSet<String>,
+    change: u64,
+    /// A decided transaction has one of the ids.
+    has_lost_an_id: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Pool {
     ready: BTreeMap<OneTimeKey, (u64, Opening)>,
@@ -46,8 +56,8 @@ pub(crate) struct Pool {
     pub proposals: usize,
     pub expected_coins: usize,
     pub expected_units: u64,
-    /// The part of that which merges will bring.
-    expected_of_merges: u64,
+    /// Those of them that are no merges, by entropy.
+    paying: BTreeMap<Hash, Paying>,
     /// How often [`Pool::drop_openings`] has done so.
     pub openings_dropped: u64,
     /// Merges that have started, and are neither decided nor stuck.
@@ -83,7 +93,23 @@ impl Pool {
             .filter(|(key, _)| !self.merging.contains(key))
             .map(|(_, units)| units)
             .sum();
-        (change + paying, change + self.expected_units - self.expected_of_merges)
+        let returning: u64 = self.paying.values().map(|intent| self.returning(intent)).sum();
+        (change + paying, change + returning)
+    }
+
+    /// Once the books hold a transaction with one of its coins or ids, an intent adds nothing to them: it is
+    /// dead, or it is that transaction. What comes back is then the rest of its coins, and not its change.
+    fn returning(&self, intent: &Paying) -> u64 {
+        let held = intent.inputs.iter().filter_map(|key| self.proposed.get(key));
+        let is_overtaken = intent.has_lost_an_id || held.clone().count() < intent.inputs.len();
+        if is_overtaken { held.sum() } else { intent.change }
+    }
+
+    /// A decided transaction has paid these ids.
+    pub fn note_paid(&mut self, ids: &[&String]) {
+        for intent in self.paying.values_mut() {
+            intent.has_lost_an_id |= ids.iter().any(|id| intent.ids.contains(*id));
+        }
     }
 
     /// Whether [`Pool::units_in_flight`] counts the coin as not spendable.
@@ -182,10 +208,16 @@ impl Pool {
             self.proposed.insert(input.key, input.amount.0);
             self.merging.extend(merged.map(|_| input.key));
         }
-        self.expected_of_merges += merged.unwrap_or(0);
+        let units = change.iter().map(|amount| amount.0).sum();
+        if merged.is_none() {
+            let inputs = plan.inputs.iter().map(|input| input.key).collect();
+            let ids = plan.orders.iter().filter_map(|order| order.id.clone()).collect();
+            let intent = Paying { inputs, ids, change: units, has_lost_an_id: false };
+            self.paying.insert(plan.entropy, intent);
+        }
         self.proposals += 1;
         self.expected_coins += change.len();
-        self.expected_units += change.iter().map(|amount| amount.0).sum::<u64>();
+        self.expected_units += units;
     }
 
     /// Undoes [`Pool::propose`], once the intent is decided or dead.
@@ -195,7 +227,7 @@ impl Pool {
             self.proposed.remove(&input.key);
             self.merging.remove(&input.key);
         }
-        self.expected_of_merges -= merged_units(plan).unwrap_or(0);
+        self.paying.remove(&plan.entropy);
         self.proposals -= 1;
         self.expected_coins -= change.len();
         self.expected_units -= change.iter().map(|amount| amount.0).sum::<u64>();

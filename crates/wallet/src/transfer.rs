@@ -8,7 +8,7 @@ use std::rc::Rc;
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select, try_join_all};
 use thistle_client::sync::Notify;
 use thistle_client::{Ballot, Client, Error, Payer, Reading};
-use thistle_money::{Coin, Compact, Input, OneTimeKey, TxId};
+use thistle_money::{Coin, Compact, OneTimeKey, TxId};
 use thistle_store::StoreExt;
 
 use crate::books::{Fate, PROPOSED, SIGNING, Source};
@@ -171,10 +171,10 @@ impl Wallet {
             }
             Ok(())
         })?;
-        self.forget_coins(built.inputs());
+        self.note_decided(built);
         if is_foreign {
             // In an intent, an id that has paid would only kill the orders that share it.
-            let ids: Vec<_> = built.orders().filter_map(|(order, _)| order.id.as_ref()).collect();
+            let ids = built.ids();
             self.unqueue(|order| order.id.as_ref().is_some_and(|id| ids.contains(&id)));
         }
         if !is_known {
@@ -184,9 +184,11 @@ impl Wallet {
         Ok(!is_known)
     }
 
-    pub(crate) fn forget_coins(&self, inputs: &[Input]) {
+    /// Tells the pool that the books now hold this transaction.
+    pub(crate) fn note_decided(&self, built: &Built) {
         let mut pool = self.0.pool.borrow_mut();
-        inputs.iter().for_each(|input| pool.forget(&input.key));
+        built.inputs().iter().for_each(|input| pool.forget(&input.key));
+        pool.note_paid(&built.ids());
     }
 
     fn start_signing(&self, built: Rc<Built>, posting: Option<Posting>) -> Result<(), WalletError> {

@@ -10,7 +10,7 @@ use thistle_protocol::{Held, Message, Reply, Request};
 use thistle_wallet::Kind;
 use thistle_world::{Links, PATIENCE, Verdict};
 
-use crate::town::{Holder, ROUND_TRIP, Town, named, plain, settled};
+use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, settled};
 
 /// More than the messages of any operation below. Each test fails if its last run is still cut short.
 const MAX_MESSAGES: u32 = 160;
@@ -185,6 +185,40 @@ fn copies_that_race_on_a_bad_network_pay_each_id_once() {
         }
         town.drain(&copies[0], 40);
     }
+}
+
+#[test]
+fn an_intent_that_another_copy_has_overtaken_adds_nothing_to_the_balance_and_takes_nothing() {
+    let mut town = Town::new(1, 9, &[(1, 700), (1, 300)]);
+    let (slow, quick, shop) = (town.create(1), town.restore(1), town.create(2));
+    town.go_online(&slow);
+    let from = slow.id;
+    let filter = town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Accept { .. }) if envelope.from == from => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    // The first will lose its id, and the second its coin.
+    let tasks = [("shared", 200), ("own", 250)].map(|(id, units)| {
+        let task = town.start(&slow, named(id, &shop, units));
+        town.world.run_for(ROUND_TRIP * 3);
+        task
+    });
+    let units = || slow.wallet.balance().spendable.0 + slow.wallet.balance().pending.0;
+    assert_eq!(units(), 550);
+    town.send(&quick, named("shared", &shop, 200)).unwrap();
+    let (writer, reader) = (quick.wallet.clone(), slow.wallet.clone());
+    let written = town.world.client(quick.id).spawn(async move { writer.archive().await });
+    town.world.finish(written).unwrap();
+    let read = town.world.client(slow.id).spawn(async move { reader.read_archive().await });
+    town.world.finish(read).unwrap();
+    assert_eq!(units(), 800);
+
+    town.world.lift(filter);
+    for task in tasks {
+        town.world.finish(task).unwrap();
+    }
+    town.sync(&slow);
+    assert_eq!(slow.wallet.balance(), settled(550));
 }
 
 #[test]
