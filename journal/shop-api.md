@@ -71,5 +71,9 @@ Only the first change shows here, and none shows in the p99. The second shows at
 quarter second of 512 to 515 against 596 to 598. The last two gained nothing that we could measure. Much of the tail is the start, when each payer has one coin and no
 connection is open: without the first half second, today's p99 is 64 to 86.
 
+The third was wrong in both forms, and is gone. A new invoice took its own page for a look at the network, but a page shows no payment that another copy has settled and
+not yet archived. The outside checker saw an invoice ask for the whole amount 0.1 s after the other copy had shown half of it final. Every invoice now waits for a look, beside its page.
+The table is from before that.
+
 **Wrong guesses.** I expected the 10 ms between a wallet's fsyncs to matter. With 2 ms the p99 was 77 to 138 against 65 to 118, on a disk that 12 nodes share. The shop's wallet
 thread computes about 0.8 ms for each payment in a debug build, and its profile is flat. Only 4% was waste, the inbox's key, which is now kept.

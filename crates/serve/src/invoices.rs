@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
 use thistle_wallet::{InvalidPayment, PaymentUri, Wallet, WalletError};
@@ -173,28 +174,24 @@ pub(crate) async fn create(
         return Err(Code::Invalid.because("`expires_in_s` must be more than zero"));
     }
     let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
-    let mut last_entry = None;
-    if look_up(&shop, &reference).await?.is_none() {
+    let agreement = async {
+        if look_up(&shop, &reference).await?.is_some() {
+            return Ok(());
+        }
         shop.unanswered.lock().await.entry(reference.clone()).or_insert(asked);
         let name = memo_of(&reference);
         let agreed = shop.wallet.run(async move |wallet, client| {
-            let is_late = wallet.attachment(&name)?.is_some();
             let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
-            agreed.unwrap_or(Err(WalletError::Unavailable))?;
-            // Writing a page has read all before it, which is what a look at the network would do.
-            let is_current = !is_late && !wallet.is_watch_only() && wallet.had_all_receipts();
-            Ok::<_, WalletError>(is_current.then(|| wallet.entries_made()))
+            agreed.unwrap_or(Err(WalletError::Unavailable))
         });
-        last_entry = agreed.await?.map_err(|error| {
+        agreed.await?.map_err(|error| {
             Code::Unavailable.because(format!(
                 "the invoice may not be made yet, so repeat this request: {error}"
             ))
-        })?;
-    }
-    let has_all_payments = match last_entry {
-        Some(last_entry) => shop.has_copied(last_entry).await,
-        None => shop.has_all_payments().await?,
+        })
     };
+    // Writing the page is no look: another copy may have settled an early payment, and not archived it yet.
+    let ((), has_all_payments) = try_join(agreement, shop.has_all_payments()).await?;
     let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
     let terms = invoice.terms;
     let is_new = shop.unanswered.lock().await.remove(&reference) == Some(terms);

@@ -45,14 +45,9 @@ impl Shop {
             has_all.then(|| wallet.entries_made())
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };
-        Ok(self.has_copied(last_entry).await)
-    }
-
-    /// Whether the books have the wallet's history up to `last_entry`, or get it shortly.
-    pub async fn has_copied(&self, last_entry: u64) -> bool {
         let mut copied = self.copied.clone();
         let level = copied.wait_for(|it| it.is_rechecked && it.last_entry >= last_entry);
-        matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_)))
+        Ok(matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_))))
     }
 }
 

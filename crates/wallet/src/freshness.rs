@@ -134,11 +134,6 @@ impl Wallet {
         self.knows(Scope::Coins, self.0.freshness.knows_the_past())
     }
 
-    /// [`Wallet::has_all_receipts`] as of the last look. Unlike a complete balance, it needs no coin checked.
-    pub fn had_all_receipts(&self) -> bool {
-        self.knows(Scope::Receipts, self.0.freshness.knows_the_past())
-    }
-
     fn knows(&self, scope: Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
