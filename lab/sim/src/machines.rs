@@ -99,9 +99,12 @@ impl Trial {
     /// The premise excuses nothing here, since keeping within it is now the network's own job.
     pub fn survive_a_machine(&mut self) -> Checked {
         let fits = |trial: &Self, it| trial.can_do_without(it) && trial.can_be_spread(it);
-        let is_due = self.shape.machines > 0 && self.shape.liars == 0;
-        let Some(machine) = is_due.then(|| self.any_machine(fits)).flatten() else { return Ok(()) };
+        if self.shape.machines == 0 || self.shape.liars > 0 {
+            return Ok(());
+        }
+        // Nodes that stand aside meanwhile can leave too few for the machine to be spread.
         self.wait_until("stuck", REPAIR_LIMIT, Self::unsettled)?;
+        let Some(machine) = self.any_machine(fits) else { return Ok(()) };
         self.oracle.marks.make_firm(self.shape.quorum);
         let moment = self.random.random_range(0..LAST_STEPS / 2);
         for step in 0..LAST_STEPS {

@@ -148,10 +148,12 @@ impl Premise {
         self.lost.insert(id);
     }
 
-    /// The network is whole again, so earlier losses no longer count.
+    /// The network is whole again, so earlier losses no longer count. A vanished member of a fleet
+    /// too small to evict it is still lost.
     pub fn forgive(&mut self, world: &World) {
         self.was_stalled = !self.promises_progress();
-        self.lost.clear();
+        let live = members(world, &world.roster());
+        self.lost.retain(|id| !world.is_running(*id) && live.values().any(|member| member == id));
         self.groups.clear();
         self.rosters.clear();
         self.observe(world, &world.roster());

@@ -6,7 +6,7 @@ use thistle_money::{Address, TxId};
 use thistle_node::Node;
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::{Detail, Entry, SpendVersion};
-use thistle_protocol::{Mark, ShortId};
+use thistle_protocol::{Mark, ShortId, position_of};
 use thistle_world::Id;
 
 use super::{Oracle, Sight, Subject, has_mark, record};
@@ -126,7 +126,12 @@ impl Oracle {
             let groups = self.open.keys().filter(|(open, _)| *open == subject).map(|(_, it)| *it);
             let is_own =
                 |group: &GroupId| self.groups.get(group).is_some_and(|it| it.contains(&id));
-            for group in Vec::from_iter(groups.filter(is_own)) {
+            // It may have got its mark after an older group was gone, so the present one comes first.
+            let present =
+                sight.world.node(id).map(|it| it.roster().group(position_of(&address)).id());
+            let mut own = Vec::from_iter(groups.filter(is_own));
+            own.sort_by_key(|group| Some(*group) != present);
+            for group in own {
                 self.cast(sight, id, subject, group)?;
             }
         }
