@@ -141,8 +141,11 @@ impl Hauls {
         self.queue.is_empty() && self.under_way.is_empty()
     }
 
+    /// Each link asks this about each of its waiting scans, and most of those are a part exactly.
     pub fn is_running_in(&self, cell: Cell) -> bool {
-        self.parts.iter().any(|(own, part)| part.is_running && own.intersection(cell).is_some())
+        let mut running = self.queue.iter().chain(self.under_way.iter().map(|(own, _)| own));
+        self.parts.get(&cell).is_some_and(|part| part.is_running)
+            || running.any(|own| own.intersection(cell).is_some())
     }
 
     /// Where a scan of `peer` that has reached `after` goes on, unless nothing is left of `cell`.

@@ -289,8 +289,13 @@ impl Link {
     }
 
     pub fn advance(&mut self, shared: &mut Shared, common: &mut Common) -> Result {
-        let mut index = 0;
-        while let Some(lane) = self.lanes.get_mut(index) {
+        let (mut index, mut has_room) = (0, false);
+        loop {
+            // Looking through the waiting scans is dear, so it is not done for each lane that ends.
+            if index == self.lanes.len() && std::mem::take(&mut has_room) {
+                self.start_waiting(common);
+            }
+            let Some(lane) = self.lanes.get_mut(index) else { return Ok(()) };
             let cursor = self.coverage.cursor;
             let progress = lane.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
             match progress {
@@ -308,21 +313,19 @@ impl Link {
                         self.start_batch(shared.now, &mut common.arrears);
                     }
                     lane.abandon(common);
-                    common.has_grown = true;
-                    self.start_waiting(common);
+                    (common.has_grown, has_room) = (true, true);
                     continue;
                 }
                 Some(Progress::Deferred(scan)) => {
                     self.lanes.remove(index).abandon(common);
                     self.waiting.extend(scan.parts());
-                    self.start_waiting(common);
+                    has_room = true;
                     continue;
                 }
                 Some(Progress::Restart(_)) | None => {}
             }
             index += 1;
         }
-        Ok(())
     }
 
     /// A saved coverage may be behind, but must never name a cell that has since been dropped.
