@@ -57,6 +57,9 @@ that lost pings made a member look silent. With them they never did. An idle nod
 - **An empty cell is not cheap to compare.** At an eviction each new standby asked all its neighbours for a first page of every new cell at once, during the
   hearing. Such comparisons now rest while a hearing lasts.
 - **A comparison was not progress.** A node with a long history and no cursors copied nothing for 8 s, took itself for stuck, and entered its groups unready.
+- **A third loss all but hung on real nodes.** A standby's cells make hundreds of parts, and each scan that ended had its link search them all for each scan that waited.
+  With 400,000 records the entrants spent over 90% of their time there, and had not finished after 140 s. They now take 7.5 s. Virtual time charges nothing for
+  such work, so no test saw it, and we took three runs that timed out for a crowded machine.
 - **A standby is never swept,** so a half of a conflict that it alone was shown cannot wait for the sweep. It is [passed on when it is stored](conflicts.md#strays).
 
 ## How many, and how fast
@@ -94,7 +97,8 @@ The model leaves out the sources' links, the comparisons after a join, and the c
 | No standbys, until all had copied and compared; two runs | 114; 98 | 107; 98 |
 | The same, until a sample was whole, since copying starts before the slow eviction | 114; 98 | 86; 78 |
 | 150,000 records and three losses, each until it was whole | 4.3, 4.5, 4.8 | 4.4, 4.5, 4.9 |
-| The same, until refilled, with two losses; with three. Comparisons take most of so short a refill | 17; 29 | 36; 37 |
+| 400,000 records, the third loss, with the refill held to 20 kB/s so that it needs a copy | 13.3 | 12.3 |
+| 150,000 records, until refilled, with two losses; with three. Comparisons take most of so short a refill | 17; 29 | 36; 37 |
 
 It is given each eviction's time, and nothing else. No run was on a link of 100 Mbit/s: that limit is [the older measurement](long-cells.md#the-horizon).
 
@@ -123,7 +127,8 @@ What the logs show:
 
 So merges remain the suspect, as they were [before](long-cells.md#the-pace), but for their processor time. The test that would settle it is built and was **not run**:
 `NO_MERGES`, `MERGE_REST_MS` and `MERGE_NICE` in the patch, on a machine with a core for each thread. Nodes on machines of their own would not merge
-on each other's cores, and a quorum would hide one that does. That is not measured either.
+on each other's cores, and a quorum would hide one that does. That is not measured either. And all these runs had the search through the parts that is described
+above, which comes in spells too.
 
 ## Limits
 
