@@ -41,10 +41,37 @@ every subset of facts that a laggard can be fed, and not only the rosters that t
 proofs are lost only before the healing. So 1 s is left, which the proofs' own round trip needs. The hunt for `only-newcomers-catch-up` had grown to 20,000 seeds, because a milder check ended most of them early. With that check switched
 off it has 2,000 again, and needs 2.
 
-Three new mutants keep the excuses narrow: `notice-for-ever` stays for `f` mute liars instead of `f+1`, `never-aside` never goes, and `stale-hole` never unlists. The first falls only in the 54th seed
-with machines, and the last only in the one script whose stall is long enough.
+Three new mutants keep the excuses narrow: `notice-for-ever` stays for `f` mute liars instead of `f+1`, `never-aside` never goes, and `stale-hole` never unlists. The first needs 50 to 80 seeds
+with machines. The last was caught by luck in a script for another rule, survived once that stalled less long, and now has its own.
 
 ## The part that never ended
 
 Nothing hung. We ran its 1,563 seeds one by one, and all passed. Three took 14, 60 and 133 s of CPU on a crowded machine, where a seed takes 0.7 on average. The last, 2088590, has `f = 3` and 36 founders on 10 machines,
 loses more than the premise allows, and sends 1.6 million messages while it waits out the 10 minutes. Searches now hand out 20 seeds at a time, each piece with its own time limit.
+
+## The searches since
+
+| Seeds | At | Ran | Failed |
+|---|---|---|---|
+| 3,000,000 on | `f84fbab`, with the fixes above | 50,000 | 0 |
+| 3,100,000 on | `f46dbf8`, with small views and warm standbys | 50,000 | 0 |
+| 3,200,000 on, and 3,300,000 on aged | `c6c7552` and soon after, with quick eviction and far left facts ending | 1,820 and 500 | 0 |
+| 4,000,000 on | `93ac966` | 97,220 of 100,000: one slow VM ran out of time | 6 |
+| 5,000,000 on | `55dbb08` | 100,000 | 3 |
+| 6,000,000 on | `c9e75f0` | 20,000 | 0 |
+
+In the last three, the last fifth was aged. One seed in each of the two large ones was excused by a group that lasted under a turn.
+
+| Seeds | Check | Wrong | Cause | Now |
+|---|---|---|---|---|
+| 4011102, 4031902, 4049758 | `stuck` | The product | A cell never sealed. We read 4031902: it owed a view that a later base should have excused | They pass since `3e501d1`, which doubts a base less often. We did not trace the other two to that rule |
+| 4007256 | `stuck` | The product | A leaver's members had all retired, moved or fallen silent. An evicted node turns to the seeds when its petition is ignored, but a retired one has no petition | It does so once it has heard fewer than `f+1` neighbours for a grace period |
+| 4091342, 4096462 | `stuck` | The product: our own fix for 2057214 | Each fleet had 6 members and a liar, and an honest member gave notice for ever. It waits for an earlier leaver, and nothing bounded that wait | It waits for 2 minutes, twice as long as an honest leaver waits for its standbys |
+| 5016656 | `blind_successor` | The oracle | It adds a node's word to itself when a mark needs it. It added that word to an old group, although the node had got its mark after that group was gone | The present group is tried first. The spend then shows as saved by the three that did speak |
+| 5075726 | `stuck` | The simulator | It chose a machine that could be spread, and then waited 30 s for the fleet to settle. By then there were 5 members, and no such promise | It waits, and then chooses |
+| 5093660 | `balance` | The oracle | A node vanished from a fleet of just one group, which cannot evict it. 6 ms later the oracle found the network whole, and forgave the loss. Then the liar returned to that group | A vanished node stays lost while it is a member |
+
+**Wrong guesses.** We had foreseen the liar that gives notice for ever, and judged it too rare to meet: two searches of 50,000 agreed, and the third did not. And for the stranded leaver
+we first counted silent neighbours, but that left the seed stuck. It now counts those that it hears.
+
+**The goal is not met.** All three failures of the last 100,000 were the oracle's, but a range that was used to correct the oracle is no longer fresh.
