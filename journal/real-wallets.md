@@ -75,6 +75,39 @@ One each, of `5c002e8`, which [spaces turns only on full cores](a-turn.md#spacin
 So these runs cannot tell the change from the host. In Shops the turns were spaced widely, though most of it needs only half the cores.
 Long's windows had p99s of 66 to 263 ms, with no jump each minute.
 
+## Three runs each
+
+After [the shared disk](a-shared-disk.md) and [the work on the tail](the-tail.md#the-slowest-percent-without-votes), with standbys and quick eviction.
+Sparse alternated with 0.2.0 three times. There was time for only one run of 0.2.0 under Peak and Shops, and for none under Long. In brackets: the seconds for which the VM's processors waited for the host's.
+
+| p50; p99, ms | 0.2.0 | Now |
+|---|---|---|
+| Sparse | 367–368; 447–448 | 245; 247–248 |
+| Shops | 505; 634 (39) | 276; 401 (10), 275; 400 (3), 278; 361 (16) |
+| Peak | 423; 539 (21) | 274; 419 (19), 266; 384 (2), 276; 391 (31) |
+| Peak with no standbys | | 273; 361 (26) |
+| Peak at `85511e3`, before all this | | 267; 448 (6) |
+| Long | | 65; 153 (7) |
+| Sparse: node CPU at 80 ms; with no delay | 55.6, 51.9, 55.7; 46.6, 46.9, 45.7 | 35.2, 36.9, 36.1; 29.0, 29.3, 28.9 |
+
+**Peak's 348 ms did not repeat,** not even on nearly the same code, so that one run was a lucky one. Calm windows have fallen by about 20 ms, but p99 is set by the third of the run that follows a fault.
+The restart of 32 nodes gave the worst window in two runs, with 703 and 630 ms. We have not traced it. That is where to look next.
+
+**Shops' p99 was 357 to 368 ms in the trials of 15 s,** whose burst lasts 2.5 s. With the whole burst of 10 s it was 400 in two runs of three. We do not know why.
+
+**Standbys cost Long its target in short runs.** Over 10 s, p99 was 70 to 84 ms without them and 114 to 263 with them, four times each. Their rounds have been paced since, and that pair was not run again.
+Over 5 minutes, p99 drifts upward. Growing stores are our guess.
+
+**At 6,000 payments a second** a payment took 5.0 ms of CPU, nodes and wallets together, in 2 turns and 1.7 fsyncs. That is 30 of the 32 cores, so the backlog grew by about 400 a second.
+Batches can grow no further, so the target needs about a third less work for each payment, in a profile that has no peak.
+
+| The floor in Sparse, if each datagram wakes a node | Count | µs each | ms |
+|---|---|---|---|
+| A payment's datagrams to nodes; its replies | 178; 55 | 30; 3 | 5.5 |
+| fsyncs | 36.8 | 64 | 2.4 |
+| Signatures; verifications | 14; 41 | 11.5; 17.9 | 0.9 |
+| Upkeep's datagrams | 95 | 30 | 2.9 |
+
 ## The jump once a minute
 
 A wallet archived exactly 60 s after its first change. Long's 10,000 wallets all become busy in its first seconds, so all wrote a page together. At 0.2.0 the p99 of 5 s windows was
