@@ -75,3 +75,13 @@ In the last three, the last fifth was aged. One seed in each of the two large on
 we first counted silent neighbours, but that left the seed stuck. It now counts those that it hears.
 
 **The goal is not met.** All three failures of the last 100,000 were the oracle's, but a range that was used to correct the oracle is no longer fresh.
+
+## Seeds 7000000 to 7100000
+
+At `64e7d17` three of 100,000 fail. Their traces have been glanced at, and none is diagnosed.
+
+| Seed | What the trace shows |
+|---|---|
+| 7048606 | Cell `110*` owes views whose members 3, 6 and 15 it has not heard. All three had their disks replaced within 2 s, and 15 then stayed down. 3 and 6 run, stand aside, and are themselves stalled there. Either the view has lost too many disks and the oracle misses it, or two nodes that could speak wait for each other. |
+| 7058484 | The copy, 15, sends only to node 5 in its last seconds. That is the liar, whose roster has six of the ten as left. The copy may have nobody honest left to ask, and then should turn to the seeds. |
+| 7087694 | Node 19 is a sealed member, and has no mark of a duel's saved spend 594 s after the healing. There are no liars, and there are standbys. This is the likeliest fault of the product. |

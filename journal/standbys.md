@@ -125,10 +125,18 @@ What the logs show:
   together, and their merges wrote up to 150 MB/s for 14 MB/s copied. Seven merging threads and ten nodes then share 8 virtual cores.
 - **A quorum cannot hide a chunk.** All seven members read and hash it at the same moment.
 
-So merges remain the suspect, as they were [before](long-cells.md#the-pace), but for their processor time. The test that would settle it is built and was **not run**:
-`NO_MERGES`, `MERGE_REST_MS` and `MERGE_NICE` in the patch, on a machine with a core for each thread. Nodes on machines of their own would not merge
-on each other's cores, and a quorum would hide one that does. That is not measured either. And all these runs had the search through the parts that is described
-above, which comes in spells too.
+So merges were the suspect, as they were [before](long-cells.md#the-pace), but for their processor time. All those runs also had the search through the parts that is described
+above. Without it, at `64e7d17`, with `--refill-s 90` and each run on an 8-core VM of its own:
+
+| Store | p99, ms: calm; refill | Ratio |
+|---|---|---|
+| As it is | 2.4; 17, and 2.5; 22 | 7.1, 9.1 |
+| It never merges | 3.5; 15, and 5.3; 12 | 4.4, 2.3 |
+| It merges at the lowest priority | 2.8; 15, and 19; 34 | 5.4, 1.7 on a noisy VM |
+
+**Merges make the spells, and are not the whole wait.** Without them the worst 10 s fall from 29 ms to 15 and 20, but the good ones are no better, and the target is still
+missed. The search was not the cause either. What is left to try is the chunk that all members read and hash at once, in the turn that payments wait for.
+Nodes on machines of their own have not been measured.
 
 ## Limits
 
