@@ -74,7 +74,7 @@ In the last three, the last fifth was aged. One seed in each of the two large on
 **Wrong guesses.** We had foreseen the liar that gives notice for ever, and judged it too rare to meet: two searches of 50,000 agreed, and the third did not. And for the stranded leaver
 we first counted silent neighbours, but that left the seed stuck. It now counts those that it hears.
 
-**The goal is not met.** All three failures of the last 100,000 were the oracle's, but a range that was used to correct the oracle is no longer fresh.
+All three failures from 5,000,000 on were the oracle's, but a range that was used to correct the oracle is no longer fresh.
 
 ## Seeds 7000000 to 7100000
 
