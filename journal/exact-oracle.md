@@ -84,4 +84,4 @@ At `64e7d17` three of 100,000 fail. Their traces have been glanced at, and none 
 |---|---|
 | 7048606 | Cell `110*` owes views whose members 3, 6 and 15 it has not heard. All three had their disks replaced within 2 s, and 15 then stayed down. 3 and 6 run, stand aside, and are themselves stalled there. Either the view has lost too many disks and the oracle misses it, or two nodes that could speak wait for each other. |
 | 7058484 | The copy, 15, sends only to node 5 in its last seconds. That is the liar, whose roster has six of the ten as left. The copy may have nobody honest left to ask, and then should turn to the seeds. |
-| 7087694 | Node 19 is a sealed member, and has no mark of a duel's saved spend 594 s after the healing. There are no liars, and there are standbys. The key is burnt, so nobody marks it afresh, and only node 8 of the four still has the mark, which is too few to copy. Node 11 acknowledged the spend at 5 s and showed it unmarked at 9 s. A proof or an audit that rests on that mark would not find it. |
+| 7087694 | Node 19 is a sealed member, and has no mark of a duel's saved spend 594 s after the healing. There are no liars, and there are standbys. The key is burnt, so nobody marks it afresh, and only node 8 of the four still has the mark, which is too few to copy. Node 11 acknowledged the spend at 5 s, and had its disk replaced at 8 s. A proof or an audit that rests on that mark would not find it. |
