@@ -22,7 +22,7 @@ use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
-use crate::records::Records;
+use crate::records::{Records, take_format};
 use crate::replication::Strays;
 use crate::requests::Requests;
 use crate::shared::Shared;
@@ -43,6 +43,7 @@ pub fn found(
     secret: &SecretKey,
     founders: &[Seat],
 ) -> Result {
+    take_format(store)?;
     thistle_membership::found(store, network, secret, founders);
     let roster = Roster::new(network.quorum(), founders.iter().copied());
     if let Some(seat) = roster.get(&secret.public()) {

@@ -37,7 +37,7 @@ use self::witnesses::Witnesses;
 use crate::Result;
 
 /// The layout of all of a node's tables.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 pub(crate) const META: Table = Table(0);
 const ITEMS: Table = Table(1);
@@ -88,18 +88,22 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
+/// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.
+pub(crate) fn take_format(store: &mut dyn Store) -> Result {
+    match store.load::<u32>(META, b"format")? {
+        Some(FORMAT) => return Ok(()),
+        Some(1) => migration::name_doubts_by_spend(store)?,
+        // The rows of formats 2 and 3 are read as they are.
+        None | Some(2 | 3) => {}
+        Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
+    }
+    store.save(META, b"format", &FORMAT);
+    Ok(())
+}
+
 impl Records {
     pub fn open(mut store: Box<dyn Store>, network: NetworkId) -> Result<Self> {
-        match store.load::<u32>(META, b"format")? {
-            // The rows of format 2 are read as they are.
-            None | Some(2) => store.save(META, b"format", &FORMAT),
-            Some(1) => {
-                migration::name_doubts_by_spend(&mut *store)?;
-                store.save(META, b"format", &FORMAT);
-            }
-            Some(FORMAT) => {}
-            Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
-        }
+        take_format(&mut *store)?;
         let totals = store.load(META, b"totals")?.unwrap_or_default();
         let mut records = Self {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),

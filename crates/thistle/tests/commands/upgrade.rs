@@ -6,8 +6,10 @@ use std::fs::File;
 use std::path::Path;
 
 use serde_json::Value;
+use thistle_store::{DiskStore, StoreExt, Table};
 
 use crate::old_files::copy;
+use crate::operator::found;
 use crate::support::{Folder, TOKEN};
 
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
@@ -69,4 +71,27 @@ fn a_network_of_0_1_0_goes_on() {
 #[test]
 fn a_network_of_0_2_0_goes_on() {
     goes_on("0.2.0");
+}
+
+#[test]
+fn a_network_of_0_3_0_goes_on() {
+    goes_on("0.3.0");
+}
+
+/// An earlier release refuses a number above its own, and takes rows that it cannot read for damage.
+#[test]
+fn every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses() {
+    let format = |folder: &Folder, owner: &str| {
+        let store = DiskStore::open(folder.path(owner).join("store")).unwrap();
+        store.load::<u32>(Table(0), b"format").unwrap()
+    };
+    let folder = Folder::new();
+    copy(&Path::new(RELEASED).join("0.3.0"), &folder.path("old"));
+    let [node, wallet] = ["old/n1", "old/alice"].map(|owner| format(&folder, owner));
+
+    folder.run("wallet --dir old/alice history");
+    assert!(format(&folder, "old/alice") > wallet, "an opened wallet keeps the old format");
+    found(&folder, 7);
+    assert!(format(&folder, "n0") > node, "a founder that never ran has no format");
+    assert!(format(&folder, "launch/treasury") > wallet);
 }

@@ -22,7 +22,7 @@ use crate::archive::Chore;
 use crate::history::Posting;
 use crate::keyring::Keyring;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// The format, the [`Totals`], and the place of the last page from another copy.
 pub(crate) const HEAD: Table = Table(0);
@@ -130,11 +130,15 @@ impl Books {
                 store.sync()?;
                 totals
             }
-            Some(FORMAT) => store.load(HEAD, b"totals")?.ok_or_else(|| missing("totals"))?,
+            Some(1..=FORMAT) => store.load(HEAD, b"totals")?.ok_or_else(|| missing("totals"))?,
             Some(_) => return Err(WalletError::NewerFormat),
         };
         if totals.owner != owner {
             return Err(WalletError::WrongStore);
+        }
+        if format.is_some_and(|format| format < FORMAT) {
+            // Its rows are read as they are. The number goes to disk with the first row of the new kind.
+            store.save(HEAD, b"format", &FORMAT);
         }
         let mut books = Books {
             store,
