@@ -259,3 +259,41 @@ fn a_store_that_was_half_set_aside_is_never_served() {
     assert_eq!(place, home.path().join("store.damaged-1"));
     assert_eq!((count_records(&place), count_records(&store)), (Ok(1), Ok(0)));
 }
+
+/// A count that is read before its checksum must not decide how much memory is asked for.
+#[test]
+fn any_byte_of_any_file_set_to_its_highest_value_is_reported_or_harmless() {
+    let reported = damage_every_file(|bytes| {
+        let raised = |offset: usize| [&bytes[..offset], &[0xff], &bytes[offset + 1..]].concat();
+        (0..used_bytes(bytes)).map(|offset| Some(raised(offset))).collect()
+    });
+    assert!(reported > 1000, "{reported}");
+}
+
+#[test]
+fn a_torn_file_that_the_tree_never_listed_is_no_damage() {
+    let folder = store_of(6, 3);
+    let tables = folder.path().join("tree/tables");
+    let mut bytes = fs::read(&files_under(&tables)[0]).unwrap();
+    let end = bytes.len() - 38;
+    bytes[..end].fill(0);
+    fs::write(tables.join("77"), &bytes).unwrap();
+    fs::write(tables.join("78"), &bytes[..10]).unwrap();
+    assert_eq!(count_records(folder.path()), Ok(6));
+}
+
+/// A link to itself stands for a file that the disk cannot look up just now.
+#[test]
+#[should_panic(expected = "taken for damage")] // Known bug: stat-error-discards-store
+fn a_file_that_cannot_be_looked_up_is_a_failing_disk_and_stays_where_it_is() {
+    let folder = store_of(6, 3);
+    let table = files_under(&folder.path().join("tree/tables")).remove(0);
+    let kept = folder.path().join("kept");
+    fs::rename(&table, &kept).unwrap();
+    std::os::unix::fs::symlink(&table, &table).unwrap();
+    let outcome = count_records(folder.path());
+    assert!(matches!(outcome, Err(StoreError::Disk { .. })), "taken for damage: {outcome:?}");
+    assert!(table.is_symlink());
+    fs::rename(&kept, &table).unwrap();
+    assert_eq!(count_records(folder.path()), Ok(6));
+}
