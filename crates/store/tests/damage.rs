@@ -284,7 +284,6 @@ fn a_torn_file_that_the_tree_never_listed_is_no_damage() {
 
 /// A link to itself stands for a file that the disk cannot look up just now.
 #[test]
-#[should_panic(expected = "taken for damage")] // Known bug: stat-error-discards-store
 fn a_file_that_cannot_be_looked_up_is_a_failing_disk_and_stays_where_it_is() {
     let folder = store_of(6, 3);
     let table = files_under(&folder.path().join("tree/tables")).remove(0);

@@ -43,7 +43,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let stop = thistle_daemon::stop_signal()?;
     let (network, treasury) = (args.dir.join(NETWORK_FILE), args.dir.join(TREASURY_FOLDER));
-    let mut cluster = if network.exists() {
+    let mut cluster = if network.try_exists()? {
         Cluster::open(&args.dir).context("the directory has a network file, but is not a devnet")?
     } else {
         Cluster::found(&args.dir, args.nodes.unwrap_or(DEFAULT_NODES).into(), &args.terms)?

@@ -115,7 +115,7 @@ pub fn run(args: &Args) -> Result<()> {
 /// Refuses a folder in which [`create`] would overwrite a network or its money.
 pub fn check_vacant(folder: &Path) -> Result<()> {
     for path in [NETWORK_FILE, TREASURY_FOLDER].map(|name| folder.join(name)) {
-        ensure!(!path.exists(), "{} exists already; choose another directory", path.display());
+        ensure!(!path.try_exists()?, "{} exists already; choose another directory", path.display());
     }
     Ok(())
 }

@@ -5,11 +5,12 @@
 //! | `head` | the format version, and the number of the last completed sync |
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
-//! | `strays/` | what other programs left in `tree/` |
+//! | `strays/` | what other programs left in `tree/`, and tables that cannot be opened |
 //!
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
 //! a thread writes the full one's records into the tree.
 
+mod contents;
 pub mod damaged;
 mod files;
 mod frame;

@@ -6,20 +6,25 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
-use super::private;
+use super::{contents, private};
 
 /// Where they go, in the store's folder.
 const FOLDER: &str = "strays";
 
 pub fn remove(store: &Path, tree: &Path) -> io::Result<()> {
+    // A file that cannot be looked up is no stray: the disk is failing.
+    let is_file = |path: &Path| Ok(fs::metadata(path)?.is_file());
     sweep(store, tree, |name, path| match name {
-        "tables" => path.is_dir(),
-        "current" => path.is_file(),
-        _ => name.strip_prefix('v').is_some_and(is_number) && path.is_file(),
+        "tables" => Ok(fs::metadata(path)?.is_dir()),
+        "current" => is_file(path),
+        _ => Ok(name.strip_prefix('v').is_some_and(is_number) && is_file(path)?),
     })?;
     let tables = tree.join("tables");
     if tables.try_exists()? {
-        sweep(store, &tables, |name, path| is_number(name) && path.is_file())?;
+        // A spoilt table is damage only if the tree lists it, and then the library misses it.
+        sweep(store, &tables, |name, path| {
+            Ok(is_number(name) && is_file(path)? && !contents::are_spoilt(path)?)
+        })?;
     }
     Ok(())
 }
@@ -29,11 +34,15 @@ fn is_number(text: &str) -> bool {
     text.parse::<u64>().is_ok_and(|number| number.to_string() == text)
 }
 
-fn sweep(store: &Path, folder: &Path, belongs: impl Fn(&str, &Path) -> bool) -> io::Result<()> {
+fn sweep(
+    store: &Path,
+    folder: &Path,
+    belongs: impl Fn(&str, &Path) -> io::Result<bool>,
+) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let (name, path) = (entry.file_name(), entry.path());
-        if name.to_str().is_some_and(|name| belongs(name, &path)) {
+        if name.to_str().map_or(Ok(false), |name| belongs(name, &path))? {
             continue;
         }
         let mut places = (1..).map(|number: u32| store.join(FOLDER).join(number.to_string()));
