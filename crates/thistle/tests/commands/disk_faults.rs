@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
@@ -51,10 +50,7 @@ fn coin(index: u32) -> Output {
 impl Trial {
     fn start() -> Self {
         let folder = Folder::new();
-        folder.write("shim.c", include_str!("failing_disk.c"));
-        let mut compiler = Command::new("cc");
-        compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]).current_dir(folder.path(""));
-        assert!(compiler.status().unwrap().success());
+        folder.failing_disk();
 
         let create = |index| {
             NodeDirectory::create(folder.path(format!("n{index}")), &Config::new(free_address()))

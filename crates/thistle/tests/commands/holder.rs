@@ -292,10 +292,7 @@ fn a_damaged_store_never_shows_a_wrong_balance_as_complete_after_a_sync() {
 fn a_full_disk_or_a_failed_fsync_stops_a_send_and_loses_nothing() {
     let scene = Scene::new();
     let Scene { folder, .. } = &scene;
-    folder.write("shim.c", include_str!("failing_disk.c"));
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]).current_dir(folder.path(""));
-    assert!(compiler.status().unwrap().success());
+    folder.failing_disk();
     for fault in ["DISK_FULL", "SYNC_FAILS"] {
         folder.write(fault, "");
         let mut send = folder.command(&scene.send("alice", fault));

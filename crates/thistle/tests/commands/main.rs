@@ -7,6 +7,8 @@ mod devnet;
 mod disk_faults;
 mod embedded;
 mod folders;
+#[cfg(target_os = "linux")]
+mod hardships;
 mod holder;
 mod joining;
 #[cfg(target_os = "linux")]

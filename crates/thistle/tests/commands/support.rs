@@ -93,6 +93,15 @@ impl Folder {
         Process::start(self.command(&format!("--supervised {line}")), self.path(log))
     }
 
+    /// Builds `failing_disk.c`, and returns the library to preload.
+    pub fn failing_disk(&self) -> PathBuf {
+        self.write("shim.c", include_str!("failing_disk.c"));
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]).current_dir(&self.0);
+        assert!(compiler.status().unwrap().success());
+        self.path("shim.so")
+    }
+
     /// Starts or resumes a devnet of 7 nodes in the folder `name`.
     pub fn devnet(&self, name: &str) -> Devnet {
         let mut devnet = self.start(&format!("devnet --nodes 7 --dir {name}"), "devnet.log");
