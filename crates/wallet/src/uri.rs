@@ -124,9 +124,10 @@ impl fmt::Display for PaymentUri {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let memo = (!self.memo.is_empty())
             .then(|| utf8_percent_encode(&self.memo, NON_ALPHANUMERIC).to_string());
+        let has_fields = self.amount.is_some() || memo.is_some() || self.expires.is_some();
         // The checksum comes first, so that it outlives whatever is cut off the end.
         let fields = [
-            ("check", (memo.is_some() || self.expires.is_some()).then(|| self.check())),
+            ("check", has_fields.then(|| self.check())),
             ("amount", self.amount.map(|amount| amount.to_string())),
             ("memo", memo),
             ("req-expires", self.expires.map(|seconds| seconds.to_string())),
@@ -212,6 +213,15 @@ mod tests {
             [false, true]
         );
         assert_eq!(PaymentUri::parse(&text, NETWORK), Ok(uri));
+    }
+
+    #[test]
+    fn a_request_with_only_an_amount_is_refused_once_cut_or_altered() {
+        let text = PaymentUri { amount: Some(Amount(125_000_000)), ..request("") }.to_string();
+        for changed in [text[..text.len() - 1].to_owned(), text.replace("amount=125", "amount=925")]
+        {
+            assert_eq!(PaymentUri::parse(&changed, NETWORK), Err(UriError::Altered));
+        }
     }
 
     #[test]
