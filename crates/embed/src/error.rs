@@ -60,7 +60,7 @@ pub enum Error {
     Expired,
     /// The wallet gave no receipt.
     #[error(transparent)]
-    Send(#[from] SendError),
+    Send(SendError),
     /// The handle's patience ran out. The wallet goes on with the payment, also after a restart.
     #[error(
         "the payment did not finish in time{}, so it may or may not go through. No money is lost; \
@@ -100,6 +100,17 @@ impl From<WalletError> for Error {
             WalletError::Unavailable => Self::Unavailable,
             WalletError::Closed | WalletError::Store(_) => Self::Stopped(error.to_string()),
             _ => Self::Wallet(error),
+        }
+    }
+}
+
+impl From<SendError> for Error {
+    fn from(error: SendError) -> Self {
+        match error {
+            SendError::Wallet(cause @ (WalletError::Closed | WalletError::Store(_))) => {
+                cause.into()
+            }
+            _ => Self::Send(error),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{Either, select};
 use thistle_client::Client;
 use thistle_money::{NetworkId, WalletAddress};
 use thistle_wallet::{Wallet, WalletError};
@@ -67,15 +67,23 @@ impl Desk {
         (handle, Desk { jobs: queue, shared, _presence })
     }
 
-    /// Takes calls until the handle is closed or dropped. `client`'s host must have a waker.
-    pub async fn serve(&mut self, wallet: &Wallet, client: &Client) {
+    /// Takes calls until the handle is closed or dropped, or the wallet's disk fails. `client`'s host
+    /// must have a waker.
+    pub async fn serve(&mut self, wallet: &Wallet, client: &Client) -> Result<(), WalletError> {
         let take_calls = async {
             while let Some(job) = self.jobs.recv().await {
                 job(wallet, client);
             }
         };
-        select(pin!(take_calls), pin!(self.shared.closing.notified())).await;
+        let closed = async {
+            select(pin!(take_calls), pin!(self.shared.closing.notified())).await;
+        };
+        let served = match select(pin!(closed), pin!(wallet.stopped())).await {
+            Either::Left(_) => Ok(()),
+            Either::Right((cause, _)) => Err(cause),
+        };
         self.jobs.close();
+        served.inspect_err(|cause| self.fail(&cause.clone().into()))
     }
 
     /// Gives the cause that calls will report from now on.
@@ -155,6 +163,8 @@ impl Handle {
         let mut handle = self.clone();
         Reply::new(async move {
             match result.await {
+                // Whoever hears this may open the folder again at once.
+                Ok(Err(stopped @ Error::Stopped(_))) => Err(handle.end().await.unwrap_or(stopped)),
                 Ok(result) => result,
                 Err(_) if is_full => Err(Error::Busy),
                 Err(_) => Err(handle.end().await.unwrap_or_else(|| WalletError::Closed.into())),

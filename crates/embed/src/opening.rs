@@ -133,8 +133,8 @@ fn serve(session: &mut Session, desk: &mut Desk) -> anyhow::Result<()> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     session.block_on(async {
         wallet.go_online();
-        desk.serve(&wallet, &client).await;
-    })?;
+        desk.serve(&wallet, &client).await
+    })??;
     // Whoever opens the folder now has only to wait.
     let announced = session.directory.announce(&Holder::Command);
     wallet.go_offline();

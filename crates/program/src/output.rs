@@ -3,10 +3,23 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-/// Like `eprintln!`, except that a reader who has gone does not stop the work.
-pub use anstream::eprintln as notice;
 use anyhow::Result;
 use serde::Serialize;
+
+pub use crate::notice;
+
+/// Like `eprintln!`, except that a log which cannot be written does not stop the work.
+#[macro_export]
+macro_rules! notice {
+    ($($text:tt)*) => {
+        $crate::output::write_notice(format_args!($($text)*))
+    };
+}
+
+/// What [`notice!`] calls.
+pub fn write_notice(text: impl Display) {
+    let _ = writeln!(anstream::stderr(), "{text}");
+}
 
 /// The `--json` flag.
 #[derive(clap::Args, Clone, Copy)]

@@ -3,32 +3,58 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::{Context, Result, ensure};
 use axum::Router;
 use axum::extract::Request;
 use axum::middleware::{self, Next};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use thistle_program::output::notice;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::failure::Code;
 
-/// Below the usual limit of 1,024 open files, so that the stores always have some.
-const MAX_CONNECTIONS: usize = 768;
+const MAX_CONNECTIONS: u64 = 768;
+const MIN_CONNECTIONS: u64 = 64;
+/// Open files that connections must leave: 256 tables for each of two stores, and all the rest.
+const OTHER_FILES: u64 = 2 * 256 + 64;
 const MAX_HEADER_BYTES: usize = 16 * 1024;
 /// It also ends an idle connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long an answer may wait for a client that reads nothing.
+const UNREAD_TIMEOUT_MS: u32 = 30_000;
 /// Longer than any handler waits, so it ends only requests whose body never comes.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
-pub(crate) async fn serve(listener: TcpListener, router: Router) {
+/// How many connections the process has files for, once it has raised its limit as far as it needs and may.
+pub(crate) fn make_room() -> Result<usize> {
+    let (limit, wanted) = (getrlimit(Resource::Nofile), OTHER_FILES + MAX_CONNECTIONS);
+    let files = limit.maximum.map_or(wanted, |maximum| maximum.min(wanted));
+    if limit.current.is_some_and(|current| current < files) {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(files), ..limit })
+            .context("cannot raise the limit on open files")?;
+    }
+    let (places, advice) = (files.saturating_sub(OTHER_FILES), format!("`ulimit -n {wanted}`"));
+    ensure!(places >= MIN_CONNECTIONS, "a server needs more than {files} open files; set {advice}");
+    if places < MAX_CONNECTIONS {
+        notice!(
+            "There are files for only {places} connections. For {MAX_CONNECTIONS}, set {advice}."
+        );
+    }
+    Ok(usize::try_from(places)?)
+}
+
+pub(crate) async fn serve(listener: TcpListener, connections: usize, router: Router) {
     let router = router.layer(middleware::from_fn(async |request: Request, next: Next| {
         let response = tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await;
         response.map_err(|_| Code::OutcomeUnknown.because("the request took too long; repeat it"))
     }));
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let places = Arc::new(Semaphore::new(connections));
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(PAUSE_AFTER_ERROR).await;
@@ -39,6 +65,7 @@ pub(crate) async fn serve(listener: TcpListener, router: Router) {
         let service = TowerToHyperService::new(router.clone());
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
+            let _ = set_tcp_user_timeout(&stream, UNREAD_TIMEOUT_MS);
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)

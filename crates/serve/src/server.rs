@@ -56,6 +56,7 @@ impl Server {
         wallet: Wallet,
         client: Client,
     ) -> Result<Self> {
+        let connections = listener::make_room()?;
         let folder = wallet_folder.join("shop");
         // Whatever the modes of the files within, also in a folder of an earlier release or from a backup.
         (DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(&folder))
@@ -103,7 +104,7 @@ impl Server {
             unanswered: Arc::default(),
             webhook_error,
         };
-        runtime.spawn(listener::serve(socket, api::router(shop)));
+        runtime.spawn(listener::serve(socket, connections, api::router(shop)));
         Ok(Self { address, folder, wallet, client, desk, clerk, copied, clerk_thread, runtime })
     }
 
@@ -146,7 +147,9 @@ impl Server {
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),
-            () = desk.serve(&wallet, &client) => Err(anyhow!("the HTTP server has stopped")),
+            served = desk.serve(&wallet, &client) => {
+                Err(served.map_or_else(Into::into, |()| anyhow!("the HTTP server has stopped")))
+            }
             Err(error) = copier.run() => Err(error),
         };
         drop(desk);

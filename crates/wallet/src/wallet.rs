@@ -362,6 +362,11 @@ impl Wallet {
         result.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
     }
 
+    /// Waits until the wallet is closed or its store fails, and gives the cause.
+    pub async fn stopped(&self) -> WalletError {
+        self.until(|| Ok(false)).await.expect_err("only a stop ends this wait")
+    }
+
     pub(crate) fn cause_of_stop(&self) -> WalletError {
         self.check_running().err().unwrap_or(WalletError::Closed)
     }

@@ -28,7 +28,6 @@ fn address_of(server: &mut Process) -> String {
 }
 
 #[test]
-#[should_panic(expected = "the post is repeated")] // Known bug: webhook-dies-with-log
 fn a_webhook_is_repeated_although_the_log_cannot_be_written() {
     let scene = Scene::new();
     let receiver = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -41,7 +40,6 @@ fn a_webhook_is_repeated_although_the_log_cannot_be_written() {
 }
 
 #[test]
-#[should_panic(expected = "the server hangs up")] // Known bug: unread-connection-stays
 fn a_client_that_reads_no_answers_is_hung_up_on() {
     let scene = Scene::new();
     let mut server = serve(&scene, "true", "");
@@ -57,7 +55,6 @@ fn a_client_that_reads_no_answers_is_hung_up_on() {
 }
 
 #[test]
-#[should_panic(expected = "with too few files")] // Known bug: idle-connections-stop-server-with-few-files
 fn connections_never_take_the_files_that_the_stores_need() {
     let scene = Scene::new();
     let mut server = serve(&scene, "ulimit -n 256", "");
@@ -88,7 +85,6 @@ fn pay_on_a_failing_disk() {
 }
 
 #[test]
-#[should_panic(expected = "the embedded wallet")] // Known bug: embed-failed-disk-not-stopped
 fn a_handle_whose_disk_failed_says_stopped_and_frees_its_folder() {
     if std::env::var_os(SCENE).is_some() {
         return pay_on_a_failing_disk();
