@@ -10,6 +10,8 @@ mod folders;
 #[cfg(target_os = "linux")]
 mod hardships;
 mod holder;
+#[cfg(target_os = "linux")]
+mod interrupted_payouts;
 mod joining;
 #[cfg(target_os = "linux")]
 mod machines;

@@ -302,4 +302,46 @@ mod tests {
             assert!(error.contains(cause), "{text:?}: {error}");
         }
     }
+
+    #[track_caller]
+    fn assert_refused(text: &str, cause: &str) {
+        let error = rows(fill(text).as_bytes()).expect_err("it was read");
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: stray-quote-swallows-a-row
+    fn a_stray_quote_in_any_column_is_refused() {
+        for text in [
+            "name,address,amount\n\"Ada,@,10\n\"Bo\",@,20\nCy,@,30",
+            "team\taddress\tamount\n\"\t@\t20\n\"\t@\t30",
+            "amount,name,address\n10,\"Ada,@\n20,\"Bo\",@",
+            "address;team;site;amount;hours\n@;\";\";10;40",
+        ] {
+            assert_refused(text, "row 2: a quotation mark");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: spaced-decimals-pay-a-million-times
+    fn two_kinds_of_thousands_separator_make_no_number() {
+        assert_refused("address,amount\n@,12.500 000", "row 2: the amount");
+        assert_refused("address;amount\n@;12,500 000", "row 2: the amount");
+    }
+
+    #[test]
+    #[should_panic(expected = "it was read")] // Known bug: thousands-comma-read-as-memo
+    fn an_amount_that_may_go_on_in_the_next_cell_is_refused() {
+        for row in ["@,1,500", "@,12,50", "@,1,500.25", "@,1.234,5", "@,1,500\n@,2.5,x"] {
+            assert_refused(&format!("address,amount,memo\n{row}"), "row 2: the amount may be");
+        }
+        for text in [
+            "address,amount,memo\n@,1.0,500",
+            "address,amount,memo\n@,1,42\n@,2.5,43",
+            "address;amount;memo\n@;1;500",
+            "amount,memo,address\n1,500,@",
+        ] {
+            assert_eq!(rows(fill(text).as_bytes()).unwrap()[0], (2, 1_000_000), "{text:?}");
+        }
+    }
 }

@@ -67,8 +67,34 @@ impl Treasury {
 
     #[track_caller]
     fn refuses(&mut self, id: &str, payments: &[(u8, u64)], cause: &str) {
-        let error = self.run(id, payments, Leave::default(), usize::MAX).unwrap_err().to_string();
+        let error = self.try_refusal(id, payments, Leave::default());
         assert!(error.contains(cause), "{error}");
+    }
+
+    #[track_caller]
+    fn try_refusal(&mut self, id: &str, payments: &[(u8, u64)], leave: Leave) -> String {
+        self.run(id, payments, leave, usize::MAX).expect_err("it was not refused").to_string()
+    }
+
+    fn hide_last_booking(&mut self) {
+        let mut booking = self.past.bookings.pop().unwrap();
+        booking.payout = Name::Forgotten(Digest::in_id(&booking.id).unwrap());
+        self.past.add_unregistered(booking);
+        self.past.end.may_be_hidden = true;
+    }
+
+    fn pay_as_0_2_0(&mut self, id: &str, payments: &[(u8, u64)], batches: usize) {
+        let rows = rows(payments);
+        let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
+        let bookings = file.first_bookings();
+        let is_finished = batches >= bookings.len();
+        for mut booking in bookings.into_iter().take(batches) {
+            if !is_finished {
+                booking.payout = Name::Forgotten(file.digest);
+            }
+            self.past.paid.insert(booking.id.clone());
+            self.past.add_unregistered(booking);
+        }
     }
 }
 
@@ -197,6 +223,108 @@ fn a_page_of_the_register_keeps_its_encoding() {
             "02000000"
         )
     );
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: version-suffix-taken-for-next-month
+fn a_counter_beside_a_year_is_no_month() {
+    for name in ["bonus2027v#", "grants 2027 (#)", "03/0#/2027", "2027-#", "v0#-2027", "4711-0#"] {
+        let mut treasury = Treasury::default();
+        treasury.pay(&name.replace('#', "1"), &[(1, 10)]);
+        treasury.refuses(&name.replace('#', "2"), &[(1, 10)], "a second time");
+    }
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: late-row-disarms-repeat-guard
+fn a_late_row_or_a_fix_of_last_month_does_not_excuse_this_one() {
+    for [february, march, slip] in [["2027-02", "2027-03", "2027-3"], ["feb", "mar", "Mar"]] {
+        let mut treasury = Treasury::default();
+        treasury.pay(february, &[(1, 10)]);
+        treasury.pay(march, &[(1, 11)]);
+        treasury.pay(february, &[(1, 10), (2, 5)]);
+        treasury.refuses(slip, &[(1, 11)], "a second time");
+        treasury.pay(&format!("{february}-fix"), &[(3, 5)]);
+        treasury.refuses(&format!("{march}-fix"), &[(1, 11)], "a second time");
+    }
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: hidden-booking-disarms-repeat-guard
+fn a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one() {
+    let mut treasury = Treasury::default();
+    treasury.pay("2027-02", &[(1, 10)]);
+    treasury.pay("payroll", &[(1, 11)]);
+    treasury.hide_last_booking();
+    let error = treasury.try_refusal("2027-03", &[(1, 11)], IGNORE);
+    assert!(error.contains("a second time"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: thirteenth-month-pays-nobody
+fn a_month_with_no_year_is_refused_when_it_comes_round_again() {
+    let mut treasury = Treasury::default();
+    treasury.pay("pay-march", &[(1, 10)]);
+    treasury.pay("pay-april", &[(1, 10)]);
+    assert_eq!(treasury.pay("pay-march", &[(1, 10), (2, 20)]), 1);
+    treasury.pay("pay-may", &[(1, 10)]);
+    treasury.refuses("pay-march", &[(1, 10)], "has no year");
+    treasury.refuses("pay-march", &[(1, 10), (3, 30)], "has no year");
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: cut-paid-rows-hide-equal-unpaid-rows
+fn rows_that_equal_paid_ones_do_not_pass_for_the_whole_payout() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10); 1200], Leave::default(), 2).unwrap();
+    treasury.refuses("march", &[(1, 10); 200], "were changed or removed");
+    assert_eq!(treasury.pay("march", &[(1, 10); 1200]), 200);
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: half-booked-file-pays-row-twice
+fn a_half_booked_file_is_checked_against_what_was_booked_since() {
+    let mut treasury = Treasury::default();
+    let (first, last) = if address(1) < address(2) { (1, 2) } else { (2, 1) };
+    let file = |units| [vec![(first, 1); 500], vec![(last, units)]].concat();
+    treasury.run("march", &file(200), Leave::default(), 0).unwrap();
+    treasury.past.bookings.pop();
+    assert_eq!(treasury.pay("march", &file(20)), 501);
+    treasury.refuses("march", &file(200), "with another amount");
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: takeover-repays-paid-rows-of-one-address
+fn a_takeover_pays_only_as_many_equal_rows_as_were_unpaid() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10); 1200], Leave::default(), 1).unwrap();
+    let error = treasury.try_refusal("rest", &[(1, 10); 701], IGNORE);
+    assert!(error.contains("1 of its rows would be paid a second time"), "{error}");
+    assert_eq!(treasury.run("rest", &[(1, 10); 700], IGNORE, 1).unwrap(), 500);
+    assert_eq!(treasury.pay("rest", &[(1, 10); 700]), 200);
+}
+
+#[test]
+#[should_panic(expected = "was not refused")] // Known bug: takeover-taken-back-pays-twice
+fn a_takeover_is_not_taken_back() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    treasury.run("fix", &[(1, 10)], IGNORE, 0).unwrap();
+    let error = treasury.try_refusal("march", &[(1, 10)], IGNORE);
+    assert!(error.contains("was taken over"), "{error}");
+    assert_eq!(treasury.pay("fix", &[(1, 10)]), 1);
+}
+
+#[test]
+#[should_panic(expected = "rows were paid")] // Known bug: half-done-old-payout-skips-rows
+fn a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it() {
+    for id in ["payroll", ""] {
+        let mut treasury = Treasury::default();
+        treasury.pay_as_0_2_0(id, &many(1200), usize::MAX);
+        treasury.pay_as_0_2_0(id, &many(1201), 1);
+        assert_eq!(treasury.pay(id, &many(1201)), 701, "other rows were paid");
+        assert_eq!(treasury.pay(id, &many(1201)), 0);
+    }
 }
 
 proptest! {

@@ -1,0 +1,121 @@
+//! `wallet payout`, killed or paused at each of its syncs in turn.
+
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use serde_json::Value;
+
+use crate::holder::Scene;
+use crate::support::TOKEN;
+
+/// Far more than a payout of one batch makes.
+const MAX_SYNCS: u64 = 40;
+
+fn scene() -> Scene {
+    let scene = Scene::new();
+    scene.folder.write("shim.c", include_str!("signal_at_sync.c"));
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]);
+    assert!(compiler.current_dir(scene.folder.path("")).status().unwrap().success());
+    scene
+}
+
+/// Writes a file that pays Bob. Each `round` has a memo and amounts of its own.
+fn save(scene: &Scene, name: &str, round: u64, tokens: u64) -> u64 {
+    let row = format!("{},{tokens}.{round:06},round {round}", scene.bob);
+    scene.folder.write(name, &format!("address,amount,memo\n{row}"));
+    tokens * TOKEN + round
+}
+
+/// Starts Alice's payout, and waits until the signal has hit it. `None` if it ended first.
+fn interrupt(scene: &Scene, arguments: &str, signal: Signal, sync: u64) -> Option<Child> {
+    let mut command = scene.folder.command(&format!("wallet --dir alice payout {arguments}"));
+    command.env("LD_PRELOAD", scene.folder.path("shim.so")).stdout(Stdio::null());
+    command.env("SIGNAL", signal.as_raw().to_string()).env("AT_SYNC", sync.to_string());
+    let mut child = command.spawn().unwrap();
+    let options = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
+    if waitid(WaitId::Pid(Pid::from_child(&child)), options).unwrap().unwrap().exited() {
+        assert!(child.wait().unwrap().success());
+        return None;
+    }
+    Some(child)
+}
+
+/// Kills a payout at each sync in turn, calls `look` with its arguments, and then finishes it.
+fn after_each_kill(scene: &Scene, look: impl Fn(&str, u64)) {
+    let mut owed = 0;
+    for round in 1..MAX_SYNCS {
+        owed += save(scene, "pay.csv", round, 1);
+        let arguments = format!("pay.csv --id r{round}");
+        let Some(mut killed) = interrupt(scene, &arguments, Signal::KILL, round) else { break };
+        killed.wait().unwrap();
+        look(&arguments, round);
+        scene.folder.run(&format!("wallet --dir alice payout {arguments}"));
+    }
+    assert!(owed > 3 * TOKEN, "too few runs were killed");
+    assert_eq!(scene.folder.synced_balance("bob"), owed);
+}
+
+#[test]
+#[should_panic(expected = "NOT enough")] // Known bug: dry-run-lists-nothing-after-a-kill
+fn a_dry_run_lists_the_rows_of_a_killed_payout() {
+    let scene = scene();
+    after_each_kill(&scene, |arguments, _| {
+        let listing = scene.folder.run(&format!("wallet --dir alice payout {arguments} --dry-run"));
+        assert!(listing.starts_with("row 2 "), "{listing}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it paid")] // Known bug: refused-run-pays-the-wrong-row
+fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
+    let scene = scene();
+    let folder = &scene.folder;
+    after_each_kill(&scene, |arguments, round| {
+        let payout = "wallet --dir alice payout";
+        let dry = folder.output(&format!("{payout} {arguments} --dry-run --json"));
+        let dry: Value = serde_json::from_slice(&dry.stdout).unwrap();
+        if dry["results"][0]["status"] != "unknown" {
+            return;
+        }
+        let before = folder.synced_balance("bob");
+        save(&scene, "corrected.csv", round, 2);
+        folder.refuses(&format!("{payout} corrected.csv --id r{round}"), "with another amount");
+        assert_eq!(folder.synced_balance("bob"), before, "it paid a corrected row");
+        folder.refuses(&format!("{payout} pay.csv --id slip"), "1 of its rows");
+        assert_eq!(folder.synced_balance("bob"), before, "it paid under a slip");
+        folder.output(&format!("{payout} {arguments} --status"));
+        assert_eq!(folder.synced_balance("bob"), before, "it paid for a status");
+        let carol = folder.create_wallet(&format!("carol{round}"), "net/network.toml");
+        folder.write("dear.csv", &format!("{}\n{carol},1000", folder.read("pay.csv")));
+        folder.refuses(&format!("{payout} dear.csv --id r{round}"), "add funds");
+    });
+}
+
+#[test]
+#[should_panic(expected = "both paid")] // Known bug: takeover-of-paused-run-pays-twice
+fn a_paused_payout_and_its_takeover_never_both_pay() {
+    let scene = scene();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let mut takeovers = 0;
+    for round in 1..MAX_SYNCS {
+        let name = format!("payee{round}");
+        let payee = folder.create_wallet(&name, "net/network.toml");
+        folder.write("pay.csv", &format!("address,amount\n{payee},2"));
+        folder.write("corrected.csv", &format!("address,amount\n{payee},1"));
+        let arguments = format!("pay.csv --id r{round}");
+        let Some(mut paused) = interrupt(&scene, &arguments, Signal::STOP, round) else { break };
+        let status = folder.output(&format!("wallet --dir office payout {arguments} --status"));
+        let takeover = format!("corrected.csv --id fix{round} --ignore-unfinished");
+        let is_taken_over = status.stdout.starts_with(b"row 2      unpaid")
+            && folder.output(&format!("wallet --dir office payout {takeover}")).status.success();
+        kill_process(Pid::from_child(&paused), Signal::CONT).unwrap();
+        assert_ne!(paused.wait().unwrap().success(), is_taken_over, "both paid, or neither");
+        let again = format!("wallet --dir alice payout {arguments} --ignore-unfinished");
+        assert_eq!(folder.output(&again).status.success(), !is_taken_over, "both paid in the end");
+        assert_eq!(folder.synced_balance(&name), if is_taken_over { TOKEN } else { 2 * TOKEN });
+        takeovers += u32::from(is_taken_over);
+    }
+    assert!(takeovers > 0);
+}
