@@ -44,8 +44,10 @@ impl DecimalMark {
             return is_number.then(|| self.plain(&format!("{whole}{mark}{decimals}")))?;
         }
         let (whole, decimals) = text.split_once(mark).unwrap_or((text, ""));
-        let groups: Vec<&str> =
-            whole.split([separator, ' ', '\u{a0}', '\u{202f}', '\'', '’']).collect();
+        // A number has one kind of separator: `12.500 000` is not in millions.
+        let separators = [separator, ' ', '\u{a0}', '\u{202f}', '\'', '’'];
+        let separator = whole.chars().find(|it| separators.contains(it)).unwrap_or(separator);
+        let groups: Vec<&str> = whole.split(separator).collect();
         let (first, rest) = groups.split_first()?;
         let well_grouped = rest.is_empty()
             || (1..=3).contains(&first.len())
@@ -66,6 +68,8 @@ pub struct Convention {
     mark: Option<DecimalMark>,
     /// The user named the mark, so the other character surely separates thousands.
     stated: bool,
+    /// Neither the user nor an amount has told the mark.
+    is_guessed: bool,
 }
 
 impl Convention {
@@ -82,7 +86,15 @@ impl Convention {
                 _ => None,
             }
         });
-        Self { mark: stated.or(shown).or(usual), stated: stated.is_some() }
+        let told = stated.or(shown);
+        Self { mark: told.or(usual), stated: stated.is_some(), is_guessed: told.is_none() }
+    }
+
+    /// Whether this file may have `text` as an amount.
+    pub fn admits(&self, text: &str) -> bool {
+        let is_possible = |mark| self.is_guessed || self.mark == Some(mark);
+        let marks = [DecimalMark::Point, DecimalMark::Comma];
+        marks.into_iter().any(|mark| is_possible(mark) && mark.plain(text).is_some())
     }
 
     /// The amount in a cell, or what is wrong with it.

@@ -115,17 +115,20 @@ pub fn list_problems(mut problems: Vec<(u64, String)>) -> String {
 /// Sorting a sheet can move its header down among the rows. But a title may name the treasury's own
 /// address and a total, so a row up there is neither skipped nor paid.
 fn ensure_title(line: u64, record: &StringRecord) -> Result<()> {
-    let mut words =
-        record.iter().flat_map(|cell| cell.split(|it: char| !it.is_ascii_alphanumeric()));
-    let is_address = |word: &str| {
-        word.len() >= ADDRESS_LIKE_LETTERS || word.to_ascii_lowercase().starts_with("thistle1")
-    };
     ensure!(
-        !words.any(is_address),
+        address_like_words(record).next().is_none(),
         "row {line} has an address, but is above the header; move the header to the top, and delete \
          the row if it is not a payment"
     );
     Ok(())
+}
+
+/// Mistyped addresses count too.
+fn address_like_words(record: &StringRecord) -> impl Iterator<Item = &str> {
+    let words = record.iter().flat_map(|cell| cell.split(|it: char| !it.is_ascii_alphanumeric()));
+    words.filter(|word| {
+        word.len() >= ADDRESS_LIKE_LETTERS || word.to_ascii_lowercase().starts_with("thistle1")
+    })
 }
 
 /// The columns that the results repeat: those that have a name or a value.
@@ -207,28 +210,8 @@ fn read_row(
     if unnamed.any(|column| !cell(record, column).is_empty()) {
         return Err("it has more cells than the header; is a comma in the amount unquoted?".into());
     }
-    // A typist leaves out empty cells, so the rest of `1,500` can land in a named column.
-    let (amount, next) = (cell(record, layout.amount), cell(record, layout.amount + 1));
-    if layout.delimiter == b','
-        && record.len() > layout.narrowest
-        && amount.bytes().all(|it| it.is_ascii_digit())
-        && !next.is_empty()
-        && next.bytes().all(|it| it.is_ascii_digit() || it == b'.')
-    {
-        return Err(format!(
-            "it has more cells than other rows, so the amount may be {amount} or \"{amount},{next}\"; \
-             quote it whole, or give all rows as many commas"
-        ));
-    }
-    // An unclosed quote swallows the rows after it, which would then go unpaid in silence.
-    let swallows_rows = |cell: &str| {
-        let later = cell.split_once('\n').map_or("", |(_, later)| later);
-        let mut words = later.split(['\n', '"', char::from(layout.delimiter)]);
-        words.any(|word| WalletAddress::parse(word.trim(), network).is_ok())
-    };
-    if record.iter().any(swallows_rows) {
-        return Err("a quotation mark is not closed, so later rows are inside this one".into());
-    }
+    ensure_amount_is_whole(record, layout, convention)?;
+    ensure_no_stray_quote(record, layout)?;
     let address = WalletAddress::parse(cell(record, layout.address), network);
     let address = address.map_err(|error| error.to_string())?;
     let amount = convention.read(cell(record, layout.amount))?;
@@ -243,8 +226,51 @@ fn read_row(
     Ok(row)
 }
 
+/// A typist leaves out empty cells, so the rest of `1,500` can land in a named column. It would also
+/// move an address that stands further right, which cannot pass unseen.
+fn ensure_amount_is_whole(
+    record: &StringRecord,
+    layout: &Layout,
+    convention: &Convention,
+) -> Result<(), String> {
+    let (amount, next) = (cell(record, layout.amount), cell(record, layout.amount + 1));
+    if layout.delimiter != b',' || layout.address > layout.amount || next.is_empty() {
+        return Ok(());
+    }
+    let joined = format!("{amount},{next}");
+    let is_longer = record.len() > layout.narrowest
+        && amount.bytes().all(|it| it.is_ascii_digit())
+        && next.bytes().all(|it| it.is_ascii_digit() || it == b'.');
+    if is_longer || convention.admits(&joined) {
+        return Err(format!(
+            "the amount may be {amount} or \"{joined}\"; put it all in quotation marks, or write \
+             it with decimals, as in 100.0"
+        ));
+    }
+    Ok(())
+}
+
+/// A stray quote makes one cell of all up to the next. Rows would go unpaid in silence, or another
+/// column be taken for the amount.
+fn ensure_no_stray_quote(record: &StringRecord, layout: &Layout) -> Result<(), String> {
+    let is_hex = |word: &str| word.bytes().all(|it| it.is_ascii_hexdigit());
+    if record.as_slice().contains('\n')
+        && address_like_words(record).filter(|it| !is_hex(it)).count() > 1
+    {
+        return Err("a quotation mark is not closed, so later rows are inside this one".into());
+    }
+    let mut between = record.iter().take(layout.amount).skip(layout.address);
+    if record.len() < layout.header.len()
+        && between.any(|cell| cell.contains(char::from(layout.delimiter)))
+    {
+        return Err("a quotation mark may have joined two cells; give the row all its cells".into());
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
     use thistle_crypto::Hash;
     use thistle_wallet::{Seed, address_of};
 
@@ -291,8 +317,8 @@ mod tests {
             ("address,amount,Amount\n@,1,2", "two \"amount\" columns"),
             ("address,amount\n@,1\n\n@,1,5", "row 4: it has more cells"),
             ("address,amount,\n@,1,5", "row 2: it has more cells"),
-            ("address,amount,memo\n@,2\n@,1,500", "row 3: it has more cells than other rows"),
-            ("address,amount,memo\n@,1,5,", "row 2: it has more cells than other rows"),
+            ("address,amount,memo\n@,2\n@,1,500", "row 3: the amount may be"),
+            ("address,amount,memo\n@,1,5,", "row 2: the amount may be"),
             ("address;amount\n@;1.234", "row 2: the amount \"1.234\" could mean"),
             ("address,amount\n@,1\n@x,1", "row 3: the address is mistyped"),
             ("address,amount\n@,1\nTotal,1", "row 3: this is not a Thistle address"),
@@ -310,7 +336,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: stray-quote-swallows-a-row
     fn a_stray_quote_in_any_column_is_refused() {
         for text in [
             "name,address,amount\n\"Ada,@,10\n\"Bo\",@,20\nCy,@,30",
@@ -323,14 +348,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: spaced-decimals-pay-a-million-times
     fn two_kinds_of_thousands_separator_make_no_number() {
         assert_refused("address,amount\n@,12.500 000", "row 2: the amount");
         assert_refused("address;amount\n@;12,500 000", "row 2: the amount");
     }
 
     #[test]
-    #[should_panic(expected = "it was read")] // Known bug: thousands-comma-read-as-memo
     fn an_amount_that_may_go_on_in_the_next_cell_is_refused() {
         for row in ["@,1,500", "@,12,50", "@,1,500.25", "@,1.234,5", "@,1,500\n@,2.5,x"] {
             assert_refused(&format!("address,amount,memo\n{row}"), "row 2: the amount may be");
@@ -342,6 +365,34 @@ mod tests {
             "amount,memo,address\n1,500,@",
         ] {
             assert_eq!(rows(fill(text).as_bytes()).unwrap()[0], (2, 1_000_000), "{text:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn stray_quotes_change_no_payment_unnoticed(
+            columns in Just(vec![0, 1, 2, 3, 4]).prop_shuffle(),
+            delimiter in prop::sample::select(vec![",", ";", "\t"]),
+            strays in prop::collection::vec((0..4usize, 0..5usize, any::<bool>()), 1..4),
+        ) {
+            let mut table = [
+                ["address", "amount", "name", "hours", "memo"],
+                ["@", "1.5", "Ada", "40", "a"],
+                ["@", "2.5", "\"Bo\"", "41", "b"],
+                ["@", "3.5", "", "42", ""],
+            ]
+            .map(|row| row.map(str::to_owned));
+            for (row, column, is_before) in strays {
+                let cell = &mut table[row][column];
+                cell.insert(if is_before { 0 } else { cell.len() }, '"');
+            }
+            let line = |row: [String; 5]| {
+                columns.iter().map(|at| &row[*at][..]).collect::<Vec<_>>().join(delimiter)
+            };
+            let text = table.map(line).join("\n");
+            if let Ok(rows) = rows(fill(&text).as_bytes()) {
+                prop_assert_eq!(rows, [(2, 1_500_000), (3, 2_500_000), (4, 3_500_000)], "{}", text);
+            }
         }
     }
 }
