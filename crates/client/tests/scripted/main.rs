@@ -1,5 +1,6 @@
 //! The client against scripted members, on a virtual clock.
 
+mod denials;
 mod inboxes;
 mod load;
 mod member;

@@ -11,7 +11,8 @@ use thistle_protocol::inbox::{self, NoteId};
 use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS};
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{
-    Acknowledgement, Held, Record, Refusal, Reply, Request, Statement, Time, position_of,
+    Acknowledgement, Held, Record, Refusal, Reply, Request, SpendState, Statement, Time,
+    position_of,
 };
 
 /// Turns the replies that an honest member would give into those that are sent.
@@ -112,6 +113,9 @@ impl Member {
             Request::Tip(_) | Request::Relay(_) => return Vec::new(),
             Request::Read(_) | Request::ReadSpend(..) => {
                 Reply::Record(self.records.get(&address).cloned().map(Box::new))
+            }
+            Request::Check { .. } => {
+                Reply::State(self.records.get(&address).map_or(SpendState::Absent, Record::state))
             }
             Request::Burn(proof) => {
                 self.records.get_mut(&address).map_or(Reply::Refused(Refusal::NoRecord), |record| {

@@ -23,7 +23,7 @@ pub fn read(stage: &mut Stage, spend: &Spend) -> Result<Reading, Error> {
 }
 
 /// Makes the first `count` members answer everything with `reply`, ahead of the honest ones.
-fn liars_say(stage: &mut Stage, spend: &Spend, count: usize, reply: &Reply) {
+pub fn liars_say(stage: &mut Stage, spend: &Spend, count: usize, reply: &Reply) {
     for (index, member) in stage.group(spend.address()).into_iter().enumerate() {
         let reply = reply.clone();
         if index < count {
@@ -34,7 +34,7 @@ fn liars_say(stage: &mut Stage, spend: &Spend, count: usize, reply: &Reply) {
     }
 }
 
-fn each(stage: &mut Stage, members: std::ops::Range<usize>, change: impl FnMut(&mut Member)) {
+pub fn each(stage: &mut Stage, members: std::ops::Range<usize>, change: impl FnMut(&mut Member)) {
     let address = stage.spend(0, 0).address();
     stage.group(address).drain(members).for_each(change);
 }
