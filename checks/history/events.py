@@ -57,7 +57,7 @@ class Write(Operation):
 
 
 class Read(Operation):
-    result: Literal["valid", "pending", "absent", "burnt", "unavailable"]
+    result: Literal["valid", "pending", "unsaved", "absent", "burnt", "unavailable"]
     tx: NotRequired[str | None]
     group: NotRequired[str | None]
 

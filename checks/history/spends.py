@@ -10,10 +10,10 @@ BURN_LIMIT_US = 60_000_000
 
 
 def durability(history: History) -> Violations:
-    """Every read that begins after a spend was accepted returns it, or a burn."""
+    """Every read that begins after a spend was accepted returns it, or a burn, and does not call it unsaved."""
     for key, tx, at_us in history.accepted():
         for read in history.answers_after(key, at_us):
-            if read["result"] != "burnt" and read.get("tx") != tx:
+            if read["result"] == "unsaved" or (read["result"] != "burnt" and read.get("tx") != tx):
                 yield Violation("durability", f"{key}, saved at {at_us}, read {read['result']} afterwards")
     for write, certificate in history.certified:
         if not history.answers_after(write["key"], certificate["at_us"]):

@@ -131,6 +131,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("premise", lambda s: s.fault("lie", 50, nearest(PAYER)[:3])),
     ("durability", lambda s: s.read(PAYEE, 500, "absent")),
     ("durability", lambda s: s.read(PAYEE, 500, "pending", tx=s.pay["tx"])),
+    ("durability", lambda s: s.read(PAYER, 500, "unsaved", tx=s.pay["tx"])),
     ("double_spend", lambda s: s.write(PAYER, None, (OTHER, 100), 400)),
     ("double_spend", lambda s: s.add("saved", at_us=500, key=PAYER, tx=s.conflict(400)["tx"])),
     ("honest_burn", lambda s: s.conflict(400).update(honest=True)),

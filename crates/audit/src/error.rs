@@ -7,8 +7,10 @@ use thistle_store::StoreError;
 /// Says nothing about the money. What was checked so far stays in the cache.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// A group did not answer.
-    #[error("too few of the nodes near {0} answered; run this again later, and it will resume")]
+    /// A group gave no majority either way.
+    #[error(
+        "too few of the nodes near {0} answered alike; run this again later, and it will resume"
+    )]
     Unavailable(Position),
     /// The cache cannot be read or written.
     #[error(

@@ -19,7 +19,7 @@ use crate::{Cause, Error, Walker, cache::Saved};
 
 /// Reads in flight at once. At an 80 ms round trip that is 12,800 a second.
 pub(crate) const READ_WINDOW: usize = 1024;
-/// How often a spend that must be saved may read as pending: with the client's back-off, for about 10 s.
+/// How often a spend that must be saved may read as unsaved: with the client's back-off, for about 10 s.
 const PENDING_RETRIES: usize = 8;
 /// Enough for most of the gain of a batch, and few enough to spread a sweep over several cores.
 const SIGNATURES_PER_BATCH: usize = 64;
@@ -57,7 +57,7 @@ impl Walker {
         Ok(())
     }
 
-    /// Caches the outcome of a fresh quorum read. Returns whether the key has a spend not yet known as saved.
+    /// Caches the outcome of a fresh quorum read. Returns whether the key has a spend that is unsaved or burnt.
     pub(crate) async fn refresh(&self, key: OneTimeKey) -> Result<bool, Error> {
         let position = Position::of(&key.address().0);
         if self.is_unverified(position) {
@@ -70,7 +70,8 @@ impl Walker {
         self.count(|progress| progress.single_reads += 1);
         let saved = match reading.map_err(|_| Error::Unavailable(position))? {
             Reading::Absent => return Ok(false),
-            Reading::Pending(_) => None,
+            Reading::Unsaved(_) => None,
+            Reading::Undecided(_) => return Err(Error::Unavailable(position)),
             Reading::Valid(spend) => Some(spend),
             Reading::Burnt { saved, .. } => {
                 self.cache_mut().put_burnt(key)?;

@@ -15,18 +15,18 @@ use crate::{
     walker::beside,
 };
 
-/// What a walk found out about one coin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+/// What a walk found out about one coin, from good to bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// It comes from genesis, and can be spent.
     Sound,
     /// It comes from genesis, but its key has a saved spend.
     Spent,
-    /// Its key or a direct parent is burnt. Burns further back do no harm.
-    Burnt,
     /// No finished transaction pays it, so far.
     Unpaid,
+    /// Its key or a direct parent is burnt. Burns further back do no harm.
+    Burnt,
     /// An ancestor has a fault.
     Tainted,
 }
@@ -56,7 +56,24 @@ pub struct Verification {
 impl Verification {
     /// Whether every coin comes from genesis and can be spent.
     pub fn is_sound(&self) -> bool {
-        self.coins.iter().all(|coin| coin.standing == Standing::Sound)
+        self.problem().is_none()
+    }
+
+    /// The worst that was found, in a sentence. Only a tainted coin has broken a rule.
+    pub fn problem(&self) -> Option<&'static str> {
+        match self.coins.iter().map(|coin| coin.standing).max()? {
+            Standing::Sound => None,
+            Standing::Spent => Some(
+                "some of these coins have been spent, and no rule is broken; sync, and verify again",
+            ),
+            Standing::Unpaid => {
+                Some("no finished transaction pays some of these coins; sync, and verify again")
+            }
+            Standing::Burnt => Some("some of this wallet's money is burnt, and cannot be spent"),
+            Standing::Tainted => {
+                Some("some of this wallet's money does not come from genesis by the rules")
+            }
+        }
     }
 }
 

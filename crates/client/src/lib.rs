@@ -45,7 +45,7 @@ pub use host::{Host, Stats};
 pub use inbox::spare_inbox;
 pub use lookup::Located;
 pub use queues::Place;
-pub use read::{Marked, Reading};
+pub use read::{Marked, Reading, Standing};
 pub use report::{Operation, Report};
 pub use routes::RoutesError;
 pub use slot::{Accepted, Decision, Peeked, Prepared};

@@ -1,4 +1,7 @@
 //! Reading a key's spend, and writing a burn back so that no later read forgets it.
+//!
+//! "No" takes a majority just as "yes" does. A saved spend is sure of only `f+1` honest marks, so `2f`
+//! members may deny it. Between the two, a read asks those again who lack the mark, until time runs out.
 
 use std::rc::Rc;
 
@@ -16,8 +19,10 @@ use crate::{Client, Error, Operation, Report};
 pub enum Reading {
     /// This spend is saved: a majority has marked it, and none shows a burn.
     Valid(Compact),
-    /// The key signed this spend, but it is not known to be saved.
-    Pending(Compact),
+    /// The key signed this spend, and it was not saved when the read began: a majority lacks the mark.
+    Unsaved(Compact),
+    /// The key signed this spend, and it may or may not be saved: time ran out with no majority either way.
+    Undecided(Compact),
     /// No spend of the key was saved when the read began.
     Absent,
     /// The key signed two transactions, and a majority holds the proof.
@@ -28,6 +33,17 @@ pub enum Reading {
         /// of spends from before release 0.3.0. For any other, a child's mark says: see [`Client::marked`].
         saved: Option<Compact>,
     },
+}
+
+/// A [`Reading`] in short, for a key whose spend is not needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The key's spend in this transaction is saved.
+    Saved(TxId),
+    /// No spend of the key was saved when the read began.
+    Unsaved,
+    /// The key signed two transactions. One of them may have been saved first.
+    Burnt,
 }
 
 /// A spend that an honest member has marked.
@@ -43,7 +59,7 @@ pub struct Marked {
 struct Records {
     group: Rc<Group>,
     held: Vec<Record>,
-    /// False if time ran out while the unheard could still have changed the answer.
+    /// False if time ran out before they settled the question.
     is_enough: bool,
 }
 
@@ -52,13 +68,11 @@ impl Client {
     pub async fn read(&self, key: OneTimeKey) -> Result<Reading, Error> {
         let start = self.now();
         let majority = self.quorum().majority();
-        // Quick liars must not make a saved spend read as pending, so this waits for a majority's
-        // marks or for `f+1` denials.
-        let is_enough = |held: &[&Record], unheard: usize| {
+        let is_enough = |held: &[&Record], heard: usize| {
             let marks = held.iter().filter(|record| record.is_marked()).count();
             let is_burnt =
                 held.iter().any(|record| record.rival.is_some() || record.tx != held[0].tx);
-            is_burnt || marks >= majority || marks + unheard < majority
+            is_burnt || marks >= majority || heard - marks >= majority
         };
         let (result, records) =
             match self.gather(key, Request::Read(key.address()), is_enough).await {
@@ -92,35 +106,53 @@ impl Client {
         }))
     }
 
-    /// The transaction whose spend a majority of one group now speaks for, if there is one. It is a
-    /// short read, which finds no burn. The only error is [`Error::Unavailable`].
-    pub async fn saved(&self, key: OneTimeKey) -> Result<Option<TxId>, Error> {
+    /// A short quorum read. The only error is [`Error::Unavailable`], which is also the answer for
+    /// a spend that stays undecided.
+    pub async fn standing(&self, key: OneTimeKey) -> Result<Standing, Error> {
         let (start, request) = (self.now(), Request::Check { address: key.address(), wait: false });
         let mut exchange = Exchange::start(self, request).await?;
-        let (quorum, mut marks) = (self.quorum(), Tally::new());
+        let (quorum, mut marks, mut unmarked) = (self.quorum(), Tally::new(), Vec::new());
         loop {
-            if let Some(Answer { from, group, reply: Reply::State(state) }) =
-                exchange.next().await?
-            {
-                let mark = if let SpendState::Marked(tx) = state { Some(tx) } else { None };
-                marks.insert(from.key, group, mark);
+            match exchange.next().await? {
+                Some(Answer { reply: Reply::State(SpendState::Burnt(proof)), .. })
+                    if proof.key == key && self.is_true_burn(&proof) =>
+                {
+                    drop(exchange);
+                    return self.standing_in_full(key).await;
+                }
+                Some(Answer { from, group, reply: Reply::State(SpendState::Marked(tx)) }) => {
+                    marks.insert(from.key, group, Some(tx));
+                }
+                Some(Answer { from, group, reply: Reply::State(_) }) => {
+                    marks.insert(from.key, group, None);
+                    unmarked.push(from.key);
+                }
+                Some(answer) => exchange.reject(&answer.from.key),
+                None => {}
             }
+            let heard = marks.count(exchange.group());
             let (tx, count) = commonest(marks.of(exchange.group()).flatten()).unzip();
             let count = count.unwrap_or(0);
             if let Some(&tx) = tx.filter(|_| count >= quorum.majority()) {
                 let (label, end, group) = (self.label, self.now(), Some(&**exchange.group()));
-                self.report(&Report {
-                    label,
-                    key,
-                    start,
-                    end,
-                    group,
-                    operation: Operation::Saved { tx },
-                });
-                return Ok(Some(tx));
-            } else if marks.count(exchange.group()) - count >= quorum.witnesses() {
-                return Ok(None);
+                let operation = Operation::Saved { tx };
+                self.report(&Report { label, key, start, end, group, operation });
+                return Ok(Standing::Saved(tx));
+            } else if heard - count >= quorum.majority() {
+                return Ok(Standing::Unsaved);
+            } else if heard >= quorum.majority() {
+                unmarked.drain(..).for_each(|member| exchange.ask_again(&member));
             }
+        }
+    }
+
+    /// Only a full read writes a burn back.
+    async fn standing_in_full(&self, key: OneTimeKey) -> Result<Standing, Error> {
+        match self.read(key).await? {
+            Reading::Valid(spend) => Ok(Standing::Saved(spend.signed(self.network().id()).tx)),
+            Reading::Unsaved(_) | Reading::Absent => Ok(Standing::Unsaved),
+            Reading::Undecided(_) => Err(Error::Unavailable),
+            Reading::Burnt { .. } => Ok(Standing::Burnt),
         }
     }
 
@@ -160,7 +192,7 @@ impl Client {
     }
 
     /// The answers of a majority, and of more until `is_enough` holds of their records and of how
-    /// many members are unheard.
+    /// many members have answered.
     async fn gather(
         &self,
         key: OneTimeKey,
@@ -205,7 +237,7 @@ impl Client {
                 continue;
             }
             let held: Vec<&Record> = answers.of(&group).flatten().map(Box::as_ref).collect();
-            let is_enough = is_enough(&held, group.members().len() - count);
+            let is_enough = is_enough(&held, count);
             let records = Records { held: held.into_iter().cloned().collect(), group, is_enough };
             if is_enough {
                 return Ok(records);
@@ -224,11 +256,11 @@ impl Client {
         request: Request,
         says: impl Fn(&Record) -> Option<T>,
     ) -> Result<Option<(T, Vec<Record>)>, Error> {
-        let witnesses = self.quorum().witnesses();
+        let (witnesses, majority) = (self.quorum().witnesses(), self.quorum().majority());
         let alike = |held: &[&Record]| commonest(held.iter().filter_map(|record| says(record)));
-        let is_enough = |held: &[&Record], unheard: usize| {
+        let is_enough = |held: &[&Record], heard: usize| {
             let count = alike(held).map_or(0, |(_, count)| count);
-            count >= witnesses || count + unheard < witnesses
+            count >= witnesses || heard - count >= majority
         };
         let records = self.gather(key, request, is_enough).await?;
         if !records.is_enough {
@@ -254,7 +286,7 @@ impl Client {
     async fn judge(
         &self,
         key: OneTimeKey,
-        Records { held, .. }: &Records,
+        Records { held, is_enough, .. }: &Records,
     ) -> Result<Reading, Error> {
         let agreed = |needed: usize, counts: fn(&&Record) -> bool| {
             let (tx, count) = commonest(held.iter().filter(counts).map(|record| record.tx))?;
@@ -273,8 +305,13 @@ impl Client {
             }
         }
         let saved = agreed(self.quorum().majority(), |it| it.is_marked() && it.rival.is_none());
-        let present = agreed(1, |_| true);
-        Ok(saved.map(Reading::Valid).or(present.map(Reading::Pending)).unwrap_or(Reading::Absent))
+        // A proof that did not take hold has shown that a majority has no record.
+        Ok(match (saved, agreed(1, |_| true)) {
+            (Some(spend), _) => Reading::Valid(spend),
+            (None, Some(spend)) if *is_enough => Reading::Unsaved(spend),
+            (None, Some(spend)) => Reading::Undecided(spend),
+            (None, None) => Reading::Absent,
+        })
     }
 }
 

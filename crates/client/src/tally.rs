@@ -97,7 +97,7 @@ impl Refusals {
         Self(Tally::new())
     }
 
-    /// Fails once a majority refuses, since `f+1` could be the liars and one member that lags
+    /// Fails once a majority refuses alike, since `f+1` could be the liars and one member that lags
     /// while the others agree. The reason given is one that an honest member gave.
     pub fn check(&mut self, exchange: &Exchange, answer: Option<&Answer>) -> Result<(), Error> {
         if let Some(Answer { from, group, reply }) = answer {
@@ -109,9 +109,10 @@ impl Refusals {
             }
         }
         let quorum = exchange.client().quorum();
-        if self.0.count(exchange.group()) >= quorum.majority()
-            && let Some((refusal, count)) = commonest(self.0.of(exchange.group()))
+        let refusals = self.0.of(exchange.group());
+        if let Some((refusal, count)) = commonest(refusals.clone())
             && count >= quorum.witnesses()
+            && refusals.filter(|other| other.is_like(refusal)).count() >= quorum.majority()
         {
             return Err(Error::Refused(refusal.clone()));
         }

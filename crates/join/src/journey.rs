@@ -151,7 +151,9 @@ impl<'a> Journey<'a> {
                 let tx = |spend: Compact| spend.signed(self.client.network().id()).tx;
                 return Ok(match reading {
                     Reading::Absent => Standing::Unsigned,
-                    Reading::Pending(spend) => Standing::Pending(tx(spend)),
+                    Reading::Unsaved(spend) | Reading::Undecided(spend) => {
+                        Standing::Pending(tx(spend))
+                    }
                     Reading::Valid(spend) | Reading::Burnt { saved: Some(spend), .. } => {
                         Standing::Saved(tx(spend))
                     }

@@ -62,4 +62,13 @@ impl Refusal {
     pub fn is_lasting(&self) -> bool {
         !matches!(self, Self::ParentUnreachable | Self::Toll { .. } | Self::Busy | Self::NotSealed)
     }
+
+    /// Whether the two give one reason. How much of an unsaved parent a member sees depends on who
+    /// answers it first, so honest members may differ on that.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let is_of_unsaved_parent = |refusal: &Self| {
+            matches!(refusal, Self::ParentMissing | Self::ParentUnsaved | Self::ParentHalfSaved)
+        };
+        self == other || is_of_unsaved_parent(self) && is_of_unsaved_parent(other)
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_money::OneTimeKey;
 use thistle_program::files::{nobody_answers, read_network};
@@ -52,11 +52,7 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     let verification =
         session.block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins))??;
     format.print(&verification, &verification)?;
-    ensure!(
-        verification.is_sound(),
-        "some of this wallet's money does not come from genesis by the rules"
-    );
-    Ok(())
+    verification.problem().map_or(Ok(()), |problem| bail!(problem))
 }
 
 fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {

@@ -5,7 +5,7 @@
 //! exactly when its money can move on. A write's acknowledgements are such a majority.
 
 use futures_util::future::join_all;
-use thistle_client::{Client, Error};
+use thistle_client::{Client, Error, Standing};
 use thistle_money::{Assembled, OneTimeKey, TxId};
 use thistle_protocol::ShortId;
 
@@ -14,17 +14,21 @@ use thistle_protocol::ShortId;
 pub enum Finality {
     /// The recipient has moved the money on, in this transaction.
     Final(TxId),
-    /// Too many members lack the mark.
+    /// A majority lacks the mark, which rules a final payment out.
     NotYet,
-    /// Too few members answered.
+    /// The recipient has burnt the paid key by signing twice, perhaps after the payment was final.
+    Forfeited,
+    /// There is no majority either way. The payment may be final.
     Unknown,
 }
 
-/// Asks whether the payment to `key` is final. It takes one round trip, and needs no wallet.
+/// Asks whether the payment to `key` is final. It takes one round trip unless the members disagree,
+/// and needs no wallet.
 pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
-    match client.saved(key).await {
-        Ok(Some(transaction)) => Finality::Final(transaction),
-        Ok(None) => Finality::NotYet,
+    match client.standing(key).await {
+        Ok(Standing::Saved(transaction)) => Finality::Final(transaction),
+        Ok(Standing::Unsaved) => Finality::NotYet,
+        Ok(Standing::Burnt) => Finality::Forfeited,
         Err(_) => Finality::Unknown,
     }
 }

@@ -50,10 +50,10 @@ pub enum ProofError {
     )]
     Burnt,
     /// The recipient's own key is burnt, so its marks no longer count.
-    #[error("the payment was saved, but the recipient then burnt it by signing with its key twice")]
+    #[error("the recipient has burnt the payment by signing with its key twice")]
     Forfeited,
-    /// Too few nodes answered.
-    #[error("too few nodes answered, so the proof is neither good nor bad; try again")]
+    /// There is no majority either way.
+    #[error("too few nodes answered alike, so the proof is neither good nor bad; try again")]
     Unavailable,
 }
 
@@ -100,10 +100,8 @@ impl PaymentProof {
     /// recipient has yet to settle, and the payer could still destroy it.
     pub async fn check(&self, client: &Client) -> Result<bool, ProofError> {
         let (_, assembled) = self.find(client).await?;
-        match finality(client, self.output.key).await {
-            Finality::Final(_) => return Ok(true),
-            Finality::Unknown => return Err(ProofError::Unavailable),
-            Finality::NotYet => {}
+        if self.is_final(client).await? {
+            return Ok(true);
         }
         let inputs = &assembled.transaction().inputs;
         let parents = try_join_all(inputs.iter().map(|input| read(client, input.key))).await?;
@@ -112,15 +110,21 @@ impl PaymentProof {
             spend.as_ref().map_or(*is_burnt, |spend| spend.signed(network).tx == assembled.id())
         };
         if !parents.iter().all(may_pay) {
-            return Err(ProofError::Unpaid);
-        }
-        if read(client, self.output.key).await?.1 {
-            return Err(ProofError::Forfeited);
-        }
-        if parents.iter().any(|(_, is_burnt)| *is_burnt) {
-            Err(ProofError::Burnt)
+            Err(ProofError::Unpaid)
+        } else if parents.iter().any(|(_, is_burnt)| *is_burnt) {
+            // It may have become final between the first question and the burn.
+            if self.is_final(client).await? { Ok(true) } else { Err(ProofError::Burnt) }
         } else {
             Ok(false)
+        }
+    }
+
+    async fn is_final(&self, client: &Client) -> Result<bool, ProofError> {
+        match finality(client, self.output.key).await {
+            Finality::Final(_) => Ok(true),
+            Finality::NotYet => Ok(false),
+            Finality::Forfeited => Err(ProofError::Forfeited),
+            Finality::Unknown => Err(ProofError::Unavailable),
         }
     }
 
@@ -167,7 +171,8 @@ async fn read(client: &Client, key: OneTimeKey) -> Result<(Option<Compact>, bool
     Ok(match client.read(key).await.map_err(|_| ProofError::Unavailable)? {
         Reading::Valid(spend) => (Some(spend), false),
         Reading::Burnt { saved, .. } => (saved, true),
-        Reading::Pending(_) | Reading::Absent => (None, false),
+        Reading::Unsaved(_) | Reading::Absent => (None, false),
+        Reading::Undecided(_) => return Err(ProofError::Unavailable),
     })
 }
 

@@ -221,7 +221,7 @@ impl Wallet {
                 match client.read(key).await? {
                     Reading::Valid(_) | Reading::Burnt { saved: Some(_), .. } => return Ok(true),
                     Reading::Burnt { saved: None, .. } => return Ok(was_saved().await?),
-                    Reading::Pending(_) | Reading::Absent => {}
+                    Reading::Unsaved(_) | Reading::Undecided(_) | Reading::Absent => {}
                 }
             }
             // Without the coin or the key, we wait for a sync to find it or another copy to sign.
@@ -288,13 +288,17 @@ impl Wallet {
     /// Enters in the books what one of our keys has signed.
     pub(crate) async fn follow(&self, key: OneTimeKey) -> Result<(), WalletError> {
         let reading = self.client().read(key).await?;
-        if matches!(&reading, Reading::Absent | Reading::Pending(Compact::Other { .. }))
-            && Box::pin(self.pursue_leftovers(key)).await?
+        if matches!(
+            &reading,
+            Reading::Absent
+                | Reading::Unsaved(Compact::Other { .. })
+                | Reading::Undecided(Compact::Other { .. })
+        ) && Box::pin(self.pursue_leftovers(key)).await?
         {
             return Ok(());
         }
         let spend = match reading {
-            Reading::Valid(spend) | Reading::Pending(spend) => spend,
+            Reading::Valid(spend) | Reading::Unsaved(spend) | Reading::Undecided(spend) => spend,
             Reading::Absent => return Err(WalletError::Unavailable),
             Reading::Burnt { .. } => {
                 let unix_ms = self.unix_ms();

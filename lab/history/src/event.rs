@@ -176,7 +176,7 @@ pub struct Read {
     /// The group whose quorum answered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub group: Option<GroupId>,
-    /// The spend that is valid, pending, or was saved before the burn.
+    /// The spend that is valid, pending, unsaved, or was saved before the burn.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tx: Option<Hash>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -189,8 +189,10 @@ pub struct Read {
 pub enum ReadResult {
     /// A spend is saved.
     Valid,
-    /// A spend is present, and not known to be saved.
+    /// A spend is present, and may or may not be saved.
     Pending,
+    /// A spend is present, and is not saved.
+    Unsaved,
     /// A quorum holds no spend.
     Absent,
     /// The key has signed two transactions.

@@ -87,7 +87,10 @@ impl Recorder {
     fn is_about_draw(&mut self, report: &Report<'_>) -> bool {
         let transaction = match &report.operation {
             Operation::Write { spend, .. } => spend.transaction(),
-            Operation::Read { result: Ok(Reading::Pending(spend) | Reading::Valid(spend)) }
+            Operation::Read {
+                result:
+                    Ok(Reading::Unsaved(spend) | Reading::Undecided(spend) | Reading::Valid(spend)),
+            }
             | Operation::Read { result: Ok(Reading::Burnt { saved: Some(spend), .. }) } => {
                 spend.transaction()
             }
@@ -179,7 +182,8 @@ impl Recorder {
         let (result, spend, proof) = match reading {
             None => (ReadResult::Unavailable, None, None),
             Some(Reading::Absent) => (ReadResult::Absent, None, None),
-            Some(Reading::Pending(spend)) => (ReadResult::Pending, Some(spend), None),
+            Some(Reading::Undecided(spend)) => (ReadResult::Pending, Some(spend), None),
+            Some(Reading::Unsaved(spend)) => (ReadResult::Unsaved, Some(spend), None),
             Some(Reading::Valid(spend)) => (ReadResult::Valid, Some(spend), None),
             Some(Reading::Burnt { proof, saved }) => {
                 (ReadResult::Burnt, saved.as_ref(), Some(pair(proof)))

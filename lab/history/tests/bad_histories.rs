@@ -299,6 +299,9 @@ fn false_certificates_are_caught() {
 fn a_saved_spend_that_a_later_read_lacks_is_caught() {
     caught(Rule::Durability, "lacked", |it| _ = it.read(9, "bob", ReadResult::Absent, None));
     caught(Rule::Durability, "lacked", |it| {
+        _ = it.read(9, "alice", ReadResult::Unsaved, Some("pay"))
+    });
+    caught(Rule::Durability, "lacked", |it| {
         _ = it.read(9, "bob", ReadResult::Pending, Some("another"))
     });
 }

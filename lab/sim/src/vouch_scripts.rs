@@ -1,9 +1,9 @@
 //! Schedules in which a child is offered with vouches that must not suffice. The parent's key is the
 //! one that the cast is lined up at. The oracle objects to a mark whose parent is not saved.
 
-use thistle_client::Reading;
+use thistle_client::{Error, Reading, Standing};
 use thistle_liar::Tactic;
-use thistle_money::Spend;
+use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::replication::{self, Answer};
 use thistle_protocol::{Message, Request};
 use thistle_world::{Id, Purse, Verdict};
@@ -38,6 +38,20 @@ pub fn split_vouches(trial: &mut Trial) -> Checked {
     trial.offer(late, &parent);
     trial.run_for(SCENE)?;
     trial.offer_everywhere(&coin.pay(2).0)
+}
+
+/// Two members and the liar have saved a spend. The liar denies it, and the fourth member lacks it.
+pub fn denied_spend(trial: &mut Trial) -> Checked {
+    let [one, other, _, _liar] = trial.cast();
+    let spend = trial.scripted_purse().pay(1).0;
+    trial.set_tactic(Tactic::Deny);
+    trial.silence(vec![one, other]);
+    [one, other].into_iter().for_each(|id| trial.offer(id, &spend));
+    trial.run_for(SCENE)?;
+    let readings = trial.readings(spend.key)?;
+    let is_open = matches!(readings, (Ok(Reading::Undecided(_)), Err(Error::Unavailable)));
+    require!("false_reading", is_open, "a saved spend reads as {readings:?}");
+    Ok(())
 }
 
 /// Of a transaction's two inputs, only the first is saved.
@@ -100,16 +114,27 @@ impl Trial {
 
         // Nor is it saved for a reader, although the liar has it too.
         self.offer(self.cast_liar(), &parent);
-        let client = self.world.client(self.duels.honest_client);
-        let mut reads = client.clone().spawn(async move {
-            client.sleep(SCENE / 5).await;
-            (client.read(parent.key).await, client.saved(parent.key).await)
-        });
+        self.run_for(SCENE / 5)?;
+        let readings = self.readings(parent.key)?;
+        let is_saved = matches!(readings, (Ok(Reading::Valid(_)), _) | (_, Ok(Standing::Saved(_))));
+        let is_shown = matches!(readings.0, Ok(Reading::Unsaved(_) | Reading::Undecided(_)));
+        require!("false_reading", is_shown && !is_saved, "an unsaved spend reads as {readings:?}");
+        Ok(())
+    }
+
+    /// What the full read and the short one say of `key`.
+    fn readings(
+        &mut self,
+        key: OneTimeKey,
+    ) -> Checked<(Result<Reading, Error>, Result<Standing, Error>)> {
+        let client = self.world.client(self.duels.honest_client).with_patience(SCENE / 2);
+        let mut reads = client
+            .clone()
+            .spawn(async move { (client.read(key).await, client.standing(key).await) });
         self.run_for(2 * SCENE)?;
         let readings = reads.try_take();
-        let is_unsaved = matches!(readings, Some((Ok(Reading::Pending(_)), Ok(None))));
-        require!("false_reading", is_unsaved, "an unsaved spend reads as {readings:?}");
-        Ok(())
+        require!("stuck", readings.is_some(), "a read has outlasted its patience");
+        Ok(readings.expect("just required"))
     }
 
     fn vouch_then_burn(&mut self, is_borrowed: bool) -> Checked {

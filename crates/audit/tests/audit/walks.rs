@@ -84,6 +84,15 @@ fn a_burn_blocks_direct_children_only_even_if_it_comes_after_a_walk() {
 }
 
 #[test]
+fn a_coin_that_another_copy_has_spent_is_not_said_to_break_the_rules() {
+    let mut script = Script::new(2);
+    let paid = script.pay(&script.coins, 1);
+    script.chain(&paid[0], 1);
+    let problem = script.verify(&paid).problem().unwrap();
+    assert!(problem.contains("spent") && !problem.contains("genesis"), "{problem}");
+}
+
+#[test]
 fn a_coin_is_unpaid_until_every_input_of_its_transaction_is_saved() {
     let mut script = Script::new(3);
     let (spends, paid) = script.sign(&script.coins[..2], 1);

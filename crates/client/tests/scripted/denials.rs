@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use thistle_client::{Error, Reading};
+use thistle_client::{Error, Reading, Standing};
 use thistle_money::Spend;
 use thistle_protocol::{Refusal, Reply};
 
 use crate::spends::{each, liars_say, read, write};
 use crate::stage::{Stage, warm};
 
-fn is_denied(stage: &mut Stage, spend: &Spend) -> bool {
+fn standing(stage: &mut Stage, spend: &Spend) -> Result<Standing, Error> {
     let key = spend.key();
-    stage.run(async move |client| client.saved(key).await) == Ok(None)
+    stage.run(async move |client| client.standing(key).await)
 }
 
 /// Two liars and three honest members saved it. The liars now deny it, and two members missed it.
@@ -22,14 +22,33 @@ fn barely_saved() -> (Stage, Spend) {
 }
 
 #[test]
-#[should_panic(expected = "a saved spend was denied")] // Known bug: final-proof-denied-beside-liars
 fn four_denials_do_not_show_a_spend_unsaved() {
     let (mut stage, spend) = barely_saved();
-    assert!(!is_denied(&mut stage, &spend), "a saved spend was denied");
+    assert_eq!(standing(&mut stage, &spend), Err(Error::Unavailable), "a saved spend was denied");
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Undecided(spend.compact())));
 }
 
 #[test]
-#[should_panic(expected = "a read gave up at once")] // Known bug: final-payment-read-as-unsaved
+fn five_denials_do_and_silence_is_no_denial() {
+    let (mut stage, spend, _) = warm();
+    each(&mut stage, 0..2, |member| member.hold(&spend, true));
+    assert_eq!(standing(&mut stage, &spend), Ok(Standing::Unsaved));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Unsaved(spend.compact())));
+    each(&mut stage, 6..7, |member| member.is_down = true);
+    assert_eq!(standing(&mut stage, &spend), Err(Error::Unavailable));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Undecided(spend.compact())));
+}
+
+#[test]
+fn a_saved_spend_whose_key_has_burnt_is_not_called_unsaved() {
+    let (mut stage, spend, rival) = warm();
+    write(&mut stage, &spend).0.unwrap();
+    assert_eq!(standing(&mut stage, &spend), Ok(Standing::Saved(spend.signed().unwrap().tx)));
+    write(&mut stage, &rival).0.unwrap_err();
+    assert_eq!(standing(&mut stage, &spend), Ok(Standing::Burnt));
+}
+
+#[test]
 fn a_read_waits_for_a_mark_to_spread() {
     let (mut stage, spend) = barely_saved();
     for member in stage.group(spend.address()).drain(2..4) {
@@ -44,7 +63,6 @@ fn a_read_waits_for_a_mark_to_spread() {
 }
 
 #[test]
-#[should_panic(expected = "three like reasons")] // Known bug: refused-on-three-reasons
 fn a_refusal_takes_five_like_reasons() {
     let (mut stage, spend, _) = warm();
     liars_say(&mut stage, &spend, 3, &Reply::Refused(Refusal::UnfitDraw));

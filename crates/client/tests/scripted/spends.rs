@@ -175,14 +175,14 @@ fn a_true_burn_of_a_key_that_no_honest_member_knows_is_not_reported() {
         2,
         &showing(Record { rival: rival.signed().ok(), ..record(&spend, true) }),
     );
-    assert_eq!(read(&mut stage, &spend), Ok(Reading::Pending(spend.compact())));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Unsaved(spend.compact())));
 }
 
 #[test]
 fn two_members_cannot_make_a_spend_valid_or_show_one_of_another_key() {
     let (mut stage, spend, _) = warm();
     liars_say(&mut stage, &spend, 2, &showing(record(&spend, true)));
-    assert_eq!(read(&mut stage, &spend), Ok(Reading::Pending(spend.compact())));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Unsaved(spend.compact())));
     let other = record(&stage.spend(1, 1), true);
     liars_say(&mut stage, &spend, 2, &showing(other));
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Absent));
@@ -206,14 +206,14 @@ fn a_read_waits_briefly_for_stragglers_that_make_a_spend_valid() {
     each(&mut stage, 5..7, |member| member.delay = ROUND_TRIP);
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));
     each(&mut stage, 5..7, |member| member.is_down = true);
-    assert_eq!(read(&mut stage, &spend), Ok(Reading::Pending(spend.compact())));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Undecided(spend.compact())));
 }
 
 #[test]
 fn four_marks_are_not_valid_and_two_quick_liars_do_not_hide_five() {
     let (mut stage, spend, _) = warm();
     each(&mut stage, 3..7, |member| member.hold(&spend, true));
-    assert_eq!(read(&mut stage, &spend), Ok(Reading::Pending(spend.compact())));
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Undecided(spend.compact())));
     each(&mut stage, 2..3, |member| member.hold(&spend, true));
     liars_say(&mut stage, &spend, 2, &Reply::Record(None));
     assert_eq!(read(&mut stage, &spend), Ok(Reading::Valid(spend.compact())));

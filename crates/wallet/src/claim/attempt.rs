@@ -142,7 +142,7 @@ impl Attempt<'_> {
             self.received.parents.as_ref().expect("genesis needs no settle");
         let mut readings = match client.read(parents[0]).await {
             Ok(Reading::Absent) => return Ok(Finding::Unpaid),
-            Err(_) => return Ok(Finding::Unknown),
+            Ok(Reading::Undecided(_)) | Err(_) => return Ok(Finding::Unknown),
             lead => vec![lead],
         };
         readings.extend(join_all(parents[1..].iter().map(|key| client.read(*key))).await);
@@ -158,7 +158,8 @@ impl Attempt<'_> {
             return Ok(if finding == Finding::Unpaid { Finding::Begun } else { finding });
         }
         if !is_paid && renegade.is_none() {
-            return Ok(match (readings.iter().all(Result::is_ok), pays(&readings[0])) {
+            let is_decided = |it: &Result<_, _>| !matches!(it, Ok(Reading::Undecided(_)) | Err(_));
+            return Ok(match (readings.iter().all(is_decided), pays(&readings[0])) {
                 (false, _) => Finding::Unknown,
                 (true, Some(_)) => Finding::Begun,
                 (true, None) => Finding::Unpaid,
@@ -168,7 +169,7 @@ impl Attempt<'_> {
         let paid = &self.received.coin.input;
         let finding = match (finality(&client, paid.key).await, renegade) {
             (Finality::Final(id), _) if id == self.settle.assembled.id() => Finding::Credited,
-            (Finality::Final(_), _) => Finding::Dead,
+            (Finality::Final(_) | Finality::Forfeited, _) => Finding::Dead,
             (Finality::Unknown, _) => return Ok(Finding::Unknown),
             (Finality::NotYet, None) => Finding::Begun,
             // No member can ever have passed a parent that a majority marks for something else.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Task;
+use thistle_liar::{Plot, Tactic};
 use thistle_money::OneTimeKey;
 use thistle_protocol::{Held, Message, Reply, SpendState};
 use thistle_wallet::{PaymentProof, ProofError};
@@ -33,7 +34,7 @@ where
     let forged = Rc::new(RefCell::new(Vec::new()));
     let (queue, liars) = (Rc::clone(&forged), liars.to_vec());
     let client = town.world.client(victim);
-    let Ok(thistle_client::Reading::Pending(spend)) =
+    let Ok(thistle_client::Reading::Unsaved(spend)) =
         town.world.block_on(victim, async move { client.read(key).await })
     else {
         panic!("the settle is present, and not valid")
@@ -74,7 +75,7 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     let (shop, nodes, hush, proof) = burn_under_a_settle(&mut town, 3);
     let (checker, watcher) = (town.world.add_client(), watch_only(&mut town, 2));
     let task = check(&mut town, checker, &proof);
-    assert_eq!(town.world.finish(task), Err(ProofError::Burnt));
+    assert_eq!(town.world.finish(task), Err(ProofError::Unavailable), "four denials are too few");
     // Any five answers now include the three marks.
     town.world.cut(&nodes[5..], &town.world.clients());
     let task = check(&mut town, checker, &proof);
@@ -123,11 +124,14 @@ fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
     let hush = hush(&mut town, 3);
     _ = town.try_sync(&shop);
     assert!(!write(&mut town, conflict));
-    // The wallet finds too few marks, again and again.
+    // One marker denies its mark, so the wallet rules the settle out, again and again.
+    let liar = town.world.nodes()[0];
+    town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
     for _ in 0..3 {
         assert_eq!(town.sync(&shop).waiting_notes, 0);
     }
     assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
+    town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Honest));
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(30));
     assert_eq!(town.restore(2).wallet.balance(), settled(100));

@@ -49,9 +49,13 @@ impl Life {
         self.spends.iter().map(|spend| spend.accepted_us).min().unwrap_or(NEVER)
     }
 
-    /// Whether a read that began after `time_us` found neither `tx` nor a burn.
+    /// Whether a read that began after `time_us` found neither `tx` nor a burn, or called it unsaved.
     pub fn lacked_after(&self, tx: &Hash, time_us: u64) -> Option<u64> {
-        let lacks = |read: &&Reading| read.result != ReadResult::Burnt && read.tx != Some(*tx);
+        let lacks = |read: &&Reading| match read.result {
+            ReadResult::Burnt => false,
+            ReadResult::Unsaved => true,
+            _ => read.tx != Some(*tx),
+        };
         self.reads
             .iter()
             .filter(lacks)

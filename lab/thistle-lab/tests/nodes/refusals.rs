@@ -91,7 +91,7 @@ fn an_unsaved_parent() {
     assert!(matches!(rig.write(&conflict), Err(Error::Burnt(_))));
     rig.fleet.strike(FaultKind::Resume, &paused).unwrap();
 
-    assert_eq!(rig.read(&parent), Reading::Pending(parent.compact()));
+    assert_eq!(rig.read(&parent), Reading::Unsaved(parent.compact()));
     let spend = child(&rig, &unsaved);
     assert_refused(&mut rig, &spend, "a parent is unsaved");
     rig.finish();
