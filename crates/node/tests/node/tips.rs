@@ -116,3 +116,16 @@ fn a_tip_that_is_sent_again_for_a_late_write_is_served_again() {
     scene.world.run_for(SOON);
     assert_eq!((checks.get(), holders(&scene, &child)), (0, 7));
 }
+
+#[test]
+#[should_panic(expected = "saved after the burn")] // Known bug: child-saved-after-parent-read-burnt
+fn vouches_from_before_a_burn_do_not_pass_a_write_that_is_sent_after_it() {
+    let mut scene = Scene::new(20);
+    let child = scene.paid(100).pay(101).0;
+    tip(&mut scene, &child);
+    scene.world.run_for(Duration::from_millis(300));
+    assert!(matches!(scene.write(&scene.world.purse(0).pay(200).0), Err(Error::Burnt(_))));
+    write_tipped(&mut scene, &child);
+    scene.world.run_for(SOON);
+    assert_eq!(holders(&scene, &child), 0, "saved after the burn");
+}
