@@ -85,3 +85,16 @@ fn sixty_four_machines_or_more_have_one_member_in_a_group() {
     };
     assert_eq!([63, 64].map(most_in_a_group), [Some(2), Some(1)]);
 }
+
+#[test]
+#[should_panic(expected = "start crowded")] // Known bug: genesis-starts-crowded
+fn five_small_machines_crowd_no_group_whatever_their_keys() {
+    let quorum = Quorum::default();
+    for (draw, each) in (0..60).flat_map(|draw| [3, 7, 11].map(|each| (draw, each))) {
+        let mut list = founders(5, each);
+        list[0].key = SecretKey::from_seed(&[100 + draw; 32]).public();
+        let seats = Rules::spread_founders(quorum, &list);
+        assert_eq!(crowded(quorum, &seats), 0, "5 x {each} start crowded in draw {draw}");
+        assert_eq!(Rules::new(quorum, Amount::TOKEN, &seats).founders_seats(&list), Some(seats));
+    }
+}

@@ -1,5 +1,7 @@
 //! The program's commands, run as a user runs them, on real node processes.
 
+#[cfg(target_os = "linux")]
+mod advice;
 mod audit;
 mod demo;
 mod devnet;
