@@ -14,9 +14,15 @@ pub enum Error {
     Unavailable(Position),
     /// The cache cannot be read or written.
     #[error(
-        "the cache is unusable ({0}); unless another run is using it, delete it and start again"
+        "the cache is unusable ({0}); if that folder is only a cache, delete it and start again"
     )]
-    Cache(#[from] StoreError),
+    Cache(StoreError),
+    /// Another process has the folder open, so there is no telling what it holds.
+    #[error(
+        "it is in use, by another run or by a node or a wallet whose records it holds; wait for that \
+         run, or name another --cache"
+    )]
+    InUse,
     /// The cache was made for something else.
     #[error("the cache belongs to another network or release; delete it or name another")]
     ForeignCache,
@@ -29,4 +35,10 @@ pub enum Error {
     /// There is nothing to draw.
     #[error("no finished transaction has {0} as its id or as one of its keys")]
     UnknownPayment(Hash),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        if error == StoreError::Locked { Self::InUse } else { Self::Cache(error) }
+    }
 }

@@ -80,15 +80,16 @@ fn ask<T: DeserializeOwned>(directory: &Path, command: Command) -> Result<T, Dae
         }
         _ => DaemonError::file(&directory.join(FOLDER))(error),
     })?;
-    let exchange = || -> io::Result<T> {
+    let exchange = || -> io::Result<serde_json::Value> {
         socket.set_read_timeout(Some(PATIENCE))?;
         send(&socket, &Request { version: Version, command })?;
         Ok(serde_json::from_reader(BufReader::new(&socket))?)
     };
-    exchange().map_err(|error| {
+    let answer = exchange().map_err(|error| {
         let is_late = error.kind() == ErrorKind::WouldBlock;
         DaemonError::NoAnswer(if is_late { ErrorKind::TimedOut.into() } else { error })
-    })
+    })?;
+    serde_json::from_value(answer).map_err(|_| DaemonError::OtherRelease)
 }
 
 /// Starts answering. The caller must hold the store, which shows that any old socket is dead.

@@ -135,6 +135,11 @@ pub enum DaemonError {
         "the node is running but does not answer ({0}); it may be starting, paused or waiting for its disk"
     )]
     NoAnswer(io::Error),
+    /// A node's answer on its control socket has other fields than this release's.
+    #[error(
+        "the node runs another release than this program; restart it, so that it runs this one"
+    )]
+    OtherRelease,
 }
 
 impl DaemonError {

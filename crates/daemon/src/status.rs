@@ -117,7 +117,7 @@ impl Reporter {
     pub fn status(&self) -> io::Result<Status> {
         let (node, traffic) = self.remote.call(|node, traffic| (node.status(), traffic))?;
         let (peer, store) = (self.directory.peer(), self.directory.store_path());
-        let disk = rustix::fs::statvfs(self.directory.path())?;
+        let disk = rustix::fs::statvfs(&store)?;
         Ok(Status {
             release: env!("CARGO_PKG_VERSION").into(),
             key: peer.key,

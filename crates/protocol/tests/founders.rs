@@ -87,7 +87,6 @@ fn sixty_four_machines_or_more_have_one_member_in_a_group() {
 }
 
 #[test]
-#[should_panic(expected = "start crowded")] // Known bug: genesis-starts-crowded
 fn five_small_machines_crowd_no_group_whatever_their_keys() {
     let quorum = Quorum::default();
     for (draw, each) in (0..60).flat_map(|draw| [3, 7, 11].map(|each| (draw, each))) {

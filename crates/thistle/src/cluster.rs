@@ -73,7 +73,8 @@ impl Cluster {
     /// Starts every node that is down, and waits until all are sealed members or `stop` is set.
     pub fn start(&mut self, stop: &AtomicBool) -> Result<()> {
         for (node, child) in self.nodes.iter().zip(&mut self.children) {
-            if child.is_none() {
+            // The operator of a node that has retired is told to delete its directory.
+            if child.is_none() && node.try_exists()? {
                 *child =
                     Some(spawn(node).with_context(|| format!("cannot start {}", node.display()))?);
             }

@@ -50,10 +50,13 @@ pub fn run(args: &Args) -> Result<()> {
     let folder = Some(&args.from).filter(|path| path.is_dir());
     let path = folder.map_or(args.from.clone(), |folder| folder.join(NETWORK_FILE));
     let known = folder.map_or_else(|| read_network(&path), |folder| home::network(folder))?;
-    let named = args.names.as_ref().map_or(Ok(known.named_seeds().to_vec()), |names| {
-        read_names(names, &known).with_context(|| format!("cannot use {}", names.display()))
-    })?;
     check_destination(&args.out, &known)?;
+    let named = match &args.names {
+        Some(names) => {
+            read_names(names, &known).with_context(|| format!("cannot use {}", names.display()))?
+        }
+        None => kept_names(&known, folder.is_some(), &args.out),
+    };
 
     let (mut driver, mut host) = Driver::host(&known)?;
     let client = host.client();
@@ -82,6 +85,16 @@ pub fn run(args: &Args) -> Result<()> {
             fresh.named_seeds().len()
         ),
     )
+}
+
+/// A published file's names outrank those of a node's or wallet's folder, which nobody keeps up.
+fn kept_names(source: &Network, is_from_folder: bool, out: &Path) -> Vec<NamedSeed> {
+    // A folder of this network may be given a new file because its own is unreadable.
+    let replaced = read_network(out).ok().filter(|replaced| replaced.id() == source.id());
+    let replaced = replaced.as_ref().map_or(&[][..], Network::named_seeds);
+    let takes_replaced =
+        !replaced.is_empty() && (is_from_folder || source.named_seeds().is_empty());
+    if takes_replaced { replaced } else { source.named_seeds() }.to_vec()
 }
 
 fn read_names(path: &Path, network: &Network) -> Result<Vec<NamedSeed>> {

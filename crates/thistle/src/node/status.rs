@@ -37,7 +37,7 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
     let status = match control::probe(directory).and_then(|()| control::status(directory)) {
         Ok(status) => status,
         Err(error) if format.json => {
-            let running = matches!(error, DaemonError::NoAnswer(_));
+            let running = matches!(error, DaemonError::NoAnswer(_) | DaemonError::OtherRelease);
             output::line(
                 json!({"running": running, "reachable": false, "advice": [error.to_string()]}),
             )?;

@@ -10,7 +10,6 @@ use crate::operator::{NETWORK, found, start_all};
 use crate::support::Folder;
 
 #[test]
-#[should_panic(expected = "another disk's")] // Known bug: free-space-of-wrong-disk
 fn the_free_space_is_that_of_the_stores_disk() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -28,7 +27,6 @@ fn the_free_space_is_that_of_the_stores_disk() {
 }
 
 #[test]
-#[should_panic(expected = "lost its names")] // Known bug: network-drops-names
 fn a_published_file_keeps_its_names_when_it_is_written_again_from_a_node() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -41,7 +39,6 @@ fn a_published_file_keeps_its_names_when_it_is_written_again_from_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "advises deleting")] // Known bug: audit-advises-deleting-live-store
 fn an_audit_does_not_advise_deleting_a_running_nodes_store() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -53,7 +50,6 @@ fn an_audit_does_not_advise_deleting_a_running_nodes_store() {
 }
 
 #[test]
-#[should_panic(expected = "did not say")] // Known bug: status-of-older-node
 fn a_node_whose_status_has_other_fields_is_said_to_run_another_release() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -71,7 +67,6 @@ fn a_node_whose_status_has_other_fields_is_said_to_run_another_release() {
 }
 
 #[test]
-#[should_panic(expected = "it ended without")] // Known bug: devnet-after-retired-node-deleted
 fn a_devnet_resumes_without_the_directory_of_a_node_that_retired() {
     let folder = Folder::new();
     for is_first_run in [true, false] {
