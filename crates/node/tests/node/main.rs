@@ -13,6 +13,7 @@ mod lone_marks;
 mod long_cells;
 mod long_storms;
 mod machines;
+mod old_disks;
 mod outages;
 mod overload;
 mod resuming;

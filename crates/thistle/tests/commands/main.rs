@@ -23,6 +23,7 @@ mod orders;
 #[cfg(target_os = "linux")]
 mod reach;
 mod refusals;
+mod seats;
 mod served;
 mod stores;
 mod support;

@@ -1,0 +1,183 @@
+//! A disk that has not shown itself to be the newest serves nobody and gives up no seat.
+
+use std::time::Duration;
+
+use thistle_membership::wire;
+use thistle_node::Phase;
+use thistle_overlay::Position;
+use thistle_protocol::{Message, position_of};
+use thistle_store::MemoryStore;
+use thistle_world::{Id, Plan, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+fn plan(nodes: usize) -> Plan {
+    Plan { nodes, outputs: Purse::outputs(64), ..Plan::default() }
+}
+
+fn serves(world: &World, nodes: &[Id]) -> bool {
+    nodes.iter().any(|id| world.node(*id).is_some_and(|node| node.status().sealed > 0))
+}
+
+/// Seven nodes after a power cut. The first `old` have disks from before a saved spend.
+fn power_cut(old: usize) -> (Scene, Vec<Id>) {
+    let mut scene = Scene::of(plan(7));
+    let nodes = scene.world.nodes();
+    scene.world.run_for(SOON);
+    let disks = Vec::from_iter(nodes[..old].iter().map(|id| scene.world.snapshot(*id)));
+    scene.paid(100);
+    scene.world.run_for(SOON);
+    nodes.iter().for_each(|id| scene.world.crash(*id));
+    nodes.iter().zip(disks).for_each(|(id, disk)| scene.world.rollback(*id, disk));
+    (scene, nodes)
+}
+
+#[test]
+#[should_panic(expected = "a store that never ran serves")] // Known bug: founder-first-disk
+fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
+    let mut world = World::found(plan(7));
+    let nodes = world.nodes();
+    let (behind, old) = (&nodes[..2], &nodes[2..5]);
+    let images = Vec::from_iter(old.iter().map(|id| world.snapshot(*id)));
+    world.settle();
+    world.run_for(SOON);
+    behind.iter().for_each(|id| world.crash(*id));
+    let mut scene = Scene { client: world.add_client(), world };
+    scene.paid(100);
+
+    let world = &mut scene.world;
+    nodes.iter().for_each(|id| world.crash(*id));
+    old.iter().zip(images).for_each(|(id, image)| world.rollback(*id, image));
+    world.run_for(Duration::from_secs(3));
+    behind.iter().for_each(|id| world.restart(*id));
+    assert!(!world.run_until(6 * SOON, |it| serves(it, old)), "a store that never ran serves");
+}
+
+#[test]
+#[should_panic(expected = "an old disk still serves")] // Known bug: late-juror-never-asked
+fn a_juror_exposes_an_old_disk_however_late_it_starts_and_whatever_that_disk_has_done_since() {
+    for (writes, restarts) in [(0, false), (40, false), (40, true)] {
+        let (mut scene, nodes) = power_cut(5);
+        scene.world.run_for(SOON);
+        // The old disks' counters pass the stamps that the late jurors hold.
+        for purse in 1..=writes {
+            scene.write(&scene.world.purse(purse).pay(200).0).unwrap();
+        }
+        let world = &mut scene.world;
+        if restarts {
+            nodes[..5].iter().for_each(|id| world.restart(*id));
+        }
+        world.run_for(30 * SOON);
+        // Any stamp that they send gets there before the jurors' answers.
+        let slow = world.filter(|envelope| match &envelope.message {
+            Message::Membership(bytes) if is_recall(bytes) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        nodes[5..].iter().for_each(|id| world.restart(*id));
+        for purse in 41..=writes + 5 {
+            scene.write(&scene.world.purse(purse).pay(200).0).unwrap();
+        }
+        scene.world.run_for(SOON);
+        scene.world.lift(slow);
+        scene.world.run_for(SOON);
+        assert!(!serves(&scene.world, &nodes[..5]), "an old disk still serves");
+    }
+}
+
+fn is_recall(bytes: &[u8]) -> bool {
+    matches!(wire::Message::decode(bytes), Some(wire::Message::Recall { .. }))
+}
+
+/// Four old disks and an empty one pass each other. A fifth voice would let them seal.
+#[test]
+#[should_panic(expected = "an old disk has sealed")] // Known bug: late-juror-never-asked
+fn an_old_disk_seals_with_no_juror_whose_answer_it_lacks() {
+    let (mut scene, nodes) = power_cut(4);
+    let (world, intact) = (&mut scene.world, nodes[5]);
+    world.wipe(nodes[4]);
+    world.run_for(SOON);
+    world.filter(move |envelope| match &envelope.message {
+        Message::Membership(bytes) if envelope.to == intact && is_recall(bytes) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    world.restart(intact);
+    assert!(!world.run_until(3 * SOON, |it| serves(it, &nodes[..4])), "an old disk has sealed");
+}
+
+/// Nodes 0, 8 and 16 share a machine. Two are in the lowest quarter's group, and one is next in line.
+fn lost_machine() -> (Scene, Vec<Id>) {
+    let order = [0, 8, 1, 2, 3, 4, 5, 6, 16, 7, 9, 10, 11, 12, 13, 14, 15];
+    let rank = |node| order.iter().position(|it| *it == node).unwrap_or(node) as u64;
+    let mut positions = Vec::from_iter((0..24).map(|node| Position(rank(node) << 59)));
+    positions[6] = Position(u64::MAX);
+    let mut scene = Scene::patient(Plan { machines: 8, positions, ..plan(24) });
+    let lost = Vec::from_iter(scene.world.nodes().into_iter().step_by(8));
+    lost.iter().for_each(|id| scene.world.crash(*id));
+    (scene, lost)
+}
+
+#[test]
+#[should_panic(expected = "a cell stays shut")] // Known bug: retire-beside-empty-disks
+fn a_leaver_goes_on_waiting_when_a_lost_machine_starts_on_empty_disks() {
+    for first in 0..3 {
+        let (mut scene, mut lost) = lost_machine();
+        lost.swap(0, first);
+        let (leaver, world) = (scene.world.nodes()[1], &mut scene.world);
+        world.retire(leaver);
+        world.run_for(SOON / 2);
+        let copiers = lost.clone();
+        let slow = world.filter(move |envelope| match envelope.message {
+            Message::Replication(_) if copiers.contains(&envelope.to) => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        for id in lost {
+            world.wipe(id);
+            world.run_for(Duration::from_secs(3));
+        }
+        world.lift(slow);
+        let is_whole = |world: &World| world.has_retired(leaver) && world.is_settled();
+        assert!(world.run_until(30 * SOON, is_whole), "a cell stays shut: {first}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has left")] // Known bug: retire-beside-empty-disks
+fn a_leaver_waits_for_as_long_as_the_lost_nodes_are_not_evicted() {
+    let (mut scene, _) = lost_machine();
+    let (leaver, world) = (scene.world.nodes()[1], &mut scene.world);
+    let key = world.peer(leaver).key;
+    let no_evictions = world.filter(move |envelope| {
+        let Message::Membership(bytes) = &envelope.message else { return Verdict::Pass };
+        match wire::Message::decode(bytes) {
+            Some(wire::Message::Endorse(fact)) if fact.seat.key != key => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    });
+    world.retire(leaver);
+    world.run_for(30 * SOON);
+    assert_eq!(world.roster().live().len(), 24, "it has left");
+    world.lift(no_evictions);
+    assert!(world.run_until(30 * SOON, |world| world.has_retired(leaver) && world.is_settled()));
+}
+
+#[test]
+#[should_panic(expected = "the real disk is shut out")] // Known bug: retire-on-empty-store
+fn a_wish_to_retire_on_an_empty_disk_leaves_the_real_one_its_seat() {
+    let mut scene = Scene::of(plan(12));
+    let spend = scene.world.purse(0).pay(100).0;
+    scene.write(&spend).unwrap();
+    let (group, world) = (scene.world.group(spend.address()), &mut scene.world);
+    world.run_for(SOON);
+    group[..3].iter().for_each(|id| world.crash(*id));
+    let real = world.snapshot(group[0]);
+    world.rollback(group[0], MemoryStore::new());
+    world.retire(group[0]);
+    world.run_for(30 * SOON);
+    world.rollback(group[0], real);
+    let is_open = |world: &World| {
+        let node = world.node(group[0]).unwrap();
+        node.status().phase == Phase::Member
+            && node.sealed_group(position_of(&spend.address())).is_some()
+    };
+    assert!(world.run_until(6 * SOON, is_open), "the real disk is shut out");
+}
