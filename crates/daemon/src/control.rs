@@ -58,7 +58,8 @@ pub fn probe(directory: &Path) -> Result<(), DaemonError> {
     }
 }
 
-/// Tells the node to give up its seat for good. It exits once others hold its records.
+/// Tells the node to give up its seat for good. It exits once others hold its records. Unless it
+/// [may retire](thistle_node::Node::may_retire) nothing changes, as the phase in the answer shows.
 pub fn retire(directory: &Path) -> Result<Status, DaemonError> {
     ask(directory, Command::Retire)
 }
@@ -116,7 +117,7 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
     match request.command {
         Command::Status => send(socket, &reporter.status()?),
         Command::Retire => {
-            reporter.remote.call(|node, _| node.retire())?;
+            reporter.remote.call(|node, _| node.may_retire().then(|| node.retire()))?;
             // This waits for the next turn, whose commit makes the decision durable.
             send(socket, &reporter.status()?)
         }

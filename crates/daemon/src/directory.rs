@@ -160,9 +160,17 @@ impl NodeDirectory {
         Ok(Departed::new(exists, move || Ok(Box::new(DiskStore::open_small(&path)?)))?)
     }
 
-    /// Whether the node has founded or joined a network.
+    /// Whether the node has founded or joined a network. It fails if only the store shows that,
+    /// since founding or joining again would void the store or pay for nothing.
     pub fn has_seat(&self) -> Result<bool, DaemonError> {
-        files::exists(&self.path.join(NETWORK_FILE))
+        if files::exists(&self.path.join(NETWORK_FILE))? {
+            return Ok(true);
+        }
+        let store = self.store_path();
+        if DiskStore::exists(&store)? && thistle_membership::has_run(&DiskStore::open(store)?)? {
+            return Err(DaemonError::NoNetworkFile(self.path.clone()));
+        }
+        Ok(false)
     }
 
     /// Whether the node gave up its seat, and others hold all its records.
@@ -206,8 +214,8 @@ impl NodeDirectory {
 
     /// Takes a founder's seat.
     ///
-    /// This works once. A founder that did it again after losing its store would vote as if it had
-    /// promised nothing.
+    /// It refuses a node that has a seat. If all signs of that were lost, the jury exposes the new
+    /// store as an old copy.
     pub fn found(&self, network: &Network, founders: &[Seat]) -> Result<(), DaemonError> {
         self.refuse_second_seat()?;
         if Rules::founders_digest(founders) != network.rules().founders {

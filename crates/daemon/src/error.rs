@@ -48,6 +48,11 @@ pub enum DaemonError {
     /// The node belongs to no network.
     #[error("the node in {0} has no seat yet; run `thistle node join` or `thistle node found`")]
     NoSeat(PathBuf),
+    /// The node has run in a network, and its file is gone.
+    #[error(
+        "the node in {0} has a seat and a store, but no network.toml; copy the network's file there"
+    )]
+    NoNetworkFile(PathBuf),
     /// The node belongs to a network already.
     #[error(
         "the node in {0} already has a seat; start it with `thistle node run`, even if its store is gone"

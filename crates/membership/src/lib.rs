@@ -55,7 +55,7 @@ mod whereabouts;
 pub use commons::Commons;
 pub use departed::Departed;
 pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
-pub use membership::{Membership, found};
+pub use membership::{Membership, found, has_run};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {

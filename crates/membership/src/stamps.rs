@@ -19,16 +19,17 @@ use crate::{Action, tables};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
-/// Once the node runs, it asks jurors that have not answered this many more times.
-const LATE_RECALLS: u8 = 3;
 /// Stamps are kept for this many groups' worth of seats, the nearest first.
 const KEPT_GROUPS: usize = 8;
+
+/// An incarnation, and the write counter.
+type Progress = (Stage, u64);
 
 /// How far a disk had come. Only its author ever checks it, so a keyed hash does for a signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     /// The incarnation, and the write counter.
-    pub progress: (Stage, u64),
+    pub progress: Progress,
     /// Names the start of the process that made it.
     pub run: u64,
     /// On all the rest, under the author's secret.
@@ -36,7 +37,7 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    fn new(context: &Context, progress: (Stage, u64), run: u64) -> Self {
+    fn new(context: &Context, progress: Progress, run: u64) -> Self {
         let seal = context.secret.derive("thistle/stamp", &(context.network, progress, run));
         Self { progress, run, seal }
     }
@@ -94,20 +95,23 @@ impl Keeper {
     }
 }
 
-struct Recall {
-    answered: Vec<PublicKey>,
-    retry: Retry,
-    late_recalls: u8,
-}
-
 /// This node's own stamps.
+///
+/// Every juror is asked for its stamp, for as long as it takes, and gets no new one until it has
+/// answered: that would overwrite the evidence.
 pub struct Stamper {
     jury: Vec<Seat>,
     /// The newest incarnation that the disk knew of at the start, while that life goes on.
     opened_incarnation: Option<Stage>,
     opened_counter: Option<u64>,
     counter: u64,
-    recall: Option<Recall>,
+    /// The present jurors that have passed this start.
+    answered: Vec<PublicKey>,
+    /// The jurors that the node went ahead without, at this start or an earlier one, the oldest
+    /// first. Each is listed with how far the disk had come then, since its counter has run on.
+    overdue: Vec<(PublicKey, Progress)>,
+    is_unsaved: bool,
+    retry: Retry,
     is_confirmed: bool,
     schedule: StampSchedule,
     /// The juror that was stamped last.
@@ -115,20 +119,32 @@ pub struct Stamper {
 }
 
 impl Stamper {
-    pub fn new(context: &Context, record: Option<Record>) -> Self {
+    pub fn load(
+        context: &Context,
+        record: Option<Record>,
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
         let opened_incarnation = record.and_then(|record| record.held.max(record.claim));
-        let retry = Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY);
-        let recall = Recall { answered: Vec::new(), retry, late_recalls: LATE_RECALLS };
-        Self {
+        Ok(Self {
             jury: Vec::new(),
             opened_incarnation,
             opened_counter: None,
             counter: 0,
-            recall: opened_incarnation.map(|_| recall),
-            // A founder's first start does not wait, but it still asks: this may be an old copy.
-            is_confirmed: opened_incarnation.is_none() || record.is_some_and(|it| !it.has_run),
+            answered: Vec::new(),
+            overdue: store.load(tables::OVERDUE_JURORS, &[])?.unwrap_or_default(),
+            is_unsaved: false,
+            retry: Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY),
+            // Only a disk without an incarnation claims nothing. A founder's first may be an old copy.
+            is_confirmed: opened_incarnation.is_none(),
             schedule: StampSchedule::default(),
             turn: 0,
+        })
+    }
+
+    /// Must be durable before the next stamp is sent.
+    pub fn save(&mut self, store: &mut dyn Store) {
+        if std::mem::take(&mut self.is_unsaved) {
+            store.save(tables::OVERDUE_JURORS, &[], &self.overdue);
         }
     }
 
@@ -137,9 +153,27 @@ impl Stamper {
         self.is_confirmed
     }
 
+    /// Whether `key` is a juror that the node went ahead without, and that has still not answered.
+    pub fn is_overdue(&self, key: &PublicKey) -> bool {
+        self.overdue_since(key).is_some() && self.jury.iter().any(|seat| seat.key == *key)
+    }
+
+    fn overdue_since(&self, key: &PublicKey) -> Option<Progress> {
+        self.overdue.iter().find(|(juror, _)| juror == key).map(|(_, since)| *since)
+    }
+
+    fn awaits(&self, key: &PublicKey) -> bool {
+        self.opened_incarnation.is_some() && !self.answered.contains(key)
+    }
+
+    fn awaits_any(&self) -> bool {
+        self.jury.iter().any(|seat| self.awaits(&seat.key))
+    }
+
     /// Ends the check, because the life that it was about has ended.
     pub fn forget_opening(&mut self) {
-        (self.opened_incarnation, self.recall, self.is_confirmed) = (None, None, true);
+        (self.opened_incarnation, self.is_confirmed) = (None, true);
+        self.is_unsaved |= !std::mem::take(&mut self.overdue).is_empty();
     }
 
     fn jury(context: &Context) -> Vec<Seat> {
@@ -148,9 +182,8 @@ impl Stamper {
 
     /// Asks those jurors that have not answered and that `is_chosen` picks.
     pub fn ask(&self, context: &mut Context, is_chosen: impl Fn(&PublicKey) -> bool) {
-        let Some(recall) = &self.recall else { return };
         let mut jury = Self::jury(context);
-        jury.retain(|seat| is_chosen(&seat.key) && !recall.answered.contains(&seat.key));
+        jury.retain(|seat| is_chosen(&seat.key) && self.awaits(&seat.key));
         context.send_seats(&jury, &Message::Recall { run: context.run });
     }
 
@@ -165,31 +198,45 @@ impl Stamper {
         let Some(opened) = self.opened_incarnation.zip(self.opened_counter) else { return false };
         let exposes = |stamp: Stamp| {
             stamp.run != context.run
-                && stamp.progress > opened
+                && stamp.progress > self.overdue_since(&from.key).unwrap_or(opened)
                 && stamp == Stamp::new(context, stamp.progress, stamp.run)
         };
         if stamp.is_some_and(exposes) {
             return true;
         }
-        let Some(recall) = self.recall.as_mut().filter(|_| run == context.run) else {
+        let jury = Vec::from_iter(Self::jury(context).iter().map(|seat| seat.key));
+        if run != context.run || !jury.contains(&from.key) || !self.awaits(&from.key) {
             return false;
-        };
-        let jury = Self::jury(context);
-        recall.answered.push(from.key);
-        recall.answered =
-            jury.iter().map(|seat| seat.key).filter(|key| recall.answered.contains(key)).collect();
+        }
+        self.answered.retain(|key| jury.contains(key));
+        self.answered.push(from.key);
+        self.is_unsaved |= self.overdue.extract_if(.., |(key, _)| *key == from.key).count() > 0;
         // With this node they make a majority, so a restart gets by with `f` members down.
-        let needed = jury.len().saturating_sub(context.quorum().faults()).max(1);
-        self.is_confirmed |= recall.answered.len() >= needed.min(context.quorum().majority() - 1);
-        if recall.answered.len() == jury.len() && self.is_confirmed {
-            self.recall = None;
+        let quorum = context.quorum();
+        let needed = jury.len().saturating_sub(quorum.faults()).min(quorum.majority() - 1);
+        if !self.is_confirmed && self.answered.len() >= needed {
+            self.is_confirmed = true;
+            self.note_overdue(&jury, opened, KEPT_GROUPS * quorum.size());
+        }
+        if self.is_confirmed && self.counter > 0 {
+            self.schedule.owe(context.now, jury.len());
         }
         false
     }
 
+    fn note_overdue(&mut self, jury: &[PublicKey], opened: Progress, most: usize) {
+        for key in jury {
+            if self.awaits(key) && self.overdue_since(key).is_none() {
+                self.overdue.push((*key, opened));
+                self.is_unsaved = true;
+            }
+        }
+        self.overdue.drain(..self.overdue.len().saturating_sub(most));
+    }
+
     pub fn progress(&mut self, context: &mut Context, counter: u64, held: Option<Stage>) {
         self.opened_counter.get_or_insert(counter);
-        if counter > std::mem::replace(&mut self.counter, counter) {
+        if counter > std::mem::replace(&mut self.counter, counter) && self.is_confirmed {
             self.schedule.owe(context.now, context.quorum().size());
         }
         if self.schedule.is_near(context.now) {
@@ -201,38 +248,41 @@ impl Stamper {
     pub fn follow_jury(&mut self, context: &mut Context) {
         let jury = Self::jury(context);
         if jury != self.jury {
+            self.answered.retain(|key| jury.iter().any(|seat| seat.key == *key));
             self.ask(context, |key| {
                 jury.iter().any(|seat| seat.key == *key && !self.jury.contains(seat))
             });
-            if self.counter > 0 {
+            if !self.awaits_any() {
+                self.retry.restart(context.now);
+            }
+            if self.is_confirmed && self.counter > 0 {
                 self.schedule.owe(context.now, jury.len());
             }
             self.jury = jury;
         }
     }
 
-    /// Returns whether the node is still waiting for answers that are overdue.
+    /// Returns whether the node is still waiting for the answers that it needs to start.
     pub fn advance(&mut self, context: &mut Context, held: Option<Stage>) -> bool {
         if self.schedule.next_deadline().is_some_and(|due| due <= context.now) {
             self.stamp_next(context, held);
         }
-        let Some(recall) = &mut self.recall else { return false };
-        if !recall.retry.fires(context.now) {
+        if !(self.is_asking() && self.retry.fires(context.now)) {
             return false;
         }
-        recall.late_recalls -= u8::from(self.is_confirmed);
-        let is_last = recall.late_recalls == 0;
         self.ask(context, |_| true);
-        if is_last {
-            self.recall = None;
-        }
         !self.is_confirmed
+    }
+
+    fn is_asking(&self) -> bool {
+        !self.is_confirmed || self.awaits_any()
     }
 
     fn stamp_next(&mut self, context: &mut Context, held: Option<Stage>) {
         self.schedule.note_stamp(context.now);
         self.turn = (self.turn + 1) % self.jury.len().max(1);
         match (held, self.jury.get(self.turn)) {
+            (Some(_), Some(juror)) if self.awaits(&juror.key) => {}
             (Some(held), Some(juror)) => {
                 let stamp = Stamp::new(context, (held, self.counter), context.run);
                 context
@@ -244,7 +294,7 @@ impl Stamper {
     }
 
     pub fn next_deadline(&self) -> Option<Time> {
-        let recall = self.recall.as_ref().map(|recall| recall.retry.due);
+        let recall = self.is_asking().then_some(self.retry.due);
         recall.into_iter().chain(self.schedule.next_deadline()).min()
     }
 }

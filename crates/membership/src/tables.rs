@@ -17,6 +17,8 @@ pub const STAMPS: Table = Table(35);
 pub const CHRONICLE: Table = Table(36);
 /// How many syncs of the [`crate::Departed`] this store relies on, under the empty key.
 pub const DEPARTED_SYNCS: Table = Table(37);
+/// The jurors that have yet to answer for a start of this node, under the empty key.
+pub const OVERDUE_JURORS: Table = Table(41);
 /// The node's [`crate::retention::Retention`], under the empty key.
 pub const RETENTION: Table = Table(40);
 

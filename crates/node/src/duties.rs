@@ -180,6 +180,10 @@ impl Duties {
                 if self.leavers.add(shared.now, from.key) {
                     self.choose_cells(shared);
                 }
+                // The leaver takes an answer for a sign that the seat's disk is at work.
+                if shared.membership.is_missing(shared.now, &shared.key) {
+                    return;
+                }
                 let is_ready = self.has_copies(shared);
                 if is_ready {
                     self.replicator.expect_hearing(shared.now);
@@ -309,7 +313,7 @@ impl Duties {
         self.has_stood_aside &= is_live;
         if !shared.records.is_retiring() && !self.gives_way_to().is_empty() {
             self.stand_aside(shared, is_live);
-        } else if shared.records.is_retiring() {
+        } else if shared.records.is_retiring() && !self.awaits_old_disk(shared) {
             if !self.has_resigned && (!is_live || self.may_resign(shared)) {
                 (self.has_resigned, self.standbys) = (true, None);
                 shared.membership.retire(shared.now);

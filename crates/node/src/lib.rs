@@ -45,6 +45,6 @@ pub use records::{holds_foreign_spends, plant, plant_sorted, stored_item, stored
 pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
 pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
-pub use thistle_membership::{Config as MembershipConfig, Reach, Whereabouts};
+pub use thistle_membership::{Config as MembershipConfig, Reach, Wait, Whereabouts};
 
 type Result<T = ()> = std::result::Result<T, thistle_store::StoreError>;

@@ -177,6 +177,16 @@ impl Node {
         self.shared.membership.set_seeds(fixed, named);
     }
 
+    /// Whether the node has started, on a disk that no cell is waiting to have replaced, in a network
+    /// that has a whole group without it. A wish to retire cannot be taken back.
+    pub fn may_retire(&self) -> bool {
+        let Self { shared, duties, .. } = self;
+        let others = shared.roster().live().iter().filter(|seat| seat.key != shared.key);
+        duties.me().is_some()
+            && !duties.awaits_old_disk(shared)
+            && others.count() >= shared.network.quorum().size()
+    }
+
     /// Starts to leave for good. The node must keep running until [`Self::has_retired`].
     pub fn retire(&mut self) {
         self.shared.records.note_retiring();
@@ -255,6 +265,7 @@ impl Node {
                 ..
             }) => self.strays.hear(shared, from.key, id, &kept)?,
             Message::Replication(message) => duties.hear_replication(shared, from, message)?,
+            Message::Handover(_) if shared.membership.is_overdue(&from.key) => {}
             Message::Handover(message) => duties.hear_handover(shared, from, message),
             Message::Notice(notice) => duties.hear_notice(shared, from, notice),
             Message::Reach(message) => {
@@ -312,7 +323,8 @@ impl Node {
         }
         self.carry_out_membership()?;
         let is_released = self.shared.handover.as_ref().is_some_and(Handover::has_retired)
-            && self.shared.membership.is_retired();
+            && self.shared.membership.is_retired()
+            && !self.duties.awaits_old_disk(&self.shared);
         self.released_at = self.released_at.or(Some(self.shared.now)).filter(|_| is_released);
         Ok(())
     }

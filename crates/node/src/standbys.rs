@@ -99,10 +99,10 @@ impl Standbys {
             }
         }
         let waited = now - self.since;
-        // An operator's wish to retire must come true in the end. Standing aside can always wait.
+        // Liars must not keep an operator from retiring. Standing aside can always wait.
         let is_overdue = shared.records.is_retiring() && waited >= STALL_PATIENCE;
         (waited >= PATIENCE || self.awaited.values().all(|until| *until <= now))
-            && (is_overdue || !self.would_stall(now, shared.network.quorum().faults()))
+            && !self.would_stall(shared, is_overdue)
     }
 
     /// Whether this node need not stay for the sake of `leavers`. An honest one has gone after
@@ -113,11 +113,16 @@ impl Standbys {
 
     /// Whether its going could draw a silent node into a group that has `f` already. That happens
     /// between the loss of a machine and its eviction, and the group would never seal again.
-    fn would_stall(&self, now: Time, faults: usize) -> bool {
-        let is_silent = |peer: &&Peer| self.heard[&peer.key] <= now;
+    /// Once it `is_overdue`, only its own going counts, and only nodes that do no work at all.
+    fn would_stall(&self, shared: &Shared, is_overdue: bool) -> bool {
+        let (now, faults) = (shared.now, shared.network.quorum().faults());
+        let is_silent = |peer: &&Peer| {
+            self.heard[&peer.key] <= now
+                && (!is_overdue || shared.membership.is_missing(now, &peer.key))
+        };
         let is_short = |members: &Vec<Peer>| members.iter().filter(is_silent).count() > faults;
         self.successions.iter().any(|(standby, group)| is_silent(&standby) && is_short(group))
-            || self.clusters.iter().any(is_short)
+            || !is_overdue && self.clusters.iter().any(is_short)
     }
 
     pub fn next_deadline(&self) -> Time {

@@ -64,6 +64,11 @@ pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, found
     Retention::default().save(store);
 }
 
+/// Whether a node has ever been started on `store`.
+pub fn has_run(store: &dyn Store) -> Result<bool, StoreError> {
+    Ok(Record::load(store)?.is_some_and(|record| record.has_run))
+}
+
 /// One node's part in keeping the roster.
 pub struct Membership {
     context: Context,
@@ -159,7 +164,7 @@ impl Membership {
             seats_per_date: config.seats_per_date,
             life: Life::new(record, ticket, &mut context),
             has_admission,
-            stamper: Stamper::new(&context, record),
+            stamper: Stamper::load(&context, record, store)?,
             keeper: Keeper::load(store)?,
             petitions: Petitions::new(network),
             reports: Reports::default(),
@@ -248,6 +253,12 @@ impl Membership {
             seat.stage.is_live() && !(is_held && self.stamper.is_confirmed())
         };
         self.bootstrap.is_some() || self.context.seat().is_some_and(is_foreign)
+    }
+
+    /// Whether `key` is a juror that has not answered since this node started without it. It may be
+    /// the only one that can show this disk to be old, so no cell may be sealed with it yet.
+    pub fn is_overdue(&self, key: &PublicKey) -> bool {
+        self.stamper.is_overdue(key)
     }
 
     /// Whether the roster says that this node's seat was given up.

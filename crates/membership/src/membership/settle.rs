@@ -21,6 +21,7 @@ impl Membership {
             // This node's vote on its own seat may be the last that a fact needed.
             self.settle_own_seat();
             self.life.save(store);
+            self.stamper.save(store);
         }
         self.votes.save(&self.context, store);
         if self.context.book.must_save() || store.is_dirty() {

@@ -33,7 +33,6 @@ fn power_cut(old: usize) -> (Scene, Vec<Id>) {
 }
 
 #[test]
-#[should_panic(expected = "a store that never ran serves")] // Known bug: founder-first-disk
 fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
     let mut world = World::found(plan(7));
     let nodes = world.nodes();
@@ -54,7 +53,6 @@ fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
 }
 
 #[test]
-#[should_panic(expected = "an old disk still serves")] // Known bug: late-juror-never-asked
 fn a_juror_exposes_an_old_disk_however_late_it_starts_and_whatever_that_disk_has_done_since() {
     for (writes, restarts) in [(0, false), (40, false), (40, true)] {
         let (mut scene, nodes) = power_cut(5);
@@ -90,7 +88,6 @@ fn is_recall(bytes: &[u8]) -> bool {
 
 /// Four old disks and an empty one pass each other. A fifth voice would let them seal.
 #[test]
-#[should_panic(expected = "an old disk has sealed")] // Known bug: late-juror-never-asked
 fn an_old_disk_seals_with_no_juror_whose_answer_it_lacks() {
     let (mut scene, nodes) = power_cut(4);
     let (world, intact) = (&mut scene.world, nodes[5]);
@@ -117,7 +114,6 @@ fn lost_machine() -> (Scene, Vec<Id>) {
 }
 
 #[test]
-#[should_panic(expected = "a cell stays shut")] // Known bug: retire-beside-empty-disks
 fn a_leaver_goes_on_waiting_when_a_lost_machine_starts_on_empty_disks() {
     for first in 0..3 {
         let (mut scene, mut lost) = lost_machine();
@@ -141,7 +137,6 @@ fn a_leaver_goes_on_waiting_when_a_lost_machine_starts_on_empty_disks() {
 }
 
 #[test]
-#[should_panic(expected = "it has left")] // Known bug: retire-beside-empty-disks
 fn a_leaver_waits_for_as_long_as_the_lost_nodes_are_not_evicted() {
     let (mut scene, _) = lost_machine();
     let (leaver, world) = (scene.world.nodes()[1], &mut scene.world);
@@ -161,7 +156,6 @@ fn a_leaver_waits_for_as_long_as_the_lost_nodes_are_not_evicted() {
 }
 
 #[test]
-#[should_panic(expected = "the real disk is shut out")] // Known bug: retire-on-empty-store
 fn a_wish_to_retire_on_an_empty_disk_leaves_the_real_one_its_seat() {
     let mut scene = Scene::of(plan(12));
     let spend = scene.world.purse(0).pay(100).0;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
-use thistle_node::Phase;
+use thistle_node::{Phase, Wait};
 use thistle_program::output::{Format, notice};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -24,7 +24,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         Err(DaemonError::Retired(_)) => {}
         node => {
             let node = node?;
-            check_there_is_a_successor(&node)?;
+            check(&node, &control::status(node.path())?)?;
             if !args.yes {
                 confirm()?;
             }
@@ -38,11 +38,27 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     )
 }
 
-/// A retirement cannot be taken back, and does not finish while every member is needed.
-fn check_there_is_a_successor(node: &NodeDirectory) -> Result<()> {
-    let (needed, status) = (node.network()?.quorum().size(), control::status(node.path())?.node);
+/// Says why a node will not retire. One that is starting cannot tell yet, and is asked again.
+fn check(node: &NodeDirectory, status: &Status) -> Result<()> {
+    let Status { node: status, .. } = status;
+    if matches!(status.phase, Phase::Retiring | Phase::Retired) {
+        return Ok(());
+    }
     ensure!(
-        status.phase != Phase::Member || status.members > needed,
+        !status.awaits_old_disk,
+        "nothing was changed. This store is empty or old, and a stalled cell needs the one before \
+         it: stop the node and put the real store back. If that is lost for good, run `thistle \
+         node give-up-store` first"
+    );
+    ensure!(
+        status.waiting_for != Some(Wait::Retired.to_string()),
+        "the seat was retired from another store than this one. If that one has not finished \
+         handing over, stop the node and put it back. Otherwise delete this directory"
+    );
+    let needed = node.network()?.quorum().size();
+    let others = status.members.saturating_sub(usize::from(status.phase == Phase::Member));
+    ensure!(
+        status.phase == Phase::Starting || others >= needed,
         "the network needs {needed} members and has {}; retire after another has joined",
         status.members
     );
@@ -63,8 +79,9 @@ fn confirm() -> Result<()> {
 fn follow(node: &NodeDirectory) -> Result<()> {
     let (mut answer, mut shown) = (control::retire(node.path()), String::new());
     while !node.has_retired()? {
-        let line =
-            progress(&answer.context("the node has not retired; run this again once it answers")?);
+        let status = answer.context("the node has not retired; run this again once it answers")?;
+        check(node, &status)?;
+        let line = progress(&status);
         if line != shown {
             notice!("{line}");
             shown = line;
@@ -80,6 +97,9 @@ fn progress(status: &Status) -> String {
     let node = &status.node;
     if let Some(why) = &node.waiting_for {
         return format!("the node has not started yet: {why}");
+    }
+    if !matches!(node.phase, Phase::Retiring | Phase::Retired) {
+        return "the node is not retiring yet: it is finding out whether it can be spared".into();
     }
     format!(
         "retiring: {} cells left to hand over, {} stalled",

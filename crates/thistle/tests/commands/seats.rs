@@ -6,7 +6,6 @@ use crate::operator::{NETWORK, found, start, start_all};
 use crate::support::{Folder, wait_until};
 
 #[test]
-#[should_panic(expected = "it went ahead")] // Known bug: retire-while-starting
 fn retire_waits_for_a_node_that_is_starting_and_then_refuses_if_it_is_needed() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -24,7 +23,6 @@ fn retire_waits_for_a_node_that_is_starting_and_then_refuses_if_it_is_needed() {
 }
 
 #[test]
-#[should_panic(expected = "it went ahead")] // Known bug: retire-on-empty-store
 fn retire_refuses_on_a_store_that_stands_in_for_one_that_is_awaited() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -48,7 +46,6 @@ fn retire_refuses_on_a_store_that_stands_in_for_one_that_is_awaited() {
 }
 
 #[test]
-#[should_panic(expected = "did not say")] // Known bug: found-again-voids-store
 fn a_store_that_has_run_is_not_founded_again_and_one_that_has_not_is() {
     let folder = Folder::new();
     found(&folder, 7);
