@@ -1,6 +1,7 @@
 //! Wallets against production nodes, on the virtual network.
 
 mod attachments;
+mod cancels;
 mod copies;
 mod cut_short;
 mod early_ids;

@@ -11,28 +11,32 @@ use thistle_world::Verdict;
 
 use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, settled};
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 /// Two copies of a wallet that has 100 units, a shop, and a bank that can pay the wallet more.
-fn scene() -> (Town, [Holder; 4]) {
-    let mut town = Town::new(1, 7, &[(1, 100), (3, 1000)]);
+pub fn scene() -> (Town, [Holder; 4]) {
+    scene_of(1)
+}
+
+pub fn scene_of(world_seed: u64) -> (Town, [Holder; 4]) {
+    let mut town = Town::new(world_seed, 7, &[(1, 100), (3, 1000)]);
     let holders = [town.create(1), town.restore(1), town.create(2), town.create(3)];
     (town, holders)
 }
 
 /// As a server that answers 504 does.
-fn ask_and_give_up(town: &mut Town, holder: &Holder, payment: Payment) {
+pub fn ask_and_give_up(town: &mut Town, holder: &Holder, payment: Payment) {
     let (wallet, client) = (holder.wallet.clone(), town.world.client(holder.id));
     let asked = async move { client.timeout(SECOND, wallet.send(payment)).await };
     assert_eq!(town.world.block_on(holder.id, asked), None);
 }
 
-fn is_paid(town: &mut Town, holder: &Holder, id: &str) -> bool {
+pub fn is_paid(town: &mut Town, holder: &Holder, id: &str) -> bool {
     let (wallet, id) = (holder.wallet.clone(), id.to_owned());
     town.world.block_on(holder.id, async move { wallet.is_paid(id).await }).unwrap()
 }
 
-fn assert_shop_has(town: &mut Town, copies: &[&Holder], shop: &Holder, units: u64) {
+pub fn assert_shop_has(town: &mut Town, copies: &[&Holder], shop: &Holder, units: u64) {
     town.world.run_for(30 * SECOND);
     for copy in copies {
         town.sync(copy);
