@@ -4,7 +4,7 @@ use thistle_client::Client;
 use thistle_money::{Amount, NetworkId};
 use thistle_wallet::{
     InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient,
-    SendError, Wallet,
+    SendError, Wallet, WalletError,
 };
 
 use crate::session::unix_ms;
@@ -17,6 +17,7 @@ pub struct Pay {
     to: String,
     amount: Amount,
     memo: String,
+    after_refusal: Option<String>,
 }
 
 impl Pay {
@@ -26,7 +27,7 @@ impl Pay {
     /// `to` is an address or a `thistle:` payment request. A request must ask for `amount` or for none,
     /// so that a stranger cannot choose it.
     pub fn new(id: impl Into<String>, to: impl ToString, amount: Amount) -> Pay {
-        Pay { id: id.into(), to: to.to_string(), amount, memo: String::new() }
+        Pay { id: id.into(), to: to.to_string(), amount, memo: String::new(), after_refusal: None }
     }
 
     /// Adds a few words for the recipient, up to 80 bytes.
@@ -35,9 +36,16 @@ impl Pay {
         Pay { memo: memo.into(), ..self }
     }
 
+    /// Asks again for an id that was refused, by naming [that refusal](Handle::last_refusal). Without
+    /// the name, a payment cannot be told from one that was sent before the refusal, and is refused too.
+    #[must_use]
+    pub fn after_refusal(self, name: impl Into<Option<String>>) -> Pay {
+        Pay { after_refusal: name.into(), ..self }
+    }
+
     /// The payment, and whether its request has expired.
     fn check(self, network: NetworkId) -> Result<(Payment, bool), Error> {
-        let Pay { id, to, amount, memo } = self;
+        let Pay { id, to, amount, memo, .. } = self;
         let request = PaymentUri::parse(&to, network)
             .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         if let Some(asked) = request.amount.filter(|asked| *asked != amount) {
@@ -61,24 +69,36 @@ impl Handle {
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
     pub fn pay(&self, pay: Pay) -> Reply<Receipt> {
+        let refusal = pay.after_refusal.clone();
         match pay.check(self.network()) {
-            Ok((payment, has_expired)) => self.place(payment, has_expired),
+            Ok((payment, has_expired)) => self.place(payment, refusal, has_expired),
             Err(error) => Reply::new(async { Err(error) }),
         }
     }
 
     /// Like [`Handle::pay`], for up to 1,000 recipients who are all paid or none. It must have an id.
     pub fn send(&self, payment: Payment) -> Reply<Receipt> {
-        self.place(payment, false)
+        self.send_after(payment, None)
     }
 
-    /// A new, random id, whose first payment by this handle is one round trip quicker than with any other.
+    /// Like [`Handle::send`], for an id that is [asked for again](Pay::after_refusal).
+    pub fn send_after(&self, payment: Payment, refusal: Option<String>) -> Reply<Receipt> {
+        self.place(payment, refusal, false)
+    }
+
+    /// The name of the id's last refusal at this copy. `None` if it has had none, or can never be paid.
+    pub fn last_refusal(&self, id: impl Into<String>) -> Reply<Option<String>> {
+        let id = id.into();
+        self.call(async move |wallet, _| Ok(wallet.last_refusal(&id)?))
+    }
+
+    /// A new, random id, which keeps clear of the network's stalled cells.
     /// Store it before you pay: the wallet does not.
     pub fn new_id(&self) -> Reply<String> {
         self.call(async |wallet, _| Ok(wallet.new_id()?))
     }
 
-    /// Gains the same for an id of your own, by spending that round trip now. It pays and promises nothing.
+    /// Makes a later payment with this id one round trip quicker. It pays and promises nothing.
     /// False if there is nothing to gain, as when the id has been used.
     pub fn prepare(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience) = (id.into(), self.patience);
@@ -91,20 +111,28 @@ impl Handle {
     }
 
     /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
+    /// It is stored first, and goes on after a time-out or a restart. To pay after all, take a new id.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
-        self.conclude(id.into(), async |wallet, id| is_paid(wallet, id).await)
+        self.conclude(id.into(), async |wallet, id| {
+            wallet.cancel(id.to_owned()).await.map_err(unstopped)
+        })
     }
 
-    fn place(&self, payment: Payment, has_expired: bool) -> Reply<Receipt> {
+    fn place(
+        &self,
+        payment: Payment,
+        refusal: Option<String>,
+        has_expired: bool,
+    ) -> Reply<Receipt> {
         self.conclude(payment.id.clone().unwrap_or_default(), async move |wallet, id| {
             // An order that was placed in time stands, and a repeat of it must learn its outcome.
             if has_expired
                 && !matches!(wallet.order(id)?, OrderState::UnderWay(_))
-                && !is_paid(wallet, id).await?
+                && !wallet.is_paid(id.to_owned()).await.map_err(unstopped)?
             {
                 return Err(Error::Expired);
             }
-            Ok(wallet.send(payment).await?)
+            Ok(wallet.send_after(payment, refusal).await?)
         })
     }
 
@@ -132,10 +160,10 @@ impl Handle {
     }
 }
 
-/// If not, no copy of the wallet will pay the id until it is asked for again.
-async fn is_paid(wallet: &Wallet, id: &str) -> Result<bool, Error> {
-    if wallet.is_watch_only() {
-        return Err(SendError::WatchOnly.into());
+/// Why an id could not be stopped.
+fn unstopped(error: WalletError) -> Error {
+    match error {
+        WalletError::WatchOnly => SendError::WatchOnly.into(),
+        error => SendError::from(error).into(),
     }
-    Ok(wallet.is_paid(id.to_owned()).await.map_err(SendError::from)?)
 }

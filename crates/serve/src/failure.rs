@@ -35,11 +35,17 @@ pub(crate) enum Code {
 pub(crate) struct Failure {
     code: Code,
     message: String,
+    /// What a request must name to ask for a refused payment again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<String>,
+    /// Why this server refused the last request for a payment that is not found.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_refused: Option<String>,
 }
 
 impl Code {
     pub fn because(self, message: impl ToString) -> Failure {
-        Failure { code: self, message: message.to_string() }
+        Failure { code: self, message: message.to_string(), refusal: None, last_refused: None }
     }
 
     fn status(self) -> StatusCode {
@@ -61,6 +67,18 @@ impl Code {
 }
 
 impl Failure {
+    pub fn naming_refusal(self, refusal: String) -> Self {
+        let message = format!(
+            "{}. To ask again, use a new id, or add \"after_refusal\": \"{refusal}\"",
+            self.message
+        );
+        Self { message, refusal: Some(refusal), ..self }
+    }
+
+    pub fn refused_since(self, reason: String) -> Self {
+        Self { last_refused: Some(reason), ..self }
+    }
+
     pub fn busy() -> Self {
         Code::Busy.because("the server is overloaded or stopping; repeat the same request shortly")
     }

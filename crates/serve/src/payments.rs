@@ -12,7 +12,7 @@ use thistle_client::Client;
 use thistle_embed::{Error, Pay};
 use thistle_money::Amount;
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, SendError, Wallet,
+    IdPeek, InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, SendError, Wallet,
     WalletError,
 };
 
@@ -31,6 +31,8 @@ pub(crate) struct NewPayment {
     /// Required even if `to` names it, so that a request from a stranger cannot choose it.
     amount: Amount,
     memo: Option<String>,
+    /// The `refusal` of an earlier answer, for an id that is asked for again.
+    after_refusal: Option<String>,
 }
 
 fn describe(id: &str, receipt: &Receipt) -> Json<Value> {
@@ -64,7 +66,7 @@ impl From<SendError> for Failure {
             SendError::Invalid(_) => Code::Invalid,
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
             SendError::IdReused => Code::Conflict,
-            SendError::Withdrawn => Code::Cancelled,
+            SendError::Withdrawn | SendError::IdClosed => Code::Cancelled,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
@@ -88,15 +90,36 @@ fn failure(error: Error) -> Failure {
     }
 }
 
+/// A refusal that need not be the id's last word says how to ask again.
+async fn failure_of_order(shop: &Shop, id: String, error: Error) -> Failure {
+    let failure = match error {
+        Error::Send(SendError::Withdrawn) => {
+            Code::Cancelled.because("this id was cancelled or refused before. Nothing was paid")
+        }
+        Error::Send(
+            SendError::Insufficient { .. } | SendError::Frozen { .. } | SendError::Stalled,
+        )
+        | Error::Expired => failure(error),
+        _ => return failure(error),
+    };
+    match shop.wallet.last_refusal(id).await {
+        Ok(Some(refusal)) => failure.naming_refusal(refusal),
+        _ => failure,
+    }
+}
+
 pub(crate) async fn send(
     _: Owner,
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let Json(NewPayment { id, to, amount, memo }) = body?;
+    let Json(NewPayment { id, to, amount, memo, after_refusal }) = body?;
     check_id(&id)?;
-    let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default());
-    let receipt = shop.wallet.with_patience(PATIENCE).pay(pay).await.map_err(failure)?;
+    let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
+    let receipt = match shop.wallet.with_patience(PATIENCE).pay(pay).await {
+        Ok(receipt) => receipt,
+        Err(error) => return Err(failure_of_order(&shop, id, error).await),
+    };
     // The payment is saved. A restore learns whom it paid from the archive, or else from a repeat.
     let archive = async |wallet: Wallet, client: Client| {
         client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
@@ -108,32 +131,50 @@ pub(crate) async fn send(
 /// This copy's word on an id is certain only if it is paid or under way here. The rest is for its slot.
 async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Value>, Failure> {
     let ask_network = async {
-        let may_be_paid = wallet.may_be_paid(id).await?;
-        if may_be_paid {
+        let slot = wallet.peek_id(id).await?;
+        if slot == IdPeek::MayBePaid {
             // It may bring the receipt. The slot has said whether there is one.
             let _ = wallet.read_archive().await;
         }
-        Ok::<_, WalletError>(may_be_paid)
+        Ok::<_, WalletError>(slot)
     };
-    let may_be_paid = match wallet.order(id)? {
-        OrderState::Paid(_) | OrderState::UnderWay(_) => None,
+    let slot = match wallet.order(id)? {
+        OrderState::Paid(_)
+        | OrderState::UnderWay(_)
+        | OrderState::Refused(SendError::IdClosed) => None,
         _ => client.timeout(NETWORK_PATIENCE, ask_network).await.and_then(Result::ok),
     };
     let unknown = |why: &str| {
         Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
     };
-    match (wallet.order(id)?, may_be_paid) {
+    match (wallet.order(id)?, slot) {
         (OrderState::Paid(receipt), _) => Ok(describe(id, &receipt)),
         (OrderState::UnderWay(order), _) => {
             Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
         }
-        (OrderState::Refused(error @ SendError::Burnt), Some(_))
-        | (OrderState::Refused(error), Some(false)) => Err(error.into()),
-        (OrderState::Unknown, Some(false)) => Err(Code::NotFound.because(
+        (OrderState::Refused(SendError::IdClosed), _) | (_, Some(IdPeek::Closed)) => {
+            Err(SendError::IdClosed.into())
+        }
+        (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Err(error.into()),
+        (_, Some(IdPeek::MayBePaid)) => {
+            Err(unknown("another copy of the wallet has paid this id, or begun to"))
+        }
+        // It may have been asked for again since, and an order on another copy's disk leaves no trace.
+        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => {
+            let reason = match error {
+                SendError::Withdrawn => "it was cancelled, or refused by another copy".to_owned(),
+                error => error.to_string(),
+            };
+            let failure = Code::NotFound.because(format!(
+                "this id has not paid, and this server refused its last request: {reason}. If it was \
+                 asked for again at another copy of the wallet, cancel the id to be sure"
+            ));
+            Err(failure.refused_since(reason))
+        }
+        (OrderState::Unknown, Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(
             "there is no finished payment with this id, and this server has none under way. \
              Another copy of the wallet may have: cancel the id to be sure",
         )),
-        (_, Some(true)) => Err(unknown("another copy of the wallet has paid this id, or begun to")),
         (_, None) => Err(unknown("the network did not say whether this id has paid")),
     }
 }

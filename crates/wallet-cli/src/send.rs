@@ -8,7 +8,8 @@ use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::Format;
 use thistle_wallet::{
-    OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet,
+    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt,
+    Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::Session;
@@ -87,7 +88,7 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     payment.id = Some(id.clone());
     let was_under_way = matches!(wallet.order(&id)?, OrderState::UnderWay(_));
     if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
-        let is_paid = is_paid(&mut session, &id, patience)?;
+        let is_paid = is_paid(&mut session, &id, patience, Wallet::is_paid)?;
         ensure!(is_paid, "the request has expired. Nothing was paid; ask for a new one");
     }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
@@ -190,7 +191,10 @@ fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -
     }
     let spendable = session.wallet.balance().spendable;
     if let (Amount::ZERO, Some(id)) = (spendable, id) {
-        ensure!(!is_paid(session, id, patience)?, "another copy has paid this id; see `history`");
+        ensure!(
+            !is_paid(session, id, patience, Wallet::is_paid)?,
+            "another copy has paid this id; see `history`"
+        );
     }
     ensure!(spendable > Amount::ZERO, "the wallet has nothing to send");
     Ok(spendable)
@@ -201,14 +205,15 @@ fn send(
     payment: &Payment,
     patience: &Patience,
 ) -> Result<Result<Receipt, SendError>> {
-    let attempt = session.handle().with_patience(patience.for_payment()).send(payment.clone());
+    let id = payment.id.as_deref().expect("a command's payment has an id");
+    let (handle, refusal) = (session.handle(), session.wallet.last_refusal(id)?);
+    let attempt = handle.with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
     let why = match session.block_on(attempt)? {
         Ok(receipt) => return Ok(Ok(receipt)),
         Err(Error::Send(error)) => return Ok(Err(error)),
         Err(Error::Unfinished(why)) => why.map(|why| format!(" ({why})")).unwrap_or_default(),
         Err(error) => return Err(error.into()),
     };
-    let id = payment.id.as_deref().expect("a command's payment has an id");
     bail!(
         "the payment did not finish in time{why}, so it may or may not go through. No money is \
          lost. Run the same command again: that never pays twice. Any `sync` or `send` also goes \
@@ -217,25 +222,35 @@ fn send(
 }
 
 /// "No" binds every copy of the wallet.
-fn is_paid(session: &mut Session, id: &str, patience: &Patience) -> Result<bool> {
-    let asked = session.handle().with_patience(patience.for_payment()).cancel(id);
-    match session.block_on(asked)? {
-        Err(Error::Unfinished(_)) => bail!(
+fn is_paid(
+    session: &mut Session,
+    id: &str,
+    patience: &Patience,
+    stop: impl AsyncFnOnce(&Wallet, String) -> Result<bool, WalletError>,
+) -> Result<bool> {
+    ensure!((1..=MAX_ID_BYTES).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    match session.block_on(client.timeout(patience.for_payment(), stop(&wallet, id.to_owned())))? {
+        None => bail!(
             "too few nodes answered in time, so a payment with this id may or may not go through; \
              run the same command again"
         ),
-        answer => Ok(answer?),
+        Some(answer) => Ok(answer?),
     }
 }
 
 pub fn cancel(session: &mut Session, args: &CancelArgs, format: Format) -> Result<()> {
     let id = &args.id;
     ensure!(
-        !is_paid(session, id, &args.patience)?,
+        !is_paid(session, id, &args.patience, Wallet::cancel)?,
         "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
     );
+    let outlook = match session.wallet.last_refusal(id)? {
+        Some(_) => "No copy will pay it, unless it is sent again.",
+        None => "No copy ever will; to pay after all, use a new id.",
+    };
     format.print(
         &json!({ "id": id, "cancelled": true }),
-        format_args!("The id {id:?} has not paid. No copy will pay it, unless it is sent again."),
+        format_args!("The id {id:?} has not paid. {outlook}"),
     )
 }

@@ -69,6 +69,9 @@ pub enum InvalidPayment {
     /// The idempotency key is empty or too long.
     #[error("a payment's id is 1 to {MAX_ID_BYTES} bytes")]
     Id,
+    /// The request follows a refusal that its id never had.
+    #[error("the refusal that this request names is not one of its id's; copy the name whole")]
+    Refusal,
     /// An address cannot be paid.
     #[error(transparent)]
     Address(AddressError),
@@ -116,12 +119,18 @@ pub enum SendError {
     /// The idempotency key belongs to a payment with other recipients, amounts or memos.
     #[error("this id already paid a different payment. Nothing more was paid; choose another id")]
     IdReused,
-    /// The id was cancelled, or another copy of the wallet refused it.
+    /// The id was cancelled or refused, and the request does not follow that refusal.
     #[error(
-        "this id was cancelled, or refused by another copy of the wallet. Nothing was paid; \
-         repeat the request if you still want it paid"
+        "this id was cancelled or refused, here or at another copy of the wallet. Nothing was paid. \
+         If you still want it paid, run the command again; a program takes a new id, or names the \
+         id's last refusal"
     )]
     Withdrawn,
+    /// The id was cancelled for good.
+    #[error(
+        "this id was cancelled, and can never pay. Nothing was paid; to pay after all, use a new id"
+    )]
+    IdClosed,
     /// Too many payments are waiting.
     #[error(
         "too many payments are in progress to take this request. An earlier one with its id may \

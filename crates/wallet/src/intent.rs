@@ -85,6 +85,14 @@ pub(crate) struct Intent {
     pub generations: Vec<u32>,
 }
 
+impl Intent {
+    /// Each id, and the generation of its slot.
+    pub fn ids(&self) -> impl Iterator<Item = (&str, u32)> {
+        let ids = self.plan.orders.iter().filter_map(|order| order.id.as_deref());
+        ids.zip(self.generations.iter().skip(self.coins.len()).copied())
+    }
+}
+
 /// What the slot of a coin or an id holds.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum SlotValue {
@@ -96,6 +104,8 @@ pub(crate) enum SlotValue {
     Pointer(Pointer),
     /// In the slot of an id: no order made so far may be paid. The nonce tells refusals apart.
     Refused { nonce: [u8; 16] },
+    /// In the slot of an id: no order may ever be paid.
+    Closed,
 }
 
 /// Leads to an intent, or to its transaction once the first coin's slot has been dropped.

@@ -64,7 +64,7 @@ pub use error::{InvalidPayment, SendError, WalletError};
 pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
-pub use order::{MAX_EARLY_IDS, OpenOrder, OrderState, Waiting};
+pub use order::{IdPeek, IdUse, MAX_EARLY_IDS, OpenOrder, OrderState, Waiting};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
 pub use register::{MAX_REGISTER_PAGE_BYTES, RegisterEnd};

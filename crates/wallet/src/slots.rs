@@ -5,10 +5,11 @@
 //! generation. So no two signed intents ever share a slot.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::StreamExt;
-use futures_util::future::try_join;
+use futures_util::future::{Either, select, try_join};
 use futures_util::stream::FuturesUnordered;
 use thistle_client::{Ballot, Client, Decision, Prepared};
 use thistle_crypto::SecretKey;
@@ -75,6 +76,7 @@ impl Wallet {
                     let (pointer, next) = match &value {
                         SlotValue::Pointer(pointer) => (Some(pointer.clone()), generation + 1),
                         SlotValue::Refused { .. } => (None, Generation(generation).next_life().0),
+                        SlotValue::Closed => (None, Generation::CLOSED.0),
                         SlotValue::Void | SlotValue::Intent(_) => (None, generation + 1),
                     };
                     if !self.pursue(value).await?.is_dead() {
@@ -134,7 +136,7 @@ impl Wallet {
     async fn pursue(&self, value: SlotValue) -> Result<Verdict, WalletError> {
         let pursuits = &self.0.transfers.pursuits;
         let finding = match &value {
-            SlotValue::Void | SlotValue::Refused { .. } => Finding::Dead,
+            SlotValue::Void | SlotValue::Refused { .. } | SlotValue::Closed => Finding::Dead,
             SlotValue::Intent(intent) => {
                 let pursuit = pursuits.begin(intent.plan.entropy).await;
                 match pursuit.known() {
@@ -193,6 +195,7 @@ impl Wallet {
     }
 
     /// Proposes the intent in all its slots at once, with the ballots that we hold for them, if any.
+    /// Once one of its ids is cancelled here, it is decided only if every slot holds it already.
     pub(crate) async fn decide_all(
         &self,
         intent: &Intent,
@@ -200,13 +203,40 @@ impl Wallet {
         ballots: &[Ballot],
     ) -> Result<Verdict, WalletError> {
         let slots = self.proposals(intent, built)?;
+        // The cancel comes first, so that nothing more is proposed once there is one.
+        match select(
+            pin!(self.until_unwanted(intent)),
+            pin!(self.offer_all(intent, built, &slots, Some(ballots))),
+        )
+        .await
+        {
+            Either::Left((unwanted, _)) => unwanted?,
+            Either::Right((verdict, _)) => return verdict,
+        }
+        match self.is_outlived(intent)? {
+            true => Ok(Verdict::Dead),
+            false => self.offer_all(intent, built, &slots, None).await,
+        }
+    }
+
+    /// Has each slot decided. With no `ballots`, those that are free get [`SlotValue::Void`].
+    async fn offer_all(
+        &self,
+        intent: &Intent,
+        built: &Built,
+        slots: &[(SecretKey, Vec<u8>)],
+        ballots: Option<&[Ballot]>,
+    ) -> Result<Verdict, WalletError> {
         let mut decisions: FuturesUnordered<_> = (slots
             .iter()
             .zip(&intent.generations)
             .enumerate())
         .map(async |(position, ((owner, value), generation))| {
-            let ballot = ballots.get(position).copied();
-            Ok::<_, WalletError>(match self.decide(owner, *generation, ballot, value).await? {
+            let (ballot, offer) = match ballots {
+                Some(ballots) => (ballots.get(position).copied(), value.clone()),
+                None => (None, self.0.keys.seal(&owner.public(), &SlotValue::Void)),
+            };
+            Ok::<_, WalletError>(match self.decide(owner, *generation, ballot, &offer).await? {
                 Decision::Decided(decided) if decided == *value => Verdict::Decided,
                 Decision::Spent(signed) if signed.tx == built.id() => Verdict::Signed,
                 _ if position < intent.coins.len() => Verdict::CoinTaken,

@@ -27,8 +27,10 @@ type Posting = LocalBoxFuture<'static, Vec<Letter>>;
 pub(crate) struct Transfers {
     /// Decided transactions whose spends are not all saved, and who waits for each.
     unfinished: RefCell<BTreeMap<TxId, Notify>>,
-    /// What an earlier run left unfinished waits until the wallet is asked to use the network.
+    /// What an earlier run left unfinished waits until the wallet is asked to pay, to sync or to go online.
     awake: Cell<bool>,
+    /// Decided transactions also go on once a cancel has come too late for one.
+    may_sign: Cell<bool>,
     pub pursuits: Pursuits,
 }
 
@@ -39,13 +41,24 @@ impl Wallet {
     }
 
     pub(crate) fn wake(&self) {
+        self.allow_signing();
         if !self.0.transfers.awake.replace(true) {
             self.0.progress.notify_all();
         }
     }
 
+    pub(crate) fn allow_signing(&self) {
+        if !self.0.transfers.may_sign.replace(true) {
+            self.0.progress.notify_all();
+        }
+    }
+
+    pub(crate) fn is_awake(&self) -> bool {
+        self.0.transfers.awake.get()
+    }
+
     pub(crate) async fn awake(&self) -> Result<(), WalletError> {
-        self.until(|| Ok(self.0.transfers.awake.get())).await
+        self.until(|| Ok(self.is_awake())).await
     }
 
     /// Picks up the transactions that an earlier run left unfinished.
@@ -56,7 +69,7 @@ impl Wallet {
         for (_, intent) in self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))? {
             self.hold_coins(&intent)?;
             self.spawn(async move |wallet| {
-                wallet.awake().await?;
+                wallet.until(|| Ok(wallet.is_awake() || wallet.is_outlived(&intent)?)).await?;
                 if let Some(built) = wallet.conduct(intent, Vec::new()).await? {
                     wallet.finished(&built).await?;
                 }
@@ -102,7 +115,7 @@ impl Wallet {
         }
         let (decided, posting) =
             (pin!(self.decide_all(&intent, &built, &ballots)), self.posting(&built));
-        let (verdict, posting) = if self.client().is_network_busy() {
+        let (verdict, posting) = if self.client().is_network_busy() || self.is_unwanted(&intent)? {
             // A note that came long before its spends would have its recipient settle in vain.
             (decided.await?, posting)
         } else {
@@ -200,7 +213,7 @@ impl Wallet {
         }
         let posting = posting.unwrap_or_else(|| self.posting(&built));
         self.spawn(async move |wallet| {
-            wallet.awake().await?;
+            wallet.until(|| Ok(wallet.0.transfers.may_sign.get())).await?;
             // A saved spend drops its slot, and with it the only other way to make the notes.
             wallet.secure_letters(posting.await).await?;
             let saves = built.inputs().iter().map(|input| wallet.save_input(&built, input.key));

@@ -60,6 +60,8 @@ const ORDERS: Table = Table(15);
 const REFUSED: Table = Table(16);
 /// A digest of payees and amounts to the id minted for them, while its caller does not know the outcome.
 const MINTED: Table = Table(17);
+/// Idempotency key to itself and how it is to be stopped, for cancels that have no verdict yet.
+const CANCELS: Table = Table(50);
 /// Note id to when it was first found unpaid, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, MINTED, ORDERS, RECEIPTS, REFUSED};
+use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED};
 use crate::Receipt;
-use crate::order::{Generation, Refusal};
+use crate::order::{Generation, Refusal, Stop};
 use crate::payment::Order;
 
 /// An order under way.
@@ -61,16 +61,38 @@ impl Books {
     ) -> Result<(), StoreError> {
         let next = next.max(self.first_generation(id)?);
         self.store.delete(ORDERS, id.as_bytes());
-        self.store.save(REFUSED, id.as_bytes(), &(refusal, next));
+        self.store.save(REFUSED, id.as_bytes(), &(next.explain(refusal.clone()), next));
         Ok(())
     }
 
-    /// Records a refusal that no order asked for. One placed meanwhile finds its own fate.
-    pub fn record_unpaid(&mut self, id: &str, next: Generation) -> Result<(), StoreError> {
-        match self.placed(id)? {
-            Some(_) => Ok(()),
-            None => self.record_refused(id, &Refusal::Withdrawn, next),
+    /// How the id is to be stopped, if a cancel of it has no verdict yet.
+    pub fn cancel(&self, id: &str) -> Result<Option<Stop>, StoreError> {
+        Ok(self.store.load::<(String, Stop)>(CANCELS, id.as_bytes())?.map(|(_, stop)| stop))
+    }
+
+    pub fn cancelled_ids(&self) -> Result<Vec<String>, StoreError> {
+        let cancels = self.range::<(String, Stop)>(CANCELS, &[], usize::MAX)?;
+        Ok(cancels.into_iter().map(|(_, (id, _))| id).collect())
+    }
+
+    /// Returns the strongest stop that the id waits for.
+    pub fn add_cancel(&mut self, id: &str, stop: Stop) -> Result<Stop, StoreError> {
+        let stop = self.cancel(id)?.map_or(stop, |earlier| earlier.max(stop));
+        self.store.save(CANCELS, id.as_bytes(), &(id, stop));
+        Ok(stop)
+    }
+
+    /// `next` is where the id's slot goes on, unless it has paid. A stronger stop stays to be decided.
+    pub fn end_cancel(
+        &mut self,
+        id: &str,
+        stop: Stop,
+        next: Option<Generation>,
+    ) -> Result<(), StoreError> {
+        if self.cancel(id)? <= Some(stop) {
+            self.store.delete(CANCELS, id.as_bytes());
         }
+        next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next))
     }
 
     pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {

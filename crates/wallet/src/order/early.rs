@@ -52,17 +52,14 @@ impl EarlyIds {
 }
 
 impl Wallet {
-    /// A new, random id. Its first payment by this run is one round trip quicker than with any other id.
-    /// In all else it is like one of the caller's own, and any copy may be asked to pay or cancel it.
+    /// A new, random id, whose slot is in no cell that is known to be stalled. In all else it is like one
+    /// of the caller's own, and any copy may be asked to pay or cancel it.
     ///
     /// It sends and stores nothing, so the caller must remember the id to repeat the payment.
     pub fn new_id(&self) -> Result<String, SendError> {
         self.0.keys.spending().map_err(|_| SendError::WatchOnly)?;
         // When nearly all is stalled, that is an outage. Its order waits, as one with the caller's own id does.
         let id = self.draw_id().unwrap_or_else(|| self.random_id());
-        // No ballot is lower, and no other run has drawn this id.
-        let opening = Opening { generation: 0, ballot: self.client().author_ballot() };
-        self.0.orders.early.keep(name_of(&id), opening);
         self.client().look_up(self.address_of(&Lasting::Id(&id)));
         Ok(id)
     }

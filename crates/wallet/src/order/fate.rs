@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::{Decision, Peeked};
 use thistle_crypto::SecretKey;
 
+use super::Refusal;
 use crate::intent::{Pointer, SlotValue};
 use crate::keyring::Lasting;
 use crate::pool::Opening;
@@ -25,20 +26,49 @@ pub(crate) struct Generation(pub u32);
 impl Generation {
     pub const FIRST: Self = Self(0);
 
+    /// The start of the last life, to which a closed id goes.
+    pub const CLOSED: Self = Self::first_of(u32::MAX >> ATTEMPT_BITS);
+
+    pub const fn first_of(life: u32) -> Self {
+        Self(life << ATTEMPT_BITS)
+    }
+
     pub fn life(self) -> u32 {
         self.0 >> ATTEMPT_BITS
     }
 
-    /// After four million refusals an id is refused for good: nothing is proposed in its last life.
+    /// Nothing is proposed in an id's last life. Four million refusals lead there too.
     pub fn is_last_life(self) -> bool {
-        self.life() == Self(u32::MAX).life()
+        self >= Self::CLOSED
+    }
+
+    /// Why an id that goes on here has ended unpaid: that it is closed outweighs any other reason.
+    pub fn explain(self, refusal: Refusal) -> Refusal {
+        if self.is_last_life() { Refusal::Closed } else { refusal }
     }
 
     /// Where the slot goes on once this generation has decided a refusal.
     pub fn next_life(self) -> Self {
         assert!(!self.is_last_life(), "nothing is decided in an id's last life");
-        Self((self.life() + 1) << ATTEMPT_BITS)
+        Self::first_of(self.life() + 1)
     }
+}
+
+/// How an id is ended unpaid. It is stored: add variants at the end, and change nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Stop {
+    /// Until it is asked for again.
+    Refuse,
+    /// For good.
+    Close,
+}
+
+/// What a peek at the slot shows.
+pub(super) enum Shown {
+    Nothing,
+    Closed,
+    /// It may be decided or not, and its intent dead or not.
+    Pointer(Pointer),
 }
 
 pub(super) enum Standing {
@@ -66,29 +96,44 @@ impl<'a> IdSlot<'a> {
         }
     }
 
-    /// Ends the life that `opening` is in, and returns the start of the next. `None` if another value
+    /// Ends the life that `opening` is in, and returns where the slot goes on. `None` if another value
     /// came first. Even another refusal will not do: the id may have been asked for again since.
-    pub async fn refuse(&self, opening: Opening) -> Result<Option<Generation>, WalletError> {
+    pub async fn stop(
+        &self,
+        opening: Opening,
+        stop: Stop,
+    ) -> Result<Option<Generation>, WalletError> {
         let (wallet, generation) = (self.wallet, Generation(opening.generation));
         if generation.is_last_life() {
             return Ok(Some(generation));
         }
-        let refusal = SlotValue::Refused { nonce: wallet.client().random_bytes() };
+        let (refusal, next) = match stop {
+            Stop::Refuse => (
+                SlotValue::Refused { nonce: wallet.client().random_bytes() },
+                generation.next_life(),
+            ),
+            Stop::Close => (SlotValue::Closed, Generation::CLOSED),
+        };
         let ours = wallet.0.keys.seal(&self.owner.public(), &refusal);
         let decision =
             wallet.decide(&self.owner, generation.0, Some(opening.ballot), &ours).await?;
-        Ok((decision == Decision::Decided(ours)).then(|| generation.next_life()))
+        Ok((decision == Decision::Decided(ours)).then_some(next))
     }
 
-    /// Whether the slot holds a pointer. It changes nothing, and so also needs no spending key.
-    pub async fn peek(wallet: &Wallet, id: &str) -> Result<bool, WalletError> {
+    /// It changes nothing, and so also needs no spending key.
+    pub async fn peek(wallet: &Wallet, id: &str) -> Result<Shown, WalletError> {
         let owner = wallet.0.keys.public_owner(&Lasting::Id(id));
         Ok(match wallet.client().peek(owner).await? {
-            Peeked::Empty { .. } => false,
-            Peeked::Value { value, .. } => !matches!(
-                wallet.0.keys.unseal(&owner, &value)?,
-                SlotValue::Refused { .. } | SlotValue::Void
-            ),
+            Peeked::Empty { generation, .. } if Generation(generation).is_last_life() => {
+                Shown::Closed
+            }
+            Peeked::Empty { .. } => Shown::Nothing,
+            Peeked::Value { value, decided, .. } => match wallet.0.keys.unseal(&owner, &value)? {
+                SlotValue::Pointer(pointer) => Shown::Pointer(pointer),
+                SlotValue::Closed if decided => Shown::Closed,
+                SlotValue::Closed | SlotValue::Refused { .. } | SlotValue::Void => Shown::Nothing,
+                SlotValue::Intent(_) => return Err(WalletError::NewerFormat),
+            },
             Peeked::Spent(_) => return Err(WalletError::NewerFormat),
         })
     }

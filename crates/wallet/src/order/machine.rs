@@ -15,7 +15,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::try_join;
@@ -23,20 +22,15 @@ use thistle_client::sync::Notify;
 use thistle_client::{Backoff, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{Assembled, OneTimeKey, TxId};
-use thistle_protocol::{ShortId, Time};
+use thistle_protocol::ShortId;
 
-use super::fate::{Generation, IdSlot, Standing};
+use super::fate::{Generation, IdSlot, Standing, Stop};
 use super::{Refusal, Waiting, rivals};
 use crate::books::{Fate, Placed};
 use crate::intent::Pointer;
 use crate::payment::Order;
 use crate::pool::Opening;
 use crate::{Receipt, SendError, Wallet, WalletError};
-
-/// No clock can tell whether a request came before or after another copy's refusal. It counts as
-/// after, and so as asking again, only if its caller is still waiting when the refusal is found.
-/// A caller can give up unnoticed, so it counts as waiting for no longer than this.
-const REQUEST_IS_NEW_FOR: Duration = Duration::from_secs(3);
 
 /// Transactions that are kept for the next order that needs them.
 const MAX_RECALLED: usize = 64;
@@ -55,8 +49,6 @@ enum Stage {
 }
 
 struct Caller {
-    /// `None` once the order has been tied to a life of its id on this caller's word.
-    asked_at: Option<Time>,
     is_repeat: bool,
     answer: oneshot::Sender<Answer>,
 }
@@ -67,6 +59,8 @@ pub(super) struct Handle {
     callers: RefCell<Vec<Caller>>,
     /// Once set, the order is never queued again.
     refusal: RefCell<Option<Refusal>>,
+    /// Where the id's slot goes on, once a cancel at this copy has ended the order.
+    pub cancelled: Cell<Option<Generation>>,
     pub waiting: Rc<Cell<Waiting>>,
     pub ended: Notify,
 }
@@ -77,18 +71,19 @@ impl Handle {
         self.refusal.borrow().is_none() && self.digest == Some(order.digest())
     }
 
-    pub fn ask(&self, asked_at: Time, is_repeat: bool) -> oneshot::Receiver<Answer> {
+    pub fn ask(&self, is_repeat: bool) -> oneshot::Receiver<Answer> {
         assert!(self.refusal.borrow().is_none(), "an order that is being refused takes no caller");
         let (answer, receiver) = oneshot::channel();
         let mut callers = self.callers.borrow_mut();
         callers.retain(|caller| !caller.answer.is_canceled());
-        callers.push(Caller { asked_at: Some(asked_at), is_repeat, answer });
+        callers.push(Caller { is_repeat, answer });
         receiver
     }
 
     /// Has the order refused, unless an intent of it is decided first.
     pub fn withdraw(&self) {
         self.doom(Refusal::Withdrawn);
+        self.waiting.set(Waiting::Refusal);
     }
 
     /// Returns the first reason given.
@@ -96,17 +91,12 @@ impl Handle {
         self.refusal.borrow_mut().get_or_insert(refusal).clone()
     }
 
-    /// Whether the order has just been asked for.
-    fn has_new_request(&self, now: Time) -> bool {
-        self.callers.borrow().iter().any(|caller| {
-            caller.asked_at.is_some_and(|at| now - at < REQUEST_IS_NEW_FOR)
-                && !caller.answer.is_canceled()
-        })
+    fn has_callers(&self) -> bool {
+        self.callers.borrow().iter().any(|caller| !caller.answer.is_canceled())
     }
 
-    /// Each request counts for one look at the id's slot.
-    fn use_up_requests(&self) {
-        self.callers.borrow_mut().iter_mut().for_each(|caller| caller.asked_at = None);
+    fn is_doomed(&self) -> bool {
+        self.refusal.borrow().is_some()
     }
 }
 
@@ -125,6 +115,7 @@ impl Machine {
             digest: order.id.as_ref().map(|_| order.digest()),
             callers: RefCell::default(),
             refusal: RefCell::default(),
+            cancelled: Cell::new(None),
             waiting: Rc::new(Cell::new(Waiting::Network)),
             ended: Notify::new(),
         });
@@ -150,7 +141,8 @@ impl Machine {
     }
 
     async fn run(&mut self) -> Answer {
-        self.wallet.awake().await?;
+        // An order that is cancelled can only end, so it need not wait for the others.
+        self.wallet.until(|| Ok(self.wallet.is_awake() || self.handle.is_doomed())).await?;
         self.wallet.look_up_inboxes(&self.placed.order);
         let mut stage = Stage::Opening;
         let ending = loop {
@@ -162,6 +154,7 @@ impl Machine {
                 Stage::Ended(ending) => break ending,
             };
         };
+        let ending = ending.map_err(|refusal| self.placed.generation.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
             self.wallet.write(|books| books.record_refused(id, refusal, self.placed.generation))?;
         }
@@ -181,12 +174,20 @@ impl Machine {
 
     async fn open(&mut self) -> Result<Stage, WalletError> {
         let (wallet, order) = (&self.wallet, &self.placed.order);
+        if let Some(id) = &order.id {
+            wallet.await_cancel(id).await?;
+        }
+        if let Some(next) = self.handle.cancelled.get() {
+            self.placed.generation = next;
+            return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
+        }
         self.handle.waiting.set(Waiting::Network);
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
             rivals::found(wallet);
             return Ok(Stage::Ended(ending));
         }
-        if !wallet.0.orders.rivals.is_giving_way() {
+        // Preparing a coin finishes whatever its slot holds.
+        if !self.handle.is_doomed() && !wallet.0.orders.rivals.is_giving_way() {
             wallet.keep_coins_ready()?;
         }
         let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
@@ -208,21 +209,19 @@ impl Machine {
         };
         let found = Generation(opening.generation);
         assert!(found >= known, "a slot never goes back");
-        let (was_refused, is_asked_again) =
-            (found.life() > known.life(), self.handle.has_new_request(wallet.now()));
-        // An early opening is older than the request, and cannot show a refusal made between the two.
-        if early.is_none() {
-            self.handle.use_up_requests();
-        }
-        if found.is_last_life() || (was_refused && !is_asked_again) {
-            self.handle.withdraw();
+        if wallet.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
+            return Ok(Stage::Opening);
         }
         self.placed.generation = found;
+        if found.is_last_life() || found.life() > known.life() {
+            self.handle.withdraw();
+            // The id may have been asked for again elsewhere. Only an answer has to rule that out.
+            if !self.handle.has_callers() {
+                return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
+            }
+        }
         if let Some(refusal) = self.handle.refusal.borrow().clone() {
             return Ok(Stage::Refusing(Some(opening), refusal));
-        }
-        if was_refused {
-            wallet.write(|books| books.place(&self.placed))?;
         }
         Ok(Stage::Paying(Some(opening)))
     }
@@ -280,7 +279,7 @@ impl Machine {
         self.handle.waiting.set(Waiting::Refusal);
         if let Some(id) = &self.placed.order.id {
             let opening = opening.expect("an id is refused only through its slot");
-            match IdSlot::new(&self.wallet, id)?.refuse(opening).await? {
+            match IdSlot::new(&self.wallet, id)?.stop(opening, Stop::Refuse).await? {
                 Some(next) => self.placed.generation = next,
                 None => return Ok(Stage::Opening),
             }
@@ -320,7 +319,7 @@ impl Machine {
 }
 
 /// The orders of one transaction share one read of it.
-async fn read_transaction(
+pub(super) async fn read_transaction(
     wallet: &Wallet,
     lead: OneTimeKey,
     id: TxId,

@@ -4,16 +4,22 @@
 //! mod      what callers can ask, and how a repeat joins the order that is under way
 //! machine  the stages of one order
 //! fate     the id's slot, in which it is paid or refused for all copies
+//! cancel   ending an id unpaid, at a caller's word
+//! again    asking for a refused id again
+//! used     what an id has paid, by looks that change nothing
 //! early    ids whose slots are opened before their orders come
 //! rivals   what the queue does when another copy pays the same ids
 //! state    what callers are told about an order
 //! ```
 
+mod again;
+mod cancel;
 mod early;
 mod fate;
 mod machine;
 mod rivals;
 mod state;
+mod used;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -23,15 +29,15 @@ use std::time::Duration;
 use thistle_crypto::{Hash, hash};
 
 pub use early::MAX_EARLY_IDS;
-pub(crate) use fate::Generation;
+pub(crate) use fate::{Generation, Stop};
 pub(crate) use state::Refusal;
 pub use state::{OpenOrder, OrderState, Waiting};
+pub use used::{IdPeek, IdUse};
 
 use crate::books::Placed;
 use crate::keyring::Lasting;
 use crate::payment::Order;
 use crate::{Payment, Receipt, SendError, Wallet, WalletError};
-use fate::{IdSlot, Standing};
 use machine::{Handle, Machine};
 
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
@@ -49,6 +55,7 @@ pub(crate) struct Orders {
     recalled: RefCell<VecDeque<Rc<thistle_money::Assembled>>>,
     pub rivals: rivals::Rivals,
     early: early::EarlyIds,
+    cancels: cancel::Cancels,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
 }
 
@@ -70,15 +77,32 @@ impl Wallet {
     /// It keeps trying for as long as the network is unavailable, and dropping the future does not
     /// cancel the payment. An order with an id is on disk before it can be paid, goes on after a
     /// restart, and is joined by a repeat. See [`SendError::is_refusal`] for what an error promises.
+    ///
+    /// The call follows the id's refusals that this copy has recorded by now. A request that may have
+    /// been on its way for some time belongs in [`Wallet::send_after`].
     pub async fn send(&self, payment: Payment) -> Result<Receipt, SendError> {
+        let refusal = payment.id.as_ref().map(|id| self.last_refusal(id)).transpose()?;
+        self.send_after(payment, refusal.flatten()).await
+    }
+
+    /// Like [`Wallet::send`], for a request that follows the [named](Wallet::last_refusal) refusal of its
+    /// id, or none. If the id has had a later one, the request is [withdrawn](SendError::Withdrawn).
+    pub async fn send_after(
+        &self,
+        payment: Payment,
+        refusal: Option<String>,
+    ) -> Result<Receipt, SendError> {
         let order = Order::new(&payment, self.0.keys.network).map_err(SendError::Invalid)?;
         if self.0.keys.is_watch_only() {
             return Err(SendError::WatchOnly);
         }
-        let Some(id) = order.id.clone() else { return self.request(order).await };
+        let Some(id) = order.id.clone() else {
+            return self.request(order, Generation::FIRST).await;
+        };
+        let generation = refusal.map_or(Ok(Generation::FIRST), |name| self.life_after(&id, &name));
         // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
         let is_paid = self.receipt(&id)?.is_some();
-        let request = self.request(order);
+        let request = self.request(order, generation.map_err(SendError::Invalid)?);
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
@@ -90,64 +114,25 @@ impl Wallet {
         answer
     }
 
-    async fn request(&self, order: Order) -> Result<Receipt, SendError> {
+    async fn request(&self, order: Order, generation: Generation) -> Result<Receipt, SendError> {
         self.wake();
-        // A request belongs to its id's life as known when it was made, however long it waits here.
-        let asked_at = self.now();
-        let generation = match &order.id {
-            Some(id) => self.read(|books| books.first_generation(id))?,
-            None => Generation::FIRST,
-        };
         let answer = loop {
             let Some(id) = &order.id else {
-                break self.place(order, generation)?.ask(asked_at, false);
+                break self.place(order, generation)?.ask(false);
             };
+            self.await_cancel(id).await?;
             if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
                 self.durable().await?;
                 return Ok(paid?);
             }
             let ended = match self.0.orders.find(id) {
-                None => break self.place(order, generation)?.ask(asked_at, false),
-                Some(handle) if handle.takes(&order) => break handle.ask(asked_at, true),
+                None => break self.place(order, generation)?.ask(false),
+                Some(handle) if handle.takes(&order) => break handle.ask(true),
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;
         };
         answer.await.unwrap_or_else(|_| Err(self.cause_of_stop().into()))
-    }
-
-    /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on
-    /// every copy, so this is also how to cancel one. It waits for as long as the network is unavailable.
-    pub async fn is_paid(&self, id: String) -> Result<bool, WalletError> {
-        let ended = self.0.orders.find(&id).map(|handle| {
-            handle.withdraw();
-            self.unqueue(|order| order.id.as_ref() == Some(&id));
-            handle.ended.notified()
-        });
-        self.run(async move |wallet| {
-            wallet.wake();
-            if let Some(ended) = ended {
-                ended.await;
-            }
-            let slot = IdSlot::new(&wallet, &id)?;
-            wallet.0.orders.early.take(&id).await;
-            while wallet.receipt(&id)?.is_none() {
-                let known = wallet.read(|books| books.first_generation(&id))?;
-                let Standing::Open(opening) = slot.open(known).await? else { break };
-                if let Some(next) = slot.refuse(opening).await? {
-                    wallet.write(|books| books.record_unpaid(&id, next))?;
-                    return Ok(false);
-                }
-            }
-            Ok(true)
-        })
-        .await
-    }
-
-    /// Looks at the id's slot and changes nothing. False means that no copy had paid it when the call
-    /// began. Unlike [`Wallet::is_paid`], it does not keep one from paying it later.
-    pub async fn may_be_paid(&self, id: &str) -> Result<bool, WalletError> {
-        IdSlot::peek(self, id).await
     }
 
     /// The receipt of the payment with this id, if this copy knows that it was paid.
@@ -263,8 +248,13 @@ impl Wallet {
     /// Picks up the orders that an earlier run left under way.
     pub(crate) fn reload_orders(&self) -> Result<(), WalletError> {
         for placed in self.read(|books| books.placed_orders())? {
-            Machine::start(self, placed);
+            let id = placed.order.id.as_deref().expect("only orders with ids are stored");
+            let is_cancelled = self.is_being_cancelled(id)?;
+            let handle = Machine::start(self, placed);
+            if is_cancelled {
+                handle.withdraw();
+            }
         }
-        Ok(())
+        self.reload_cancels()
     }
 }

@@ -86,6 +86,7 @@ pub(crate) enum Refusal {
     Burnt,
     Frozen { needed: Amount, available: Amount, frozen: Amount },
     Stalled,
+    Closed,
 }
 
 impl From<Refusal> for SendError {
@@ -97,6 +98,7 @@ impl From<Refusal> for SendError {
             }
             Refusal::Stalled => Self::Stalled,
             Refusal::Withdrawn => Self::Withdrawn,
+            Refusal::Closed => Self::IdClosed,
             Refusal::IdReused => Self::IdReused,
             Refusal::Burnt => Self::Burnt,
         }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use thistle_money::Amount;
 use thistle_protocol::Request;
-use thistle_wallet::SendError;
+use thistle_wallet::{IdUse, InvalidPayment, SendError};
 use thistle_world::Verdict;
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, is_paid, scene, scene_of};
-use crate::town::{Holder, Town, named, request};
+use crate::town::{Holder, Town, named, plain, request};
 
 fn restart(town: &mut Town, holder: Holder) -> Holder {
     town.crash(&holder);
@@ -32,7 +33,6 @@ fn cancel_and_give_up(town: &mut Town, holder: &Holder) {
 }
 
 #[test]
-#[should_panic(expected = "the other order was paid")] // Known bug: cancel-pays-the-other-order
 fn a_cancel_leaves_the_other_waiting_orders_alone() {
     let (mut town, [payer, _, shop, _]) = scene();
     town.world.isolate(payer.id);
@@ -46,7 +46,6 @@ fn a_cancel_leaves_the_other_waiting_orders_alone() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel paid it")] // Known bug: cancel-pays-its-own-order
 fn a_cancel_ends_a_stored_proposal_that_no_member_has() {
     for world_seed in 0..8 {
         let (mut town, [payer, _, shop, _]) = scene_of(world_seed);
@@ -60,7 +59,6 @@ fn a_cancel_ends_a_stored_proposal_that_no_member_has() {
 }
 
 #[test]
-#[should_panic(expected = "the proposal went on")] // Known bug: cancel-offered-too-late
 fn a_cancel_stops_a_proposal_that_is_being_repeated() {
     let (mut town, [payer, _, shop, _]) = scene();
     propose_unheard(&mut town, &payer, &shop, |town| cancel_and_give_up(town, &payer));
@@ -69,7 +67,6 @@ fn a_cancel_stops_a_proposal_that_is_being_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel was forgotten")] // Known bug: cancel-forgotten-at-restart
 fn a_cancel_that_the_network_never_heard_outlives_a_restart() {
     let (mut town, [payer, _, shop, _]) = scene();
     town.world.isolate(payer.id);
@@ -82,7 +79,6 @@ fn a_cancel_that_the_network_never_heard_outlives_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "it had been proposed")] // Known bug: cancel-offered-too-late
 fn an_order_with_a_new_id_proposes_nothing_in_an_outage() {
     let (mut town, [payer, _, shop, _]) = scene();
     town.go_online(&payer);
@@ -95,7 +91,6 @@ fn an_order_with_a_new_id_proposes_nothing_in_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "it revived the id")] // Known bug: paid-after-cancel
 fn a_request_made_just_before_a_cancel_elsewhere_is_refused() {
     let (mut town, [first, second, shop, _]) = scene();
     town.world.isolate(first.id);
@@ -105,4 +100,71 @@ fn a_request_made_just_before_a_cancel_elsewhere_is_refused() {
     town.world.reconnect(first.id);
     assert_eq!(town.world.finish(early), Err(SendError::Withdrawn), "it revived the id");
     assert_shop_has(&mut town, &[&first, &second], &shop, 0);
+}
+
+fn cancel(town: &mut Town, holder: &Holder, id: &str) -> bool {
+    let (wallet, id) = (holder.wallet.clone(), id.to_owned());
+    town.world.block_on(holder.id, async move { wallet.cancel(id).await }).unwrap()
+}
+
+fn id_use(town: &mut Town, holder: &Holder, id: &str) -> IdUse {
+    let (wallet, id) = (holder.wallet.clone(), id.to_owned());
+    town.world.block_on(holder.id, async move { wallet.id_use(&id).await }).unwrap()
+}
+
+#[test]
+fn a_cancelled_id_never_pays_unless_its_user_cannot_take_another() {
+    let (mut town, [first, second, shop, _]) = scene();
+    assert!(!is_paid(&mut town, &first, "rent"));
+    let refusal = first.wallet.last_refusal("rent").unwrap();
+    assert!(!cancel(&mut town, &first, "rent"));
+    assert_eq!(first.wallet.last_refusal("rent"), Ok(None));
+    assert_eq!(id_use(&mut town, &second, "rent"), IdUse::Closed);
+    for copy in [&first, &second, &second] {
+        let rent = named("rent", &shop, 30);
+        assert_eq!(town.send_after(copy, rent.clone(), refusal.clone()), Err(SendError::IdClosed));
+        assert_eq!(town.send(copy, rent), Err(SendError::IdClosed));
+    }
+    assert!(!cancel(&mut town, &first, "request-1"));
+    town.send(&first, named("request-1", &shop, 5)).unwrap();
+    assert!(cancel(&mut town, &second, "request-1"));
+    assert_shop_has(&mut town, &[&first, &second], &shop, 5);
+}
+
+#[test]
+fn a_late_request_never_revives_a_refused_id() {
+    let (mut town, [first, second, shop, bank]) = scene();
+    let rent = named("rent", &shop, 500);
+    assert!(town.send(&first, rent.clone()).unwrap_err().is_refusal());
+    let old = first.wallet.last_refusal("rent").unwrap();
+    assert!(town.send(&first, rent.clone()).unwrap_err().is_refusal());
+    town.send(&bank, plain(&first, 1000)).unwrap();
+    for (copy, refusal) in [(&first, None), (&second, None), (&first, old.clone()), (&second, old)]
+    {
+        assert_eq!(town.send_after(copy, rent.clone(), refusal), Err(SendError::Withdrawn));
+    }
+    assert_shop_has(&mut town, &[&first, &second], &shop, 0);
+
+    let last = second.wallet.last_refusal("rent").unwrap().unwrap();
+    let guessed = format!("1{last}");
+    let invalid = Err(SendError::Invalid(InvalidPayment::Refusal));
+    assert_eq!(town.send_after(&first, rent.clone(), Some(guessed)), invalid);
+    assert_eq!(town.send_after(&first, named("other", &shop, 1), Some(last.clone())), invalid);
+    town.send_after(&first, rent.clone(), Some(last)).unwrap();
+    assert!(town.send_after(&second, rent, None).unwrap().repeated);
+    assert_shop_has(&mut town, &[&first, &second], &shop, 500);
+}
+
+#[test]
+fn a_look_tells_what_an_id_paid_after_a_lost_disk_and_stops_nothing() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.send(&payer, named("rent", &shop, 30)).unwrap();
+    town.world.isolate(payer.id);
+    ask_and_give_up(&mut town, &payer, named("gas", &shop, 5));
+    let (payer, restored) = (restart(&mut town, payer), town.seed_only(1));
+    assert_eq!(id_use(&mut town, &restored, "rent"), IdUse::Paid(Amount(30)));
+    assert_eq!(id_use(&mut town, &payer, "gas"), IdUse::Unpaid);
+    town.world.run_for(30 * SECOND);
+    assert_eq!(id_use(&mut town, &restored, "gas"), IdUse::Unpaid);
+    assert_shop_has(&mut town, &[&payer], &shop, 35);
 }

@@ -66,7 +66,8 @@ fn a_cancel_at_another_copy_binds_an_order_that_was_cut_off() {
 fn a_request_that_follows_a_cancel_at_either_copy_is_paid() {
     for_both_kinds(|town, [first, second, shop], id| {
         cancel(town, second, id);
-        town.send(first, named(id, shop, 10)).unwrap();
+        town.send_after(first, named(id, shop, 10), second.wallet.last_refusal(id).unwrap())
+            .unwrap();
         10
     });
     for_both_kinds(|town, [first, _, shop], id| {
@@ -85,7 +86,8 @@ fn a_refusal_uses_up_the_ballot_and_binds_the_other_copy() {
         assert!(town.send(first, named(id, shop, 5000)).unwrap_err().is_refusal());
         town.world.reconnect(second.id);
         assert_eq!(town.world.finish(sending), Err(SendError::Withdrawn));
-        town.send(first, named(id, shop, 20)).unwrap();
+        town.send_after(first, named(id, shop, 20), second.wallet.last_refusal(id).unwrap())
+            .unwrap();
         20
     });
 }

@@ -121,7 +121,8 @@ fn a_refused_id_is_paid_when_it_is_asked_for_again_at_a_copy_that_knows_nothing_
         assert!(town.send(&first, named("rent", &shop, 500)).unwrap_err().is_refusal());
     }
     town.send(&bank, plain(&first, 1000)).unwrap();
-    town.send(&second, named("rent", &shop, 500)).unwrap();
+    let refusal = first.wallet.last_refusal("rent").unwrap();
+    town.send_after(&second, named("rent", &shop, 500), refusal).unwrap();
     assert!(town.send(&first, named("rent", &shop, 500)).unwrap().repeated);
     assert_shop_has(&mut town, &[&first, &second], &shop, 500);
 }

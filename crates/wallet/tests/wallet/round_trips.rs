@@ -89,12 +89,18 @@ fn a_callers_id_takes_four_round_trips_to_a_new_shop_as_to_a_known_one() {
     assert_eq!(lookups(&town), before);
 }
 
+fn prepared_id(town: &mut Town, payer: &Holder) -> String {
+    let id = payer.wallet.new_id().unwrap();
+    assert!(town.prepare_id(payer, &id));
+    id
+}
+
 #[test]
-fn a_minted_or_a_prepared_id_takes_three() {
+fn a_prepared_id_takes_three_and_a_minted_one_four() {
     let (mut town, payer, shop) = served_pair(NODES);
     for id in ["a", "b", "c"] {
         let minted = payer.wallet.new_id().unwrap();
-        assert_eq!(pay(&mut town, &payer, &shop, &minted), 3.0);
+        assert_eq!(pay(&mut town, &payer, &shop, &minted), 4.0);
         assert!(town.prepare_id(&payer, id));
         assert_eq!(pay(&mut town, &payer, &shop, id), 3.0);
     }
@@ -115,9 +121,10 @@ fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
 fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_four() {
     let (mut town, payer, _) = served_pair(NODES);
     let times = [10, 11, 12, 13, 14, 15, 16, 17].map(|name| {
+        let id = prepared_id(&mut town, &payer);
         let person = town.open(name, thistle_store::MemoryStore::new());
         person.wallet.go_online();
-        let taken = pay(&mut town, &payer, &person, &payer.wallet.new_id().unwrap());
+        let taken = pay(&mut town, &payer, &person, &id);
         town.crash(&person);
         taken
     });
@@ -142,7 +149,7 @@ fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
             let filter = town.world.filter(move |envelope| {
                 if silent.contains(&envelope.from) { Verdict::Drop } else { Verdict::Pass }
             });
-            let id = payer.wallet.new_id().unwrap();
+            let id = prepared_id(&mut town, &payer);
             assert_eq!(pay(&mut town, &payer, &shop, &id), 3.0, "{silent:?}");
             town.world.lift(filter);
         }
@@ -166,7 +173,10 @@ fn nor_do_as_many_dead_and_lying_nodes_as_the_groups_can_bear() {
     let secrets: Vec<_> = liars.iter().map(|id| town.world.secret(*id).clone()).collect();
     liars.iter().for_each(|id| town.world.corrupt(*id, Plot::new(1, secrets.clone())));
     dead.iter().for_each(|id| town.world.crash(*id));
-    let times = [(); 30].map(|()| pay(&mut town, &payer, &shop, &payer.wallet.new_id().unwrap()));
+    let times = [(); 30].map(|()| {
+        let id = prepared_id(&mut town, &payer);
+        pay(&mut town, &payer, &shop, &id)
+    });
     assert_eq!(times, [3.0; 30]);
 }
 

@@ -160,6 +160,16 @@ impl Town {
         self.world.finish(task)
     }
 
+    pub fn send_after(
+        &mut self,
+        holder: &Holder,
+        payment: Payment,
+        refusal: Option<String>,
+    ) -> Result<Receipt, SendError> {
+        let wallet = holder.wallet.clone();
+        self.world.block_on(holder.id, async move { wallet.send_after(payment, refusal).await })
+    }
+
     pub fn prepare_id(&mut self, holder: &Holder, id: &str) -> bool {
         let (wallet, id) = (holder.wallet.clone(), id.to_owned());
         self.world.block_on(holder.id, async move { wallet.prepare_id(&id).await.unwrap() })

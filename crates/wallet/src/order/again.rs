@@ -1,0 +1,30 @@
+//! Asking for a refused id again.
+//!
+//! A late request and a new one could be the same bytes, and no clock tells them apart. So a request
+//! names the refusal that it follows, which it can do only if it was made after it. The name holds the
+//! life that the refusal began, and a check that only this wallet's refusal of this id can have.
+
+use super::Generation;
+use crate::{InvalidPayment, Wallet, WalletError};
+
+impl Wallet {
+    /// The name of the id's last refusal that this copy knows of, for [`Wallet::send_after`]. `None` if
+    /// there is none, or if the id can never be paid.
+    pub fn last_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
+        let next = self.read(|books| books.first_generation(id))?;
+        Ok((next.life() > 0 && !next.is_last_life()).then(|| self.name_refusal(id, next.life())))
+    }
+
+    fn name_refusal(&self, id: &str, life: u32) -> String {
+        let keys = &self.0.keys;
+        let check = keys.view.derive("thistle/refusal-name", &(keys.network, id, life));
+        format!("{life}-{}", hex::encode(&check.0[..12]))
+    }
+
+    /// Where the id's slot went on after the refusal with this name.
+    pub(super) fn life_after(&self, id: &str, name: &str) -> Result<Generation, InvalidPayment> {
+        let life = name.split_once('-').and_then(|(life, _)| life.parse().ok());
+        let life = life.filter(|life| self.name_refusal(id, *life) == name);
+        life.map(Generation::first_of).ok_or(InvalidPayment::Refusal)
+    }
+}

@@ -1,0 +1,157 @@
+//! Ending an id unpaid, at a caller's word.
+//!
+//! A cancel is on disk before it sends anything, and stays there until the id's slot has a verdict.
+//! Meanwhile the id's order stands still, and this copy proposes nothing that would pay it. A cancel
+//! wakes no other order.
+
+use thistle_client::sync::Notify;
+use thistle_crypto::hash;
+
+use super::fate::{IdSlot, Standing, Stop};
+use crate::intent::Intent;
+use crate::pursuits::Pursuits;
+use crate::{Wallet, WalletError};
+
+/// Ids that are derived from a payment request, a payout's file or a node's key. Their users cannot
+/// take another, so no cancel closes one.
+const DERIVED_ID_PREFIXES: [&str; 3] = ["request-", "payout-", "ticket:"];
+
+#[derive(Default)]
+pub(crate) struct Cancels {
+    turns: Pursuits,
+    /// Notified when a cancel is stored, and when it has its verdict.
+    changed: Notify,
+}
+
+impl Wallet {
+    /// Stops the payment with this id on every copy, and says whether it had paid. The id is
+    /// [closed](Wallet::close_id), unless it is derived from a payment request, a payout or a ticket:
+    /// such an id is [refused](Wallet::is_paid).
+    pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
+        let is_derived = DERIVED_ID_PREFIXES.iter().any(|prefix| id.starts_with(prefix));
+        self.stop_id(id, if is_derived { Stop::Refuse } else { Stop::Close }).await
+    }
+
+    /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on
+    /// every copy, and only a request that follows it can pay the id.
+    ///
+    /// It waits for as long as the network is unavailable, and goes on after a restart.
+    pub async fn is_paid(&self, id: String) -> Result<bool, WalletError> {
+        self.stop_id(id, Stop::Refuse).await
+    }
+
+    /// Like [`Wallet::is_paid`], but after a "no" the id never pays, whoever asks for it.
+    pub async fn close_id(&self, id: String) -> Result<bool, WalletError> {
+        self.stop_id(id, Stop::Close).await
+    }
+
+    async fn stop_id(&self, id: String, stop: Stop) -> Result<bool, WalletError> {
+        self.0.keys.spending()?;
+        self.store_cancel(&id, stop)?;
+        self.run(async move |wallet| {
+            let turn = wallet.0.orders.cancels.turns.begin(hash("thistle/cancel", &id)).await;
+            // An earlier cancel of the id may have ended meanwhile, and taken the record with it.
+            let stop = wallet.store_cancel(&id, stop)?;
+            let is_paid = wallet.decide_cancel(&id, stop).await?;
+            drop(turn);
+            if is_paid && let Some(ended) = wallet.0.orders.find(&id).map(|it| it.ended.notified())
+            {
+                ended.await;
+            }
+            wallet.durable().await?;
+            Ok(is_paid)
+        })
+        .await
+    }
+
+    /// Returns the strongest stop that the id waits for.
+    fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
+        let stop = self.write(|books| books.add_cancel(id, stop))?;
+        if let Some(handle) = self.0.orders.find(id) {
+            handle.withdraw();
+            self.unqueue(|order| order.id.as_deref() == Some(id));
+        }
+        self.0.orders.cancels.changed.notify_all();
+        Ok(stop)
+    }
+
+    async fn decide_cancel(&self, id: &str, stop: Stop) -> Result<bool, WalletError> {
+        self.durable().await?;
+        let slot = IdSlot::new(self, id)?;
+        self.0.orders.early.take(id).await;
+        let next = loop {
+            if self.receipt(id)?.is_some() {
+                break None;
+            }
+            let known = self.read(|books| books.first_generation(id))?;
+            if known.is_last_life() {
+                break Some(known);
+            }
+            let Standing::Open(opening) = slot.open(known).await? else {
+                // It is decided, and beyond any cancel, so the recipient must not wait for a sync.
+                self.allow_signing();
+                break None;
+            };
+            if let Some(next) = slot.stop(opening, stop).await? {
+                break Some(next);
+            }
+        };
+        self.write(|books| books.end_cancel(id, stop, next))?;
+        if let (Some(handle), Some(next)) = (self.0.orders.find(id), next) {
+            handle.cancelled.set(Some(next));
+        }
+        self.0.orders.cancels.changed.notify_all();
+        self.0.progress.notify_all();
+        Ok(next.is_none())
+    }
+
+    /// Picks up the cancels that an earlier run left without a verdict.
+    pub(super) fn reload_cancels(&self) -> Result<(), WalletError> {
+        for id in self.read(|books| books.cancelled_ids())? {
+            self.spawn(async move |wallet| {
+                wallet.awake().await?;
+                let _turn = wallet.0.orders.cancels.turns.begin(hash("thistle/cancel", &id)).await;
+                if let Some(stop) = wallet.read(|books| books.cancel(&id))? {
+                    wallet.decide_cancel(&id, stop).await?;
+                }
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {
+        Ok(self.read(|books| books.cancel(id))?.is_some())
+    }
+
+    pub(super) async fn await_cancel(&self, id: &str) -> Result<(), WalletError> {
+        self.until(|| Ok(!self.is_being_cancelled(id)?)).await
+    }
+
+    /// Whether one of the intent's ids is known to have gone on without it.
+    pub(crate) fn is_outlived(&self, intent: &Intent) -> Result<bool, WalletError> {
+        for (id, generation) in intent.ids() {
+            if self.read(|books| books.first_generation(id))?.0 > generation {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether this copy must do what it can to keep the intent from being decided.
+    pub(crate) fn is_unwanted(&self, intent: &Intent) -> Result<bool, WalletError> {
+        for (id, _) in intent.ids() {
+            if self.is_being_cancelled(id)? {
+                return Ok(true);
+            }
+        }
+        self.is_outlived(intent)
+    }
+
+    pub(crate) async fn until_unwanted(&self, intent: &Intent) -> Result<(), WalletError> {
+        while !self.is_unwanted(intent)? {
+            self.0.orders.cancels.changed.notified().await;
+        }
+        Ok(())
+    }
+}
