@@ -59,6 +59,10 @@ class Trade(Story):
     def big_arrives(self) -> None:
         self.bobs.append({"kind": "received", "memo": "big", "amount": 25, "key": "k3"})
 
+    def mere_repeat_revives_big(self) -> None:
+        self.order("big", 25, 504)["about"].update(asks_again=False)
+        self.big_arrives()
+
     def cancelled_order_arrives(self) -> None:
         self.order("late", 1, KILLED)
         self.add("cancel", {"order": "late"}, {"cancelled": True})
@@ -86,6 +90,7 @@ class Trade(Story):
 PAID = {"order": f"{MEMO}+10"}
 BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("refused_but_paid", Trade.big_arrives),
+    ("refused_but_paid", Trade.mere_repeat_revives_big),
     ("refused_but_paid", Trade.cancelled_order_arrives),
     ("refused_but_paid", lambda t: t.order(MEMO, 10, 422)),
     ("refused_but_paid", lambda t: t.add("cancel", PAID, {"paid": False})),

@@ -14,12 +14,18 @@ CALM_S = 20
 """Twice what a payment may take once the network is whole."""
 
 
+def _can_ask_again(ask: Entry) -> bool:
+    """A request to a server must name a refusal. A command does so by itself."""
+    return bool(ask["about"].get("asks_again", True) or ask["about"].get("released"))
+
+
 def refusals(books: Books) -> Violations:
     """Refused means never paid, unless a request that had not been answered by then asks again."""
     for name, payment in books.payments.items():
         for refusal in payment.refusals if payment.paid_s < math.inf else []:
             is_asked_again = any(
-                ask["end_s"] > refusal["start_s"] and ask["code"] != REFUSED for ask in payment.asks
+                ask["end_s"] > refusal["start_s"] and ask["code"] != REFUSED and _can_ask_again(ask)
+                for ask in payment.asks
             )
             if payment.paid_s < refusal["start_s"] or not is_asked_again:
                 detail = f"{name_of(refusal)} refused {name}, which was seen paid at {payment.paid_s:.3f}"

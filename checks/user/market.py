@@ -1,6 +1,7 @@
 """Shops that pay and bill each other through their APIs, asking either copy, as their docs allow."""
 
 import itertools
+import json
 import math
 import random
 import signal
@@ -24,7 +25,13 @@ STRANDED_ORDERS = 80
 def order(till: Till, row: Row, **about: object) -> Entry:
     memo, payee, amount = row
     body = {"id": _id(till, row), "to": payee.address, "amount": amount, "memo": memo}
-    return till.request("send", "payments", body, id=body["id"], **(about or {"pays": paying([row])}))
+    if refusal := till.refusals.get(_id(till, row)):
+        body["after_refusal"] = refusal
+    about = about or {"pays": paying([row])}
+    entry = till.request("send", "payments", body, id=body["id"], asks_again=bool(refusal), **about)
+    if entry["code"] == REFUSED and (refusal := json.loads(entry["error"] or "{}").get("refusal")):
+        till.refusals[_id(till, row)] = refusal
+    return entry
 
 
 def cancel(till: Till, row: Row) -> Entry:
@@ -205,6 +212,7 @@ class Market:
     def __init__(self, program: Program, seed: int, has_early_ids: bool) -> None:
         self._has_early_ids = has_early_ids
         self._minted: dict[str, str] = {}
+        self._refusals: dict[str, str] = {}
         self.tills: list[Till] = []
         self._quiet: list[Till] = []
         self._program = program
@@ -215,7 +223,7 @@ class Market:
         for holder in holders:
             holder.back_up()
             tills = self._quiet if holder.owner == holders[-1].owner else self.tills
-            tills.append(Till(holder, f"{self._seed} {holder.folder}", self._minted))
+            tills.append(Till(holder, f"{self._seed} {holder.folder}", self._minted, self._refusals))
         for till in self._all():
             till.await_start()
 

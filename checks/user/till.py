@@ -24,10 +24,12 @@ PORTS = itertools.count(7420)
 
 
 class Till:
-    def __init__(self, holder: Holder, seed: str, minted: dict[str, str]) -> None:
+    def __init__(self, holder: Holder, seed: str, minted: dict[str, str], refusals: dict[str, str]) -> None:
         self.holder = holder
         self.minted = minted
         """The shop's own database: the id of each order that does not go by its name."""
+        self.refusals = refusals
+        """The last refusal of each id, which a clerk names to ask again."""
         self._program = holder.program
         self._shop = holder.program.folder / holder.folder / "shop"
         self._draw = random.Random(seed)

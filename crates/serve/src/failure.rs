@@ -38,14 +38,11 @@ pub(crate) struct Failure {
     /// What a request must name to ask for a refused payment again.
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<String>,
-    /// Why this server refused the last request for a payment that is not found.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    last_refused: Option<String>,
 }
 
 impl Code {
     pub fn because(self, message: impl ToString) -> Failure {
-        Failure { code: self, message: message.to_string(), refusal: None, last_refused: None }
+        Failure { code: self, message: message.to_string(), refusal: None }
     }
 
     fn status(self) -> StatusCode {
@@ -67,16 +64,20 @@ impl Code {
 }
 
 impl Failure {
+    /// Whether a payment that failed so was refused, and has left its id unused.
+    pub fn may_be_asked_again(&self) -> bool {
+        matches!(
+            self.code,
+            Code::InsufficientFunds | Code::Expired | Code::Cancelled | Code::Stalled
+        )
+    }
+
     pub fn naming_refusal(self, refusal: String) -> Self {
         let message = format!(
             "{}. To ask again, use a new id, or add \"after_refusal\": \"{refusal}\"",
             self.message
         );
         Self { message, refusal: Some(refusal), ..self }
-    }
-
-    pub fn refused_since(self, reason: String) -> Self {
-        Self { last_refused: Some(reason), ..self }
     }
 
     pub fn busy() -> Self {

@@ -73,7 +73,15 @@ impl From<SendError> for Failure {
             SendError::Busy => Code::Busy,
             SendError::Wallet(_) | SendError::IdStalled => Code::OutcomeUnknown,
         };
-        code.because(error)
+        code.because(reason_of(&error))
+    }
+}
+
+/// The wallet's words, but for its advice to those who type commands.
+fn reason_of(error: &SendError) -> String {
+    match error {
+        SendError::Withdrawn => "this id was cancelled or refused. Nothing was paid".to_owned(),
+        error => error.to_string(),
     }
 }
 
@@ -92,20 +100,13 @@ fn failure(error: Error) -> Failure {
 
 /// A refusal that need not be the id's last word says how to ask again.
 async fn failure_of_order(shop: &Shop, id: String, error: Error) -> Failure {
-    let failure = match error {
-        Error::Send(SendError::Withdrawn) => {
-            Code::Cancelled.because("this id was cancelled or refused before. Nothing was paid")
-        }
-        Error::Send(
-            SendError::Insufficient { .. } | SendError::Frozen { .. } | SendError::Stalled,
-        )
-        | Error::Expired => failure(error),
-        _ => return failure(error),
-    };
-    match shop.wallet.last_refusal(id).await {
-        Ok(Some(refusal)) => failure.naming_refusal(refusal),
-        _ => failure,
+    let failure = failure(error);
+    if failure.may_be_asked_again()
+        && let Ok(Some(refusal)) = shop.wallet.last_refusal(id).await
+    {
+        return failure.naming_refusal(refusal);
     }
+    failure
 }
 
 pub(crate) async fn send(
@@ -160,17 +161,11 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
             Err(unknown("another copy of the wallet has paid this id, or begun to"))
         }
         // It may have been asked for again since, and an order on another copy's disk leaves no trace.
-        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => {
-            let reason = match error {
-                SendError::Withdrawn => "it was cancelled, or refused by another copy".to_owned(),
-                error => error.to_string(),
-            };
-            let failure = Code::NotFound.because(format!(
-                "this id has not paid, and this server refused its last request: {reason}. If it was \
-                 asked for again at another copy of the wallet, cancel the id to be sure"
-            ));
-            Err(failure.refused_since(reason))
-        }
+        (OrderState::Refused(error), Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(format!(
+            "this id has not paid, and this server refused its last request: {}. If it was asked for \
+             again at another copy of the wallet, cancel the id to be sure",
+            reason_of(&error)
+        ))),
         (OrderState::Unknown, Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(
             "there is no finished payment with this id, and this server has none under way. \
              Another copy of the wallet may have: cancel the id to be sure",

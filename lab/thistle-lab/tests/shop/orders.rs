@@ -31,13 +31,39 @@ fn an_order_under_way_is_listed_and_unknown_and_a_refusal_holds_on_both_copies()
     market.pay("deposit", &address(&market.shop), 10, "");
     market.wait_until("nothing waits", || first.get("/v1/payments").unwrap()["count"] == 0);
     market.await_balance(&market.shop, 10);
-    assert_fails(&second.full, "/v1/payments/w", None, 422, "Nothing was paid");
+    assert_fails(&second.full, "/v1/payments/w", None, 404, "refused its last request");
+
+    // The money is there now, but a mere repeat could be a late one.
+    let (status, refused) = second.full.call("/v1/payments", Some(&payment)).unwrap();
+    assert_eq!((status, &refused["code"]), (422, &json!("cancelled")));
+    let mut again = payment.clone();
+    again["after_refusal"] = json!("1-00");
+    assert_fails(first, "/v1/payments", Some(again.clone()), 400, "not one of its id's");
 
     // Once it is asked for again and paid, the other copy's old refusal is no answer.
-    let receipt = first.post("/v1/payments", &payment).unwrap();
+    again["after_refusal"] = refused["refusal"].clone();
+    let receipt = first.post("/v1/payments", &again).unwrap();
     let (status, found) = second.full.call("/v1/payments/w", None).unwrap();
     assert!(status == 504 || found["keys"] == receipt["keys"], "{status} {found}");
     assert_eq!(second.full.post("/v1/payments/w/cancel", &json!({})).unwrap()["paid"], true);
+}
+
+#[test]
+fn a_request_that_arrives_after_its_cancel_pays_nothing_at_either_copy() {
+    let market = Market::open(None);
+    let second = market.restore_shop("second");
+    market.pay("deposit", &address(&market.shop), 10, "");
+    for id in ["late", "request-late"] {
+        let (path, to) = (format!("/v1/payments/{id}"), address(&market.customer));
+        let cancelled = second.full.post(&format!("{path}/cancel"), &json!({})).unwrap();
+        assert_eq!(cancelled["paid"], false);
+        for copy in [&market.shop.full, &second.full] {
+            let payment = json!({ "id": id, "to": to, "amount": 7 });
+            assert_fails(copy, "/v1/payments", Some(payment), 422, "Nothing was paid");
+            assert_eq!(copy.call(&path, None).unwrap().0, if id == "late" { 422 } else { 404 });
+        }
+    }
+    market.await_balance(&market.shop, 10);
 }
 
 #[test]
