@@ -35,8 +35,9 @@ fn sends_that_timed_out_are_listed_and_pay_once_unless_they_are_cancelled() {
     assert_eq!(folder.synced_balance("bob"), 3 * TOKEN);
     folder.run(&send("2"));
     folder.run(&send("2"));
-    folder.run(&send("4 --id unwanted"));
-    folder.refuses("wallet --dir alice cancel unwanted", "too late");
+    folder.refuses(&send("4 --id unwanted"), "use a new id");
+    folder.run(&send("4 --id wanted"));
+    folder.refuses("wallet --dir alice cancel wanted", "too late");
     assert_eq!(folder.synced_balance("bob"), 11 * TOKEN);
 }
 

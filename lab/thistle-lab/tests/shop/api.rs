@@ -222,7 +222,7 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
         ("/v1/events?after=-1", 400, "`after` is an event's number"),
         ("/v1/invoices?limit=many", 400, "`limit` is 1 to 1000"),
         ("/v1/invoices/%FF", 400, "UTF-8"),
-        ("/v1/payments/a", 422, "Nothing was paid"),
+        ("/v1/payments/a", 404, "Nothing was paid"),
         ("/v1/payments/b", 404, "no finished payment"),
         ("/shop/full.token", 404, "no such path"),
     ] {
