@@ -137,6 +137,26 @@ fn books_of_the_first_format_open_whole() {
 }
 
 #[test]
+#[should_panic(expected = "no event completes it")] // Known bug: upgraded-invoice-never-completes
+fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
+    for has_completed in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = DiskStore::open(folder.path()).unwrap();
+        let event = first_event().replace("false", &has_completed.to_string());
+        store.save(FIRST_INVOICES, b"a", &(Amount(4), Amount(0)));
+        store.save(HEAD, b"head", &(1_u8, address(1).to_string(), [1_u64; 3]));
+        store.save(EVENTS, &1_u64.to_be_bytes(), &(1_u64, true, event));
+        store.sync().unwrap();
+        drop(store);
+        for _ in 0..2 {
+            let page = open(&folder, 1).unwrap().page(0, 9, false).unwrap();
+            let expected = if has_completed { json!([true]) } else { json!([false, true]) };
+            assert_eq!(field(&page, "completes_invoice"), expected, "no event completes it");
+        }
+    }
+}
+
+#[test]
 fn the_stored_format_is_pinned() {
     let folder = tempfile::tempdir().unwrap();
     let mut books = open(&folder, 1).unwrap();

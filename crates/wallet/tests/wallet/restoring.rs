@@ -15,7 +15,11 @@ pub fn inbox(town: &mut Town, holder: &Holder) -> Vec<Note> {
 }
 
 pub fn watch_only(town: &mut Town, name: u32) -> Holder {
-    let (id, disk) = (town.world.add_client(), MemoryStore::new());
+    watch_only_on(town, name, MemoryStore::new())
+}
+
+pub fn watch_only_on(town: &mut Town, name: u32, disk: MemoryStore) -> Holder {
+    let id = town.world.add_client();
     let view = WalletKeys::from_seed(&seed(name).0).view().clone();
     let config = Config { restoring: true, ..Config::default() };
     let wallet =

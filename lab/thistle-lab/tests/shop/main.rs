@@ -2,6 +2,7 @@
 
 mod api;
 mod browser;
+mod copies;
 mod example;
 mod holes;
 mod invoices;

@@ -1,0 +1,115 @@
+//! Whoever wants the archive gets it soon, however busy its other users are.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_wallet::WalletError;
+use thistle_world::Verdict;
+
+use crate::town::{Holder, ROUND_TRIP, Town};
+
+impl Town {
+    /// Returns how long it took until the archive had the name, or 30 s.
+    pub fn attach(&mut self, copy: &Holder, name: &str, value: u8) -> Duration {
+        let start = self.world.now();
+        copy.wallet.attach(name.into(), vec![value]).unwrap();
+        let is_archived = || copy.wallet.attachment(name).unwrap().is_some();
+        let _ = self.world.run_until(Duration::from_secs(30), |_| is_archived());
+        self.world.now() - start
+    }
+
+    pub fn read_archive(&mut self, copy: &Holder) -> Result<(), WalletError> {
+        let wallet = copy.wallet.clone();
+        self.world.block_on(copy.id, async move { wallet.read_archive().await })
+    }
+
+    fn served(&mut self) -> Holder {
+        let copy = self.restore(1);
+        self.go_online(&copy);
+        copy
+    }
+
+    /// Has the copy archive one value after another for good, and keeps the longest that one took.
+    fn keep_busy(&mut self, copy: &Holder) -> Rc<Cell<Duration>> {
+        let (wallet, client, id) = (copy.wallet.clone(), self.world.client(copy.id), copy.id);
+        let longest = Rc::<Cell<Duration>>::default();
+        let kept = Rc::clone(&longest);
+        drop(self.world.spawn(id, async move {
+            for number in 0u32.. {
+                let (name, start) = (format!("{id:?} {number}"), client.now());
+                wallet.attach(name.clone(), vec![0]).unwrap();
+                wallet.await_archived(&name).await.unwrap();
+                kept.set(kept.get().max(client.now() - start));
+            }
+        }));
+        self.world.run_for(Duration::from_secs(2));
+        longest
+    }
+
+    /// Makes the copy's round trip `times` as long as the others'.
+    fn move_away(&mut self, copy: &Holder, times: u32) {
+        let (id, delay) = (copy.id, Verdict::Delay(ROUND_TRIP * (times - 1)));
+        self.world.filter(move |it| if it.from == id { delay } else { Verdict::Pass });
+    }
+}
+
+#[test]
+#[should_panic(expected = "waited behind the readers")] // Known bug: lookups-lock-out-billing
+fn readers_share_their_readings_and_each_reading_is_fresh() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (server, other) = (town.served(), town.restore(1));
+    for _ in 0..200 {
+        let wallet = server.wallet.clone();
+        drop(town.world.spawn(server.id, async move { wallet.read_archive().await }));
+    }
+    town.world.run_for(ROUND_TRIP / 2);
+    let took = town.attach(&server, "own", 1);
+    assert!(took < ROUND_TRIP * 8, "waited behind the readers for {took:?}");
+
+    let (id, wallet) = (server.id, server.wallet.clone());
+    let held = town.world.filter(move |it| if it.to == id { Verdict::Hold } else { Verdict::Pass });
+    drop(town.world.spawn(id, async move { wallet.read_archive().await }));
+    town.attach(&other, "other's", 1);
+    let wallet = server.wallet.clone();
+    let later = town.world.spawn(id, async move { wallet.read_archive().await });
+    town.world.lift(held);
+    town.world.finish(later).unwrap();
+    assert!(server.wallet.attachment("other's").unwrap().is_some());
+}
+
+#[test]
+#[should_panic(expected = "was kept out")] // Known bug: busy-copy-starves-the-other
+fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
+    for (busy, times) in [(1, 1), (1, 5), (2, 1), (2, 5)] {
+        let mut town = Town::new(1, 7, &[(2, 1000)]);
+        let (quiet, others) = (town.served(), Vec::from_iter((0..busy).map(|_| town.served())));
+        town.move_away(&quiet, times);
+        let longest = Vec::from_iter(others.iter().map(|copy| town.keep_busy(copy)));
+        let most = ROUND_TRIP * times * if busy == 1 { 30 } else { 60 };
+        for name in ["a", "b", "c"] {
+            let took = town.attach(&quiet, name, 1);
+            assert!(took < most, "was kept out by {busy} for {took:?}, {times} times as far");
+            town.world.run_for(Duration::from_secs(1));
+        }
+        assert!(longest.iter().all(|it| it.get() < most), "{longest:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "was kept out")] // Known bug: busy-copy-starves-the-other
+fn a_command_gets_an_address_and_a_booking_beside_a_busy_server() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (server, command) = (town.served(), town.restore(1));
+    let longest = town.keep_busy(&server);
+    let (wallet, client) = (command.wallet.clone(), town.world.client(command.id));
+    let both = async move {
+        wallet.fresh_address().await?;
+        wallet.extend_register(wallet.register()?.1, vec![1]).await
+    };
+    let both = async move { client.timeout(ROUND_TRIP * 80, both).await };
+    assert!(matches!(town.world.block_on(command.id, both), Some(Ok(Some(_)))), "was kept out");
+    town.crash(&command);
+    town.world.run_for(Duration::from_secs(20));
+    assert!(longest.get() < ROUND_TRIP * 30, "{longest:?}");
+}

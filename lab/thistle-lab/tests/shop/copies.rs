@@ -1,0 +1,132 @@
+//! Every copy of a shop, and every rebuild of its books, gives the same events.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use serde_json::{Value, json};
+use thistle_bench::{Api, Served};
+
+use crate::market::{Market, address};
+
+/// The events by id, without their numbers, once there are `count`.
+fn by_id(market: &Market, api: &Api, count: u64) -> BTreeMap<String, Value> {
+    let unnumbered = |mut event: Value| {
+        event["sequence"].take();
+        (event["id"].to_string(), event)
+    };
+    market.events(api, count).into_iter().map(unnumbered).collect()
+}
+
+fn completions(events: &BTreeMap<String, Value>) -> usize {
+    events.values().filter(|event| event["completes_invoice"] == true).count()
+}
+
+fn bill(api: &Api, reference: &str, amount: u64) {
+    api.post("/v1/invoices", &json!({ "reference": reference, "amount": amount })).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the events are there")] // Known bug: matched-never-comes
+fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
+    let market = Market::open(None);
+    let second = market.restore_shop("second");
+    let watcher = Served::watch(&market.fleet, 1, &market.shop_folder().join("watcher")).unwrap();
+    market.pay("early", &address(&market.shop), 7, "invoice:a");
+    for copy in [&market.shop, &second, &watcher] {
+        market.events(&copy.full, 1);
+    }
+    bill(&market.shop.full, "a", 7);
+    let events = by_id(&market, &market.shop.full, 2);
+    assert_eq!(completions(&events), 1);
+    for copy in [&second, &watcher] {
+        // Unlike the status, this does not make the server look.
+        market.wait_until("the events are there", || {
+            copy.full.get("/v1/events?after=1&wait=1").unwrap()["next"] == 2
+        });
+        assert_eq!(by_id(&market, &copy.full, 2), events);
+    }
+}
+
+#[test]
+#[should_panic(expected = "rebuilt events differ")] // Known bug: lost-books-drop-completion
+fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
+    let mut market = Market::open(None);
+    let (to, till) = (address(&market.shop), &market.shop.full);
+    market.pay("early", &to, 7, "invoice:a");
+    market.events(till, 1);
+    bill(till, "a", 7);
+    bill(till, "b", 7);
+    market.pay("in time", &to, 7, "invoice:b");
+    let events = by_id(&market, till, 3);
+    let books = market.shop_folder().join("shop/books");
+    market.reopen_shop(None, |_| std::fs::remove_dir_all(&books).unwrap());
+    for copy in [&market.shop, &market.restore_shop("from the words")] {
+        market.await_balance(copy, 14);
+        market
+            .wait_until("it has all", || copy.full.get("/v1/status").unwrap()["complete"] == true);
+        assert_eq!(by_id(&market, &copy.full, 2), events, "rebuilt events differ");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one id has two bodies")] // Known bug: invoice-completed-twice-or-never
+fn a_copy_that_takes_over_between_two_halves_changes_no_event() {
+    const INVOICES: u64 = 20;
+    let mut market = Market::open(None);
+    let to = address(&market.shop);
+    let pay_halves = |market: &Market, half: u8| {
+        for number in 0..INVOICES {
+            market.pay(&format!("{number} {half}"), &to, 5, &format!("invoice:{number}"));
+        }
+    };
+    (0..INVOICES).for_each(|number| bill(&market.shop.full, &number.to_string(), 10));
+    pay_halves(&market, 1);
+    let before = by_id(&market, &market.shop.full, INVOICES);
+    market.shop.stop().unwrap();
+    pay_halves(&market, 2);
+    let after = by_id(&market, &market.restore_shop("second").full, 2 * INVOICES);
+    assert!(before.iter().all(|(id, event)| after[id] == *event), "one id has two bodies");
+    assert_eq!(completions(&after) as u64, INVOICES);
+}
+
+#[test]
+#[should_panic(expected = "both made it")] // Known bug: invoice-201-twice
+fn only_one_of_two_copies_makes_an_invoice_that_both_are_asked_for() {
+    let market = Market::open(None);
+    let second = market.restore_shop("second");
+    for number in 0..40 {
+        let terms = json!({ "reference": number.to_string(), "amount": 5 });
+        let mut statuses = thread::scope(|scope| {
+            let ask = |api: &Api| api.call("/v1/invoices", Some(&terms)).unwrap().0;
+            let asked = [&market.shop.full, &second.full].map(|api| scope.spawn(move || ask(api)));
+            asked.map(|it| it.join().unwrap())
+        });
+        statuses.sort();
+        assert_eq!(statuses, [200, 201], "both made it, or neither");
+    }
+}
+
+#[test]
+#[should_panic(expected = "lacks its id")] // Known bug: sent-event-loses-id
+fn a_sent_event_names_its_payment_at_every_copy() {
+    const EACH: u64 = 20;
+    let market = Market::open(None);
+    let (to, second) = (address(&market.shop), market.restore(0, "second"));
+    let copies = [&market.customer.full, &second.full];
+    thread::scope(|scope| {
+        for (copy, api) in copies.into_iter().enumerate() {
+            let to = &to;
+            scope.spawn(move || {
+                for number in 0..EACH {
+                    let id = format!("{copy} {number}");
+                    api.post("/v1/payments", &json!({ "id": id, "to": to, "amount": 1 })).unwrap();
+                }
+            });
+        }
+    });
+    for api in copies {
+        for event in market.events(api, 1 + 2 * EACH).iter().filter(|it| it["type"] == "sent") {
+            assert!(event["payment_id"].is_string() && event["to"] == to, "lacks its id: {event}");
+        }
+    }
+}
