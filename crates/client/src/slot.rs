@@ -3,6 +3,8 @@
 //! Ballots and values are signed by the owner, so one member's showing of one is proof enough.
 //! Only their absence needs a majority.
 
+use std::time::Duration;
+
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, OneTimeKey, Signed};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
@@ -183,9 +185,32 @@ impl Client {
 
     /// Looks at a slot without changing it.
     pub async fn peek(&self, owner: PublicKey) -> Result<Peeked, Error> {
+        self.peek_with_grace(owner, Duration::ZERO).await
+    }
+
+    /// The same, but if the first majority leaves a value undecided, it waits up to `grace` for the rest.
+    pub async fn peek_with_grace(
+        &self,
+        owner: PublicKey,
+        grace: Duration,
+    ) -> Result<Peeked, Error> {
         let mut exchange = Exchange::start(self, Request::Peek(owner)).await?;
         let mut slots: Tally<Box<Slot>> = Tally::new();
-        while slots.count(exchange.group()) < self.quorum().majority() {
+        let mut grace_end = None;
+        loop {
+            let (count, majority) = (slots.count(exchange.group()), self.quorum().majority());
+            if count >= majority {
+                let peeked = peeked(slots.of(exchange.group()).map(Box::as_ref), majority);
+                let end = *grace_end.get_or_insert(self.now() + grace);
+                if !matches!(peeked, Peeked::Value { decided: false, .. })
+                    || count == exchange.group().members().len()
+                    || self.now() >= end
+                {
+                    return Ok(peeked);
+                }
+                exchange.extend();
+                exchange.set_alarm(end);
+            }
             let Some(Answer { from, group, reply }) = exchange.next().await? else { continue };
             let is_known = |slot: &Slot| slots.of(exchange.group()).any(|known| **known == *slot);
             match self.verify_shown(owner, reply, is_known) {
@@ -194,19 +219,6 @@ impl Client {
                 None => exchange.reject(&from.key),
             }
         }
-        let slots = slots.of(exchange.group()).map(Box::as_ref);
-        let generation =
-            slots.clone().filter_map(Slot::highest).max().map_or(0, |ballot| ballot.generation);
-        let Some(proposal) = highest_proposal(slots.clone(), generation) else {
-            let lowest = slots.map(Slot::highest).min().flatten();
-            let round = lowest.filter(|it| it.generation == generation).map_or(0, |it| it.round);
-            return Ok(Peeked::Empty { generation, round });
-        };
-        let votes = slots.filter(|slot| {
-            slot.promised.is_none() && slot.accepted_ballot() == Some(proposal.ballot)
-        });
-        let decided = votes.count() >= self.quorum().majority();
-        Ok(Peeked::Value { generation, value: proposal.value.clone(), decided })
     }
 
     /// Like [`Self::prepare`], for a ballot whose round is above `round`.
@@ -294,6 +306,20 @@ impl Client {
             _ => None,
         }
     }
+}
+
+/// What the slots of a majority or more show.
+fn peeked<'a>(slots: impl Iterator<Item = &'a Slot> + Clone, majority: usize) -> Peeked {
+    let generation =
+        slots.clone().filter_map(Slot::highest).max().map_or(0, |ballot| ballot.generation);
+    let Some(proposal) = highest_proposal(slots.clone(), generation) else {
+        let lowest = slots.map(Slot::highest).min().flatten();
+        let round = lowest.filter(|it| it.generation == generation).map_or(0, |it| it.round);
+        return Peeked::Empty { generation, round };
+    };
+    let votes = slots
+        .filter(|slot| slot.promised.is_none() && slot.accepted_ballot() == Some(proposal.ballot));
+    Peeked::Value { generation, value: proposal.value.clone(), decided: votes.count() >= majority }
 }
 
 fn highest_proposal<'a>(

@@ -1,13 +1,25 @@
-//! Keeping the books in step with the wallet: its history and its invoices' terms.
+//! Keeping the books in step with the wallet.
+//!
+//! An event never changes, so it is made only of facts that every copy will come to share:
+//!
+//! - What a payment does to its invoice depends on what came before it. So terms, and payments with an
+//!   invoice's memo, are copied from the wallet's chronicle, whose order is the archive's.
+//! - A payment that another copy made waits until the archive says whom it paid.
+//!
+//! Each run goes through the wallet from its start, since its store may have been rebuilt.
 
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures_util::future::try_join3;
 use thistle_client::Client;
+use thistle_client::sync::Notify;
+use thistle_money::OneTimeKey;
 use thistle_store::StoreError;
-use thistle_wallet::{Attachment, Entry, Kind, Wallet, WalletError};
+use thistle_wallet::{Entry, Fact, Kind, Wallet, WalletError};
 use tokio::sync::watch;
 
 use crate::books::Books;
@@ -15,33 +27,67 @@ use crate::clerk::Clerk;
 use crate::invoice::{Invoice, Terms, memo_of, reference_in};
 
 const RECORDS_PER_COPY: usize = 1024;
-/// How long a payment's event waits to learn whether the archive has its invoice. If the invoice is
-/// found later, a `matched` event says so.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(30);
+/// Another copy tells nobody when it writes a page. While one is expected, the pause between two
+/// readings is an eighth of the wait so far, within these bounds.
+const MIN_READING_GAP: Duration = Duration::from_millis(20);
+const MAX_READING_GAP: Duration = Duration::from_secs(5);
+/// A copy that runs archives within a minute. After this long the payee is taken as lost with its disk.
+const PAYEE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// How much of the wallet is in the books, in this run.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Copied {
-    /// The entries before the books' cursor have been gone through again.
-    pub is_rechecked: bool,
+    /// They have every incoming payment up to this entry of the history.
     pub last_entry: u64,
+    /// And the chronicle up to this fact.
+    pub last_fact: u64,
+}
+
+enum Step {
+    Record(Entry),
+    Adopt(String, Terms),
+}
+
+/// How far the history and the chronicle have been gone through.
+#[derive(Default)]
+struct Progress {
+    last_entry: u64,
+    last_fact: u64,
+    /// Payments for invoices that the history has, and the chronicle did not.
+    unarchived: VecDeque<(u64, OneTimeKey)>,
+    /// What has yet to go to the books.
+    steps: Vec<Step>,
 }
 
 pub(crate) struct Copier<'a> {
-    pub wallet: &'a Wallet,
-    pub client: &'a Client,
-    pub clerk: &'a Clerk,
-    pub copied: &'a watch::Sender<Copied>,
+    wallet: &'a Wallet,
+    client: &'a Client,
+    clerk: &'a Clerk,
+    copied: &'a watch::Sender<Copied>,
+    /// The entries that wait for their payees, and since when.
+    untold: RefCell<BTreeMap<u64, Instant>>,
+    /// When something last began to wait for another copy's page.
+    expected_at: Cell<Option<Instant>>,
+    expecting: Notify,
 }
 
-impl Copier<'_> {
+impl<'a> Copier<'a> {
+    pub fn new(
+        wallet: &'a Wallet,
+        client: &'a Client,
+        clerk: &'a Clerk,
+        copied: &'a watch::Sender<Copied>,
+    ) -> Self {
+        let (untold, expected_at, expecting) = Default::default();
+        Self { wallet, client, clerk, copied, untold, expected_at, expecting }
+    }
+
     /// Runs until the wallet or the books fail.
     pub async fn run(&self) -> Result<Infallible> {
-        let resume_at = self.clerk.cursors.borrow().copied.min(self.wallet.last_sequence());
-        self.copied.send_modify(|copied| copied.last_entry = resume_at);
-        let parts =
-            try_join3(self.follow(resume_at), self.recheck(resume_at), self.attach_invoices());
-        parts.await.map(|(never, (), ())| never)
+        // A store that is behind may lack the terms that `take_facts` looks ahead for.
+        self.read_archive().await?;
+        let parts = try_join3(self.follow(), self.keep_reading(), self.attach_invoices());
+        parts.await.map(|(never, ..)| never)
     }
 
     async fn ask<T: Send + 'static>(
@@ -51,67 +97,147 @@ impl Copier<'_> {
         self.clerk.ask(job).await.map_err(|_| anyhow!("the shop's books have stopped"))
     }
 
-    async fn follow(&self, mut after: u64) -> Result<Infallible> {
-        loop {
-            // The two stores' fsyncs go side by side. After a crash, `recheck` makes up for new numbers.
-            let entries = self.wallet.next_entries_made(after, RECORDS_PER_COPY).await?;
-            after += entries.len() as u64;
-            self.copy(entries, Some(after)).await?;
-            self.copied.send_modify(|copied| copied.last_entry = after);
-        }
-    }
-
-    /// If the wallet's store was rebuilt, the entries before the cursor are not those that were copied.
-    async fn recheck(&self, end: u64) -> Result<()> {
-        for after in (0..end).step_by(RECORDS_PER_COPY) {
-            let count = RECORDS_PER_COPY.min((end - after) as usize);
-            self.copy(self.wallet.history(after, count)?, None).await?;
-        }
-        self.copied.send_modify(|copied| copied.is_rechecked = true);
-        Ok(())
-    }
-
-    /// A payment's invoice goes into the books before it does, so that its event names the invoice.
-    async fn copy(&self, entries: Vec<Entry>, cursor: Option<u64>) -> Result<()> {
-        let look_up = || {
-            let is_for_invoice = |entry: &&Entry| {
-                matches!(entry.kind, Kind::Received { .. }) && reference_in(&entry.memo).is_some()
-            };
-            let found =
-                entries.iter().filter(is_for_invoice).map(|it| self.wallet.attachment(&it.memo));
-            found.collect::<Result<Vec<_>, _>>()
-        };
-        let mut attachments = look_up()?;
-        if attachments.contains(&None) {
-            self.client.timeout(ARCHIVE_PATIENCE, self.read_archive()).await.transpose()?;
-            attachments = look_up()?;
-        }
+    async fn copy(&self, steps: Vec<Step>) -> Result<()> {
         let job = self.ask(move |books| {
-            if let Some(cursor) = cursor {
-                books.move_cursors(|cursors| cursors.copied = cursor);
-            }
-            adopt_all(books, attachments.into_iter().flatten())?;
-            entries.into_iter().try_for_each(|entry| books.record(entry))
+            steps.into_iter().try_for_each(|step| match step {
+                Step::Record(entry) => books.record(entry),
+                Step::Adopt(reference, terms) => books.adopt(&reference, terms),
+            })
         });
         job.await
     }
 
-    async fn read_archive(&self) -> Result<(), WalletError> {
-        let mut backoff = self.client.backoff();
+    async fn follow(&self) -> Result<Infallible> {
+        let (wallet, mut at) = (self.wallet, Progress::default());
         loop {
-            match self.wallet.read_archive().await {
-                Err(WalletError::Unavailable) => backoff.wait().await,
-                // Waiting would not help. An invoice that is found later makes a `matched` event.
-                Err(WalletError::UnreadPages) => return Ok(()),
-                result => return result,
+            // The two stores' fsyncs go side by side.
+            let entries = tokio::select! {
+                biased;
+                entries = wallet.next_entries_made(at.last_entry, RECORDS_PER_COPY) => entries?,
+                has_facts = wallet.await_chronicle(at.last_fact) => has_facts.map(|()| Vec::new())?,
+            };
+            self.take_entries(&mut at, entries)?;
+            if at.last_entry == wallet.entries_made() {
+                self.take_facts(&mut at, u64::MAX)?;
             }
+            while let Some((_, key)) = at.unarchived.front()
+                && wallet.place_in_chronicle(key)?.is_some_and(|place| place <= at.last_fact)
+            {
+                at.unarchived.pop_front();
+            }
+            self.copy(std::mem::take(&mut at.steps)).await?;
+            let last_entry = at.unarchived.front().map_or(at.last_entry, |(first, _)| first - 1);
+            self.copied.send_replace(Copied { last_entry, last_fact: at.last_fact });
+        }
+    }
+
+    /// Events keep the history's order where they can.
+    fn take_entries(&self, at: &mut Progress, entries: Vec<Entry>) -> Result<()> {
+        for entry in entries {
+            let sequence = entry.sequence;
+            if self.is_untold(&entry)? {
+                self.untold.borrow_mut().insert(sequence, Instant::now());
+                self.expect_page();
+            } else if !is_for_invoice(&entry) {
+                at.steps.push(Step::Record(entry));
+            } else if let Some(place) = self.wallet.place_in_chronicle(&entry.key)? {
+                self.take_facts(at, place)?;
+                if at.last_fact < place {
+                    break;
+                }
+            } else {
+                at.unarchived.push_back((sequence, entry.key));
+                match self.wallet.is_watch_only() {
+                    true => self.expect_page(),
+                    false => self.wallet.hurry_archive()?,
+                }
+            }
+            at.last_entry = sequence;
+        }
+        Ok(())
+    }
+
+    /// Goes on through the chronicle up to fact `last`, or until there is enough for one copy.
+    fn take_facts(&self, at: &mut Progress, last: u64) -> Result<()> {
+        let room = RECORDS_PER_COPY.saturating_sub(at.steps.len()) as u64;
+        let count = last.saturating_sub(at.last_fact).min(room) as usize;
+        for fact in self.wallet.chronicle(at.last_fact, count)? {
+            at.last_fact += 1;
+            match fact {
+                Fact::Attached(attachment) => {
+                    if let Some(reference) = reference_in(&attachment.name) {
+                        at.steps.push(Step::Adopt(reference.to_owned(), Terms::of(&attachment)?));
+                    }
+                }
+                Fact::Received(entry) => {
+                    if let Some(reference) = reference_in(&entry.memo)
+                        && let Some(attachment) = self.wallet.attachment(&entry.memo)?
+                        && let terms = Terms::of(&attachment)?
+                        && terms.is_of_first_format()
+                    {
+                        at.steps.push(Step::Adopt(reference.to_owned(), terms));
+                    }
+                    at.steps.push(Step::Record(entry));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_untold(&self, entry: &Entry) -> Result<bool, WalletError> {
+        match &entry.kind {
+            Kind::Sent { transaction, id: None, .. } => self.wallet.is_untold(transaction),
+            _ => Ok(false),
+        }
+    }
+
+    fn expect_page(&self) {
+        self.expected_at.set(Some(Instant::now()));
+        self.expecting.notify_all();
+    }
+
+    /// Learns other copies' invoices, payments and payees, whether or not anybody asks.
+    async fn keep_reading(&self) -> Result<Infallible> {
+        loop {
+            let (began, expected) = (Instant::now(), self.expecting.notified());
+            let has_all = self.read_archive().await?;
+            self.copy_told(|since| has_all && since + PAYEE_PATIENCE <= began).await?;
+            self.client.sleep(MIN_READING_GAP).await;
+            let gap = self.expected_at.get().map_or(MAX_READING_GAP, |time| time.elapsed() / 8);
+            self.client.timeout(gap.min(MAX_READING_GAP), expected).await;
+        }
+    }
+
+    /// Copies the entries that have got their payees, and those that are given up.
+    async fn copy_told(&self, is_given_up: impl Fn(Instant) -> bool) -> Result<()> {
+        let mut steps = Vec::new();
+        for (sequence, since) in self.untold.take() {
+            match self.wallet.history(sequence - 1, 1)?.pop() {
+                Some(entry) if is_given_up(since) || !self.is_untold(&entry)? => {
+                    steps.push(Step::Record(entry));
+                }
+                _ => drop(self.untold.borrow_mut().insert(sequence, since)),
+            }
+        }
+        if steps.is_empty() { Ok(()) } else { self.copy(steps).await }
+    }
+
+    /// Whether it has read all that there is, or all that waiting could bring.
+    async fn read_archive(&self) -> Result<bool, WalletError> {
+        match self.wallet.read_archive().await {
+            Ok(()) | Err(WalletError::UnreadPages) => Ok(true),
+            Err(WalletError::Unavailable | WalletError::UndecidedPage) => Ok(false),
+            Err(error) => Err(error),
         }
     }
 
     /// Gives the wallet the invoices that only the books have: those of the first format, and those that
     /// were not archived when the wallet's store was lost.
     async fn attach_invoices(&self) -> Result<()> {
-        self.read_archive().await?;
+        let mut backoff = self.client.backoff();
+        while !self.read_archive().await? {
+            backoff.wait().await;
+        }
         let mut after: Option<Invoice> = None;
         loop {
             let list =
@@ -128,13 +254,6 @@ impl Copier<'_> {
     }
 }
 
-/// Puts those of the wallet's attachments that are invoices into the books.
-pub(crate) fn adopt_all(
-    books: &mut Books,
-    attachments: impl IntoIterator<Item = Attachment>,
-) -> Result<(), StoreError> {
-    attachments.into_iter().try_for_each(|attachment| match reference_in(&attachment.name) {
-        Some(reference) => books.adopt(reference, Terms::of(&attachment)?),
-        None => Ok(()),
-    })
+fn is_for_invoice(entry: &Entry) -> bool {
+    matches!(entry.kind, Kind::Received { .. }) && reference_in(&entry.memo).is_some()
 }

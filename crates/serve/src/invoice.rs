@@ -33,13 +33,19 @@ impl Terms {
         borsh::to_vec(&self).expect("memory takes any encoding")
     }
 
+    /// Their maker's nonce may follow them.
     pub fn of(attachment: &Attachment) -> Result<Self, StoreError> {
-        borsh::from_slice(&attachment.value).map_err(|error| {
+        BorshDeserialize::deserialize(&mut &attachment.value[..]).map_err(|error| {
             StoreError::Damaged(format!(
                 "the terms of {:?} do not decode: {error}",
                 attachment.name
             ))
         })
+    }
+
+    /// Such terms reach the archive only at an upgrade, long after their payments. They count as made first.
+    pub fn is_of_first_format(self) -> bool {
+        self.created_unix_ms == 0
     }
 
     /// Whole seconds, as in a request, and never less than the lifetime.

@@ -1,5 +1,7 @@
 //! Making, finding and listing invoices. The wallet decides their terms, and the books follow it.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -7,17 +9,15 @@ use axum::http::StatusCode;
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
-use thistle_wallet::{InvalidPayment, PaymentUri, Wallet, WalletError};
+use thistle_wallet::{Attachment, InvalidPayment, PaymentUri, Wallet, WalletError};
 
 use crate::access::Access;
-use crate::copying::adopt_all;
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, MEMO_PREFIX, Status, Terms, memo_of};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
 const MAX_REFERENCE_BYTES: usize = 64;
-const TERMS_PER_COPY: usize = 1024;
 
 const _: () = assert!(MEMO_PREFIX.len() + MAX_REFERENCE_BYTES <= MAX_MEMO_BYTES);
 
@@ -111,21 +111,42 @@ fn check_reference(reference: &str) -> Result<(), Failure> {
     Ok(())
 }
 
-/// The invoice as this server knows it, and whether the archive has it.
-async fn look_up(shop: &Shop, reference: &str) -> Result<Option<(Invoice, bool)>, Failure> {
-    let (name, reference) = (memo_of(reference), reference.to_owned());
+/// An invoice as the books have it.
+struct Found {
+    invoice: Invoice,
+    /// Its terms as the wallet has them.
+    attachment: Option<Attachment>,
+}
+
+impl Found {
+    fn bill(self, moment: Moment, is_unseen: bool) -> Bill {
+        moment.bill(self.invoice, self.attachment.is_some_and(|it| it.is_archived), is_unseen)
+    }
+}
+
+/// If the books are behind the wallet on this invoice's terms, it waits up to `patience` for them.
+async fn look_up(
+    shop: &Shop,
+    reference: &str,
+    patience: Duration,
+) -> Result<Option<Found>, Failure> {
+    let name = memo_of(reference);
     let attachment = shop.wallet.ask(move |wallet| wallet.attachment(&name)).await??;
-    let backed_up = attachment.as_ref().is_some_and(|it| it.is_archived);
-    let invoice = if attachment.is_none() {
-        shop.clerk.read(move |books| books.invoice(&reference)).await?
-    } else {
-        let adopted = shop.clerk.ask(move |books| {
-            adopt_all(books, attachment)?;
-            books.invoice(&reference)
-        });
-        adopted.await?
+    let read = || {
+        let reference = reference.to_owned();
+        shop.clerk.read(move |books| books.invoice(&reference))
     };
-    Ok(invoice.map(|invoice| (invoice, backed_up)))
+    let mut invoice = read().await?;
+    if attachment
+        .as_ref()
+        .is_some_and(|it| Terms::of(it).ok() != invoice.as_ref().map(|it| it.terms))
+    {
+        if !shop.has_copied(0, patience).await? {
+            return Err(Code::Unavailable.because("the books are catching up; repeat this request"));
+        }
+        invoice = read().await?;
+    }
+    Ok(invoice.map(|invoice| Found { invoice, attachment }))
 }
 
 /// `Ok` if the wallet now has every invoice that any copy of it has archived.
@@ -138,15 +159,15 @@ async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
 
 /// Has the archive decide the terms of a reference that this server has no invoice for. No answer may
 /// name them sooner, since another copy may be offering others.
-async fn agree_on(wallet: &Wallet, name: String, asked: Terms) -> Result<(), WalletError> {
+async fn agree_on(wallet: &Wallet, name: String, offer: Vec<u8>) -> Result<(), WalletError> {
     if wallet.is_watch_only() {
         // It has no say in the archive, and can only give way.
         match wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages) => return wallet.attach(name, asked.to_bytes()),
+            Ok(()) | Err(WalletError::UnreadPages) => return wallet.attach(name, offer),
             Err(error) => return Err(error),
         }
     }
-    wallet.attach(name.clone(), asked.to_bytes())?;
+    wallet.attach(name.clone(), offer)?;
     wallet.await_archived(&name).await
 }
 
@@ -174,14 +195,16 @@ pub(crate) async fn create(
         return Err(Code::Invalid.because("`expires_in_s` must be more than zero"));
     }
     let asked = Terms { amount, lifetime_s: expires_in_s, created_unix_ms: unix_ms() };
+    let (offer, end) = ([&asked.to_bytes()[..], &shop.nonce].concat(), Instant::now() + PATIENCE);
+    let left = || end.saturating_duration_since(Instant::now());
     let agreement = async {
-        if look_up(&shop, &reference).await?.is_some() {
+        if look_up(&shop, &reference, left()).await?.is_some() {
             return Ok(());
         }
         shop.unanswered.lock().await.entry(reference.clone()).or_insert(asked);
         let name = memo_of(&reference);
         let agreed = shop.wallet.run(async move |wallet, client| {
-            let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, asked)).await;
+            let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, offer)).await;
             agreed.unwrap_or(Err(WalletError::Unavailable))
         });
         agreed.await?.map_err(|error| {
@@ -192,9 +215,11 @@ pub(crate) async fn create(
     };
     // Writing the page is no look: another copy may have settled an early payment, and not archived it yet.
     let ((), has_all_payments) = try_join(agreement, shop.has_all_payments()).await?;
-    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
-    let terms = invoice.terms;
-    let is_new = shop.unanswered.lock().await.remove(&reference) == Some(terms);
+    let found = look_up(&shop, &reference, left().max(NETWORK_PATIENCE)).await?;
+    let found = found.ok_or_else(Failure::busy)?;
+    let terms = found.invoice.terms;
+    let is_new = shop.unanswered.lock().await.remove(&reference) == Some(terms)
+        && found.attachment.as_ref().is_some_and(|it| it.value.ends_with(&shop.nonce));
     if (terms.amount, terms.lifetime_s) != (amount, expires_in_s) {
         let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));
         let expiry =
@@ -203,7 +228,7 @@ pub(crate) async fn create(
             "this reference has an invoice for {amount}, with {expiry}; choose another"
         )));
     }
-    let bill = Moment::new(&shop, has_all_payments).bill(invoice, backed_up, is_new);
+    let bill = found.bill(Moment::new(&shop, has_all_payments), is_new);
     Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(bill)))
 }
 
@@ -214,19 +239,20 @@ pub(crate) async fn find(
 ) -> Result<Json<Bill>, Failure> {
     let reference = reference?.0;
     check_reference(&reference)?;
-    match look_up(&shop, &reference).await? {
-        Some((invoice, backed_up)) if invoice.progress() == Status::Paid => {
-            return Ok(Json(Moment::new(&shop, false).bill(invoice, backed_up, false)));
+    let look_up = || look_up(&shop, &reference, NETWORK_PATIENCE);
+    match look_up().await? {
+        Some(found) if found.invoice.progress() == Status::Paid => {
+            return Ok(Json(found.bill(Moment::new(&shop, false), false)));
         }
         Some(_) => {}
         None => {
             let archive = read_archive(&shop).await?;
-            look_up(&shop, &reference).await?.ok_or_else(|| missing(&archive))?;
+            look_up().await?.ok_or_else(|| missing(&archive))?;
         }
     }
     let has_all_payments = shop.has_all_payments().await?;
-    let (invoice, backed_up) = look_up(&shop, &reference).await?.ok_or_else(Failure::busy)?;
-    Ok(Json(Moment::new(&shop, has_all_payments).bill(invoice, backed_up, false)))
+    let found = look_up().await?.ok_or_else(Failure::busy)?;
+    Ok(Json(found.bill(Moment::new(&shop, has_all_payments), false)))
 }
 
 #[derive(Deserialize)]
@@ -245,22 +271,6 @@ pub(crate) struct List {
     complete: bool,
 }
 
-/// Brings the books level with the wallet's invoices. Only the first list of a run has many to copy.
-async fn copy_terms(shop: &Shop) -> Result<(), Failure> {
-    let mut copied = shop.terms_copied.lock().await;
-    loop {
-        let after = *copied;
-        let changed = shop.wallet.ask(move |wallet| wallet.attachments(after, TERMS_PER_COPY));
-        let changed = changed.await??;
-        let count = changed.len();
-        shop.clerk.ask(move |books| adopt_all(books, changed)).await?;
-        *copied += count as u64;
-        if count < TERMS_PER_COPY {
-            return Ok(());
-        }
-    }
-}
-
 pub(crate) async fn list(
     _: Access,
     State(shop): State<Shop>,
@@ -271,10 +281,11 @@ pub(crate) async fn list(
     after.as_deref().map(check_reference).transpose()?;
     let (archive, has_all_payments) =
         tokio::try_join!(read_archive(&shop), shop.has_all_payments())?;
-    copy_terms(&shop).await?;
+    let has_all_terms = shop.has_copied(0, NETWORK_PATIENCE).await? && archive.is_ok();
     let after = match after {
         Some(reference) => {
-            Some(look_up(&shop, &reference).await?.ok_or_else(|| missing(&archive))?.0)
+            let found = look_up(&shop, &reference, NETWORK_PATIENCE).await?;
+            Some(found.ok_or_else(|| missing(&archive))?.invoice)
         }
         None => None,
     };
@@ -295,6 +306,6 @@ pub(crate) async fn list(
     Ok(Json(List {
         invoices: invoices.await??,
         next: last.map(|invoice| invoice.reference),
-        complete: archive.is_ok() && has_all_payments,
+        complete: has_all_terms && has_all_payments,
     }))
 }

@@ -100,7 +100,7 @@ impl Server {
             wallet: handle,
             clerk: clerk.clone(),
             copied: copied.subscribe(),
-            terms_copied: Arc::default(),
+            nonce: client.random_bytes(),
             unanswered: Arc::default(),
             webhook_error,
         };
@@ -142,7 +142,7 @@ impl Server {
     /// As [`Self::run`], until `stop` ends. Payments under way are finished at the next start.
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
         let Self { wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } = self;
-        let copier = Copier { wallet: &wallet, client: &client, clerk: &clerk, copied: &copied };
+        let copier = Copier::new(&wallet, &client, &clerk, &copied);
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),

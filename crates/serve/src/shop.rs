@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use thistle_embed::Handle;
 use thistle_money::{NetworkId, WalletAddress};
+use thistle_wallet::Wallet;
 use tokio::sync::{Mutex, watch};
 
 use crate::access::Tokens;
@@ -29,8 +30,8 @@ pub(crate) struct Shop {
     pub wallet: Handle,
     pub clerk: Clerk,
     pub copied: watch::Receiver<Copied>,
-    /// How many of the wallet's changes of attachments are in the books.
-    pub terms_copied: Arc<Mutex<u64>>,
+    /// Follows the terms that this run offers, since another copy may offer the very same.
+    pub nonce: [u8; 16],
     /// The terms that this run has offered and told nobody of. A repeat after a 503 finds them new.
     pub unanswered: Arc<Mutex<HashMap<String, Terms>>>,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
@@ -45,9 +46,15 @@ impl Shop {
             has_all.then(|| wallet.entries_made())
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };
+        self.has_copied(last_entry, NETWORK_PATIENCE).await
+    }
+
+    /// Waits until the books have the wallet's chronicle as it is now, and its payments up to `last_entry`.
+    pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
+        let last_fact = self.wallet.ask(Wallet::chronicle_length).await??;
         let mut copied = self.copied.clone();
-        let level = copied.wait_for(|it| it.is_rechecked && it.last_entry >= last_entry);
-        Ok(matches!(tokio::time::timeout(NETWORK_PATIENCE, level).await, Ok(Ok(_))))
+        let level = copied.wait_for(|it| it.last_entry >= last_entry && it.last_fact >= last_fact);
+        Ok(matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_))))
     }
 }
 

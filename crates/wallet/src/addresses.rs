@@ -9,6 +9,7 @@ use thistle_store::{StoreError, StoreExt, Table};
 
 use crate::archive::Record;
 use crate::books::Books;
+use crate::turns::Offer;
 use crate::{Wallet, WalletError};
 
 /// The most addresses of one wallet, the main one included.
@@ -49,23 +50,20 @@ impl Wallet {
     /// returned, so that a restore looks in its inbox.
     pub async fn fresh_address(&self) -> Result<WalletAddress, WalletError> {
         self.0.keys.spending()?;
-        let number = self.run(async |wallet| wallet.take_address_number().await).await?;
+        let number = self
+            .run(async |wallet| wallet.in_turn(async || wallet.offer_address().await).await)
+            .await?;
         Ok(self.0.keys.view.receiver(number).address(self.0.keys.network))
     }
 
-    async fn take_address_number(&self) -> Result<u32, WalletError> {
-        let _turn = self.0.archive.turn.acquire().await;
-        loop {
-            if self.address_numbers()?.len() >= MAX_ADDRESSES as usize {
-                return Err(WalletError::TooManyAddresses);
-            }
-            let next = self.read(|books| Ok(books.totals.fresh_addresses))? + 1;
-            let counted = Some(next).filter(|_| self.check_archive().is_ok());
-            let record = counted.map_or(Record::PlacedAddress, Record::Addresses);
-            if let Some(place) = self.try_page(&[record]).await? {
-                return counted.map_or_else(|| number_of(place), Ok);
-            }
+    async fn offer_address(&self) -> Result<Offer<u32>, WalletError> {
+        if self.address_numbers()?.len() >= MAX_ADDRESSES as usize {
+            return Err(WalletError::TooManyAddresses);
         }
+        let next = self.read(|books| Ok(books.totals.fresh_addresses))? + 1;
+        let counted = Some(next).filter(|_| self.check_archive().is_ok());
+        let record = counted.map_or(Record::PlacedAddress, Record::Addresses);
+        self.try_page(&[record]).await?.then(|place| counted.map_or_else(|| number_of(place), Ok))
     }
 
     pub(crate) fn count_addresses(&self, count: u32) -> Result<(), WalletError> {

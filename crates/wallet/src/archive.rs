@@ -10,10 +10,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join, join_all};
-use thistle_client::sync::Semaphore;
 use thistle_client::{Ballot, NoteId, Peeked};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Input, Note, NoteVersion, OneTimeKey, Received, TxId};
+use thistle_money::{Coin, Input, Note, NoteVersion, OneTimeKey, Received, TxId, ViewKeys};
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
@@ -26,6 +25,7 @@ use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::Letter;
 use crate::pages::{MAX_SKIPPED, Until};
 use crate::tight::{TightArrival, TightPlan};
+use crate::turns::{Offer, Turns};
 use crate::{Wallet, WalletError};
 
 /// A page costs a lasting slot however little it holds, so chores wait for company, or this long.
@@ -91,6 +91,8 @@ pub(crate) enum Record {
     Received(TightArrival),
     /// [`Record::Nonce`] in short.
     ShortNonce([u8; 16]),
+    /// Whom one output paid, of a transaction whose plan may be lost.
+    Recalled(Box<Posting>),
 }
 
 impl Record {
@@ -100,6 +102,15 @@ impl Record {
             (None, _) => Self::Genesis(arrival, Box::new(received.coin.clone())),
             (Some(_), NoteVersion::One) => Self::Settled(arrival),
             (Some(_), NoteVersion::Two) => Self::Steered(arrival, received.coin.tweak),
+        }
+    }
+
+    /// The incoming payment that this tells of.
+    pub fn arrival(&self, view: &ViewKeys) -> Option<Arrival> {
+        match self {
+            Self::Settled(it) | Self::Genesis(it, _) | Self::Steered(it, _) => Some(it.clone()),
+            Self::Received(tight) => Some(tight.arrival(view)),
+            _ => None,
         }
     }
 
@@ -156,8 +167,7 @@ pub(crate) enum Chore {
 }
 
 pub(crate) struct Archive {
-    /// Held while pages are read or written.
-    pub turn: Semaphore,
+    pub turns: Turns,
     /// A place, and a ballot that may go straight to Accept there. It is taken once, for one page.
     pub opening: Cell<Option<(u64, Ballot)>>,
     /// The place that this run's last page has leased. It is never stored, since folders get copied.
@@ -169,7 +179,7 @@ pub(crate) struct Archive {
 impl Archive {
     pub fn new() -> Self {
         Self {
-            turn: Semaphore::new(1),
+            turns: Turns::new(),
             opening: Cell::new(None),
             lease: Cell::new(None),
             is_writing: Cell::new(false),
@@ -190,12 +200,19 @@ struct Draft {
 }
 
 impl Books {
-    fn draft_page(&self) -> Result<Draft, StoreError> {
+    /// Served copies collect the same payments, and one page is enough for each.
+    fn is_archived(&self, record: &Record, view: &ViewKeys) -> Result<bool, StoreError> {
+        let Some(arrival) = record.arrival(view) else { return Ok(false) };
+        Ok(self.place_in_chronicle(&arrival.output.key)?.is_some())
+    }
+
+    fn draft_page(&self, view: &ViewKeys) -> Result<Draft, StoreError> {
         let mut draft = Draft { chores_end: self.totals.first_chore, ..Draft::default() };
         let end = self.totals.next_chore.min(self.totals.first_chore + MAX_CHORES_PER_PAGE);
         let mut size_bytes = 0;
         while draft.chores_end < end {
             match self.store.load(CHORES, &draft.chores_end.to_be_bytes())? {
+                Some(Chore::Archive(record)) if self.is_archived(&record, view)? => {}
                 Some(Chore::Archive(record)) => {
                     size_bytes += borsh::object_length(&record)?;
                     if size_bytes > MAX_RECORDS_BYTES {
@@ -237,12 +254,16 @@ impl Wallet {
     /// Waits until what has happened so far would outlive this disk. Callers share pages, and one that
     /// gives up leaves nothing behind.
     pub async fn await_archive(&self) -> Result<(), WalletError> {
-        let end = self.write(|books| {
-            books.hurry_chores();
-            Ok(books.totals.next_chore)
-        })?;
-        self.archive_soon();
+        let end = self.read(|books| Ok(books.totals.next_chore))?;
+        self.hurry_archive()?;
         self.until(|| self.read(|books| Ok(books.totals.first_chore >= end))).await
+    }
+
+    /// Has what has happened so far archived now, in the background, and not with the next batch.
+    pub fn hurry_archive(&self) -> Result<(), WalletError> {
+        self.change(Books::hurry_chores)?;
+        self.archive_soon();
+        Ok(())
     }
 
     /// Does the chores now if they are many or urgent, and otherwise sees that an online wallet will.
@@ -274,11 +295,7 @@ impl Wallet {
                 wallet.client().sleep(BATCH_WAIT - early).await;
                 wallet.0.archive.timer_is_set.set(false);
                 if wallet.is_online() {
-                    wallet.write(|books| {
-                        books.hurry_chores();
-                        Ok(())
-                    })?;
-                    wallet.archive_soon();
+                    wallet.hurry_archive()?;
                 }
                 Ok(())
             });
@@ -295,20 +312,29 @@ impl Wallet {
 
     /// Writes one page, unless the chores before `end` are done. Returns the notes that may now be cleared.
     async fn archive_next(&self, end: u64) -> Result<Option<Notes>, WalletError> {
-        let _turn = self.0.archive.turn.acquire().await;
-        if self.read(|books| Ok(books.totals.first_chore >= end))? {
+        let is_done = || self.read(|books| Ok(books.totals.first_chore >= end));
+        if is_done()? {
             return Ok(None);
         }
-        let mut draft = self.read(Books::draft_page)?;
-        if self.0.keys.is_watch_only() {
-            // It must clear nothing: the wallet with the seed may not have seen the notes.
-            draft.notes.clear();
-        } else if !draft.records.is_empty() {
-            self.append_page(&draft.records).await?;
-        }
-        self.change(|books| books.drop_chores(draft.chores_end))?;
-        self.0.progress.notify_all();
-        Ok(Some(draft.notes))
+        let offer = async || {
+            if is_done()? {
+                return Ok(Offer::Done(None));
+            }
+            let mut draft = self.read(|books| books.draft_page(&self.0.keys.view))?;
+            let mut offered = Offer::Done(0);
+            if self.0.keys.is_watch_only() {
+                // It must clear nothing: the wallet with the seed may not have seen the notes.
+                draft.notes.clear();
+            } else if !draft.records.is_empty() {
+                offered = self.try_page(&draft.records).await?;
+            }
+            offered.then(|_| {
+                self.change(|books| books.drop_chores(draft.chores_end))?;
+                self.0.progress.notify_all();
+                Ok(Some(draft.notes))
+            })
+        };
+        self.in_turn(offer).await
     }
 
     /// A note that stays is listed again one day, and comes back here.
@@ -316,18 +342,23 @@ impl Wallet {
         join_all(notes.iter().map(|(number, notes)| self.clear_notes(*number, notes))).await;
     }
 
-    async fn append_page(&self, records: &[Record]) -> Result<(), WalletError> {
-        while self.try_page(records).await?.is_none() {}
-        Ok(())
-    }
-
+    /// Every decided page comes through here.
     fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {
         let now_unix_ms = self.unix_ms();
         self.write(|books| {
             books.mark_read(number);
             books.index_page(number, records, now_unix_ms);
+            for record in records {
+                if let Record::Attachment(name, value) = record {
+                    books.record_attachment(number, name.clone(), value.clone())?;
+                } else if let Some(arrival) = record.arrival(&self.0.keys.view) {
+                    books.chronicle_payment(arrival.posting())?;
+                }
+            }
             Ok(())
-        })
+        })?;
+        self.0.progress.notify_all();
+        Ok(())
     }
 
     /// The records of a page that has been taken in before.
@@ -340,27 +371,26 @@ impl Wallet {
     }
 
     /// Takes in what other copies, and earlier lives of this one, have archived. Only `Ok` says that
-    /// this is all: [`WalletError::UnreadPages`] comes after taking in every page that can be read.
+    /// this is all: [`WalletError::UnreadPages`] and [`WalletError::UndecidedPage`] come after taking in
+    /// every page that can be read.
     pub async fn read_archive(&self) -> Result<(), WalletError> {
-        self.run(async |wallet| wallet.catch_up_wholly().await).await?;
+        self.catch_up_wholly().await?;
         self.check_archive()
     }
 
     /// Fails if this copy's readings have left a place unread, so that what it lacks may yet exist.
     pub fn check_archive(&self) -> Result<(), WalletError> {
+        if self.read(Books::undecided_page)?.is_some_and(|page| page.holds_back) {
+            return Err(WalletError::UndecidedPage);
+        }
         let is_whole = self.read(|books| Ok(books.places.unread.is_empty()))?;
         is_whole.then_some(()).ok_or(WalletError::UnreadPages)
     }
 
     /// Takes in the pages that other copies have written, and notes the places that it cannot read.
     pub(crate) async fn catch_up(&self, until: Until) -> Result<(), WalletError> {
-        let _turn = self.0.archive.turn.acquire().await;
+        let _turn = self.archive_turn().await;
         self.read_pages(until).await
-    }
-
-    /// Takes in every page that was decided before this call.
-    pub(crate) async fn catch_up_wholly(&self) -> Result<(), WalletError> {
-        self.catch_up_after(self.catch_up(Until::FirstEmptyPlace)).await.map(drop)
     }
 
     /// Asks the flags during a `reading` to the first empty place, and reads on if they say so.
@@ -380,7 +410,7 @@ impl Wallet {
     /// As [`Wallet::catch_up`] to the first empty place, for a caller that will soon write a page. The
     /// Prepare of that page is the reading.
     pub(crate) async fn catch_up_to_write(&self) -> Result<(), WalletError> {
-        let _turn = self.0.archive.turn.acquire().await;
+        let _turn = self.archive_turn().await;
         if self.open_next_page().await? {
             return Ok(());
         }
@@ -391,7 +421,7 @@ impl Wallet {
     /// [`Wallet::archive`]. That then takes one round trip, not two.
     pub fn prepare_archive(&self) {
         self.spawn(async |wallet| {
-            let _turn = wallet.0.archive.turn.acquire().await;
+            let _turn = wallet.archive_turn().await;
             wallet.open_next_page().await.map(drop)
         });
     }
@@ -403,6 +433,7 @@ impl Wallet {
         news.try_for_each(|record| self.take_in_record(number, record))
     }
 
+    /// Takes in a decided page.
     pub(crate) fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
         let owner = self.0.keys.public_owner(&Lasting::Page(number));
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
@@ -422,7 +453,7 @@ impl Wallet {
         Ok(())
     }
 
-    fn take_in_record(&self, place: u64, record: Record) -> Result<(), WalletError> {
+    pub(crate) fn take_in_record(&self, place: u64, record: Record) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let credit = |arrival: &Arrival, coin: &Coin| {
             self.write(|books| books.record_received(arrival.posting(), coin, true)).map(drop)
@@ -448,7 +479,9 @@ impl Wallet {
                 let (claim, since_unix_ms) = record.claim(self.unix_ms()).expect("it holds a note");
                 Collector(self).adopt(claim, since_unix_ms)
             }
-            Record::Nonce(_) | Record::ShortNonce(_) => Ok(()),
+            Record::Recalled(posting) => self.write(|books| books.post_recalled(*posting)),
+            // An attachment counts only when its page is indexed.
+            Record::Nonce(_) | Record::ShortNonce(_) | Record::Attachment(..) => Ok(()),
             Record::Lifted { key, generation } => {
                 self.write(|books| books.record_lift(&key, generation))
             }
@@ -460,9 +493,6 @@ impl Wallet {
                 books.keep_letter(&letter);
                 Ok(())
             }),
-            Record::Attachment(name, value) => {
-                self.write(|books| books.record_attachment(place, name, value))
-            }
             Record::Addresses(count) => self.count_addresses(count),
             Record::PlacedAddress => self.add_placed_address(place),
         }

@@ -12,8 +12,6 @@ use crate::{Wallet, WalletError};
 
 /// Name to attachment.
 const ATTACHMENTS: Table = Table(30);
-/// Serial to name, for each time that a name got a value. The last serial is under `last`.
-const CHANGES: Table = Table(31);
 /// Name to the place of the page that gave it its value.
 const PLACES: Table = Table(32);
 
@@ -32,20 +30,23 @@ pub struct Attachment {
 }
 
 impl Books {
-    fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
+    pub(crate) fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
         self.store.load(ATTACHMENTS, name.as_bytes())
     }
 
-    fn last_attachment_change(&self) -> Result<u64, StoreError> {
-        Ok(self.store.load(CHANGES, b"last")?.unwrap_or(0))
+    fn show_attachment(&mut self, new: &Attachment) -> Result<(), StoreError> {
+        self.store.save(ATTACHMENTS, new.name.as_bytes(), new);
+        self.chronicle_name(&new.name)
     }
 
-    fn show_attachment(&mut self, new: &Attachment) -> Result<(), StoreError> {
-        let serial = self.last_attachment_change()? + 1;
-        self.store.save(CHANGES, b"last", &serial);
-        self.store.save(CHANGES, &serial.to_be_bytes(), &new.name);
-        self.store.save(ATTACHMENTS, new.name.as_bytes(), new);
-        Ok(())
+    /// Forgets a value that came from a page. Returns whether this one did.
+    pub(crate) fn forget_archived(&mut self, name: &str) -> Result<bool, StoreError> {
+        let is_archived = self.attachment(name)?.is_none_or(|it| it.is_archived);
+        if is_archived {
+            self.store.delete(PLACES, name.as_bytes());
+            self.store.delete(ATTACHMENTS, name.as_bytes());
+        }
+        Ok(is_archived)
     }
 
     /// Notes that a decided page holds this value, which counts unless an earlier one has the name. That
@@ -85,6 +86,7 @@ impl Wallet {
             books.hurry_chores();
             Ok(())
         })?;
+        self.0.progress.notify_all();
         self.archive_soon();
         Ok(())
     }
@@ -99,20 +101,5 @@ impl Wallet {
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.spending()?;
         self.until(|| Ok(self.attachment(name)?.is_some())).await
-    }
-
-    /// How often a name has got a value in this store.
-    pub fn attachment_changes(&self) -> Result<u64, WalletError> {
-        self.read(Books::last_attachment_change)
-    }
-
-    /// The attachments that changes `after + 1` to `after + limit` gave a value, as they are now.
-    pub fn attachments(&self, after: u64, limit: usize) -> Result<Vec<Attachment>, WalletError> {
-        self.read(|books| {
-            let left = books.last_attachment_change()?.saturating_sub(after).min(limit as u64);
-            let names =
-                books.range::<String>(CHANGES, &(after + 1).to_be_bytes(), left as usize)?;
-            names.iter().filter_map(|(_, name)| books.attachment(name).transpose()).collect()
-        })
     }
 }

@@ -19,6 +19,11 @@ pub enum WalletError {
         "a stalled cell of the network holds part of this wallet's archive, so this is unknown until it reopens"
     )]
     UnreadPages,
+    /// The answer may be on the archive's last page, which a watch-only wallet cannot tell to be decided.
+    #[error(
+        "the last page of this wallet's archive is not decided, so this is unknown until a copy with the seed writes another"
+    )]
+    UndecidedPage,
     /// [`Wallet::close`](crate::Wallet::close) was called.
     #[error("the wallet was closed; open it again")]
     Closed,

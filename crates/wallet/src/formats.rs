@@ -8,6 +8,7 @@ use thistle_store::{MemoryStore, Store, Table};
 
 use crate::archive::{Arrival, Record};
 use crate::books::{self, Books, Placed};
+use crate::history::{Cause, Posting};
 use crate::intent::{Built, Intent, Plan, Pointer, SlotValue, Transfer, bare_coin};
 use crate::keyring::{Keyring, Lasting};
 use crate::order::{Generation, Refusal};
@@ -121,7 +122,7 @@ fn the_store_keeps_its_layout() {
         };
         disk.scan(Table(table), &[], &mut visit).unwrap();
     }
-    assert_eq!(digest(&bytes), "6a968e8b2ac2952f");
+    assert_eq!(digest(&bytes), "04d6262ba07b77e5");
 }
 
 #[test]
@@ -185,6 +186,16 @@ fn lifts_and_gap_flags_keep_their_encodings() {
     let lift = Record::Lifted { key: coin().input.key, generation: 1 };
     let flag = keys().public_owner(&Lasting::Gap(2));
     assert_eq!(digest(&borsh::to_vec(&(lift, flag)).unwrap()), "8de8e4329ae40ec8");
+}
+
+#[test]
+fn recalled_payees_and_hands_keep_their_encodings() {
+    let (transaction, id) = (built().id(), Some("id".into()));
+    let to = Some((keys().view.public(), Hash([2; 32])));
+    let cause = Cause::Sent { transaction, to, id };
+    let posting = Posting { unix_ms: 1, output: coin().input, memo: "memo".into(), cause };
+    let all = (Record::Recalled(posting.into()), keys().public_owner(&Lasting::Hand(1)));
+    assert_eq!(digest(&borsh::to_vec(&all).unwrap()), "4417215b3f410704");
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub(crate) enum Lasting<'a> {
     Page(u64),
     /// A flag that says how far the archive may have gaps.
     Gap(u32),
+    /// A flag that says that a copy is waiting for its turn to write a page.
+    Hand(u8),
 }
 
 pub(crate) struct Keyring {

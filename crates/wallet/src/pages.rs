@@ -20,12 +20,15 @@ use crate::archive::{Chore, Record};
 use crate::books::Books;
 use crate::gaps::Gaps;
 use crate::keyring::Lasting;
+use crate::turns::Offer;
+use crate::undecided::Verdict;
 use crate::{Wallet, WalletError};
 
 pub(crate) const MAX_SKIPPED: u64 = 7;
 const MAX_PAGES_READ_AHEAD: u64 = 64;
 /// A place that is only read ahead must not hold a search up.
 const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
+const VOTE_PATIENCE: Duration = Duration::from_millis(300);
 
 /// How far a reading goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +38,7 @@ pub(crate) enum Until {
     NoPageCanFollow(Gaps),
 }
 
-enum Place {
+pub(crate) enum Place {
     Page { sealed: Vec<u8>, is_decided: bool },
     Empty,
     Stalled,
@@ -63,9 +66,11 @@ impl Wallet {
         })
     }
 
-    async fn peek_place(&self, client: Client, number: u64) -> Place {
+    pub(crate) async fn peek_place(&self, client: Client, number: u64) -> Place {
         let (page, keys) = (Lasting::Page(number), &self.0.keys);
-        let peek = client.peek(keys.public_owner(&page));
+        // Without the seed, the slower members' word is all that can show a page decided.
+        let grace = if self.is_watch_only() { VOTE_PATIENCE } else { Duration::ZERO };
+        let peek = client.peek_with_grace(keys.public_owner(&page), grace);
         match self.unless_stalled(|| self.address_of(&page), peek).await {
             Some(Ok(Peeked::Value { value, decided, .. })) => {
                 Place::Page { sealed: value, is_decided: decided }
@@ -107,9 +112,8 @@ impl Wallet {
         }
     }
 
-    /// Offers the records as the next page, and returns its place. `None` says to think again, since
-    /// another copy's page came first or a place was passed over.
-    pub(crate) async fn try_page(&self, records: &[Record]) -> Result<Option<u64>, WalletError> {
+    /// Offers the records as the next page, and gives its place. It is for [`Wallet::in_turn`].
+    pub(crate) async fn try_page(&self, records: &[Record]) -> Result<Offer<u64>, WalletError> {
         if !self.client().has_had_quorum() {
             // The page needs a Prepare anyway, and the answers bring the list of stalled cells.
             self.open_next_page().await?;
@@ -138,38 +142,42 @@ impl Wallet {
         // The holder of this place's lease may never read this page, so it must not grant another.
         let lease = (self.is_online() && !is_anothers).then_some(number + closing + 1);
         records.extend(lease.map(Record::Leased));
-        if !self.offer_page(number, records).await? {
-            return Ok(None);
+        self.look_at_hands();
+        let offered = self.offer_page(number, records).await?;
+        if matches!(offered, Offer::Done(_)) {
+            archive.lease.set(lease);
         }
-        archive.lease.set(lease);
-        Ok(Some(number).filter(|_| !is_anothers))
+        Ok(if is_anothers && matches!(offered, Offer::Done(_)) { Offer::Again } else { offered })
     }
 
-    /// Whether the page became the place's. If another copy's came first, catches up instead.
-    async fn offer_page(&self, number: u64, records: Vec<Record>) -> Result<bool, WalletError> {
+    async fn offer_page(
+        &self,
+        number: u64,
+        records: Vec<Record>,
+    ) -> Result<Offer<u64>, WalletError> {
         let keys = &self.0.keys;
         let page = keys.seal(&keys.public_owner(&Lasting::Page(number)), &records);
         let address = || self.address_of(&Lasting::Page(number));
         let Some(decided) = self.unless_stalled(address, self.decide_page(number, &page)).await
         else {
-            return Ok(false);
+            return Ok(Offer::Again);
         };
         let decided = decided?;
         if decided != page {
             self.take_in(number, &decided)?;
             self.turn_page(number)?;
-            return self.read_pages(Until::FirstEmptyPlace).await.map(|()| false);
+            return self.read_pages(Until::FirstEmptyPlace).await.map(|()| Offer::Lost);
         }
         // By the nonce, just one run ever finds its own page in this place. So nobody else can use
         // round 0 of the next, and we may skip Prepare.
         self.0.archive.opening.set(Some((number + 1, self.client().author_ballot())));
         self.take_in_own(number, records)?;
-        self.turn_page(number).map(|()| true)
+        self.turn_page(number).map(|()| Offer::Done(number))
     }
 
     /// Whether a reading would find a page. It notes the places that it cannot read.
     pub(crate) async fn has_new_pages(&self) -> Result<bool, WalletError> {
-        let first = self.next_page()?;
+        let first = self.first_unseen_place().await?;
         let (mut places, gaps) = join(self.peek_places(first, 1), self.read_gaps()).await;
         if gaps.end > first || self.has_passed_places()? || matches!(places[0], Place::Stalled) {
             places.extend(self.peek_places(first + 1, MAX_SKIPPED).await);
@@ -227,23 +235,22 @@ impl Wallet {
         // The places from `end` up to `number` have no page that could be read.
         let mut number = self.next_page()?;
         let (mut end, mut first_empty) = (number, None);
-        // A watch-only wallet cannot decide a page. It reads on, and comes back to that page next time.
-        let mut all_decided = true;
         let mut ahead = if until == Until::FirstEmptyPlace { 1 } else { MAX_SKIPPED + 1 };
         loop {
             for (index, place) in self.peek_places(number, ahead).await.into_iter().enumerate() {
                 match place {
-                    Place::Page { mut sealed, is_decided } => {
-                        if !is_decided && self.is_watch_only() {
-                            all_decided = false;
-                        } else if !is_decided {
-                            sealed = self.decide_page(number, &sealed).await?;
-                        }
+                    Place::Page { sealed, is_decided } => {
+                        let verdict = match is_decided {
+                            true => Verdict::Decided(sealed),
+                            false => self.judge_page(number, sealed).await?,
+                        };
                         self.pass_over(end..number)?;
-                        self.take_in(number, &sealed)?;
-                        if all_decided {
-                            self.turn_page(number)?;
+                        match verdict {
+                            Verdict::Decided(sealed) => self.take_in(number, &sealed)?,
+                            Verdict::PassedOver => self.pass_over(number..number + 1)?,
+                            Verdict::Last => return Ok(()),
                         }
+                        self.turn_page(number)?;
                         (end, first_empty) = (number + 1, None);
                     }
                     _ if self.go_past(number, &place, until, &mut first_empty)? => {}
@@ -254,6 +261,7 @@ impl Wallet {
                 if number - end > MAX_SKIPPED
                     || (first_empty.is_some() && until == Until::FirstEmptyPlace)
                 {
+                    self.forget_undecided_page()?;
                     return self.pass_over(end..first_empty.ok_or(WalletError::Unavailable)?);
                 }
             }
@@ -269,7 +277,10 @@ impl Wallet {
         let keys = &self.0.keys;
         let sealed = if self.is_watch_only() {
             match self.peek_place(self.client(), number).await {
-                Place::Page { sealed, .. } => sealed,
+                Place::Page { sealed, is_decided: true } => sealed,
+                Place::Page { sealed, .. } => {
+                    return self.take_in_undecided(number, &sealed).map(drop);
+                }
                 Place::Empty if number < self.next_page()? || self.is_closed(number)? => {
                     return self.change(|books| books.close_place(number));
                 }
@@ -285,7 +296,11 @@ impl Wallet {
         self.take_in(number, &sealed)
     }
 
-    async fn decide_page(&self, number: u64, page: &[u8]) -> Result<Vec<u8>, WalletError> {
+    pub(crate) async fn decide_page(
+        &self,
+        number: u64,
+        page: &[u8],
+    ) -> Result<Vec<u8>, WalletError> {
         let owner = self.0.keys.owner(&Lasting::Page(number))?;
         let opening = self.0.archive.opening.take().filter(|(place, _)| *place == number);
         match self.client().decide(&owner, 0, opening.map(|(_, ballot)| ballot), page).await? {

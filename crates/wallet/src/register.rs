@@ -12,6 +12,7 @@ use crate::archive::{MAX_RECORDS_BYTES, Record};
 use crate::books::{Books, Fate};
 use crate::intent::SlotValue;
 use crate::keyring::Lasting;
+use crate::turns::Offer;
 use crate::{Wallet, WalletError};
 
 /// The most that a page of the register holds.
@@ -31,6 +32,13 @@ pub struct RegisterEnd {
 impl Books {
     pub fn record_register_page(&mut self, place: u64, page: &Vec<u8>) {
         self.store.save(REGISTER, &place.to_be_bytes(), page);
+    }
+
+    pub fn forget_register(&mut self) -> Result<(), StoreError> {
+        for (place, _) in self.range::<Vec<u8>>(REGISTER, &[], usize::MAX)? {
+            self.store.delete(REGISTER, &place);
+        }
+        Ok(())
     }
 
     fn register_end(&self) -> Result<RegisterEnd, StoreError> {
@@ -61,8 +69,8 @@ impl Wallet {
         assert!(page.len() <= MAX_REGISTER_PAGE_BYTES, "a page fits in a slot");
         let records = [Record::Register(page)];
         self.run(async move |wallet| {
-            let _turn = wallet.0.archive.turn.acquire().await;
-            wallet.persist(async |_| wallet.extend_from(end, &records).await).await
+            let offer = async || wallet.extend_from(end, &records).await;
+            wallet.persist(async |_| wallet.in_turn(&offer).await).await
         })
         .await
     }
@@ -71,13 +79,11 @@ impl Wallet {
         &self,
         end: RegisterEnd,
         records: &[Record],
-    ) -> Result<Option<RegisterEnd>, WalletError> {
-        while self.read(Books::register_end)? == end {
-            if self.try_page(records).await?.is_some() {
-                return self.read(Books::register_end).map(Some);
-            }
+    ) -> Result<Offer<Option<RegisterEnd>>, WalletError> {
+        if self.read(Books::register_end)? != end {
+            return Ok(Offer::Done(None));
         }
-        Ok(None)
+        self.try_page(records).await?.then(|_| self.read(Books::register_end).map(Some))
     }
 
     /// Whether this is a saved transaction of ours whose maker has not archived whom it paid.

@@ -75,6 +75,8 @@ pub(crate) struct Facts {
     pub amount: Amount,
     pub key: OneTimeKey,
     pub memo: String,
+    #[serde(default)]
+    pub completes_invoice: bool,
     payment_id: Option<String>,
     to: Option<String>,
     transaction: Option<String>,

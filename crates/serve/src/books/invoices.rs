@@ -55,8 +55,20 @@ impl Books {
         self.put_terms(reference, terms);
         if let Some(Takings { last_key, .. }) = self.takings(reference)?
             && let Some(credit) = self.credit(reference, Amount::ZERO, last_key)?
+            // The books that made such an invoice have told of its payments.
+            && !terms.is_of_first_format()
         {
             self.record_match(credit, last_key)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the event that completes the invoice, if it is paid.
+    pub(super) fn complete_if_paid(&mut self, reference: &str) -> Result<(), StoreError> {
+        if let Some(invoice) = self.invoice(reference)?.filter(|it| it.progress() == Status::Paid)
+            && let Some(Takings { last_key, .. }) = self.takings(reference)?
+        {
+            self.record_match(Credit { invoice, completes: true }, last_key)?;
         }
         Ok(())
     }

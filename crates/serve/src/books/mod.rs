@@ -5,10 +5,10 @@
 //! when it is rebuilt, while a shop relies on its cursor.
 
 mod events;
-mod first_format;
 mod invoices;
 #[cfg(test)]
 mod tests;
+mod upgrades;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
@@ -30,7 +30,7 @@ const TAKINGS: Table = Table(5);
 /// References, newest invoice first.
 const LISTED: Table = Table(6);
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// The most records that one request looks at, so that no search holds up the events.
 const MOST_SEARCHED: usize = 2000;
@@ -38,8 +38,8 @@ const MOST_SEARCHED: usize = 2000;
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cursors {
     pub last_event: u64,
-    /// The last entry of the wallet's history that has been copied.
-    pub copied: u64,
+    /// Unused, and kept for the encoding.
+    copied: u64,
     /// The last event that the webhook has accepted.
     pub delivered: u64,
 }
@@ -67,6 +67,9 @@ impl Books {
         // The first format had no head until its first event.
         if version == 1 {
             books.upgrade_first_format()?;
+        }
+        if version < FORMAT_VERSION {
+            books.complete_paid_invoices()?;
             books.move_cursors(|_| {});
             books.sync()?;
         }

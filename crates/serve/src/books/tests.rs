@@ -63,7 +63,7 @@ fn one_event_completes_an_invoice_and_no_money_counts_twice_whenever_it_is_made(
         let mut books = open(&folder, 1).unwrap();
         for key in 0..4 {
             if key == made_after {
-                books.adopt("a", terms(10)).unwrap();
+                books.adopt("a", Terms { created_unix_ms: 1, ..terms(10) }).unwrap();
             }
             books.record(received(key, 5, "invoice:a")).unwrap();
         }
@@ -73,6 +73,16 @@ fn one_event_completes_an_invoice_and_no_money_counts_twice_whenever_it_is_made(
         assert_eq!(column("amount").iter().filter_map(Value::as_u64).sum::<u64>(), 20);
         assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(20));
     }
+}
+
+#[test]
+fn terms_of_the_first_format_that_come_late_complete_nothing_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    books.record(received(0, 10, "invoice:a")).unwrap();
+    books.adopt("a", terms(10)).unwrap();
+    books.record(received(1, 1, "invoice:a")).unwrap();
+    assert_eq!(field(&books.page(0, 9, true).unwrap(), "completes_invoice"), json!([false, false]));
 }
 
 #[test]
@@ -137,7 +147,6 @@ fn books_of_the_first_format_open_whole() {
 }
 
 #[test]
-#[should_panic(expected = "no event completes it")] // Known bug: upgraded-invoice-never-completes
 fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
     for has_completed in [false, true] {
         let folder = tempfile::tempdir().unwrap();
@@ -169,7 +178,7 @@ fn the_stored_format_is_pinned() {
     let head = stored(HEAD, b"head");
     assert_eq!(
         (head[0], hex::encode(&head[head.len() - 24..])),
-        (2, format!("01{}", "0".repeat(46)))
+        (3, format!("01{}", "0".repeat(46)))
     );
     assert_eq!(
         stored(EVENTS, &1_u64.to_be_bytes()),

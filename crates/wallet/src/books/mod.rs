@@ -2,6 +2,7 @@
 //! news of the same event can come from an inbox, a slot, a spend and the archive in any order.
 
 mod coins;
+mod first_format;
 mod frost;
 mod orders;
 mod places;
@@ -156,6 +157,9 @@ impl Books {
         books.load_frost()?;
         books.load_places()?;
         books.drop_credited_from_pending()?;
+        if format == Some(1) {
+            books.upgrade_first_format(keys)?;
+        }
         Ok(books)
     }
 
@@ -221,6 +225,6 @@ impl Books {
     }
 }
 
-fn missing(what: &str) -> StoreError {
+pub(crate) fn missing(what: &str) -> StoreError {
     StoreError::Damaged(format!("the wallet's record of its {what} is missing"))
 }

@@ -115,10 +115,14 @@ impl Books {
         }
         let Some(plan) = built.plan() else {
             let cause = Cause::Sent { transaction, to: None, id: None };
-            return built.foreign_outputs().try_for_each(|output| {
-                let cause = cause.clone();
-                self.post(Posting { unix_ms: now_unix_ms, output, memo: String::new(), cause })
-            });
+            for output in built.foreign_outputs() {
+                // The archive may have had it recalled already.
+                if self.sequence_of(Direction::Out, &output.key)?.is_none() {
+                    let (memo, cause) = (String::new(), cause.clone());
+                    self.post(Posting { unix_ms: now_unix_ms, output, memo, cause })?;
+                }
+            }
+            return Ok(());
         };
         for (order, paid) in built.orders() {
             self.save_receipt(order, || order.receipt(&built.assembled, &indices_of(paid)));
@@ -153,7 +157,7 @@ impl Books {
         self.post(Posting { unix_ms, output, memo: String::new(), cause: Cause::Lost })
     }
 
-    /// Adds whom an order paid to a transaction that was only seen.
+    /// Adds whom an order paid to a transaction that was only seen, and has that archived.
     pub fn record_recalled(
         &mut self,
         placed: &Placed,
@@ -171,8 +175,20 @@ impl Books {
                 Destination::Key(_) => None,
             };
             let cause = Cause::Sent { transaction, to, id: order.id.clone() };
-            self.post(Posting { unix_ms: placed.unix_ms, output, memo: line.memo.clone(), cause })?;
+            let posting =
+                Posting { unix_ms: placed.unix_ms, output, memo: line.memo.clone(), cause };
+            self.add_chore(&Chore::Archive(Record::Recalled(posting.clone().into())));
+            self.post(posting)?;
         }
         Ok(())
+    }
+
+    /// Takes in what another copy has recalled, unless as much is known.
+    pub fn post_recalled(&mut self, posting: Posting) -> Result<(), StoreError> {
+        let known = self.sequence_of(Direction::Out, &posting.output.key)?;
+        match known.map(|sequence| self.posting(sequence)).transpose()? {
+            Some(Posting { cause: Cause::Sent { id: Some(_), .. }, .. }) => Ok(()),
+            _ => self.post(posting),
+        }
     }
 }

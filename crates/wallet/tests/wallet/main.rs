@@ -2,6 +2,7 @@
 
 mod attachments;
 mod cancels;
+mod chronicle;
 mod copies;
 mod cut_short;
 mod early_ids;

@@ -5,7 +5,6 @@ use thistle_wallet::Kind;
 use crate::town::{Town, named};
 
 #[test]
-#[should_panic(expected = "the restore lacks the payee")] // Known bug: killed-server-never-archives-payee
 fn a_repeat_that_recalls_a_payment_archives_its_payee() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (lost, shop, twin) = (town.create(1), town.create(2), town.restore(1));

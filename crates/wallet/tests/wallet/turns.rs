@@ -55,7 +55,6 @@ impl Town {
 }
 
 #[test]
-#[should_panic(expected = "waited behind the readers")] // Known bug: lookups-lock-out-billing
 fn readers_share_their_readings_and_each_reading_is_fresh() {
     let mut town = Town::new(1, 7, &[(2, 1000)]);
     let (server, other) = (town.served(), town.restore(1));
@@ -79,7 +78,6 @@ fn readers_share_their_readings_and_each_reading_is_fresh() {
 }
 
 #[test]
-#[should_panic(expected = "was kept out")] // Known bug: busy-copy-starves-the-other
 fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
     for (busy, times) in [(1, 1), (1, 5), (2, 1), (2, 5)] {
         let mut town = Town::new(1, 7, &[(2, 1000)]);
@@ -97,7 +95,6 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
 }
 
 #[test]
-#[should_panic(expected = "was kept out")] // Known bug: busy-copy-starves-the-other
 fn a_command_gets_an_address_and_a_booking_beside_a_busy_server() {
     let mut town = Town::new(1, 7, &[(2, 1000)]);
     let (server, command) = (town.served(), town.restore(1));

@@ -14,7 +14,6 @@ fn value(copy: &Holder, name: &str) -> Option<u8> {
 }
 
 #[test]
-#[should_panic(expected = "a value that the archive never took")] // Known bug: watch-only-keeps-losing-terms
 fn a_watcher_takes_no_value_or_booking_from_a_page_that_loses() {
     for is_booking in [false, true] {
         let mut town = Town::new(1, 7, &[(2, 1000)]);
@@ -56,7 +55,6 @@ fn a_watcher_takes_no_value_or_booking_from_a_page_that_loses() {
 }
 
 #[test]
-#[should_panic(expected = "straight after a sync")] // Known bug: watch-only-never-complete
 fn a_promise_above_a_decided_page_keeps_no_watcher_behind() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (first, shop) = (town.create(1), town.create(2));

@@ -26,7 +26,6 @@ fn bill(api: &Api, reference: &str, amount: u64) {
 }
 
 #[test]
-#[should_panic(expected = "the events are there")] // Known bug: matched-never-comes
 fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
     let market = Market::open(None);
     let second = market.restore_shop("second");
@@ -48,7 +47,6 @@ fn a_copy_that_nobody_asks_completes_an_invoice_that_follows_its_payment() {
 }
 
 #[test]
-#[should_panic(expected = "rebuilt events differ")] // Known bug: lost-books-drop-completion
 fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
     let mut market = Market::open(None);
     let (to, till) = (address(&market.shop), &market.shop.full);
@@ -69,7 +67,6 @@ fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
 }
 
 #[test]
-#[should_panic(expected = "one id has two bodies")] // Known bug: invoice-completed-twice-or-never
 fn a_copy_that_takes_over_between_two_halves_changes_no_event() {
     const INVOICES: u64 = 20;
     let mut market = Market::open(None);
@@ -90,7 +87,6 @@ fn a_copy_that_takes_over_between_two_halves_changes_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "both made it")] // Known bug: invoice-201-twice
 fn only_one_of_two_copies_makes_an_invoice_that_both_are_asked_for() {
     let market = Market::open(None);
     let second = market.restore_shop("second");
@@ -107,11 +103,12 @@ fn only_one_of_two_copies_makes_an_invoice_that_both_are_asked_for() {
 }
 
 #[test]
-#[should_panic(expected = "lacks its id")] // Known bug: sent-event-loses-id
 fn a_sent_event_names_its_payment_at_every_copy() {
     const EACH: u64 = 20;
     let market = Market::open(None);
-    let (to, second) = (address(&market.shop), market.restore(0, "second"));
+    let to = address(&market.shop);
+    market.pay("archives the coin", &to, 1, "");
+    let second = market.restore(0, "second");
     let copies = [&market.customer.full, &second.full];
     thread::scope(|scope| {
         for (copy, api) in copies.into_iter().enumerate() {
@@ -125,7 +122,7 @@ fn a_sent_event_names_its_payment_at_every_copy() {
         }
     });
     for api in copies {
-        for event in market.events(api, 1 + 2 * EACH).iter().filter(|it| it["type"] == "sent") {
+        for event in market.events(api, 2 + 2 * EACH).iter().filter(|it| it["type"] == "sent") {
             assert!(event["payment_id"].is_string() && event["to"] == to, "lacks its id: {event}");
         }
     }

@@ -1,0 +1,111 @@
+//! The order of payments and attachments that all copies share.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use thistle_store::{MemoryStore, Store, StoreExt, Table};
+use thistle_wallet::{Attachment, Fact};
+use thistle_world::Verdict;
+
+use crate::holes::lasting;
+use crate::restoring::{watch_only, watch_only_on};
+use crate::town::{Holder, Town, named, request};
+
+fn names(copy: &Holder) -> Vec<String> {
+    let name = |fact| match fact {
+        Fact::Received(entry) => entry.memo,
+        Fact::Attached(attachment) => attachment.name,
+    };
+    copy.wallet.chronicle(0, usize::MAX).unwrap().into_iter().map(name).collect()
+}
+
+/// The store as 0.3.0 would have left it, with these names attached.
+fn in_first_format(copy: &Holder, attached: &[&str]) -> MemoryStore {
+    copy.wallet.flush().unwrap();
+    let mut disk = copy.disk.snapshot();
+    disk.save(Table(0), b"format", &1_u32);
+    disk.delete(Table(0), b"chronicle-length");
+    for table in [Table(33), Table(34)] {
+        let mut keys = Vec::new();
+        let mut visit = |key: &[u8], _: &[u8]| {
+            keys.push(key.to_vec());
+            ControlFlow::Continue(())
+        };
+        disk.scan(table, &[], &mut visit).unwrap();
+        keys.iter().for_each(|key| disk.delete(table, key));
+    }
+    for (serial, name) in (1_u64..).zip(attached) {
+        disk.save(Table(31), &serial.to_be_bytes(), name);
+        disk.save(Table(31), b"last", &serial);
+    }
+    disk.sync().unwrap();
+    disk
+}
+
+#[test]
+fn a_standby_that_collects_long_before_it_has_read_the_archive_keeps_the_archives_order() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, main, standby) = (town.create(2), town.create(1), town.restore(1));
+    town.send(&payer, named("early", &main, 1)).unwrap();
+    town.sync(&main);
+    town.attach(&main, "terms", 1);
+    town.crash(&main);
+    let (from, page) = (standby.id, lasting(&town, 1, (1u8, 0u64)));
+    let slow = town.world.filter(move |it| match request(it) {
+        Some(request) if it.from == from && request.address() == page => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    town.go_online(&standby);
+    town.send(&payer, named("deposit", &standby, 1)).unwrap();
+    town.world.run_for(Duration::from_secs(90));
+    assert_eq!((standby.received(), names(&standby)), (vec!["deposit".to_owned()], vec![]));
+
+    town.world.lift(slow);
+    town.sync(&standby);
+    assert_eq!(names(&standby), ["early", "terms", "deposit"]);
+    for copy in [town.restore(1), watch_only(&mut town, 1)] {
+        town.sync(&copy);
+        assert_eq!(copy.wallet.chronicle(0, 9), standby.wallet.chronicle(0, 9));
+    }
+}
+
+#[test]
+fn an_old_store_gets_a_chronicle_of_what_the_archive_has() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, shop) = (town.create(2), town.create(1));
+    town.go_online(&shop);
+    town.send(&payer, named("archived", &shop, 1)).unwrap();
+    town.wait_for(&shop, 1);
+    town.attach(&shop, "terms", 1);
+    town.send(&payer, named("not yet", &shop, 1)).unwrap();
+    town.wait_for(&shop, 2);
+    let disk = in_first_format(&shop, &["terms"]);
+    town.crash(&shop);
+
+    let upgraded = town.open(1, disk);
+    assert_eq!(names(&upgraded), ["terms", "archived"]);
+    let upgraded = town.run_again(&upgraded);
+    town.sync(&upgraded);
+    assert_eq!(names(&upgraded), ["terms", "archived", "not yet"]);
+}
+
+#[test]
+fn an_old_watch_only_store_keeps_its_own_values_and_reads_the_archives_again() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
+    town.attach(&watcher, "own", 1);
+    town.send(&payer, named("paid", &shop, 1)).unwrap();
+    town.sync(&shop);
+    town.attach(&shop, "terms", 2);
+    town.sync(&watcher);
+    let terms = |value| Attachment { name: "terms".into(), value: vec![value], is_archived: true };
+    let mut disk = in_first_format(&watcher, &["own", "terms"]);
+    // From a page that lost its place.
+    disk.save(Table(30), b"terms", &terms(1));
+
+    let upgraded = watch_only_on(&mut town, 1, disk);
+    town.sync(&upgraded);
+    assert_eq!(upgraded.wallet.attachment("terms"), Ok(Some(terms(2))));
+    assert_eq!(names(&upgraded), ["own", "paid", "terms"]);
+    assert_eq!(upgraded.history(), watcher.history());
+}
