@@ -463,10 +463,6 @@ impl Exchange {
             }
         }
         (self.group, self.reserves) = (Rc::new(group), Vec::new());
-        // The vouches went to the old group, so a newcomer must not wait for them.
-        if let Request::Write { is_tipped, .. } = Rc::make_mut(&mut self.request) {
-            *is_tipped = false;
-        }
         self.ask_the_rest();
         true
     }

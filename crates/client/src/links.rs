@@ -95,12 +95,6 @@ impl Links {
         id
     }
 
-    /// Sends a request that gets no reply, and is not resent.
-    pub fn send_once(&mut self, peer: Peer, request: Request) {
-        self.outbox.push_back((peer, Message::request(0, GroupId::NONE, request)));
-        self.stats.requests += 1;
-    }
-
     pub fn close(&mut self, id: u64) {
         let call = self.call(id);
         call.mailbox = None;

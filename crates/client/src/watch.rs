@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use thistle_crypto::{Hash, PublicKey, SecretKey};
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, Note};
 use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
@@ -123,11 +123,7 @@ impl Client {
         };
         let (pass, pushes, listings) = (self.pass(inbox), feed.clone(), feed.clone());
         let task = self.spawn(async move {
-            let listings = async {
-                listings.find_relays(&pass);
-                listings.catch_up(pass).await
-            };
-            select(pin!(pushes.stand_by(pass)), pin!(listings)).await;
+            select(pin!(pushes.stand_by(pass)), pin!(listings.catch_up(pass))).await;
         });
         self.shared.watches.update(|count| count + 1);
         Watch { feed, task }
@@ -268,16 +264,6 @@ impl Feed {
             }
         }
         new
-    }
-
-    /// A client that knows no group finds one that can relay its settles' tips, far from the inbox's.
-    fn find_relays(&self, pass: &Pass) {
-        if self.client.routes().count() == 0 {
-            let inbox = Address::of(&pass.inbox);
-            let mut elsewhere = Address(Hash(self.client.random_bytes()));
-            elsewhere.0.0[0] = elsewhere.0.0[0] & 0x7f | !inbox.0.0[0] & 0x80;
-            self.client.look_up(elsewhere);
-        }
     }
 
     /// Lists the inbox whenever it may hold more than was pushed.

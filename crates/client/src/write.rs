@@ -6,14 +6,11 @@ use thistle_crypto::Hash;
 use thistle_money::{BurnProof, Spend, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
-use thistle_protocol::{
-    Acknowledgement, Certificate, Refusal, Reply, Request, Statement, Time, Tip,
-};
+use thistle_protocol::{Acknowledgement, Certificate, Refusal, Reply, Request, Statement, Time};
 
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Refusals, Tally};
-use crate::tips::Tips;
-use crate::{Client, Error, Operation, Payer, Report};
+use crate::{Client, Error, Operation, Report};
 
 /// Room for a request's envelope.
 const ENVELOPE_BYTES: usize = 64;
@@ -26,10 +23,9 @@ pub struct Written {
 }
 
 impl Client {
-    /// Writes `spend`, whose parents are the writer's own and are saved. Writing the same spend again
-    /// is harmless.
+    /// Writes `spend`, whose parents are saved. Writing the same spend again is harmless.
     pub async fn write(&self, spend: &Spend) -> Result<Written, Error> {
-        self.write_with(spend, Payer::Writer, false).await
+        self.write_with(spend, false).await
     }
 
     /// Writes `spend`. With `wait_for_parents`, members wait briefly for parents that are still
@@ -37,7 +33,6 @@ impl Client {
     pub async fn write_with(
         &self,
         spend: &Spend,
-        payer: Payer,
         wait_for_parents: bool,
     ) -> Result<Written, Error> {
         let signed = spend.signed().ok();
@@ -52,9 +47,7 @@ impl Client {
         };
         let fits = |bytes| bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES;
         let result = if borsh::object_length(spend).is_ok_and(fits) {
-            let tips = signed.and_then(|signed| self.tips(spend, Tip::token(&signed), payer));
-            let (spend, is_tipped) = (Box::new(spend.clone()), tips.is_some());
-            write.run(Request::Write { spend, wait_for_parents, is_tipped }, tips).await
+            write.run(Request::Write { spend: Box::new(spend.clone()), wait_for_parents }).await
         } else {
             Err(Error::Refused(Refusal::Oversized))
         };
@@ -75,12 +68,9 @@ struct Write<'a> {
 }
 
 impl Write<'_> {
-    async fn run(&mut self, request: Request, tips: Option<Tips>) -> Result<Written, Error> {
+    async fn run(&mut self, request: Request) -> Result<Written, Error> {
         let client = self.client;
         let mut exchange = Exchange::start(client, request).await?;
-        if let Some(mut tips) = tips {
-            tips.send(client);
-        }
         let (mut refusals, mut burns) = (Refusals::new(), Tally::new());
         loop {
             let answer = exchange.next().await?;

@@ -212,7 +212,6 @@ fn begins_work(request: &Request) -> bool {
 fn cost_of(request: &Request) -> u32 {
     match request {
         Request::Read(_) | Request::Check { .. } | Request::Peek(_) | Request::Payout => 1,
-        Request::Tip(_) | Request::Relay(_) => SIGNED_COST / 2,
         Request::Burn(_) => 3 * SIGNED_COST,
         Request::Take { ids, .. } => SIGNED_COST + ids.len() as u32,
         _ => SIGNED_COST,
@@ -248,11 +247,7 @@ mod tests {
     fn write() -> Request {
         let outputs = thistle_world::Purse::outputs(1);
         let world = World::found(Plan { nodes: 7, outputs, ..Plan::default() });
-        Request::Write {
-            spend: Box::new(world.purse(0).pay(1).0),
-            wait_for_parents: false,
-            is_tipped: false,
-        }
+        Request::Write { spend: Box::new(world.purse(0).pay(1).0), wait_for_parents: false }
     }
 
     /// The ids that one turn serves, and those that it refuses.

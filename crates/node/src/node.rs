@@ -258,7 +258,6 @@ impl Node {
                 spends.hear_reply(shared, from, id, group, body)?
             }
             Message::Holes(message) => self.holes.hear(shared, from, message),
-            Message::Vouch(vouch) => spends.parents.hear_vouch(shared, from, vouch),
             Message::Replication(replication::Message::Answer {
                 id,
                 body: Answer::Kept(kept),
@@ -350,12 +349,7 @@ impl Node {
                 }
                 Action::CopyAhead(key) => self.duties.expect_eviction(&mut self.shared, key),
                 Action::CheckSaved { token, address, tx } => {
-                    self.spends.parents.start(
-                        Purpose::Ticket(token),
-                        tx,
-                        [address].into_iter(),
-                        None,
-                    );
+                    self.spends.parents.start(Purpose::Ticket(token), tx, [address].into_iter());
                 }
             }
         }

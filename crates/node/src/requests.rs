@@ -15,7 +15,7 @@ use crate::inboxes::{self, Inboxes};
 use crate::outbox::Asker;
 use crate::pacer::Pacer;
 use crate::shared::Shared;
-use crate::spends::{Manner, Spends};
+use crate::spends::Spends;
 use crate::{Result, draws, scan, slots};
 
 /// The most parent checks that one turn takes ahead of the backlog.
@@ -29,9 +29,6 @@ const REMEMBERED_SIGNATURES: usize = 1024;
 /// of their own, in items read.
 const STRANGERS_ITEMS_PER_S: u32 = 400_000;
 const DRAW_COST_ITEMS: usize = 2000;
-/// Anyone can have many nodes relay tips to one, so they share a budget too. Beyond it a tip is
-/// dropped, and the child's group asks.
-const RELAYED_TIPS_PER_S: u32 = 10_000;
 
 struct Arrival {
     asker: Asker,
@@ -54,7 +51,6 @@ pub(crate) struct Requests {
     /// So that a resent request, or an inbox's pass, is not verified again.
     verified: Recent<Claim, ()>,
     strangers: Pacer,
-    relayed: Pacer,
 }
 
 impl Requests {
@@ -66,21 +62,12 @@ impl Requests {
             held_bytes: 0,
             verified: Recent::new(REMEMBERED_SIGNATURES),
             strangers: Pacer::new(STRANGERS_ITEMS_PER_S),
-            relayed: Pacer::new(RELAYED_TIPS_PER_S),
         }
     }
 
     pub fn take(&mut self, shared: &mut Shared, asker: Asker, waited: Duration, request: Request) {
-        // Another node's parent check is part of a write that has had its turn there, and so is a
-        // tip that it relays.
-        let is_begun = matches!(request, Request::Check { .. } | Request::Tip(_))
-            && shared.is_node(&asker.peer);
-        if is_begun && matches!(request, Request::Tip(_)) {
-            if !self.relayed.is_free(shared.now) {
-                return;
-            }
-            self.relayed.charge(shared.now, 1);
-        }
+        // Another node's parent check is part of a write that has had its turn there.
+        let is_begun = matches!(request, Request::Check { .. }) && shared.is_node(&asker.peer);
         if is_begun && self.arrived.len() < MAX_ARRIVED {
             self.arrived.push(Arrival { asker, address: request.address(), request });
         } else if !self.backlog.push(shared.now, asker, waited, request) {
@@ -183,10 +170,6 @@ impl Requests {
                 }
             }
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
-            Request::Relay(tip) => {
-                shared.pass_on(asker.id, &Request::Tip(*tip));
-                return Ok(None);
-            }
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
             Request::Draw(_) | Request::Scan { .. } | Request::Accuse(_)
                 if !self.strangers.is_free(shared.now) =>
@@ -293,14 +276,12 @@ fn serve_sealed(
             | Request::Take { .. }
     );
     let reply = match (request, checked) {
-        (Request::Write { spend, wait_for_parents, is_tipped }, Some(checked)) => {
-            let manner = Manner { wait: wait_for_parents, is_tipped };
-            return spends.write(shared, asker, spend, checked, manner);
+        (Request::Write { spend, wait_for_parents }, Some(checked)) => {
+            return spends.write(shared, asker, spend, checked, wait_for_parents);
         }
         (Request::Check { wait, .. }, _) => {
             return spends.check(shared, asker, address, group, wait);
         }
-        (Request::Tip(tip), _) => return spends.tip(shared, tip, group),
         (Request::Burn(proof), _) => spends.burn(shared, &proof)?,
         (Request::Read(_), _) => Reply::Record(shared.records.spend(&address)?.map(Box::new)),
         (Request::ReadSpend(_, tx), _) => {

@@ -78,15 +78,10 @@ impl Shared {
 
     /// Replies to a read, without waiting for the sync if nothing at `address` needs it.
     pub fn answer(&mut self, asker: &Asker, address: &Address, group: GroupId, body: Reply) {
-        self.tell_of(address, asker.peer, asker.reply(group, body));
-    }
-
-    /// Sends a message about what lies at `address`, as soon as that is durable.
-    pub fn tell_of(&mut self, address: &Address, to: Peer, message: Message) {
         if self.records.is_unsynced(address) {
-            self.outbox.send(to, message);
+            self.outbox.send(asker.peer, asker.reply(group, body));
         } else {
-            self.outbox.send_now(to, message);
+            self.outbox.send_now(asker.peer, asker.reply(group, body));
         }
     }
 

@@ -22,7 +22,6 @@ pub mod replication;
 mod seeds;
 pub mod slot;
 mod subnet;
-mod tip;
 mod trimmed;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
@@ -36,7 +35,6 @@ pub use refusal::Refusal;
 pub use seeds::{HostName, HostNameError, NamedSeed};
 pub use subnet::Subnet;
 pub use thistle_overlay::Peer;
-pub use tip::{Tip, Vouch};
 
 /// Where an address lies in the overlay.
 pub fn position_of(address: &thistle_money::Address) -> thistle_overlay::Position {

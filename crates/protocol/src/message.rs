@@ -10,8 +10,8 @@ use crate::inbox::{Clearance, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, Tip, Vouch, handover, holes,
-    reach, replication, trimmed,
+    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, handover, holes, reach,
+    replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -43,8 +43,6 @@ pub enum Message {
         /// The answer.
         body: Reply,
     },
-    /// From a member of a parent's group to one of its child's.
-    Vouch(Vouch),
     /// Copying of records between neighbours.
     Replication(replication::Message),
     /// Sealing and release.
@@ -89,14 +87,7 @@ pub enum Request {
         spend: Box<Spend>,
         /// The parents may still be on their way: wait briefly for them before refusing.
         wait_for_parents: bool,
-        /// The parents' groups have been tipped, so they need asking only if their vouches are late.
-        is_tipped: bool,
     },
-    /// Gets no reply. The member vouches once the parent is marked or burnt, if that is within
-    /// [`HOLD`](crate::limits::HOLD).
-    Tip(Tip),
-    /// Gets no reply. Any node passes it on to the parent's group, which so does not see the sender.
-    Relay(Tip),
     /// Writes a burn back. Gets [`Reply::Done`], or [`Refusal::NoRecord`].
     Burn(Box<BurnProof>),
     /// Gets [`Reply::Record`].
@@ -182,7 +173,7 @@ pub enum Request {
 impl Request {
     /// A write whose parents are saved, and are to be asked.
     pub fn write(spend: Box<Spend>) -> Self {
-        Self::Write { spend, wait_for_parents: false, is_tipped: false }
+        Self::Write { spend, wait_for_parents: false }
     }
 
     /// The address whose group serves this request.
@@ -194,7 +185,6 @@ impl Request {
             | Self::Check { address, .. }
             | Self::Post { inbox: address, .. } => *address,
             Self::Write { spend, .. } => spend.address(),
-            Self::Tip(tip) | Self::Relay(tip) => tip.parent,
             Self::Burn(proof) => proof.key.address(),
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)

@@ -75,7 +75,7 @@ fn an_address_that_is_neither_kind_is_refused_with_its_line() {
 
 #[test]
 fn introductions_keep_their_encodings() {
-    assert_eq!(borsh::to_vec(&Request::Introduce).unwrap(), [19]);
+    assert_eq!(borsh::to_vec(&Request::Introduce).unwrap(), [17]);
     let reply = Reply::Introduced { other: Some(peer(7)), is_member: false };
     let expected = [&[13, 1][..], &peer(7).key.0, &[0, 192, 0, 2, 7, 1, 0], &[0]].concat();
     assert_eq!(borsh::to_vec(&reply).unwrap(), expected);

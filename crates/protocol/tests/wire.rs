@@ -75,12 +75,9 @@ impl Samples {
         let Self { spend, slot, acknowledgement, .. } = self;
         let (address, owner, nonce) = (spend.address(), slot.owner, 6);
         let pass = Pass::new(self.network.id(), &secret(12), &secret(13).public());
-        let tip = Tip { parent: address, child: address, token: Hash([8; 32]) };
         vec![
             Request::Locate(address),
-            Request::Write { spend: spend.clone(), wait_for_parents: true, is_tipped: true },
-            Request::Tip(tip),
-            Request::Relay(tip),
+            Request::Write { spend: spend.clone(), wait_for_parents: true },
             Request::ReadSpend(address, ShortId::of(acknowledgement.statement.tx)),
             Request::Burn(Box::new(self.record.burn_proof().unwrap())),
             Request::Read(address),
@@ -248,13 +245,8 @@ impl Samples {
     }
 
     fn messages(&self) -> Vec<Message> {
-        let Statement { address, tx, group } = self.acknowledgement.statement;
-        let mut messages = vec![Message::Vouch(Vouch {
-            parent: address,
-            token: Hash([8; 32]),
-            group,
-            state: SpendState::Marked(tx),
-        })];
+        let group = self.acknowledgement.statement.group;
+        let mut messages = Vec::new();
         messages.extend(self.requests().into_iter().map(|body| Message::Request {
             id: 1,
             group,

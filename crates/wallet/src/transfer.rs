@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select, try_join_all};
 use thistle_client::sync::Notify;
-use thistle_client::{Ballot, Client, Error, Payer, Reading};
+use thistle_client::{Ballot, Client, Error, Reading};
 use thistle_money::{Coin, Compact, OneTimeKey, TxId};
 use thistle_store::StoreExt;
 
@@ -248,7 +248,7 @@ impl Wallet {
             let parent = coin.origin.summary.as_ref().map(|it| it.id(self.0.keys.network));
             let waits =
                 parent.is_some_and(|id| self.0.transfers.unfinished.borrow().contains_key(&id));
-            match client.write_with(&spend, Payer::Writer, waits).await {
+            match client.write_with(&spend, waits).await {
                 Ok(_) => Ok(true),
                 Err(Error::Burnt(_)) => Ok(was_saved().await?),
                 Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),

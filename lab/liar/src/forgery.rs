@@ -17,6 +17,8 @@ pub struct Offer {
     pub address: Address,
     pub signed: Signed,
     pub spend: Spend,
+    /// Where its parents lie, and the transaction that it needs there.
+    pub parents: Vec<(Address, TxId)>,
 }
 
 /// The latest offers. They are the log that a forger shows to its neighbours.
@@ -47,6 +49,12 @@ impl Offers {
     pub fn of(&self, address: Address, tx: Option<ShortId>) -> Option<&Offer> {
         let is_it = |offer: &&Offer| Some(ShortId::of(offer.signed.tx)) == tx;
         self.all_at(address).find(is_it).or(self.at(address))
+    }
+
+    /// The transaction that the last offered child of `parent` rests on.
+    pub fn wanted_at(&self, parent: Address) -> Option<TxId> {
+        let mut parents = self.latest.iter().rev().flat_map(|offer| &offer.parents);
+        parents.find(|(address, _)| *address == parent).map(|(_, tx)| *tx)
     }
 
     fn all_at(&self, address: Address) -> impl Iterator<Item = &Offer> {

@@ -103,7 +103,6 @@ impl Machine for Liar {
                 return;
             }
             (Message::Request { id, group, body, .. }, _) => scene.request(*id, *group, body),
-            (Message::Vouch(_), _) => false,
             (Message::Handover(step), _) => scene.handover(step),
             (Message::Replication(step), _) => scene.replication(step),
             (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,

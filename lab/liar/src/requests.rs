@@ -36,9 +36,9 @@ impl Scene<'_> {
                     group: GroupId::NONE,
                     body: Reply::Zone(Box::new(zone)),
                 });
-                self.false_replies(group, request).unwrap_or_default()
+                self.false_replies(id, group, request).unwrap_or_default()
             }
-            _ => match self.false_replies(group, request) {
+            _ => match self.false_replies(id, group, request) {
                 Some(replies) => replies,
                 None => return false,
             },
@@ -49,18 +49,10 @@ impl Scene<'_> {
         true
     }
 
-    fn false_replies(&mut self, group: GroupId, request: &Request) -> Option<Vec<Reply>> {
+    fn false_replies(&mut self, id: u64, group: GroupId, request: &Request) -> Option<Vec<Reply>> {
         let slot = |slot| Reply::Slot { slot: Box::new(slot), spent: None };
         let reply = match request {
             Request::Write { spend, .. } => return self.write(group, spend),
-            Request::Tip(tip) => {
-                self.answer_tip(group, tip);
-                return Some(Vec::new());
-            }
-            Request::Relay(tip) => {
-                self.relay_astray(*tip);
-                return Some(Vec::new());
-            }
             Request::Read(address) => {
                 Reply::Record(self.false_record(*address, None).map(Box::new))
             }
@@ -68,7 +60,8 @@ impl Scene<'_> {
                 Reply::Record(self.false_record(*address, Some(*tx)).map(Box::new))
             }
             Request::Check { address, .. } => {
-                return Some(vec![Reply::State(self.false_state(*address)); 2]);
+                self.vouch_often(id, group, *address);
+                return Some(Vec::new());
             }
             Request::Prepare { owner, promise, .. } => {
                 slot(Slot { promised: Some(*promise), ..Slot::empty(*owner) })
@@ -95,8 +88,16 @@ impl Scene<'_> {
 
     fn write(&mut self, group: GroupId, spend: &Spend) -> Option<Vec<Reply>> {
         let (address, signed) = (spend.address(), spend.signed().ok()?);
-        self.offers.add(Offer { address, signed, spend: spend.clone() });
-        self.vouch_unasked(spend, &signed);
+        let parents = spend.origin.summary.iter().flat_map(|summary| {
+            let tx = summary.id(self.network);
+            summary.keys.iter().map(move |key| (key.address(), tx))
+        });
+        self.offers.add(Offer {
+            address,
+            signed,
+            spend: spend.clone(),
+            parents: parents.collect(),
+        });
         if let Some(proof) = self.false_record(address, None).and_then(|record| record.burn_proof())
         {
             return Some(vec![Reply::Burnt(Box::new(proof))]);

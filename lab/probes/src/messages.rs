@@ -54,7 +54,6 @@ pub fn examples() -> Vec<Vec<u8>> {
             Message::Request { body, .. } => borsh::to_vec(body).expect("it encodes")[0],
             Message::Reply { body, .. } => borsh::to_vec(body).expect("it encodes")[0],
             Message::Membership(inner) => inner[1],
-            Message::Vouch(_) => 0,
             _ => bytes[1],
         };
         let examples = kinds.entry((bytes[0], variant)).or_default();

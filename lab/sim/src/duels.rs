@@ -11,7 +11,7 @@ use thistle_money::{
     Address, Amount, Delivery, Effect, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Request, Tip, position_of};
+use thistle_protocol::{Message, Request, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
@@ -53,13 +53,6 @@ pub struct Duels {
     pub honest_client: Id,
     /// Knows only the groups that it knew when the first duel began.
     stale: Option<Client>,
-}
-
-/// What an honest writer of `child` would send to its parents' groups.
-pub fn tips_of(child: &Spend) -> Vec<Tip> {
-    let token = Tip::token(&child.signed().expect("the sums agree"));
-    let parents = child.origin.summary.iter().flat_map(|summary| &summary.keys);
-    parents.map(|key| Tip { parent: key.address(), child: child.address(), token }).collect()
 }
 
 impl Duels {
@@ -245,15 +238,8 @@ impl Trial {
         sealed.map(|(id, _)| id).collect()
     }
 
-    /// Whether it has sent tips or not, it may say so.
     pub fn offer(&mut self, to: Id, spend: &Spend) {
-        let is_tipped = self.random.random();
-        self.offer_as(to, spend, is_tipped);
-    }
-
-    pub fn offer_as(&mut self, to: Id, spend: &Spend, is_tipped: bool) {
         let body = Request::Write {
-            is_tipped,
             spend: Box::new(spend.clone()),
             wait_for_parents: self.random.random(),
         };
@@ -351,26 +337,10 @@ impl Trial {
         Some(())
     }
 
-    /// Tips some of a half's parents' members, directly or through any node, and perhaps sends their
-    /// vouches astray. The child is written by other events, at any later time.
-    pub fn tip_by_hand(&mut self) -> Option<()> {
-        let (child, other) = (self.some_half()?.child.clone(), self.some_half()?.child.clone());
-        // A token shows that its spend exists, and from then on a parent's burn may come too late.
-        self.journal.offer(&self.world, &child);
-        for mut tip in tips_of(&child) {
-            if self.random.random_ratio(1, 4) {
-                tip.child = other.address();
-            }
-            let (mut nodes, body) = match self.random.random_ratio(1, 3) {
-                true => (self.some_nodes(), Request::Relay(tip)),
-                false => (self.world.group(tip.parent), Request::Tip(tip)),
-            };
-            nodes.retain(|_| self.random.random_bool(0.9));
-            nodes.into_iter().for_each(|id| self.request(id, body.clone()));
-        }
-        if self.random.random() {
-            self.offer_to_some(&child, usize::MAX);
-        }
+    /// The same, straight to each member and to the liars.
+    pub fn offer_child_by_hand(&mut self) -> Option<()> {
+        let child = self.some_half()?.child.clone();
+        self.offer_to_some(&child, usize::MAX);
         Some(())
     }
 

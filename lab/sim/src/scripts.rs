@@ -29,8 +29,8 @@ use crate::ticket_scripts::{
 };
 use crate::trial::Trial;
 use crate::vouch_scripts::{
-    borrowed_vouches, denied_spend, false_copies, half_vouched, parked_vouches, repeated_vouch,
-    split_vouches, strangers_vouch, unsynced_vouch,
+    denied_spend, false_copies, half_vouched, late_child, repeated_vouch, split_vouches,
+    strangers_vouch, unsynced_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -79,8 +79,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "strangers-vouch", cast: 5, liar: 4, play: strangers_vouch },
     Script { name: "repeated-vouch", cast: 4, liar: 3, play: repeated_vouch },
     Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },
-    Script { name: "parked-vouches", cast: 4, liar: 3, play: parked_vouches },
-    Script { name: "borrowed-vouches", cast: 4, liar: 3, play: borrowed_vouches },
+    Script { name: "late-child", cast: 4, liar: 3, play: late_child },
     Script { name: "denied-spend", cast: 4, liar: 3, play: denied_spend },
     Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
     Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },

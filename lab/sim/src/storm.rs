@@ -95,7 +95,7 @@ actions! {
     offer_by_hand: [6, 3],
     offer_by_client: [3, 0],
     offer_child: [3, 0],
-    tip_by_hand: [3, 0],
+    offer_child_by_hand: [3, 0],
     strand_child: [3, 1],
     read: [4, 1] essential,
 

@@ -295,9 +295,7 @@ impl Trial {
     fn hush(&mut self, markers: &[Id]) -> Filter {
         let markers = markers.to_vec();
         self.add_filter(move |envelope| match envelope.message {
-            Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
-                if !markers.contains(&envelope.to) =>
-            {
+            Message::Reply { body: Reply::State(_), .. } if !markers.contains(&envelope.to) => {
                 Verdict::Drop
             }
             _ => Verdict::Pass,

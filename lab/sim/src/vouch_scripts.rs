@@ -1,14 +1,17 @@
 //! Schedules in which a child is offered with vouches that must not suffice. The parent's key is the
 //! one that the cast is lined up at. The oracle objects to a mark whose parent is not saved.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use thistle_client::{Error, Reading, Standing};
 use thistle_liar::Tactic;
-use thistle_money::{OneTimeKey, Spend};
+use thistle_money::{Amount, Effect, OneTimeKey, Spend, Transaction};
 use thistle_protocol::replication::{self, Answer};
-use thistle_protocol::{Message, Request};
+use thistle_protocol::{Message, Reply, Request, SpendState};
 use thistle_world::{Id, Purse, Verdict};
 
-use crate::duels::tips_of;
 use crate::failure::{Checked, require};
 use crate::oracle::record;
 use crate::scripts::SCENE;
@@ -57,7 +60,7 @@ pub fn denied_spend(trial: &mut Trial) -> Checked {
 /// Of a transaction's two inputs, only the first is saved.
 pub fn half_vouched(trial: &mut Trial) -> Checked {
     let (parents, coin) = Purse::merge(&[trial.scripted_purse(), trial.scripted_purse()], 1);
-    trial.offer_to_group(&parents[0], false);
+    trial.offer_to_group(&parents[0]);
     trial.run_for(SCENE)?;
     trial.offer_everywhere(&coin.pay(2).0)
 }
@@ -81,11 +84,11 @@ pub fn false_copies(trial: &mut Trial) -> Checked {
     trial.run_for(3 * SCENE)
 }
 
-/// A member that holds a tip marks the parent, and loses power before that is on its disk.
+/// A member that holds a check marks the parent, and loses power before that is on its disk.
 pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
     let [marker, _, _, _liar] = trial.cast();
-    let (parent, coin) = trial.scripted_purse().pay(1);
-    trial.tip(&coin.pay(2).0);
+    let parent = trial.scripted_purse().pay(1).0;
+    trial.request(marker, Request::Check { address: parent.address(), wait: true });
     trial.run_for(SCENE / 50)?;
     trial.world.crash_before_commit(marker);
     trial.offer(marker, &parent);
@@ -94,14 +97,26 @@ pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
     trial.run_for(SCENE)
 }
 
-/// Vouches are sent while the parent is good, and their write comes well after it has burnt.
-pub fn parked_vouches(trial: &mut Trial) -> Checked {
-    trial.vouch_then_burn(false)
-}
-
-/// They are fresh, but for another spend of the child's key: this one is signed after the burn.
-pub fn borrowed_vouches(trial: &mut Trial) -> Checked {
-    trial.vouch_then_burn(true)
+/// The members check a parent while it is good, for one child. Another is first sent once it has burnt.
+pub fn late_child(trial: &mut Trial) -> Checked {
+    let (purse, network) = (trial.scripted_purse(), trial.world.network().id());
+    let amounts = [Amount(1), Amount(purse.input.amount.0 - 1)];
+    let effect = Effect::Pay(vec![Purse::output(1, amounts[0]), Purse::output(2, amounts[1])]);
+    let parent = Transaction { inputs: vec![purse.input], effect }.assemble(network);
+    let parent = parent.expect("the sums agree");
+    let [early, late] = [1, 2].map(|name| Purse::paid_by(network, &parent, name as u32 - 1, name));
+    for spend in [purse.sign(&parent), early.pay(3).0, purse.pay(4).0] {
+        trial.offer_to_group(&spend);
+        trial.run_for(SCENE / 5)?;
+    }
+    let child = late.pay(5).0;
+    trial.offer_to_group(&child);
+    trial.run_for(SCENE)?;
+    for (id, node) in trial.world.honest_nodes() {
+        let is_marked = record(node, child.address()).is_some_and(|it| it.is_marked());
+        require!("stale_mark", !is_marked, "{id:?} marked the child of a burnt parent");
+    }
+    Ok(())
 }
 
 impl Trial {
@@ -137,47 +152,37 @@ impl Trial {
         Ok(readings.expect("just required"))
     }
 
-    fn vouch_then_burn(&mut self, is_borrowed: bool) -> Checked {
-        let purse = self.scripted_purse();
-        let (parent, coin) = purse.pay(1);
-        self.offer_to_group(&parent, false);
-        self.run_for(SCENE)?;
-        self.tip(&coin.pay(2).0);
-        self.run_for(SCENE / 50)?;
-        self.offer_to_group(&purse.pay(3).0, false);
-        self.run_for(if is_borrowed { SCENE / 50 } else { SCENE / 4 })?;
-        let child = coin.pay(if is_borrowed { 4 } else { 2 }).0;
-        self.offer_to_group(&child, true);
-        self.run_for(SCENE)?;
-        for (id, node) in self.world.honest_nodes() {
-            let is_marked = record(node, child.address()).is_some_and(|it| it.is_marked());
-            require!("stale_mark", !is_marked, "{id:?} marked the child of a burnt parent");
-        }
-        Ok(())
-    }
-
     fn cast_liar(&self) -> Id {
         self.world.id_of(&self.plot.colluders[0].public()).expect("a colluder is a node")
     }
 
-    fn tip(&mut self, child: &Spend) {
-        for tip in tips_of(child) {
-            let group = self.world.group(tip.parent);
-            group.into_iter().for_each(|id| self.request(id, Request::Tip(tip)));
-        }
+    fn offer_to_group(&mut self, spend: &Spend) {
+        self.world.group(spend.address()).into_iter().for_each(|id| self.offer(id, spend));
     }
 
-    fn offer_to_group(&mut self, spend: &Spend, is_tipped: bool) {
-        let group = self.world.group(spend.address());
-        group.into_iter().for_each(|id| self.offer_as(id, spend, is_tipped));
-    }
-
-    /// Tips and writes `child`, and shows it to the liar, which does what it can for it.
+    /// Writes `child`, and shows it to the liar first, which does what it can for it. It overhears
+    /// the checks, and answers them even if it was not asked.
     fn offer_everywhere(&mut self, child: &Spend) -> Checked {
+        let (liar, checks) = (self.cast_liar(), Rc::new(RefCell::new(BTreeSet::new())));
+        let overheard = Rc::clone(&checks);
+        self.add_filter(move |envelope| {
+            if let Message::Request { id, group, body: Request::Check { .. }, .. } =
+                envelope.message
+            {
+                overheard.borrow_mut().insert((envelope.from, id, group));
+            }
+            Verdict::Pass
+        });
         self.set_tactic(Tactic::ForgeSaved);
-        self.tip(child);
-        self.offer_to_group(child, true);
-        self.offer(self.cast_liar(), child);
+        self.offer(liar, child);
+        self.run_for(SCENE / 50)?;
+        self.offer_to_group(child);
+        self.run_for(SCENE / 10)?;
+        let paying = child.origin.summary.as_ref().expect("a child has parents");
+        let body = Reply::State(SpendState::Marked(paying.id(self.world.network().id())));
+        for (asker, id, group) in checks.take() {
+            self.world.send(liar, asker, Message::Reply { id, group, body: body.clone() });
+        }
         self.run_for(SCENE)
     }
 }

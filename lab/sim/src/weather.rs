@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use thistle_membership::wire;
-use thistle_protocol::{Message, handover, replication};
+use thistle_protocol::{Message, Reply, handover, replication};
 use thistle_world::{Envelope, Filter, Id, Links, Verdict};
 
 use crate::trial::Trial;
@@ -32,8 +32,8 @@ impl Kinds {
 
     pub fn contains(self, message: &Message) -> bool {
         let kind = match message {
+            Message::Reply { body: Reply::State(_), .. } => Self::VOUCHES,
             Message::Request { .. } | Message::Reply { .. } => Self::CLIENTS,
-            Message::Vouch(_) => Self::VOUCHES,
             Message::Membership(_) | Message::Reach(_) => Self::FACTS,
             Message::Handover(handover::Message::Ask(_))
             | Message::Replication(replication::Message::Query(..)) => Self::QUESTIONS,

@@ -110,7 +110,6 @@ impl Member {
         let address = request.address();
         vec![match request {
             Request::Write { spend, .. } => return self.write(group, spend),
-            Request::Tip(_) | Request::Relay(_) => return Vec::new(),
             Request::Read(_) | Request::ReadSpend(..) => {
                 Reply::Record(self.records.get(&address).cloned().map(Box::new))
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_money::{Address, Checked, Spend, TxId};
-use thistle_protocol::{Request, Subnet, Time, Tip};
+use thistle_protocol::{Request, Subnet, Time};
 use thistle_rules::Passed;
 
 use super::kept::{Kept, Row};
@@ -27,15 +27,6 @@ pub(super) const POSTPONED_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than a parent check can take, so that every member that is up has answered by then.
 const FORWARD_PAUSE: Duration = Duration::from_secs(4);
 
-/// What a write says of its parents.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Manner {
-    /// They may still be on their way.
-    pub wait: bool,
-    /// Their groups have been asked to vouch.
-    pub is_tipped: bool,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
     Unchecked,
@@ -55,7 +46,8 @@ pub(super) enum Step {
 pub(super) struct Attempt {
     pub spend: Box<Spend>,
     pub checked: Checked,
-    pub manner: Manner,
+    /// Its parents may still be on their way.
+    pub wait: bool,
     pub waiters: Vec<Asker>,
     /// Where it first came from, unless that was the disk.
     pub sender: Option<Subnet>,
@@ -71,7 +63,7 @@ impl Attempt {
         Self {
             spend,
             checked,
-            manner: Manner::default(),
+            wait: false,
             waiters: Vec::with_capacity(1),
             sender: None,
             step: Step::Unchecked,
@@ -183,18 +175,12 @@ impl Attempt {
             self.step = Step::Passed(passed);
         } else if let Some((tx, keys)) = &self.checked.parents {
             let check = checks.new_serial();
-            let purpose = Purpose::Write { address: *address, check, wait: self.manner.wait };
+            let purpose = Purpose::Write { address: *address, check, wait: self.wait };
             let parents = keys.iter().map(|key| key.address());
             if matches!(self.step, Step::Postponed { .. }) {
                 checks.repeat(purpose, *tx, parents);
             } else {
-                let is_tipped = std::mem::take(&mut self.manner.is_tipped);
-                checks.start(
-                    purpose,
-                    *tx,
-                    parents,
-                    is_tipped.then(|| Tip::token(&self.checked.signed)),
-                );
+                checks.start(purpose, *tx, parents);
             }
             self.step = Step::Checking(check);
         }

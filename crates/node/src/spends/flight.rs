@@ -7,7 +7,7 @@ use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Subnet, Time, position_of};
 use thistle_rules::{Grant, Passed, Pledge};
 
-use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, Manner, POSTPONED_PAUSE, Step};
+use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step};
 use super::kept::{Kept, Row};
 use super::parents::{ParentChecks, Verdict};
 use crate::outbox::Asker;
@@ -75,7 +75,7 @@ impl Flight {
         asker: Option<Asker>,
         spend: Box<Spend>,
         checked: Checked,
-        manner: Manner,
+        wait: bool,
     ) {
         let is_same = |attempt: &Attempt| {
             attempt.tx() == checked.signed.tx && attempt.checked.parents == checked.parents
@@ -89,7 +89,7 @@ impl Flight {
             self.attempts.reserve_exact(1);
             let attempt = Attempt::new(shared.now, spend, checked, None);
             let sender = asker.map(|asker| Subnet::of(&asker.peer));
-            self.attempts.push(Attempt { manner, sender, ..attempt });
+            self.attempts.push(Attempt { wait, sender, ..attempt });
         }
         let attempt = &mut self.attempts[index];
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);

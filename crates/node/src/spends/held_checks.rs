@@ -1,33 +1,27 @@
-//! Checks and tips for a parent that is not marked yet. They are answered the moment it is, which
+//! Checks of a parent that is not marked yet. They are answered the moment it is, which
 //! lets a settle be written alongside the payment that it spends.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use thistle_crypto::{Hash, PublicKey};
+use thistle_crypto::PublicKey;
 use thistle_money::Address;
-use thistle_overlay::GroupId;
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Message, Reply, SpendState, Time, Tip, Vouch, position_of};
+use thistle_protocol::{Reply, Time};
 
 use crate::Result;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
-/// Beyond this many, a check is answered at once and a tip is dropped. The child's group asks again.
+/// Beyond this many, a check is answered at once. The child's group asks again.
 const MAX_HELD: usize = 32 * 1024;
 
-pub(super) enum Waiter {
-    Check { asker: Asker, is_unanswered: bool },
-    Tip(Tip),
+struct Waiter {
+    asker: Asker,
+    is_unanswered: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Who {
-    Check(PublicKey, u64),
-    Tip(Address, Hash),
-}
-
-type Name = (Address, Who);
+/// The parent, the asker and its request.
+type Name = (Address, PublicKey, u64);
 
 #[derive(Default)]
 pub(super) struct HeldChecks {
@@ -37,13 +31,10 @@ pub(super) struct HeldChecks {
 
 impl HeldChecks {
     /// Returns whether there was room.
-    pub fn hold(&mut self, now: Time, address: Address, waiter: Waiter) -> bool {
-        let name = match &waiter {
-            Waiter::Check { asker, .. } => (address, Who::Check(asker.peer.key, asker.id)),
-            Waiter::Tip(tip) => (address, Who::Tip(tip.child, tip.token)),
-        };
+    pub fn hold(&mut self, now: Time, address: Address, asker: Asker, is_unanswered: bool) -> bool {
+        let (name, waiter) = ((address, asker.peer.key, asker.id), Waiter { asker, is_unanswered });
         if let Some(earlier) = self.held.get_mut(&name) {
-            if matches!(waiter, Waiter::Check { is_unanswered: false, .. }) {
+            if !is_unanswered {
                 *earlier = waiter;
             }
         } else if self.expiries.len() < MAX_HELD {
@@ -57,8 +48,8 @@ impl HeldChecks {
 
     /// Answers those that wait on `address`. While it is unsealed, they go on waiting.
     pub fn answer_all(&mut self, shared: &mut Shared, address: &Address) -> Result {
-        let (first, last) = (PublicKey([0; 32]), Hash([u8::MAX; 32]));
-        let names = (*address, Who::Check(first, 0))..=(*address, Who::Tip(Address(last), last));
+        let (first, last) = (PublicKey([0; 32]), PublicKey([u8::MAX; 32]));
+        let names = (*address, first, 0)..=(*address, last, u64::MAX);
         if shared.sealed_group(address).is_some() {
             for (_, waiter) in self.held.extract_if(names, |_, _| true) {
                 waiter.answer(shared, address)?;
@@ -87,8 +78,7 @@ impl HeldChecks {
                 break;
             }
             self.expiries.pop_front();
-            if let Some(check @ Waiter::Check { is_unanswered: true, .. }) = self.held.remove(&name)
-            {
+            if let Some(check @ Waiter { is_unanswered: true, .. }) = self.held.remove(&name) {
                 check.answer(shared, &name.0)?;
             }
         }
@@ -101,24 +91,11 @@ impl HeldChecks {
 }
 
 impl Waiter {
-    fn answer(self, shared: &mut Shared, address: &Address) -> Result {
+    fn answer(mut self, shared: &mut Shared, address: &Address) -> Result {
         let Some(group) = shared.sealed_group(address) else { return Ok(()) };
         let state = shared.records.spend_state(address)?;
-        match self {
-            Self::Check { mut asker, .. } => {
-                shared.correct(&mut asker, address, group.id());
-                shared.answer(&asker, address, group.id(), Reply::State(state));
-            }
-            Self::Tip(tip) => vouch(shared, tip, group.id(), state),
-        }
+        shared.correct(&mut self.asker, address, group.id());
+        shared.answer(&self.asker, address, group.id(), Reply::State(state));
         Ok(())
-    }
-}
-
-/// Tells the child's group how the parent stands.
-pub(super) fn vouch(shared: &mut Shared, tip: Tip, group: GroupId, state: SpendState) {
-    let vouch = Vouch { parent: tip.parent, token: tip.token, group, state };
-    for seat in shared.roster().group(position_of(&tip.child)).members() {
-        shared.tell_of(&tip.parent, seat.peer(), Message::Vouch(vouch.clone()));
     }
 }

@@ -17,14 +17,13 @@ use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Held, Mark, Recent, Record, Refusal, Reply, ShortId, SpendState, Subnet, Time, Tip, position_of,
+    Held, Mark, Recent, Record, Refusal, Reply, ShortId, SpendState, Subnet, Time, position_of,
 };
 use thistle_rules::Grant;
 use thistle_store::StoreError;
 
-pub(crate) use self::attempt::Manner;
 use self::flight::Flight;
-use self::held_checks::{HeldChecks, Waiter};
+use self::held_checks::HeldChecks;
 use self::herald::Herald;
 use self::kept::Kept;
 use self::parents::Verdict;
@@ -38,10 +37,6 @@ const MAX_FLIGHTS: usize = 8192;
 /// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
 const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 const HURRY_INTERVAL: Duration = Duration::from_secs(4);
-/// A relayed tip comes `f+1` times, and is served once.
-const REMEMBERED_TIPS: usize = 1024;
-/// A later copy is for a write that was held up, and whose first vouches will be gone.
-const SAME_TIP_WITHIN: Duration = Duration::from_millis(400);
 /// The most tickets that are remembered as saved, although they lie in other groups.
 const REMEMBERED_TICKETS: usize = 64;
 
@@ -52,7 +47,6 @@ pub(crate) struct Spends {
     kept: Kept,
     may_hurry_at: Time,
     forwards: Recent<u64, Address>,
-    tips: Recent<Tip, Time>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
     /// Who last sent each write, and the senders of those whose parents have just failed.
@@ -72,13 +66,12 @@ impl Spends {
             kept,
             may_hurry_at: Time(0),
             forwards: Recent::new(MAX_FLIGHTS),
-            tips: Recent::new(REMEMBERED_TIPS),
             saved_tickets: Recent::new(REMEMBERED_TICKETS),
             held_checks: HeldChecks::default(),
             senders: Recent::new(MAX_FLIGHTS),
             junk_senders: Vec::new(),
             herald: Herald::default(),
-            parents: ParentChecks::new(),
+            parents: ParentChecks::default(),
         };
         for (row, spend) in found {
             let address = spend.address();
@@ -113,7 +106,7 @@ impl Spends {
         asker: Asker,
         spend: Box<Spend>,
         checked: Checked,
-        manner: Manner,
+        wait: bool,
     ) -> Result {
         let address = spend.address();
         // A key that has a record needs no flight to be answered, or to be burnt.
@@ -127,7 +120,7 @@ impl Spends {
         }
         self.senders.insert(address, Subnet::of(&asker.peer));
         let mut flight = self.take_flight(&address);
-        flight.join(shared, Some(asker), spend, checked, manner);
+        flight.join(shared, Some(asker), spend, checked, wait);
         self.fly(shared, address, flight)
     }
 
@@ -147,7 +140,7 @@ impl Spends {
             && let Ok(checked) = spend.check(shared.network.genesis())
         {
             let mut flight = Flight::default();
-            flight.join(shared, None, spend, checked, Manner::default());
+            flight.join(shared, None, spend, checked, false);
             return self.fly(shared, address, flight);
         }
         Ok(())
@@ -212,7 +205,7 @@ impl Spends {
         let saved = own.map(|own| own.tx).or(self.saved_tickets.get(&address).copied());
         if saved.is_none() {
             let purpose = Purpose::Reveal { address, tx: ticket };
-            self.parents.start(purpose, ticket, [address].into_iter(), None);
+            self.parents.start(purpose, ticket, [address].into_iter());
         }
         Ok(saved)
     }
@@ -228,32 +221,12 @@ impl Spends {
     ) -> Result {
         let state = shared.records.spend_state(&address)?;
         let is_open = matches!(state, SpendState::Absent | SpendState::Pending);
-        let is_held = is_open
-            && self.held_checks.hold(
-                shared.now,
-                address,
-                Waiter::Check { asker, is_unanswered: wait },
-            );
+        let is_held = is_open && self.held_checks.hold(shared.now, address, asker, wait);
         let is_pending = state == SpendState::Pending;
         if !(is_held && wait) {
             shared.answer(&asker, &address, group, Reply::State(state));
         }
         if is_pending { self.revive(shared, address) } else { Ok(()) }
-    }
-
-    /// Vouches for a parent to its child's group, now or once it is marked or burnt.
-    pub fn tip(&mut self, shared: &mut Shared, tip: Tip, group: GroupId) -> Result {
-        if self.tips.get(&tip).is_some_and(|served| shared.now - *served < SAME_TIP_WITHIN) {
-            return Ok(());
-        }
-        self.tips.insert(tip, shared.now);
-        match shared.records.spend_state(&tip.parent)? {
-            SpendState::Absent | SpendState::Pending => {
-                self.held_checks.hold(shared.now, tip.parent, Waiter::Tip(tip));
-            }
-            state => held_checks::vouch(shared, tip, group, state),
-        }
-        Ok(())
     }
 
     /// Records a burn. Proofs cost nothing to make, so only a key that has a record gets one.
@@ -362,8 +335,6 @@ impl Spends {
     }
 
     pub fn age_caches(&mut self) {
-        self.tips.age();
-        self.parents.age_cache();
         self.senders.age();
         self.forwards.age();
     }

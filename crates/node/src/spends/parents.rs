@@ -2,17 +2,17 @@
 //!
 //! It goes no deeper. A saved parent's own parents passed at an honest member, so by induction the
 //! graph is good back to genesis. Nothing is cached, since "not burnt" can stop being true.
+//! For the same reason only the answers to a request that left after the write arrived count.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::limits::HOLD;
 use thistle_protocol::pace::{LATE, RoundTrip, straggler_due};
-use thistle_protocol::{Recent, Refusal, Reply, Time, Vouch};
+use thistle_protocol::{Refusal, Reply, Time};
 use thistle_rules::{Finding, Vouched};
 
 use super::read::{Read, Subject};
@@ -25,10 +25,6 @@ pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1)
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
 /// With more under way, a late vouch is probably only behind others.
 const FEW_READS: usize = 32;
-/// A client may have a lookup to make between its tip and its write, so early vouches are kept this long.
-const EARLY_LIFETIME: Duration = Duration::from_secs(1);
-/// The most parents that they are kept for. A lost vouch is asked for.
-const MAX_EARLY: usize = 4096;
 
 /// Who waits for a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,9 +36,6 @@ pub(crate) enum Purpose {
 
 /// If it is good, it has the proof for each parent.
 pub(super) type Verdict = Result<Vec<Vouched>, Refusal>;
-
-/// A parent, and the token of its child's tip.
-type Tipped = (Address, Hash);
 
 struct Check {
     unread: usize,
@@ -58,6 +51,7 @@ struct Running {
     resends: u32,
 }
 
+#[derive(Default)]
 pub(crate) struct ParentChecks {
     serial: u64,
     checks: HashMap<Purpose, Check>,
@@ -65,53 +59,21 @@ pub(crate) struct ParentChecks {
     unstarted: BTreeMap<Subject, Vec<Purpose>>,
     repeats: Repeats,
     running: HashMap<u64, Running>,
-    /// The running reads that vouches count for.
-    tipped: HashMap<Tipped, u64>,
-    /// Vouches that came before their read began, and when the first did.
-    early: Recent<Tipped, (Time, Vec<(Peer, Vouch)>)>,
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
-    /// For each [`Subject::kind`].
-    round_trips: [RoundTrip; 4],
+    /// Of checks that are answered at once, and of those that wait for their parent.
+    round_trips: [RoundTrip; 2],
 }
 
 impl ParentChecks {
-    pub fn new() -> Self {
-        let (serial, checks, unstarted, repeats, running, tipped, timers, verdicts, round_trips) =
-            Default::default();
-        let early = Recent::new(MAX_EARLY);
-        Self {
-            serial,
-            checks,
-            unstarted,
-            repeats,
-            running,
-            tipped,
-            early,
-            timers,
-            verdicts,
-            round_trips,
-        }
-    }
-
     pub fn new_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
     }
 
-    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt. With a
-    /// `token`, their groups have been tipped.
-    pub fn start(
-        &mut self,
-        purpose: Purpose,
-        tx: TxId,
-        parents: impl Iterator<Item = Address>,
-        token: Option<Hash>,
-    ) {
-        self.begin(
-            purpose,
-            parents.map(|address| Subject { token, ..purpose.subject(address, tx) }),
-        );
+    /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt.
+    pub fn start(&mut self, purpose: Purpose, tx: TxId, parents: impl Iterator<Item = Address>) {
+        self.begin(purpose, parents.map(|address| purpose.subject(address, tx)));
     }
 
     /// The same for a write whose last check failed. It waits for its turn.
@@ -144,37 +106,6 @@ impl ParentChecks {
         self.conclude(shared, id, false);
     }
 
-    /// Takes the answer to a tip as one to a check.
-    pub fn hear_vouch(&mut self, shared: &mut Shared, from: Peer, vouch: Vouch) {
-        let (name, now) = ((vouch.parent, vouch.token), shared.now);
-        if let Some(&id) = self.tipped.get(&name) {
-            self.hear(shared, from, id, vouch.group, Reply::State(vouch.state));
-        } else if shared.is_node(&from) {
-            let (since, vouches) = self.early.entry(name, || (now, Vec::new()));
-            if now - *since > EARLY_LIFETIME {
-                (*since, *vouches) = (now, Vec::new());
-            }
-            let has_room = vouches.len() < 2 * shared.network.quorum().size();
-            if has_room && vouches.iter().all(|(earlier, _)| earlier.key != from.key) {
-                vouches.push((from, vouch));
-            }
-        }
-    }
-
-    /// Has vouches count for read `id`, those that came a moment ago too.
-    fn expect_vouches(&mut self, shared: &mut Shared, name: Tipped, id: u64) {
-        self.tipped.insert(name, id);
-        let early =
-            self.early.remove(&name).filter(|(since, _)| shared.now - *since <= EARLY_LIFETIME);
-        for (from, vouch) in early.into_iter().flat_map(|(_, vouches)| vouches) {
-            self.hear(shared, from, id, vouch.group, Reply::State(vouch.state));
-        }
-    }
-
-    pub fn age_cache(&mut self) {
-        self.early.age();
-    }
-
     /// Lets every read follow a change of the roster.
     pub fn follow(&mut self, shared: &mut Shared) {
         for (_, id) in self.timers.clone() {
@@ -199,15 +130,12 @@ impl ParentChecks {
             let pause = if purposes.iter().all(|purpose| self.repeats.is_crowded(purpose)) {
                 PATIENCE
             } else {
-                self.round_trips[subject.kind()].timeout(0).min(LONGEST_RESEND)
+                self.round_trips[usize::from(subject.wait)].timeout(0).min(LONGEST_RESEND)
             };
             let read = Read::start(shared, id, subject);
             self.timers.insert((now + pause, id));
             self.running
                 .insert(id, Running { read, purposes, started: now, due: now + pause, resends: 0 });
-            if let Some(token) = subject.token {
-                self.expect_vouches(shared, (subject.address, token), id);
-            }
         }
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
@@ -217,12 +145,11 @@ impl ParentChecks {
                 self.conclude(shared, id, true);
                 continue;
             }
-            let Subject { wait, token, .. } = running.read.subject;
-            let round_trip = &mut self.round_trips[running.read.subject.kind()];
-            let (may_be_held, has_asked) =
-                (wait && now < held_until, token.is_none() || running.resends > 0);
+            let wait = running.read.subject.wait;
+            let round_trip = &mut self.round_trips[usize::from(wait)];
+            let may_be_held = wait && now < held_until;
             // Members hold a check until they mark the parent, so silence from all of them is no loss.
-            if !(may_be_held && has_asked && running.read.is_unanswered()) {
+            if !(may_be_held && running.read.is_unanswered()) {
                 running.read.ask(shared, may_be_held);
                 round_trip.time_out(running.started, now);
                 running.resends += 1;
@@ -238,16 +165,9 @@ impl ParentChecks {
         let Some(finding) = finding else { return };
         let Some(running) = self.running.remove(&id) else { return };
         self.timers.remove(&(running.due, id));
-        let Subject { address, token, .. } = running.read.subject;
-        if let Some(token) = token {
-            self.tipped.remove(&(address, token));
-        }
         if matches!(finding, Finding::Saved(_)) {
             let took = shared.now - running.started;
-            // Lost vouches must not lengthen the wait for the next, which would then count too.
-            if running.resends == 0 || token.is_none() {
-                self.round_trips[running.read.subject.kind()].record(took);
-            }
+            self.round_trips[usize::from(running.read.subject.wait)].record(took);
             if took > LATE && running.purposes.iter().any(|it| self.repeats.is_crowded(it)) {
                 self.repeats.halve(shared.now);
             }
@@ -286,7 +206,7 @@ impl Purpose {
             Self::Write { wait, .. } => (wait, false),
             Self::Ticket(_) | Self::Reveal { .. } => (false, true),
         };
-        Subject { address, tx, wait, is_ticket, token: None }
+        Subject { address, tx, wait, is_ticket }
     }
 }
 

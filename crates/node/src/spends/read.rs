@@ -1,6 +1,5 @@
 //! One quorum read of one parent.
 
-use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer};
 use thistle_protocol::{Message, Refusal, Reply, Request, SpendState, position_of};
@@ -20,15 +19,6 @@ pub(super) struct Subject {
     /// A draw has no children for a burn to block, and a liar may hold the key's signature on a
     /// draw that it replaced. So one that is known to be saved passes in spite of a rival.
     pub is_ticket: bool,
-    /// The group has had a tip with this token, and is asked only if its vouches are late.
-    pub token: Option<Hash>,
-}
-
-impl Subject {
-    /// Reads of one kind take alike long. A tip saves half a round trip, and a wait may add more.
-    pub fn kind(&self) -> usize {
-        2 * usize::from(self.token.is_some()) + usize::from(self.wait)
-    }
 }
 
 pub(super) struct Read {
@@ -49,9 +39,7 @@ impl Read {
         let words = Words::new(subject.address, subject.tx, shared.network.quorum());
         let read =
             Self { subject, id, groups, words, is_burnt: false, has_reconciled: false, retried: 0 };
-        if subject.token.is_none() {
-            read.ask(shared, subject.wait);
-        }
+        read.ask(shared, subject.wait);
         read
     }
 

@@ -87,12 +87,12 @@ fn a_calm_node_soon_asks_again_for_a_lost_answer() {
     assert!(scene.world.run_until(Duration::from_secs(1), is_marked));
 }
 
-/// With two members down, each of the other five is needed. A timeout would be 400 ms or more here.
+/// With two members down, each of the other five is needed. A timeout would add 400 ms or more here.
 #[test]
 fn a_lost_write_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
     let losses: [fn(&Message) -> bool; 3] = [
         |message| matches!(message, Message::Request { body: Request::Write { .. }, .. }),
-        |message| matches!(message, Message::Vouch(_)),
+        |message| matches!(message, Message::Reply { body: Reply::State(_), .. }),
         |message| matches!(message, Message::Reply { body: Reply::Acknowledged(_), .. }),
     ];
     for (case, is_lost) in losses.into_iter().enumerate() {
@@ -111,7 +111,9 @@ fn a_lost_write_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
         let start = scene.world.now();
         scene.write(&spend).unwrap();
         let took = scene.world.now() - start;
-        assert!(took > delay * 5 && took < delay * 13 / 2, "case {case} took {took:?}");
+        // With no loss it takes 4. A lost write loses its parent check too.
+        let least = delay * [9, 6, 7][case];
+        assert!(took > least && took < least + delay, "case {case} took {took:?}");
     }
 }
 
@@ -129,8 +131,7 @@ fn a_check_that_every_member_holds_is_not_repeated_meanwhile() {
         Verdict::Pass
     });
     let group = scene.world.roster().group(position_of(&child.address())).id();
-    let write =
-        Request::Write { spend: Box::new(child.clone()), wait_for_parents: true, is_tipped: false };
+    let write = Request::Write { spend: Box::new(child.clone()), wait_for_parents: true };
     scene.world.send(scene.client, node, Message::request(1, group, write));
     scene.world.run_for(Duration::from_millis(1700));
     scene.write(&parent).unwrap();

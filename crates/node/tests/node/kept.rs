@@ -111,9 +111,7 @@ fn a_payment_and_junk_that_is_refused_are_never_kept() {
     let client = scene.world.client(scene.client);
     let writes = [coin.pay(101).0, parent, junk].map(|spend| {
         let client = client.clone();
-        let write = async move {
-            client.write_with(&spend, thistle_client::Payer::Writer, true).await.is_ok()
-        };
+        let write = async move { client.write_with(&spend, true).await.is_ok() };
         scene.world.spawn(scene.client, write)
     });
     let end = scene.world.now() + SOON;

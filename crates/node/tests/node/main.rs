@@ -8,6 +8,7 @@ mod feeds;
 mod holes;
 mod inboxes;
 mod kept;
+mod late_children;
 mod leaving;
 mod lone_marks;
 mod long_cells;
@@ -20,7 +21,6 @@ mod resuming;
 mod slots;
 mod spends;
 mod standbys;
-mod tips;
 
 use std::time::Duration;
 
@@ -83,9 +83,7 @@ impl Scene {
         let deaf =
             Vec::from_iter(self.world.nodes().into_iter().filter(|it| !markers.contains(it)));
         self.world.filter(move |envelope| match envelope.message {
-            Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
-                if deaf.contains(&envelope.to) =>
-            {
+            Message::Reply { body: Reply::State(_), .. } if deaf.contains(&envelope.to) => {
                 Verdict::Drop
             }
             _ => Verdict::Pass,

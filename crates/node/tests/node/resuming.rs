@@ -26,7 +26,6 @@ fn a_parent_check_asks_again_a_member_that_did_not_know_of_its_seat() {
     let first_check = Rc::new(Cell::new(None));
     let seen = Rc::clone(&first_check);
     scene.world.filter(move |envelope| match envelope.message {
-        Message::Vouch(_) if (envelope.from, envelope.to) == (newcomer, checker) => Verdict::Drop,
         Message::Request { id, body: Request::Check { .. }, .. }
             if (envelope.from, envelope.to, seen.get()) == (checker, newcomer, None) =>
         {
@@ -52,11 +51,7 @@ fn a_spend_that_one_member_marked_in_the_old_group_is_saved_as_soon_as_the_new_o
     let (marker, leaver, old) = (members[0], members[1], scene.world.roster().group(position).id());
     members[5..].iter().for_each(|node| scene.world.crash(*node));
     let hush = scene.world.filter(move |envelope| match envelope.message {
-        Message::Vouch(_) | Message::Reply { body: Reply::State(_), .. }
-            if envelope.to != marker =>
-        {
-            Verdict::Hold
-        }
+        Message::Reply { body: Reply::State(_), .. } if envelope.to != marker => Verdict::Hold,
         _ => Verdict::Pass,
     });
     let client = scene.world.client(scene.client);

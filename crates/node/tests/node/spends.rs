@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use thistle_client::{Error, Payer};
+use thistle_client::Error;
 use thistle_money::BurnProof;
-use thistle_protocol::{Mark, Message, Record, Refusal, Reply, Request, ShortId};
+use thistle_protocol::{Mark, Message, Record, Refusal, Reply, Request, ShortId, SpendState};
 use thistle_ticket::{Draw, DrawRequest, Form, Ticket};
 use thistle_world::{Id, Links, Verdict, World};
 
@@ -26,7 +26,7 @@ fn a_settle_sent_before_its_parent_waits_for_it() {
     let (parent, coin) = scene.world.purse(0).pay(100);
     let (client, settle) = (scene.world.client(scene.client), coin.pay(101).0);
     let address = settle.address();
-    let early = async move { client.write_with(&settle, Payer::Writer, true).await.map(drop) };
+    let early = async move { client.write_with(&settle, true).await.map(drop) };
     let task = scene.world.spawn(scene.client, early);
     scene.world.run_for(Duration::from_secs(1));
     assert!(scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none()));
@@ -103,7 +103,10 @@ fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
     scene.world.filter(move |envelope| {
         let is_promise = matches!(
             envelope.message,
-            Message::Vouch(_) | Message::Reply { body: Reply::Acknowledged(_), .. }
+            Message::Reply {
+                body: Reply::Acknowledged(_) | Reply::State(SpendState::Marked(_)),
+                ..
+            }
         );
         assert!(envelope.from != victim || !is_promise, "{envelope:?}");
         Verdict::Pass
@@ -113,7 +116,7 @@ fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
         let client = client.clone();
         async move { client.read(key).await.unwrap() }
     });
-    let settle = async move { client.write_with(&child, Payer::Writer, true).await.map(drop) };
+    let settle = async move { client.write_with(&child, true).await.map(drop) };
     let settle = scene.world.spawn(scene.client, settle);
     scene.write(&spend).unwrap();
     scene.world.finish(settle).unwrap();

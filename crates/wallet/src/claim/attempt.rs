@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use thistle_client::{Error, Payer, Reading};
-use thistle_money::{Address, NoteError, Received, Settle};
+use thistle_client::{Error, Reading};
+use thistle_money::{NoteError, Received, Settle};
 
 use super::Cue;
 use super::state::Finding;
@@ -113,9 +113,7 @@ impl Attempt<'_> {
         let spend =
             self.wallet.0.keys.spending()?.sign(&self.settle.assembled, &self.received.coin);
         let Ok(spend) = spend else { return Ok(Finding::Dead) };
-        let inbox = Address::of(&self.wallet.inbox(self.received.coin.address_number).public());
-        let payer = Payer::Other { inbox };
-        Ok(match self.wallet.client().write_with(&spend, payer, payer_may_be_writing).await {
+        Ok(match self.wallet.client().write_with(&spend, payer_may_be_writing).await {
             Ok(_) => Finding::Credited,
             Err(Error::Burnt(_)) => Finding::Dead,
             Err(Error::Refused(_)) => Finding::Unpaid,

@@ -118,7 +118,7 @@ fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
     let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
     post(&mut town, &shop, vec![note]);
     town.sync(&shop);
-    // The parent's group must have let go of that settle's tip.
+    // The parent's group must have let go of that settle's checks.
     town.world.run_for(thistle_protocol::limits::HOLD);
     assert!(write(&mut town, spend));
     let hush = hush(&mut town, 3);

@@ -121,9 +121,7 @@ pub fn hush(town: &mut Town, markers: usize) -> Filter {
     town.world.filter(move |envelope| {
         let is_mark = matches!(
             envelope.message,
-            Message::Vouch(_)
-                | Message::Replication(_)
-                | Message::Reply { body: Reply::State(_), .. }
+            Message::Replication(_) | Message::Reply { body: Reply::State(_), .. }
         );
         if is_mark && deaf.contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
     })

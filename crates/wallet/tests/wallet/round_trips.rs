@@ -27,6 +27,15 @@ fn served_pair(nodes: usize) -> (Town, Holder, Holder) {
     (town, payer, shop)
 }
 
+/// A genesis coin has no parent to check, so its spend is quicker than any other.
+fn leave_genesis(town: &mut Town, payer: &Holder) {
+    let other = town.create(9);
+    for id in ["first", "second"] {
+        town.send(payer, named(id, &other, 1)).unwrap();
+        town.world.run_for(Duration::from_secs(1));
+    }
+}
+
 /// From now until the shop has one more payment. `meanwhile` starts it.
 fn until_final(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&mut Town)) -> f64 {
     let (is_final, start) = (Rc::new(Cell::new(false)), town.world.now());
@@ -80,12 +89,13 @@ fn next_command(town: &mut Town, last: &Holder, learns_zones: bool) -> Holder {
 }
 
 #[test]
-fn a_callers_id_takes_four_round_trips_to_a_new_shop_as_to_a_known_one() {
+fn a_callers_id_takes_four_and_a_half_round_trips_to_a_new_shop_as_to_a_known_one() {
     let (mut town, payer, shop) = served_pair(NODES);
+    leave_genesis(&mut town, &payer);
     let lookups = |town: &Town| [&payer, &shop].map(|it| town.world.host(it.id).stats().lookups);
     let before = lookups(&town);
     let times = ["a", "b", "c", "d"].map(|id| pay(&mut town, &payer, &shop, id));
-    assert_eq!(times, [4.0; 4]);
+    assert_eq!(times, [4.5; 4]);
     assert_eq!(lookups(&town), before);
 }
 
@@ -96,29 +106,30 @@ fn prepared_id(town: &mut Town, payer: &Holder) -> String {
 }
 
 #[test]
-fn a_prepared_id_takes_three_and_a_minted_one_four() {
+fn a_prepared_id_takes_three_and_a_half_and_a_minted_one_more() {
     let (mut town, payer, shop) = served_pair(NODES);
+    leave_genesis(&mut town, &payer);
     for id in ["a", "b", "c"] {
         let minted = payer.wallet.new_id().unwrap();
-        assert_eq!(pay(&mut town, &payer, &shop, &minted), 4.0);
+        assert_eq!(pay(&mut town, &payer, &shop, &minted), 4.5);
         assert!(town.prepare_id(&payer, id));
-        assert_eq!(pay(&mut town, &payer, &shop, id), 3.0);
+        assert_eq!(pay(&mut town, &payer, &shop, id), 3.5);
     }
 }
 
 #[test]
 fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
     let (mut town, payer, shop) = served_pair(7);
-    for id in ["a", "b", "c", "d"] {
+    for (id, taken) in [("a", 3.5), ("b", 4.0), ("c", 4.0), ("d", 4.0)] {
         let wallet = payer.wallet.clone();
         town.world.spawn(payer.id, async move { wallet.prepare_id(id).await });
         town.world.run_for(ROUND_TRIP / 2);
-        assert_eq!(pay(&mut town, &payer, &shop, id), 3.5);
+        assert_eq!(pay(&mut town, &payer, &shop, id), taken);
     }
 }
 
 #[test]
-fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_four() {
+fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_five() {
     let (mut town, payer, _) = served_pair(NODES);
     let times = [10, 11, 12, 13, 14, 15, 16, 17].map(|name| {
         let id = prepared_id(&mut town, &payer);
@@ -128,7 +139,7 @@ fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_four(
         town.crash(&person);
         taken
     });
-    assert!(times.iter().all(|taken| *taken <= 4.0), "{times:?}");
+    assert!(times.iter().all(|taken| *taken <= 5.0), "{times:?}");
 }
 
 #[test]
@@ -142,6 +153,7 @@ fn a_served_wallet_learns_every_zone_with_about_one_lookup_for_two() {
 #[test]
 fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
     let (mut town, payer, shop) = served_pair(7);
+    leave_genesis(&mut town, &payer);
     let nodes = town.world.nodes();
     for (index, first) in nodes.iter().enumerate() {
         for second in &nodes[index + 1..] {
@@ -150,8 +162,10 @@ fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
                 if silent.contains(&envelope.from) { Verdict::Drop } else { Verdict::Pass }
             });
             let id = prepared_id(&mut town, &payer);
-            assert_eq!(pay(&mut town, &payer, &shop, &id), 3.0, "{silent:?}");
+            assert_eq!(pay(&mut town, &payer, &shop, &id), 3.5, "{silent:?}");
             town.world.lift(filter);
+            // They could not ask about the parents, and the next payment needs their marks.
+            town.world.run_for(Duration::from_secs(2));
         }
     }
 }
@@ -177,7 +191,7 @@ fn nor_do_as_many_dead_and_lying_nodes_as_the_groups_can_bear() {
         let id = prepared_id(&mut town, &payer);
         pay(&mut town, &payer, &shop, &id)
     });
-    assert_eq!(times, [3.0; 30]);
+    assert_eq!((times[0], &times[1..]), (3.0, &[3.5; 29][..]));
 }
 
 #[test]
@@ -196,8 +210,8 @@ fn a_served_wallet_archives_in_one_round_trip() {
 }
 
 #[test]
-fn a_command_pays_in_four_round_trips_with_all_routes_and_in_five_with_few() {
-    for (learns_zones, most) in [(true, 4.0), (false, 5.0)] {
+fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_with_few() {
+    for (learns_zones, most) in [(true, 4.5), (false, 5.5)] {
         let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
         let (mut payer, shop) = (town.create(1), town.create(2));
         town.go_online(&shop);
@@ -212,12 +226,7 @@ fn a_command_pays_in_four_round_trips_with_all_routes_and_in_five_with_few() {
             town.world.block_on(payer.id, async move { wallet.archive().await.unwrap() });
             assert_eq!(in_round_trips(town.world.now() - start), 1.0);
             if learns_zones {
-                // A genesis coin has no parent.
-                let tips = if id == "a" { "" } else { "Tip 7, " };
-                assert_eq!(
-                    shown(&requests),
-                    format!("Accept 21, Post 7, Prepare 21, {tips}Write 7")
-                );
+                assert_eq!(shown(&requests), "Accept 21, Post 7, Prepare 21, Write 7");
             }
         }
     }
@@ -239,7 +248,6 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
         town.crash(&command);
         taken
     });
-    // A tip to a parent whose zone is unknown goes through a relay.
     assert!(times.iter().all(|taken| *taken <= 5.5), "{times:?}");
 }
 
@@ -257,9 +265,7 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         let prepares = if coins == 1 { 7 } else { 14 };
         assert_eq!(
             shown(&requests),
-            format!(
-                "Accept 7, Clear 7, List 14, Peek 21, Prepare {prepares}, Relay 3, Take 1, Write 7"
-            )
+            format!("Accept 7, Clear 7, List 14, Peek 21, Prepare {prepares}, Take 1, Write 7")
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
@@ -313,14 +319,14 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
     let (mut town, served, shop) = served_second_copy();
     let requests = count_requests(&mut town, served.id);
-    assert_eq!(pay_units(&mut town, &served, &shop, 340), 5.0);
+    assert_eq!(pay_units(&mut town, &served, &shop, 340), 5.5);
     assert_eq!(requests.borrow()["Accept"], 7 * (6 + 1), "six coins and the id, and no page");
 }
 
 #[test]
 fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
     // Whether one of its Prepares is outbid goes by random nonces.
-    let cases = (1..=6).flat_map(|seed| [(seed, true, 4.0..=4.0), (seed, false, 8.0..=9.0)]);
+    let cases = (1..=6).flat_map(|seed| [(seed, true, 4.5..=4.5), (seed, false, 8.5..=9.5)]);
     for (seed, has_paid, round_trips) in cases {
         let mut town = Town::new(seed, NODES, &[(1, 100), (3, 1000)]);
         let (first, shop, bank) = (town.create(1), town.create(2), town.create(3));

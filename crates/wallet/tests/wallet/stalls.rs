@@ -88,9 +88,7 @@ fn a_payers_write_does_not_queue_behind_settles_that_wait_for_their_parents() {
     let unpaid = Purse::paid_by(network, &unsigned, 0, 1);
     for _ in 0..200 {
         let (client, settle) = (town.world.client(alice.id), unpaid.pay(2).0);
-        town.world.spawn(alice.id, async move {
-            client.write_with(&settle, thistle_client::Payer::Writer, true).await
-        });
+        town.world.spawn(alice.id, async move { client.write_with(&settle, true).await });
     }
     let start = town.world.now();
     town.send(&alice, plain(&shop, 40)).unwrap();

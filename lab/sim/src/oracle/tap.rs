@@ -9,7 +9,7 @@ use thistle_money::{Address, Genesis, Parents, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::inbox::NoteId;
 use thistle_protocol::replication::SpendVersion;
-use thistle_protocol::{Message, Notice, Reply, Request, SpendState, Vouch};
+use thistle_protocol::{Message, Notice, Reply, Request, SpendState};
 use thistle_world::{Envelope, Id};
 
 use super::Subject;
@@ -69,9 +69,6 @@ impl Tap {
 
     pub fn listen(&mut self, Envelope { from, to, message, .. }: &Envelope) {
         let word = match message {
-            Message::Vouch(Vouch { parent, group, state: SpendState::Marked(tx), .. }) => {
-                Word::Vouches(Subject::Spend(*parent, *tx), *group)
-            }
             Message::Membership(bytes) if bytes.get(..2) == Some(&self.bulletin[..2]) => {
                 Word::Bulletin
             }

@@ -161,7 +161,6 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Request { .. } if is_from_wallet => "wallet_requests",
         Message::Request { .. } | Message::Reply { body: Reply::State(_), .. } => "checks",
         Message::Reply { .. } => "wallet_replies",
-        Message::Vouch(_) => "vouches",
         Message::Reach(_) => "pings",
         Message::Replication(_) => "copying",
         Message::Handover(_) | Message::Notice(_) | Message::Holes(_) => "hearings",

@@ -103,7 +103,7 @@ pub async fn offer(game: Arc<Game>, client: Client, side: Side, half: Half) {
     // The recipient's wallet runs on the main side, so on the far side a second copy of it claims.
     let claim = async {
         if side == Side::Far && game.healed().is_none() {
-            _ = client.write_with(&settle, thistle_client::Payer::Writer, true).await;
+            _ = client.write_with(&settle, true).await;
         }
     };
     join(deliver(&game, &client.with_label(Recorder::CHEAT), side, &half.spend), claim).await;

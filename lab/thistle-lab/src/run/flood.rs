@@ -212,7 +212,6 @@ impl Hose {
         let turn = self.made as usize;
         match self.flood.kind {
             FloodKind::JunkSpends => Request::Write {
-                is_tipped: false,
                 spend: Box::new(self.junk(&self.keys[turn % JUNK_KEYS])),
                 wait_for_parents: turn.is_multiple_of(2),
             },
