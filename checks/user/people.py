@@ -4,6 +4,7 @@ import itertools
 import random
 import shutil
 import threading
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -19,6 +20,8 @@ class Owner:
     address: str
     words: str
     row_amounts: set[int] = field(default_factory=set, compare=False)
+    takeovers: Counter[str] = field(default_factory=Counter, compare=False)
+    """How often each payout has been taken over."""
 
 
 Row = tuple[str, Owner, int]
@@ -42,7 +45,19 @@ class Holder:
     ) -> Entry:
         about |= {"owner": self.owner.name, "folder": self.folder}
         command = ["wallet", f"--dir={self.folder}", verb, *arguments]
+        if verb == "payout":
+            return self._run_payout(about, command, kill_after_s)
         return self.program.run(verb, about, command, kill_after_s, text)
+
+    def _run_payout(self, about: dict[str, object], command: list[str], kill_after_s: float) -> Entry:
+        """The owner's other folder may have taken a payout over. Its one batch then needs a new id."""
+        name = next((word for word in command if word.startswith("--id=")), "")
+        count = self.owner.takeovers[name]
+        renamed = [f"{word}-rest{count}" if word == name and count else word for word in command]
+        entry = self.program.run("payout", about, renamed, kill_after_s)
+        if "was taken over" in entry["error"]:
+            self.owner.takeovers[name] = count + 1
+        return entry
 
     def insist(self, verb: str, *arguments: str, **about: object) -> None:
         def succeeds() -> bool:

@@ -59,6 +59,15 @@ impl Wallet {
         })
     }
 
+    /// How many of those pages come before the archive's last unread place, if it has one.
+    pub fn register_pages_before_gap(&self) -> Result<Option<usize>, WalletError> {
+        self.read(|books| {
+            let Some(gap) = books.places.unread.last() else { return Ok(None) };
+            let later = books.range::<Vec<u8>>(REGISTER, &gap.to_be_bytes(), usize::MAX)?.len();
+            Ok(Some(books.count(REGISTER, u64::MAX)? as usize - later))
+        })
+    }
+
     /// Adds a page if the register still ends at `end`, and returns its new end. It waits while the
     /// network is unavailable.
     pub async fn extend_register(

@@ -57,7 +57,6 @@ fn after_each_kill(scene: &Scene, look: impl Fn(&str, u64)) {
 }
 
 #[test]
-#[should_panic(expected = "NOT enough")] // Known bug: dry-run-lists-nothing-after-a-kill
 fn a_dry_run_lists_the_rows_of_a_killed_payout() {
     let scene = scene();
     after_each_kill(&scene, |arguments, _| {
@@ -67,7 +66,6 @@ fn a_dry_run_lists_the_rows_of_a_killed_payout() {
 }
 
 #[test]
-#[should_panic(expected = "it paid")] // Known bug: refused-run-pays-the-wrong-row
 fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
     let scene = scene();
     let folder = &scene.folder;
@@ -93,7 +91,6 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
 }
 
 #[test]
-#[should_panic(expected = "both paid")] // Known bug: takeover-of-paused-run-pays-twice
 fn a_paused_payout_and_its_takeover_never_both_pay() {
     let scene = scene();
     let folder = &scene.folder;

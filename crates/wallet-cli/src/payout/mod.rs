@@ -4,38 +4,46 @@
 //! sheet     reads the rows
 //! register  knows what earlier payouts booked and paid
 //! plan      gives each row the id that pays it
+//! others    knows which payouts a month's follows on purpose
 //! repeats   refuses what may be a second payment
+//! booking   takes over, and writes the plan in the register
 //! results   reports each row
 //! ```
 
+mod booking;
+mod marker;
 mod months;
 mod numbers;
+mod others;
 mod plan;
+#[cfg(test)]
+mod races;
 mod register;
 mod repeats;
 mod results;
 pub mod sheet;
+mod status;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{Finality, OrderState, Payment, SendError, Wallet, WalletError, finality};
+use thistle_wallet::{OrderState, Payment, SendError};
 
+use self::marker::Marker;
 use self::numbers::DecimalMark;
 use self::plan::{Batch, File, Plan};
 pub use self::register::names;
-use self::register::{Digest, MAX_NAME_BYTES, Past};
+use self::register::{MAX_NAME_BYTES, Past};
 use self::repeats::Leave;
 use self::results::{Outcome, Results, Status};
 use self::sheet::Sheet;
@@ -97,7 +105,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
     let results = Results::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
         .context("nothing was paid")?;
-    let run = Run { session: Session::open_in(directory)?, file: File::new(&sheet.rows, id), args };
+    let session = Session::open_in(directory)?;
+    let marker =
+        Marker::read(&session.directory.unfinished_payout()).context("nothing was paid")?;
+    let run = Run { session, file: File::new(&sheet.rows, id), marker, args };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(&results),
         (_, true) => run.show_status(&results),
@@ -105,200 +116,97 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     }
 }
 
+/// Why a batch got no receipt.
+enum Failure {
+    Send(SendError),
+    Silence,
+}
+
 /// One run of the command.
 struct Run<'a> {
     session: Session,
     file: File<'a>,
+    marker: Option<Marker>,
     args: &'a Args,
 }
 
 impl<'a> Run<'a> {
     fn rehearse(self, results: &Results) -> Result<()> {
-        let mut past = Past::load(&self.session.wallet, self.args.id.as_deref())?;
+        let mut past = self.load_past()?;
         // Only the network can tell which ids those paid.
-        past.untold.clear();
+        let has_untold = !std::mem::take(&mut past.untold).is_empty();
         let plan = Plan::new(&self.file, &past);
-        self.check(&plan, &past)?;
-        let balance = self.session.wallet.balance();
-        results.rehearse(&self.outcomes(plan)?, balance)
+        let taken_over = plan.is_taken_over(&past).then(|| repeats::taken_over(&plan.payout));
+        if taken_over.is_none() {
+            self.check(&plan, &past).context("nothing new was paid")?;
+        }
+        let (mut outcomes, mut needed) = (self.outcomes(plan)?, Vec::new());
+        for Outcome { batch, status } in &mut outcomes {
+            if !matches!(status, Status::Unpaid) {
+                continue;
+            }
+            let is_booked = batch.place.is_some() && past.is_open(&batch.booking.id);
+            if is_booked {
+                *status = Status::Unknown;
+            }
+            // What is under way, or was paid unseen, has left the balance already.
+            if !(is_booked && has_untold) {
+                needed.push(&*batch);
+            }
+        }
+        let is_covered = results::total(needed.into_iter()) <= self.funds();
+        results.rehearse(&outcomes, self.session.wallet.balance(), is_covered, taken_over)
     }
 
     fn pay(mut self, results: &Results) -> Result<()> {
         self.session.ensure_can_pay().context("nothing was paid")?;
-        let marker = self.session.directory.unfinished_payout();
-        match self.args.leave.ignore_unfinished {
-            true => self.stop_other_payouts()?,
-            false => repeats::ensure_no_old_marker(&marker, self.file.digest)?,
-        }
         let plan = self.book()?;
-        if marker.exists() {
-            std::fs::remove_file(marker)?;
+        if self.foreign_marker().is_some() {
+            self.remove_marker()?;
         }
+        let payout = plan.payout.clone();
         if let gone @ 1.. = plan.batches.iter().flat_map(Batch::missing).count() {
-            notice!(
-                "{gone} rows of {} are not in this file, and are left as they are.",
-                plan.payout
-            );
+            notice!("{gone} rows that {payout} has paid are not in this file.");
         }
         let mut outcomes = self.outcomes(plan)?;
         let failure = self.send(&mut outcomes, |_| true)?;
         let printed = results.report(&outcomes, self.session.wallet.balance());
         self.session.archive_payments()?;
-        if let Some(failure) = failure {
-            bail!(
-                "the payout is unfinished: {failure}. Run the same command again; no row is paid twice"
-            );
-        }
-        printed
+        let cause = match failure {
+            None => return self.remove_marker().and(printed),
+            Some(Failure::Send(SendError::IdClosed)) => bail!(repeats::taken_over(&payout)),
+            Some(Failure::Send(error)) => error.to_string(),
+            Some(Failure::Silence) => "too few nodes answered in time".to_owned(),
+        };
+        bail!("the payout is unfinished: {cause}. Run the same command again; no row is paid twice")
     }
 
-    fn show_status(mut self, results: &Results) -> Result<()> {
-        let past = self.learn_past()?;
-        let plan = Plan::new(&self.file, &past);
-        let is_whole = self.session.wallet.check_archive().is_ok();
-        ensure!(
-            !is_whole
-                || plan
-                    .batches
-                    .iter()
-                    .any(|it| it.place.is_some() && it.present().next().is_some()),
-            "no row of this file is part of {}; give the file and the --id that were paid",
-            plan.payout
-        );
-        let mut outcomes = self.outcomes(plan)?;
-        // Repeating an id that has paid only fetches its receipt. Without one, its rows are unknown.
-        self.send(&mut outcomes, |it| it.batch.is_paid)?;
-        for Outcome { batch, status } in &mut outcomes {
-            let may_be_paid = !is_whole || (batch.place.is_some() && !past.untold.is_empty());
-            if matches!(status, Status::Unpaid) && may_be_paid {
-                *status = Status::Unknown;
-            }
+    fn load_past(&self) -> Result<Past> {
+        let past = Past::load(&self.session.wallet, self.args.id.as_deref())?;
+        Ok(Past { marked: self.marker.as_ref().map(Marker::digest), ..past })
+    }
+
+    fn foreign_marker(&self) -> Option<&Marker> {
+        self.marker.as_ref().filter(|marker| marker.digest() != self.file.digest)
+    }
+
+    fn remove_marker(&mut self) -> Result<()> {
+        if self.marker.take().is_some() {
+            std::fs::remove_file(self.session.directory.unfinished_payout())?;
         }
-        let (client, patience) = (self.session.client(), self.patience());
-        let ask = async |key| (key, finality(&client, key).await);
-        let asks = stream::iter(outcomes.iter().flat_map(Outcome::keys)).map(ask);
-        let answers = self.session.block_on(async {
-            let (mut asks, mut answers) = (asks.buffer_unordered(READS_IN_FLIGHT), HashMap::new());
-            // A silent network must not cost a wait for every window of keys.
-            let mut deadline = Instant::now() + patience;
-            while let Some(left) = deadline.checked_duration_since(Instant::now())
-                && let Some(Some((key, answer))) = client.timeout(left, asks.next()).await
-            {
-                if answer != Finality::Unknown {
-                    answers.insert(key, answer != Finality::NotYet);
-                    deadline = Instant::now() + patience;
-                }
-            }
-            answers
-        })?;
-        results.report_collection(&outcomes, &answers)
+        Ok(())
     }
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>> {
-        repeats::check(&self.file, plan, past, self.args.leave).with_context(|| {
-            format!("nothing new was paid, because of {}", self.args.file.display())
-        })
-    }
-
-    /// Makes a plan that is safe and affordable, and has it in the register before anything is paid.
-    fn book(&mut self) -> Result<Plan<'a>> {
-        let mut paid = HashSet::new();
-        'plan: loop {
-            let mut past = self.learn_past().context("nothing new was paid")?;
-            past.paid.extend(paid.iter().cloned());
-            let plan = Plan::new(&self.file, &past);
-            let rivals = self.check(&plan, &past)?;
-            let unpaid = plan.batches.iter().filter(|batch| !batch.is_paid);
-            let needed = results::total(unpaid.clone());
-            let doubtful = match needed <= self.funds() {
-                true => rivals,
-                // Another copy may be paying them now, with the money that seems to be lacking.
-                false => {
-                    unpaid.filter(|it| it.place.is_some()).map(|it| it.booking.id.clone()).collect()
-                }
-            };
-            let found = self.stop_unless_paid(doubtful)?;
-            if !found.is_empty() {
-                paid.extend(found);
-                continue;
-            }
-            let funds = self.funds();
-            ensure!(
-                needed <= funds,
-                "the unpaid rows need {needed} tokens, but the wallet has {funds}. Nothing new \
-                 was paid; add funds and run it again"
+        if let Some(marker) = self.foreign_marker().filter(|_| !self.args.leave.ignore_unfinished) {
+            bail!(
+                "a payout of {} with other rows or another --id is unfinished. Finish that one \
+                 first, or pass --ignore-unfinished to end it for good",
+                marker.file
             );
-            let mut end = past.end;
-            for page in register::pages(&plan.to_register(&past))? {
-                match self.ask(async |wallet| wallet.extend_register(end, page).await)? {
-                    Some(new_end) => end = new_end,
-                    None => continue 'plan,
-                }
-            }
-            return Ok(plan);
         }
-    }
-
-    /// What is spendable, with the change that is on its way back.
-    fn funds(&self) -> Amount {
-        let balance = self.session.wallet.balance();
-        Amount(balance.spendable.0.saturating_add(balance.pending.0))
-    }
-
-    /// Stops the batches that other payouts have under way here, since a sync would finish them.
-    fn stop_other_payouts(&mut self) -> Result<()> {
-        let ids = self.session.wallet.orders()?.into_iter().map(|order| order.id);
-        let others = ids.filter(|id| Digest::in_id(id).is_some_and(|it| it != self.file.digest));
-        self.stop_unless_paid(others.collect()).map(drop)
-    }
-
-    /// What every copy of the wallet has booked and paid.
-    fn learn_past(&mut self) -> Result<Past> {
-        self.session.sync(self.args.patience.for_sync())?;
-        ensure!(
-            !self.session.wallet.is_restoring(),
-            "this wallet has not found all its past payments yet; run `sync` until it has"
-        );
-        let wallet = self.session.wallet.clone();
-        let mut past = Past::load(&wallet, self.args.id.as_deref())?;
-        if past.untold.is_empty() {
-            return Ok(past);
-        }
-        let booked: HashSet<String> = past.bookings.iter().map(|it| it.id.clone()).collect();
-        let mut unbooked = self.file.first_bookings();
-        unbooked.retain(|booking| !booked.contains(&booking.id));
-        let ids = booked.iter().chain(unbooked.iter().map(|booking| &booking.id));
-        let peek = async |id: &String| Some((id.clone(), wallet.untold_payer_of(id).await.ok()??));
-        // An id that does not answer counts as unpaid, which pays nothing twice.
-        let peeks = stream::iter(ids.filter(|id| !past.paid.contains(*id))).map(peek);
-        let payers: Vec<_> =
-            self.session.block_on(peeks.buffer_unordered(READS_IN_FLIGHT).collect())?;
-        for (id, transaction) in payers.into_iter().flatten() {
-            past.untold.remove(&transaction);
-            past.paid.insert(id);
-        }
-        unbooked.retain(|booking| past.paid.contains(&booking.id));
-        unbooked.into_iter().for_each(|booking| past.add_unregistered(booking));
-        Ok(past)
-    }
-
-    /// Those of the ids that have paid. The others will not, until they are asked for again.
-    fn stop_unless_paid(&mut self, ids: BTreeSet<String>) -> Result<Vec<String>> {
-        let paid = self.ask(async |wallet| {
-            try_join_all(ids.iter().map(|id| wallet.is_paid(id.clone()))).await
-        })?;
-        Ok(ids.into_iter().zip(paid).filter_map(|(id, is_paid)| is_paid.then_some(id)).collect())
-    }
-
-    /// Waits for an answer that is needed before anything is paid.
-    fn ask<T>(
-        &mut self,
-        question: impl AsyncFnOnce(Wallet) -> Result<T, WalletError>,
-    ) -> Result<T> {
-        let (wallet, client) = (self.session.wallet.clone(), self.session.client());
-        let asked = client.timeout(self.patience(), question(wallet));
-        let answer = self.session.block_on(asked)?;
-        Ok(answer.context("too few nodes answered in time; nothing new was paid")??)
+        repeats::check(&self.file, plan, past, self.args.leave)
+            .with_context(|| self.args.file.display().to_string())
     }
 
     fn patience(&self) -> Duration {
@@ -320,31 +228,37 @@ impl<'a> Run<'a> {
     }
 
     /// Gets a receipt for each `wanted` batch, by paying it unless its id has paid. Returns why some
-    /// are not paid.
+    /// are not paid. One that has a receipt is sent too, which shows that its id paid these very rows.
     fn send(
         &mut self,
         outcomes: &mut [Outcome],
         wanted: impl Fn(&Outcome) -> bool,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<Failure>> {
         let (wallet, client, patience) =
             (self.session.wallet.clone(), self.session.client(), self.patience());
-        let is_due = |it: &Outcome| {
-            wanted(it) && !matches!(it.status, Status::Paid(_)) && it.batch.is_whole()
-        };
+        let is_due = |it: &Outcome| wanted(it) && it.batch.is_whole();
         let rows = outcomes.iter().filter(|it| is_due(it)).map(|it| it.batch.rows.len() as u64);
         let style = ProgressStyle::with_template("Paying {wide_bar} {pos}/{len} rows")?;
         let bar = ProgressBar::new(rows.sum()).with_style(style);
         let sends = outcomes.iter_mut().filter(|it| is_due(it)).map(async |outcome| {
             let Outcome { batch, status } = outcome;
-            let recipients = batch.present().map(|(_, row)| row.recipient()).collect();
-            if !batch.is_paid {
+            let payment = || Payment {
+                id: Some(batch.booking.id.clone()),
+                recipients: batch.present().map(|(_, row)| row.recipient()).collect(),
+            };
+            if matches!(status, Status::Unpaid) {
                 *status = Status::Unknown;
             }
-            let sent =
-                wallet.send(Payment { id: Some(batch.booking.id.clone()), recipients }).await;
+            let mut sent = wallet.send(payment()).await;
+            // An earlier run's refusal may be news to this copy, whose user has now asked again.
+            if batch.place.is_some() && matches!(sent, Err(SendError::Withdrawn)) {
+                sent = wallet.send(payment()).await;
+            }
             bar.inc(batch.rows.len() as u64);
-            if !batch.is_paid && sent.as_ref().is_err_and(SendError::is_refusal) {
-                *status = Status::Unpaid;
+            match &sent {
+                Err(SendError::IdReused) => *status = Status::Unknown,
+                Err(error) if error.is_refusal() && !batch.is_paid => *status = Status::Unpaid,
+                _ => {}
             }
             sent.map(|receipt| *status = Status::Paid(receipt))
         });
@@ -354,9 +268,11 @@ impl<'a> Run<'a> {
             loop {
                 match client.timeout(patience, sends.next()).await {
                     Some(Some(Ok(()))) => {}
-                    Some(Some(Err(error))) => failure = Some(error.to_string()),
+                    Some(Some(Err(_)))
+                        if matches!(failure, Some(Failure::Send(SendError::IdClosed))) => {}
+                    Some(Some(Err(error))) => failure = Some(Failure::Send(error)),
                     Some(None) => return failure,
-                    None => return Some("too few nodes answered in time".to_owned()),
+                    None => return failure.or(Some(Failure::Silence)),
                 }
             }
         });

@@ -10,6 +10,7 @@ use super::sheet::Row;
 pub struct File<'a> {
     pub rows: Vec<(Mark, &'a Row)>,
     pub digest: Digest,
+    pub rows_per_batch: usize,
     name: Name,
 }
 
@@ -19,7 +20,7 @@ impl<'a> File<'a> {
         rows.sort_by_key(|row| row.contents());
         let digest = Digest::of(id, &rows.iter().map(|row| row.contents()).collect::<Vec<_>>());
         let rows = rows.into_iter().map(|row| (Mark::of(row.contents()), row)).collect();
-        File { rows, digest, name: Name::new(id, digest) }
+        File { rows, digest, rows_per_batch: ROWS_PER_BATCH, name: Name::new(id, digest) }
     }
 
     /// The batches of a payout that has no rows but these.
@@ -33,8 +34,18 @@ impl<'a> File<'a> {
         let payees: HashSet<_> = self.rows.iter().map(|(mark, _)| mark.payee).collect();
         let unnamed = past.bookings.iter().rev().filter(|it| matches!(it.payout, Name::Unnamed(_)));
         let shares = |it: &&Booking| it.rows.iter().any(|(mark, _)| payees.contains(&mark.payee));
-        let earlier = unnamed.clone().find(|it| self.brought(it)).or(unnamed.clone().find(shares));
+        let shared = unnamed.clone().find(shares).filter(|_| self.old_start(past).is_none());
+        let earlier = unnamed.clone().find(|it| self.brought(it)).or(shared);
         earlier.map_or(&self.name, |it| &it.payout).clone()
+    }
+
+    /// If this file was begun before: how many bookings release 0.2.0 had made by then. To that
+    /// release each file was a payout of its own, whatever its `--id`. `None` also if a page is
+    /// hidden, since its bookings look just like those.
+    pub fn old_start(&self, past: &Past) -> Option<usize> {
+        let first = past.bookings.iter().position(|it| self.brought(it));
+        let first = first.or((past.marked == Some(self.digest)).then_some(past.undated));
+        first.filter(|_| past.after_gaps.is_none()).map(|it| it.min(past.undated))
     }
 
     /// Whether this very file, under this very `--id`, made the booking.
@@ -85,8 +96,11 @@ impl<'a> Plan<'a> {
             free.entry(*mark).or_default().push(at);
         }
         let bookings = past.bookings.iter().enumerate();
+        let is_begun = file.old_start(past).is_some();
+        let continues =
+            |it: &Booking| it.payout == payout && !(is_begun && past.unregistered.contains(&it.id));
         let mut ours: Vec<_> =
-            bookings.filter(|(_, it)| it.payout == payout || file.brought(it)).collect();
+            bookings.filter(|(_, it)| file.brought(it) || continues(it)).collect();
         // Of equal rows, those that the file still has are the paid ones.
         ours.sort_by_key(|(_, booking)| !past.paid.contains(&booking.id));
         let mut batches = Vec::new();
@@ -103,7 +117,7 @@ impl<'a> Plan<'a> {
         left.sort_unstable();
         let used: HashSet<&String> = ours.iter().map(|(_, booking)| &booking.id).collect();
         let ids = (0..).map(|number| file.digest.batch_id(number)).filter(|id| !used.contains(id));
-        for (id, chunk) in ids.zip(left.chunks(ROWS_PER_BATCH)) {
+        for (id, chunk) in ids.zip(left.chunks(file.rows_per_batch)) {
             let rows = chunk.iter().map(|at| file.rows[*at]);
             let booked = rows.clone().map(|(mark, row)| (mark, row.line as u32)).collect();
             batches.push(Batch {
@@ -116,12 +130,17 @@ impl<'a> Plan<'a> {
         Plan { payout, batches }
     }
 
+    pub fn is_taken_over(&self, past: &Past) -> bool {
+        self.batches.iter().any(|batch| past.closed.contains(&batch.booking.id))
+    }
+
     /// What must be in the register before anything is paid.
     pub fn to_register(&self, past: &Past) -> Vec<Booking> {
         if self.batches.iter().all(|batch| batch.is_paid) {
             return Vec::new();
         }
-        let is_missing = |batch: &&Batch| batch.place.is_none_or(|place| place < past.unregistered);
+        let is_missing =
+            |it: &&Batch| it.place.is_none() || past.unregistered.contains(&it.booking.id);
         self.batches.iter().filter(is_missing).map(|batch| batch.booking.clone()).collect()
     }
 }

@@ -12,7 +12,7 @@ use thistle_crypto::{Hash, hash};
 use thistle_money::{Amount, TxId, WalletAddress};
 use thistle_wallet::{Entry, Kind, MAX_REGISTER_PAGE_BYTES, RegisterEnd, Wallet};
 
-use super::months::month_before;
+use super::months::Month;
 
 pub const ROWS_PER_BATCH: usize = 500;
 pub const MAX_NAME_BYTES: usize = 1000;
@@ -22,6 +22,8 @@ const _: () = assert!(
         * (ROWS_PER_BATCH * (size_of::<Mark>() + size_of::<u32>()) + MAX_NAME_BYTES + 128)
         <= MAX_REGISTER_PAGE_BYTES
 );
+const IDS_PER_PAGE: usize = 1000;
+const _: () = assert!(IDS_PER_PAGE * 64 <= MAX_REGISTER_PAGE_BYTES);
 const ENTRIES_PER_READ: usize = 4096;
 
 /// The digest of an `--id` and a file's rows, whatever their order and dialect.
@@ -62,7 +64,7 @@ fn start_of<const N: usize>(bytes: [u8; 32]) -> [u8; N] {
 pub struct Mark {
     pub payee: [u8; 12],
     pub units: u64,
-    memo: [u8; 4],
+    pub memo: [u8; 4],
 }
 
 impl Mark {
@@ -74,23 +76,14 @@ impl Mark {
         }
     }
 
-    /// A row that shares one of these may be the same payment, with one cell corrected.
-    pub fn likenesses(self) -> impl Iterator<Item = Likeness> + Clone {
+    pub fn has_memo(self) -> bool {
         static NO_MEMO: LazyLock<[u8; 4]> = LazyLock::new(|| memo_mark(""));
-        let by_memo = (self.memo != *NO_MEMO).then_some(Likeness::Memo(self.payee, self.memo));
-        by_memo.into_iter().chain([Likeness::Amount(self.payee, self.units)])
+        self.memo != *NO_MEMO
     }
 }
 
 fn memo_mark(memo: &str) -> [u8; 4] {
     start_of(hash("thistle/payout-memo", &memo).0)
-}
-
-/// An address, with one other cell of its row.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Likeness {
-    Amount([u8; 12], u64),
-    Memo([u8; 12], [u8; 4]),
 }
 
 /// Which payout a batch is part of.
@@ -110,6 +103,11 @@ impl Name {
             Some(id) => Name::Given(id.to_owned()),
             None => Name::Unnamed(digest),
         }
+    }
+
+    pub fn month(&self) -> Option<Month<'_>> {
+        let Name::Given(id) = self else { return None };
+        Month::of(id)
     }
 }
 
@@ -135,9 +133,18 @@ pub struct Booking {
     pub rows: Vec<(Mark, u32)>,
 }
 
+impl Booking {
+    /// Whether it was made from the history, after its rows were paid.
+    fn is_copied(&self) -> bool {
+        self.rows.iter().all(|(_, line)| *line == 0)
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Page {
     Bookings(Vec<Booking>),
+    /// Ids that a takeover has closed for good, each with whether it had paid first.
+    TakenOver(Vec<(String, bool)>),
 }
 
 pub fn pages(bookings: &[Booking]) -> Result<Vec<Vec<u8>>> {
@@ -145,26 +152,28 @@ pub fn pages(bookings: &[Booking]) -> Result<Vec<Vec<u8>>> {
     bookings.chunks(BATCHES_PER_PAGE).map(page).collect()
 }
 
-/// The bookings on the pages that this copy has read, and where those end.
-fn registered(wallet: &Wallet) -> Result<(Vec<Booking>, RegisterEnd)> {
-    let ((pages, end), mut all, mut ids) = (wallet.register()?, Vec::new(), HashSet::new());
-    for page in &pages {
-        let Page::Bookings(bookings) = borsh::from_slice(page)
-            .ok()
-            .context("a newer release has made a payout from this wallet; upgrade Thistle")?;
-        // A batch is booked again by a copy from which a stalled cell hid its page.
-        all.extend(bookings.into_iter().filter(|it| ids.insert(it.id.clone())));
-    }
-    Ok((all, end))
+pub fn takeover_pages(fates: &[(String, bool)]) -> Result<Vec<Vec<u8>>> {
+    let page = |fates: &[(String, bool)]| Ok(borsh::to_vec(&Page::TakenOver(fates.to_vec()))?);
+    fates.chunks(IDS_PER_PAGE).map(page).collect()
+}
+
+fn decode(page: &[u8]) -> Result<Page> {
+    let page = borsh::from_slice(page).ok();
+    page.context("a newer release has made a payout from this wallet; upgrade Thistle")
 }
 
 /// The `--id` of the payout that each payment's id belongs to.
 pub fn names(wallet: &Wallet) -> Result<HashMap<String, String>> {
-    let named = registered(wallet)?.0.into_iter().filter_map(|booking| match booking.payout {
-        Name::Given(name) => Some((booking.id, name)),
-        _ => None,
-    });
-    Ok(named.collect())
+    let mut names = HashMap::new();
+    for page in wallet.register()?.0 {
+        let Page::Bookings(bookings) = decode(&page)? else { continue };
+        for Booking { payout, id, .. } in bookings {
+            if let Name::Given(name) = payout {
+                names.entry(id).or_insert(name);
+            }
+        }
+    }
+    Ok(names)
 }
 
 fn each_entry(wallet: &Wallet, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
@@ -177,56 +186,143 @@ fn each_entry(wallet: &Wallet, mut visit: impl FnMut(Entry) -> Result<()>) -> Re
     }
 }
 
+/// A row of the history that a payout paid, with its batch's id.
+pub type PaidRow = (String, WalletAddress, Amount, String);
+
 /// All earlier payouts.
 #[derive(Default)]
 pub struct Past {
-    /// Oldest first. The first `unregistered` are known from the history alone: those of 0.2.0,
-    /// which kept no register, and those whose pages are in a stalled cell.
+    /// The first `undated` are known from the history, in its order: those of 0.2.0, which kept no
+    /// register, and those whose pages are in a stalled cell. The rest are in the order of booking.
     pub bookings: Vec<Booking>,
-    pub unregistered: usize,
+    pub undated: usize,
+    /// The ids of the undated ones that no page has.
+    pub unregistered: HashSet<String>,
+    /// If a stalled cell hides a place of the archive: the first booking after all such places.
+    pub after_gaps: Option<usize>,
     pub end: RegisterEnd,
     /// The ids that are known to have paid.
     pub paid: HashSet<String>,
+    /// The ids that never will.
+    pub closed: HashSet<String>,
+    /// Paid ids that their payout did not report, so that its user may take their rows for unpaid.
+    pub unreported: HashSet<String>,
     /// The amounts of transactions for which neither the recipients nor an id are known.
     pub untold: HashMap<TxId, Vec<Amount>>,
+    /// The file that release 0.2.0 left unfinished in this folder.
+    pub marked: Option<Digest>,
 }
 
 impl Past {
     /// What this copy knows. `id` is the one given now, by which payouts of 0.2.0 may be recognised.
     pub fn load(wallet: &Wallet, id: Option<&str>) -> Result<Past> {
-        let (registered, end) = registered(wallet)?;
-        let known: HashSet<&str> = registered.iter().map(|booking| &booking.id[..]).collect();
-        let mut past = Past { end, ..Past::default() };
-        let mut old = Vec::new();
+        let (pages, end) = wallet.register()?;
+        let (mut rows, mut untold) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         each_entry(wallet, |entry| {
             match entry.kind {
                 Kind::Sent { to: Some(to), id: Some(id), .. } => {
-                    let Some(digest) = Digest::in_id(&id) else { return Ok(()) };
-                    if !known.contains(&id[..]) {
-                        old.push((digest, id.clone(), to, entry.amount, entry.memo));
-                    }
-                    past.paid.insert(id);
+                    rows.extend(Digest::in_id(&id).map(|_| (id, to, entry.amount, entry.memo)));
                 }
                 Kind::Sent { transaction, .. } if wallet.is_untold(&transaction)? => {
-                    past.untold.entry(transaction).or_default().push(entry.amount);
+                    untold.entry(transaction).or_default().push(entry.amount);
                 }
                 _ => {}
             }
             Ok(())
         })?;
-        let old = old
-            .iter()
-            .map(|(digest, id, to, amount, memo)| (*digest, &id[..], (*to, *amount, &memo[..])));
-        past.bookings = old_bookings(old.collect(), id);
-        past.unregistered = past.bookings.len();
-        past.bookings.extend(registered);
+        Ok(Past {
+            end,
+            untold,
+            ..Past::of(&pages, wallet.register_pages_before_gap()?, &rows, id)?
+        })
+    }
+
+    /// `before_gap` pages come before the archive's last unread place, if it has one.
+    pub fn of(
+        pages: &[Vec<u8>],
+        before_gap: Option<usize>,
+        rows: &[PaidRow],
+        id: Option<&str>,
+    ) -> Result<Past> {
+        let mut totals: HashMap<&String, (usize, u64)> = HashMap::new();
+        for (id, _, amount, _) in rows {
+            let (count, units) = totals.entry(id).or_default();
+            (*count, *units) = (*count + 1, units.saturating_add(amount.0));
+        }
+        let mut past = Past::default();
+        past.paid.extend(totals.keys().copied().cloned());
+        let mut registered: HashMap<String, ((usize, usize), Booking)> = HashMap::new();
+        for (number, page) in pages.iter().enumerate() {
+            match decode(page)? {
+                Page::TakenOver(fates) => fates.into_iter().for_each(|it| past.add_fate(it)),
+                Page::Bookings(bookings) => {
+                    for (at, booking) in bookings.into_iter().enumerate() {
+                        // A copy from which a stalled cell hid a page books its ids again, perhaps
+                        // with other rows. The first counts, unless the id has paid otherwise.
+                        let stands = |(_, first): &(_, Booking)| {
+                            let units = first.rows.iter().map(|(mark, _)| mark.units).sum();
+                            totals.get(&first.id).is_none_or(|it| *it == (first.rows.len(), units))
+                        };
+                        if !registered.get(&booking.id).is_some_and(stands) {
+                            registered.insert(booking.id.clone(), ((number, at), booking));
+                        }
+                    }
+                }
+            }
+        }
+        let is_undated = |id: &String| registered.get(id).is_none_or(|(_, it)| it.is_copied());
+        let old =
+            rows.iter().filter(|(id, ..)| is_undated(id)).filter_map(|(id, to, amount, memo)| {
+                Some((Digest::in_id(id)?, &id[..], (*to, *amount, &memo[..])))
+            });
+        for booking in old_bookings(old.collect(), id) {
+            match registered.remove(&booking.id) {
+                Some((_, copied)) => past.add_undated(copied),
+                None => past.add_unregistered(booking),
+            }
+        }
+        let mut dated: Vec<_> = registered.into_values().collect();
+        dated.sort_by_key(|(place, _)| *place);
+        let before = |pages| dated.partition_point(|((page, _), _)| *page < pages);
+        past.after_gaps = before_gap.map(|pages| past.undated + before(pages));
+        past.bookings.extend(dated.into_iter().map(|(_, booking)| booking));
         Ok(past)
     }
 
-    /// Enters a batch that 0.2.0 paid and did not live to archive.
+    /// Enters what a takeover found.
+    pub fn add_fate(&mut self, (id, is_paid): (String, bool)) {
+        match is_paid {
+            true => self.add_unreported(id),
+            false => drop(self.closed.insert(id)),
+        }
+    }
+
+    pub fn add_unreported(&mut self, id: String) {
+        self.paid.insert(id.clone());
+        self.unreported.insert(id);
+    }
+
+    /// Enters a paid batch that no page has.
     pub fn add_unregistered(&mut self, booking: Booking) {
-        self.bookings.insert(self.unregistered, booking);
-        self.unregistered += 1;
+        self.unregistered.insert(booking.id.clone());
+        self.add_undated(booking);
+    }
+
+    fn add_undated(&mut self, booking: Booking) {
+        self.bookings.insert(self.undated, booking);
+        self.undated += 1;
+        self.after_gaps = self.after_gaps.map(|place| place + 1);
+    }
+
+    /// Whether the id may yet pay.
+    pub fn is_open(&self, id: &String) -> bool {
+        !self.paid.contains(id) && !self.closed.contains(id)
+    }
+
+    /// Whether the booking at `earlier` is surely older. An undated one may be from any hidden page.
+    pub fn is_before(&self, earlier: usize, later: usize) -> bool {
+        let is_mixed = earlier < self.undated && later >= self.undated;
+        earlier < later && (!is_mixed || self.after_gaps.is_none_or(|place| later >= place))
     }
 }
 
@@ -239,7 +335,8 @@ fn old_bookings(paid: Vec<(Digest, &str, Contents)>, id: Option<&str>) -> Vec<Bo
         files.entry(digest).or_default().push(row);
         batches.entry(id).or_insert((position, digest, Vec::new())).2.push(row);
     }
-    let months = month_before(id.unwrap_or_default());
+    let months =
+        id.and_then(Month::of).map_or(Vec::new(), |it| [it.before(), it.rest_of_cycle()].concat());
     let name = |(digest, mut rows): (Digest, Vec<Contents>)| {
         rows.sort();
         let mut guesses = [id, None].into_iter().chain(months.iter().map(|it| Some(&it[..])));

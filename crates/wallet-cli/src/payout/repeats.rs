@@ -1,88 +1,71 @@
 //! Refusing a plan that may pay somebody a second time for the same thing.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
-use thistle_crypto::Hash;
 use thistle_money::Amount;
 
-use super::months::month_before;
+use super::others::{Other, Others};
 use super::plan::{Batch, File, Plan};
-use super::register::{Booking, Digest, Likeness, Mark, Name, Past};
+use super::register::{Mark, Name, Past};
 use super::sheet::{Row, list_problems};
 
 /// What the user has said is meant.
-#[derive(Clone, Copy, Default, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Leave {
     /// Pay rows that another payout has paid too. Next month's --id needs no such leave
     #[arg(long, requires = "id")]
     pub again: bool,
-    /// Pay rows that another, unfinished payout has yet to pay
+    /// Take over any unfinished payout that has yet to pay one of these addresses: it ends for good
     #[arg(long)]
     pub ignore_unfinished: bool,
 }
 
-/// Checks the rows that the plan would pay. Returns the ids of other payouts' unpaid batches that
-/// it has leave to ignore: they must be stopped first.
+/// Checks every row that the plan would pay, in every run. Returns the open ids of the payouts that it
+/// has leave to take over: they must be closed first, and the plan checked again.
 pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTreeSet<String>> {
-    // An earlier run of this very file was checked, and did not live to book all its rows.
-    let own = plan.batches.iter().filter(|batch| file.brought(&batch.booking));
-    let begun = own.filter_map(|batch| batch.place).min();
-    ensure_unpaid_rows_stand(plan)?;
-    if begun.is_none() {
-        refuse(
-            edited_rows(plan),
-            &format!("differ from those of {}", plan.payout),
-            "What is paid cannot be changed. Pay a difference, or another payout, from a file of \
-             its own with a new --id",
-        )?;
+    if plan.is_taken_over(past) {
+        bail!(taken_over(&plan.payout));
     }
-    let others = Others::new(plan, past);
-    let (mut repeated, mut unfinished, mut rivals) = (Vec::new(), Vec::new(), HashSet::new());
-    let mut unregistered = Vec::new();
-    for batch in plan.batches.iter().filter(|batch| !batch.is_paid) {
-        let checked_at = batch.place.or(begun);
-        for (mark, row) in batch.present() {
-            let latest = others.latest_with(mark, checked_at.is_some());
-            if checked_at.is_none() && latest.is_none_or(|place| place < past.unregistered) {
-                unregistered.push(row);
-            }
-            // What is older than this batch was weighed when it was booked.
-            let is_news = |place: &usize| Some(*place) > checked_at;
-            let is_open = |place: &usize| {
-                !past.paid.contains(&past.bookings[*place].id)
-                    && Some(*place) >= others.last_month_start
-            };
-            let namesake =
-                others.by_payee.get(&mark.payee).copied().filter(|_| checked_at.is_none());
-            if let Some(place) = latest.into_iter().chain(namesake).filter(is_news).find(is_open) {
-                let other = &past.bookings[place].payout;
-                unfinished.push((row.line, format!("its address is still to be paid by {other}")));
-                rivals.insert(other);
-            }
-            if let Some(place) = latest.filter(|place| is_news(place) && !is_open(place))
-                && (Some(place) > others.last_month_end || checked_at.is_some())
-            {
-                let other = &past.bookings[place];
-                let shared = others.shared(mark, other);
-                repeated.push((row.line, format!("{shared} was paid by {}", other.payout)));
-            }
+    let others = Others::new(file, plan, past);
+    ensure_one_payout(file, plan, past, &others)?;
+    ensure_unpaid_rows_stand(file, plan)?;
+    refuse(
+        edited_rows(file, plan),
+        &format!("differ from those of {}", plan.payout),
+        "What is paid cannot be changed. Pay a difference, or another payout, from a file of its \
+         own with a new --id",
+    )?;
+    let due = Due::new(plan, past);
+    let (mut unfinished, mut rivals) = (BTreeMap::new(), BTreeSet::new());
+    for other in &others.all {
+        let awaited: HashSet<_> = other.rows(|id| past.is_open(id)).map(|it| it.payee).collect();
+        let mut rows = awaited.iter().flat_map(|payee| due.to(payee)).peekable();
+        if rows.peek().is_some() {
+            rivals.extend(
+                other.bookings.iter().map(|it| &it.id).filter(|id| past.is_open(id)).cloned(),
+            );
         }
+        let problem = format!("its address is still to be paid by {}", other.name);
+        unfinished.extend(rows.map(|(_, row)| (row.line, problem.clone())));
     }
+    let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
     if !leave.again {
-        refuse(
-            repeated,
-            "would be paid a second time",
-            "To finish or look at that payout, give its --id. To pay these rows once more, give a \
-             new --id and --again",
-        )?;
+        let advice = match is_begun {
+            true => "This payout is begun. If it is meant to pay them once more, add --again",
+            false => {
+                "To finish or look at that payout, give its --id. To pay these rows once more, \
+                 give a new --id and --again"
+            }
+        };
+        refuse(due.repeats(&others, &rivals, leave), "would be paid a second time", advice)?;
     }
     if !leave.ignore_unfinished {
         refuse(
             unfinished,
             "belong to a payout that is unfinished",
-            "Finish that one first, with its file and its --id, or pass --ignore-unfinished",
+            "Finish that one first, with its file and its --id, or pass --ignore-unfinished to end \
+             it for good",
         )?;
         ensure!(
             !past.end.may_be_hidden || plan.to_register(past).is_empty(),
@@ -91,72 +74,188 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
              --ignore-unfinished. Later payouts will not need it"
         );
     }
-    if !leave.again {
-        ensure_none_untold(&unregistered, past)?;
+    if !leave.again && !is_begun {
+        ensure_none_untold(plan, past)?;
     }
-    let open = past.bookings.iter().filter(|it| !past.paid.contains(&it.id));
-    Ok(open.filter(|it| rivals.contains(&it.payout)).map(|it| it.id.clone()).collect())
+    Ok(rivals)
 }
 
-fn refuse(problems: Vec<(u64, String)>, what: &str, advice: &str) -> Result<()> {
+pub fn taken_over(payout: &Name) -> String {
+    format!(
+        "{payout} was taken over, and pays no more. --status lists the rows that it left unpaid. If \
+         they are still owed, pay them from a file of their own, with a new --id and \
+         --ignore-unfinished"
+    )
+}
+
+fn refuse(
+    problems: impl IntoIterator<Item = (u64, String)>,
+    what: &str,
+    advice: &str,
+) -> Result<()> {
+    let problems = Vec::from_iter(problems);
     match problems.len() {
         0 => Ok(()),
         count => bail!("{count} of its rows {what}:\n{}\n{advice}", list_problems(problems)),
     }
 }
 
-/// The bookings of other payouts, by their places in the past.
-struct Others {
-    by_likeness: HashMap<Likeness, usize>,
-    by_payee: HashMap<[u8; 12], usize>,
-    /// Without an `--id` nothing says that a file is a new one, so a known address is a repeat.
-    is_unnamed: bool,
-    /// The span of last month's payout. A month's rows follow it on purpose: if the `--id` is a
-    /// slip, they are paid early, and that month's own run finds them paid.
-    last_month_start: Option<usize>,
-    last_month_end: Option<usize>,
+/// Refuses where the batches of this name may be those of an earlier payout, which would pass for ours.
+fn ensure_one_payout(file: &File, plan: &Plan, past: &Past, others: &Others) -> Result<()> {
+    let booked = plan.batches.iter().filter(|batch| batch.place.is_some());
+    if let Some(began) = booked.clone().filter_map(|batch| batch.place).min() {
+        ensure!(
+            !(booked.clone().all(|it| it.is_paid) && others.have_passed(&plan.payout, began)),
+            "{} is finished, and later months have been paid since. Its name has no year, so this \
+             may be next year's. For that, give an --id with the year, and --again. To look at the \
+             old one, pass --status",
+            plan.payout
+        );
+    }
+    let unregistered = booked.map(|it| &it.booking).filter(|it| past.unregistered.contains(&it.id));
+    let (own, foreign): (Vec<_>, Vec<_>) = unregistered.partition(|it| file.brought(it));
+    ensure!(
+        foreign.is_empty() || (own.is_empty() && past.marked != Some(file.digest)),
+        "a stalled cell holds part of this wallet's archive, so this payout cannot be told from an \
+         earlier one of its name until the cell reopens"
+    );
+    Ok(())
 }
 
-impl Others {
-    fn new(plan: &Plan, past: &Past) -> Self {
-        let ours: HashSet<usize> = plan.batches.iter().filter_map(|batch| batch.place).collect();
-        let others = past.bookings.iter().enumerate().filter(|(place, _)| !ours.contains(place));
-        let rows =
-            others.clone().flat_map(|(place, it)| it.rows.iter().map(move |it| (it.0, place)));
-        let months = match &plan.payout {
-            Name::Given(name) => month_before(name).into_iter().map(Name::Given).collect(),
-            _ => Vec::new(),
-        };
-        let last_month = others.filter(|(_, it)| months.contains(&it.payout)).map(|(at, _)| at);
-        Others {
-            by_payee: rows.clone().map(|(mark, place)| (mark.payee, place)).collect(),
-            is_unnamed: matches!(plan.payout, Name::Unnamed(_)),
-            by_likeness: rows
-                .flat_map(|(mark, place)| mark.likenesses().map(move |it| (it, place)))
-                .collect(),
-            last_month_start: last_month.clone().min(),
-            last_month_end: last_month.max(),
-        }
+/// How many there are of each.
+struct Tally<T>(HashMap<T, usize>);
+
+impl<T: Eq + std::hash::Hash> Tally<T> {
+    fn of(items: impl Iterator<Item = T>) -> Self {
+        let mut counts = HashMap::new();
+        items.for_each(|item| *counts.entry(item).or_default() += 1);
+        Tally(counts)
     }
 
-    fn latest_with(&self, mark: Mark, is_booked: bool) -> Option<usize> {
-        match self.is_unnamed && !is_booked {
-            true => self.by_payee.get(&mark.payee).copied(),
-            false => mark.likenesses().filter_map(|it| self.by_likeness.get(&it).copied()).max(),
+    /// Crosses one off, if there is one.
+    fn take(&mut self, item: &T) -> bool {
+        self.0.get_mut(item).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+    }
+}
+
+/// The rows that a plan has yet to pay.
+struct Due<'a> {
+    by_payee: HashMap<[u8; 12], Vec<(Mark, &'a Row)>>,
+    plan: &'a Plan<'a>,
+    past: &'a Past,
+}
+
+impl<'a> Due<'a> {
+    fn new(plan: &'a Plan, past: &'a Past) -> Self {
+        let mut by_payee: HashMap<_, Vec<_>> = HashMap::new();
+        for row in plan.batches.iter().filter(|it| !it.is_paid).flat_map(Batch::present) {
+            by_payee.entry(row.0.payee).or_default().push(row);
         }
+        Due { by_payee, plan, past }
     }
 
-    fn shared(&self, mark: Mark, other: &Booking) -> &'static str {
-        let mut rows = other.rows.iter().map(|(it, _)| it).filter(|it| it.payee == mark.payee);
-        if self.is_unnamed {
-            "its address"
-        } else if rows.clone().any(|it| *it == mark) {
-            "the same row"
-        } else if rows.any(|it| it.units == mark.units) {
-            "the same row with another memo"
-        } else {
-            "the same row with another amount"
+    fn to(&self, payee: &[u8; 12]) -> impl Iterator<Item = (Mark, &'a Row)> + use<'_, 'a> {
+        self.by_payee.get(payee).into_iter().flatten().copied()
+    }
+
+    /// The plan's other rows, also those that were cut from the file.
+    fn done(&self) -> impl Iterator<Item = Mark> {
+        let paid = self.plan.batches.iter().filter(|it| it.is_paid);
+        paid.flat_map(|it| it.booking.rows.iter().map(|(mark, _)| *mark))
+    }
+
+    /// The rows that another payout may have paid, if the `rivals` are closed unpaid.
+    fn repeats(
+        &self,
+        others: &Others,
+        rivals: &BTreeSet<String>,
+        leave: Leave,
+    ) -> BTreeMap<u64, String> {
+        let is_ended = |id: &String| rivals.contains(id) || self.past.closed.contains(id);
+        let mut excuses = vec![(others.followed_by(&self.plan.payout), None)];
+        for ended in others.all.iter().filter(|it| it.rows(is_ended).next().is_some()) {
+            let heirs = self.heirs(ended, others, is_ended, leave);
+            excuses.push((others.followed_by(ended.name), Some(heirs)));
         }
+        let mut problems = BTreeMap::new();
+        for other in &others.all {
+            let lines =
+                excuses.iter().filter(|it| it.0.contains(other.name)).map(|it| it.1.as_ref());
+            let Some(excused) = lines.collect::<Option<Vec<_>>>() else { continue };
+            for (line, shared) in self.paid_by(other, is_ended) {
+                if !excused.iter().any(|lines| lines.contains(&line)) {
+                    problems.insert(line, format!("{shared} was paid by {}", other.name));
+                }
+            }
+        }
+        problems
+    }
+
+    /// The lines that stand in for the rows which `ended` left unpaid, and so are of its month. Each
+    /// such row has one heir among all later payouts. Only a takeover may change its amount.
+    fn heirs(
+        &self,
+        ended: &Other,
+        others: &Others,
+        is_ended: impl Fn(&String) -> bool + Copy,
+        leave: Leave,
+    ) -> HashSet<u64> {
+        let key = |mark: Mark| (mark.payee, mark.memo);
+        let unpaid: HashSet<Mark> = ended.rows(is_ended).collect();
+        let mut left = Tally::of(ended.rows(is_ended).map(key));
+        let later = others.all.iter().filter(|it| it.began > ended.began);
+        for mark in later.flat_map(|it| it.rows(move |id| !is_ended(id))).chain(self.done()) {
+            left.take(&key(mark));
+        }
+        let rows = self.by_payee.values().flatten();
+        let rows = rows.filter(|(mark, _)| leave.ignore_unfinished || unpaid.contains(mark));
+        rows.filter(|(mark, _)| left.take(&key(*mark))).map(|(_, row)| row.line).collect()
+    }
+
+    /// The lines that may be rows which `other` has paid, each with what they share. Equal rows can
+    /// only be counted: as many as it left unpaid are not among them.
+    fn paid_by(
+        &self,
+        other: &Other,
+        is_ended: impl Fn(&String) -> bool + Copy,
+    ) -> Vec<(u64, &'static str)> {
+        let mut paid: HashMap<_, HashSet<Mark>> = HashMap::new();
+        for mark in other.rows(|id| self.past.paid.contains(id)) {
+            if self.by_payee.contains_key(&mark.payee) {
+                paid.entry(mark.payee).or_default().insert(mark);
+            }
+        }
+        let mut unpaid = Tally::of(other.rows(is_ended));
+        // Its user may be correcting a row, and not know that it has gone through.
+        let is_cut_short =
+            other.rows(|id| is_ended(id) || self.past.unreported.contains(id)).next().is_some();
+        if is_cut_short {
+            self.done().for_each(|mark| _ = unpaid.take(&mark));
+        }
+        let mut lines = Vec::new();
+        for (payee, paid) in paid {
+            let amounts: HashSet<_> = paid.iter().map(|it| it.units).collect();
+            let memos: HashSet<_> = paid.iter().map(|it| it.memo).collect();
+            let all_have_memos = paid.iter().all(|it| it.has_memo());
+            for (mark, row) in self.to(&payee).filter(|(mark, _)| !unpaid.take(mark)) {
+                // Without an `--id` nothing says that a file is a new one.
+                let shared = if matches!(self.plan.payout, Name::Unnamed(_)) {
+                    "its address"
+                } else if paid.contains(&mark) {
+                    "the same row"
+                } else if amounts.contains(&mark.units) {
+                    "the same row with another memo"
+                } else if mark.has_memo() && memos.contains(&mark.memo) {
+                    "the same row with another amount"
+                } else if is_cut_short && !(mark.has_memo() && all_have_memos) {
+                    "its address"
+                } else {
+                    continue;
+                };
+                lines.push((row.line, shared));
+            }
+        }
+        lines
     }
 }
 
@@ -165,13 +264,12 @@ fn describe_old((mark, line): (Mark, u32)) -> String {
     format!("{place} of the earlier file ({} tokens)", Amount(mark.units))
 }
 
-/// A batch pays all its rows or none, and another copy may be paying it now.
-fn ensure_unpaid_rows_stand(plan: &Plan) -> Result<()> {
-    let adds_rows = plan.batches.iter().any(|batch| batch.place.is_none());
-    let is_wanted = |it: &&Batch| !it.is_paid && (adds_rows || it.present().next().is_some());
-    let mut missing = plan.batches.iter().filter(is_wanted).flat_map(Batch::missing);
+/// A batch pays all its rows or none, and another copy may be paying it now. Nor can a file that lacks
+/// a whole batch be trusted: its rows may be just those, and equal to paid ones.
+fn ensure_unpaid_rows_stand(file: &File, plan: &Plan) -> Result<()> {
+    let mut missing = plan.batches.iter().filter(|it| !it.is_paid).flat_map(Batch::missing);
     let Some(first) = missing.next() else { return Ok(()) };
-    let edited = edited_rows(plan);
+    let edited = edited_rows(file, plan);
     let changes = match edited.is_empty() {
         true => format!("  {} is gone, and {} more", describe_old(first), missing.count()),
         false => list_problems(edited),
@@ -185,8 +283,9 @@ fn ensure_unpaid_rows_stand(plan: &Plan) -> Result<()> {
 }
 
 /// A new row is a late addition only if it cannot be a booked row with one cell changed, or a copy.
-fn edited_rows(plan: &Plan) -> Vec<(u64, String)> {
-    let booked = plan.batches.iter().filter(|batch| batch.place.is_some());
+/// What this very file has booked is the rest of the same rows, from a run that was killed.
+fn edited_rows(file: &File, plan: &Plan) -> Vec<(u64, String)> {
+    let booked = plan.batches.iter().filter(|it| it.place.is_some() && !file.brought(&it.booking));
     let missing = booked.clone().flat_map(Batch::missing);
     let payees: HashSet<_> =
         booked.clone().flat_map(Batch::present).map(|(mark, _)| mark.payee).collect();
@@ -210,28 +309,18 @@ fn edited_rows(plan: &Plan) -> Vec<(u64, String)> {
     new.filter_map(problem).collect()
 }
 
-/// Release 0.2.0 kept this file in the wallet's folder while a payout was unfinished. It is all that
-/// tells of that payout's unpaid rows until they are in the register.
-pub fn ensure_no_old_marker(marker: &Path, digest: Digest) -> Result<()> {
-    #[derive(serde::Deserialize)]
-    struct Marker {
-        payout: Hash,
-        file: String,
-    }
-    match std::fs::read(marker).ok().and_then(|it| serde_json::from_slice::<Marker>(&it).ok()) {
-        Some(earlier) if Digest::from(earlier.payout) != digest => bail!(
-            "a payout of {} with other rows or another --id is unfinished. Nothing was paid. \
-             Finish that one first, or pass --ignore-unfinished",
-            earlier.file
-        ),
-        _ => Ok(()),
-    }
-}
-
 /// A run of 0.2.0 that was killed, and whose folder is not this one, left only amounts behind.
-fn ensure_none_untold(rows: &[&Row], past: &Past) -> Result<()> {
+fn ensure_none_untold(plan: &Plan, past: &Past) -> Result<()> {
+    if past.untold.is_empty() {
+        return Ok(());
+    }
+    // What a later release has paid since was weighed against these amounts then.
+    let dated = past.bookings[past.undated..].iter().flat_map(|it| &it.rows);
+    let known: HashSet<_> = dated.map(|(mark, _)| (mark.payee, mark.units)).collect();
+    let new = plan.batches.iter().filter(|it| it.place.is_none()).flat_map(Batch::present);
+    let rows: Vec<_> = new.filter(|(it, _)| !known.contains(&(it.payee, it.units))).collect();
     let mut by_amount: HashMap<Amount, Vec<u64>> = HashMap::new();
-    rows.iter().for_each(|row| by_amount.entry(row.amount).or_default().push(row.line));
+    rows.iter().for_each(|(_, row)| by_amount.entry(row.amount).or_default().push(row.line));
     let mut lines = BTreeSet::new();
     for amounts in past.untold.values() {
         let mut taken: HashMap<Amount, usize> = HashMap::new();
@@ -248,7 +337,7 @@ fn ensure_none_untold(rows: &[&Row], past: &Past) -> Result<()> {
     }
     let cause = "another copy of the wallet paid this amount, and has not recorded to whom";
     refuse(
-        lines.into_iter().map(|line: u64| (line, cause.to_owned())).collect(),
+        lines.into_iter().map(|line: u64| (line, cause.to_owned())),
         "may have been paid",
         "Run `sync` in that copy, or repeat its payout with the same file and --id. If these rows \
          are new, give an --id and --again",

@@ -22,7 +22,7 @@ const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"]
 
 pub enum Status {
     Unpaid,
-    /// It was sent, and may yet go through.
+    /// It may have been sent, and may yet go through.
     Unknown,
     /// By another copy, which has not archived its receipt.
     PaidElsewhere,
@@ -140,14 +140,24 @@ impl Results {
         self.print(&report, &report.results, summary(&report))
     }
 
-    pub fn rehearse(&self, outcomes: &[Outcome], balance: Balance) -> Result<()> {
+    /// A payout that could not go on has its rows listed too, but replaces no file.
+    pub fn rehearse(
+        &self,
+        outcomes: &[Outcome],
+        balance: Balance,
+        is_covered: bool,
+        obstacle: Option<String>,
+    ) -> Result<()> {
         let report = Report { dry_run: true, ..self.tally(outcomes, balance) };
-        let (summary, last) = (summary(&report), "This was a dry run: nothing was paid.");
-        if report.unpaid_total <= report.spendable {
-            return self.print(&report, &report.results, format!("{summary}\n{last}"));
-        }
-        self.format.print(&report, format!("{summary}, which is NOT enough\n{last}"))?;
-        anyhow::bail!("the balance as of the last sync does not cover the unpaid rows")
+        let verdict = if is_covered { "" } else { ", which is NOT enough" };
+        let summary =
+            format!("{}{verdict}\nThis was a dry run: nothing was paid.", summary(&report));
+        let lack = "the balance as of the last sync does not cover the unpaid rows";
+        let Some(obstacle) = obstacle.or((!is_covered).then(|| lack.to_owned())) else {
+            return self.print(&report, &report.results, summary);
+        };
+        self.format.print(&report, self.listing(&report.results)? + &summary)?;
+        anyhow::bail!(obstacle)
     }
 
     /// Reports which rows are final. A key that `is_final` lacks got no answer.
@@ -218,15 +228,20 @@ impl Results {
     }
 
     fn print(&self, report: &impl Serialize, rows: &[RowResult], summary: String) -> Result<()> {
-        let mut text = String::new();
         let saved = self.path.as_ref().map_or(Ok(()), |path| self.save(rows, path));
-        if self.path.is_none() && !self.format.json {
-            for RowResult { row, address, amount, status, .. } in rows {
-                writeln!(text, "row {row:<6} {status:<12} {amount:>14}  {address}")?;
-            }
-        }
-        self.format.print(report, text + &summary)?;
+        let listed = if self.path.is_none() { rows } else { &[] };
+        self.format.print(report, self.listing(listed)? + &summary)?;
         saved.context("cannot write the results; the same command writes them again")
+    }
+
+    fn listing(&self, rows: &[RowResult]) -> Result<String> {
+        let mut text = String::new();
+        for RowResult { row, address, amount, status, .. } in
+            rows.iter().filter(|_| !self.format.json)
+        {
+            writeln!(text, "row {row:<6} {status:<12} {amount:>14}  {address}")?;
+        }
+        Ok(text)
     }
 
     fn save(&self, rows: &[RowResult], path: &Path) -> Result<()> {

@@ -1,18 +1,20 @@
 //! Plans and refusals, over a past that is kept in memory.
 
+use std::collections::HashSet;
+
 use proptest::prelude::*;
 use thistle_crypto::{Hash, hash};
 use thistle_money::WalletAddress;
 use thistle_wallet::{Seed, address_of};
 
-use super::register::Name;
+use super::register::{Digest, Name, PaidRow};
 use super::sheet::Row;
 use super::*;
 
 const AGAIN: Leave = Leave { again: true, ignore_unfinished: false };
 const IGNORE: Leave = Leave { again: false, ignore_unfinished: true };
 
-fn address(person: u8) -> WalletAddress {
+pub fn address(person: u8) -> WalletAddress {
     static ALL: std::sync::OnceLock<Vec<WalletAddress>> = std::sync::OnceLock::new();
     let address = |person| address_of(&Seed([person; 32]), NetworkId(Hash([1; 32])));
     ALL.get_or_init(|| (0..=u8::MAX).map(address).collect())[usize::from(person)]
@@ -50,7 +52,9 @@ impl Treasury {
         rows.iter_mut().for_each(|row| row.memo = self.memo.to_owned());
         let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
         let plan = Plan::new(&file, &self.past);
-        repeats::check(&file, &plan, &self.past, leave)?;
+        let rivals = repeats::check(&file, &plan, &self.past, leave)?;
+        self.past.closed.extend(rivals);
+        assert!(repeats::check(&file, &plan, &self.past, leave).unwrap().is_empty());
         let bookings = plan.to_register(&self.past);
         self.past.bookings.extend(bookings);
         let before = self.paid.len();
@@ -81,6 +85,7 @@ impl Treasury {
         booking.payout = Name::Forgotten(Digest::in_id(&booking.id).unwrap());
         self.past.add_unregistered(booking);
         self.past.end.may_be_hidden = true;
+        self.past.after_gaps = Some(self.past.bookings.len());
     }
 
     fn pay_as_0_2_0(&mut self, id: &str, payments: &[(u8, u64)], batches: usize) {
@@ -176,7 +181,7 @@ fn an_unfinished_payout_is_finished_or_taken_over_but_never_both() {
     treasury.refuses("rest", &rest, "still to be paid by the payout with --id \"march\"");
     assert!(treasury.run("rest", &all, IGNORE, 9).is_err());
     assert_eq!(treasury.run("rest", &rest, IGNORE, 9).unwrap(), 700);
-    treasury.refuses("march", &all, "700 of its rows would be paid a second time");
+    treasury.refuses("march", &all, "was taken over");
 }
 
 #[test]
@@ -223,10 +228,11 @@ fn a_page_of_the_register_keeps_its_encoding() {
             "02000000"
         )
     );
+    let pages = register::takeover_pages(&[("a".to_owned(), false), ("b".to_owned(), true)]);
+    assert_eq!(hex::encode(&pages.unwrap()[0]), "0102000000010000006100010000006201");
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: version-suffix-taken-for-next-month
 fn a_counter_beside_a_year_is_no_month() {
     for name in ["bonus2027v#", "grants 2027 (#)", "03/0#/2027", "2027-#", "v0#-2027", "4711-0#"] {
         let mut treasury = Treasury::default();
@@ -236,7 +242,6 @@ fn a_counter_beside_a_year_is_no_month() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: late-row-disarms-repeat-guard
 fn a_late_row_or_a_fix_of_last_month_does_not_excuse_this_one() {
     for [february, march, slip] in [["2027-02", "2027-03", "2027-3"], ["feb", "mar", "Mar"]] {
         let mut treasury = Treasury::default();
@@ -250,7 +255,6 @@ fn a_late_row_or_a_fix_of_last_month_does_not_excuse_this_one() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: hidden-booking-disarms-repeat-guard
 fn a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one() {
     let mut treasury = Treasury::default();
     treasury.pay("2027-02", &[(1, 10)]);
@@ -261,7 +265,6 @@ fn a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: thirteenth-month-pays-nobody
 fn a_month_with_no_year_is_refused_when_it_comes_round_again() {
     let mut treasury = Treasury::default();
     treasury.pay("pay-march", &[(1, 10)]);
@@ -273,7 +276,6 @@ fn a_month_with_no_year_is_refused_when_it_comes_round_again() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: cut-paid-rows-hide-equal-unpaid-rows
 fn rows_that_equal_paid_ones_do_not_pass_for_the_whole_payout() {
     let mut treasury = Treasury::default();
     treasury.run("march", &[(1, 10); 1200], Leave::default(), 2).unwrap();
@@ -282,7 +284,6 @@ fn rows_that_equal_paid_ones_do_not_pass_for_the_whole_payout() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: half-booked-file-pays-row-twice
 fn a_half_booked_file_is_checked_against_what_was_booked_since() {
     let mut treasury = Treasury::default();
     let (first, last) = if address(1) < address(2) { (1, 2) } else { (2, 1) };
@@ -294,7 +295,6 @@ fn a_half_booked_file_is_checked_against_what_was_booked_since() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: takeover-repays-paid-rows-of-one-address
 fn a_takeover_pays_only_as_many_equal_rows_as_were_unpaid() {
     let mut treasury = Treasury::default();
     treasury.run("march", &[(1, 10); 1200], Leave::default(), 1).unwrap();
@@ -305,7 +305,6 @@ fn a_takeover_pays_only_as_many_equal_rows_as_were_unpaid() {
 }
 
 #[test]
-#[should_panic(expected = "was not refused")] // Known bug: takeover-taken-back-pays-twice
 fn a_takeover_is_not_taken_back() {
     let mut treasury = Treasury::default();
     treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
@@ -316,7 +315,6 @@ fn a_takeover_is_not_taken_back() {
 }
 
 #[test]
-#[should_panic(expected = "rows were paid")] // Known bug: half-done-old-payout-skips-rows
 fn a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it() {
     for id in ["payroll", ""] {
         let mut treasury = Treasury::default();
@@ -324,6 +322,82 @@ fn a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it() {
         treasury.pay_as_0_2_0(id, &many(1201), 1);
         assert_eq!(treasury.pay(id, &many(1201)), 701, "other rows were paid");
         assert_eq!(treasury.pay(id, &many(1201)), 0);
+    }
+}
+
+#[test]
+fn the_marker_alone_shows_that_0_2_0_began_a_file() {
+    let mut treasury = Treasury::default();
+    treasury.pay_as_0_2_0("", &[(1, 10)], 1);
+    let april = [(1, 10), (2, 20)];
+    treasury.past.marked = Some(File::new(&rows(&april), None).digest);
+    treasury.past.after_gaps = Some(1);
+    treasury.refuses("", &april, "cannot be told from an earlier one");
+    treasury.past.after_gaps = None;
+    assert_eq!(treasury.pay("", &april), 2);
+}
+
+#[test]
+fn what_0_2_0_paid_after_it_began_a_file_is_not_paid_again() {
+    let (mut treasury, all) = (Treasury::default(), many(600));
+    treasury.pay_as_0_2_0("march", &all, 1);
+    treasury.pay_as_0_2_0("march", &many(601), usize::MAX);
+    treasury.refuses("march", &all, "100 of its rows would be paid a second time");
+}
+
+#[test]
+fn a_takeover_of_a_monthly_payroll_pays_that_month_once() {
+    let mut treasury = Treasury::default();
+    treasury.pay("2027-02", &[(1, 10), (2, 20)]);
+    treasury.run("2027-03", &[(1, 10), (2, 200)], Leave::default(), 0).unwrap();
+    let error = treasury.try_refusal("fix", &[(1, 10), (1, 10), (2, 20)], IGNORE);
+    assert!(error.contains("1 of its rows would be paid a second time"), "{error}");
+    assert_eq!(treasury.run("fix", &[(2, 21)], IGNORE, 9).unwrap(), 1);
+    assert!(treasury.try_refusal("slip", &[(2, 20)], IGNORE).contains("\"2027-02\""));
+    assert_eq!(treasury.pay("rest", &[(1, 10)]), 1);
+}
+
+#[test]
+fn a_corrected_row_with_no_memo_is_refused_if_the_wrong_one_went_through_unreported() {
+    let mut treasury = Treasury::default();
+    treasury.pay("march", &[(1, 200)]);
+    treasury.past.add_unreported(treasury.past.bookings[0].id.clone());
+    assert!(treasury.try_refusal("fix", &[(1, 20)], IGNORE).contains("its address was paid"));
+}
+
+#[test]
+fn a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap() {
+    let mut treasury = Treasury::default();
+    treasury.pay("2027-02", &[(1, 10)]);
+    treasury.hide_last_booking();
+    treasury.run("2027-03", &[(1, 10)], Leave { again: true, ..IGNORE }, 9).unwrap();
+    treasury.past.end.may_be_hidden = false;
+    assert_eq!(treasury.pay("2027-04", &[(1, 10)]), 1);
+}
+
+fn first_batch(id: &str, payments: &[(u8, u64)]) -> (register::Booking, Vec<PaidRow>) {
+    let rows = rows(payments);
+    let booking = File::new(&rows, Some(id)).first_bookings().remove(0);
+    let paid = rows.iter().map(|it| (booking.id.clone(), it.address, it.amount, String::new()));
+    (booking.clone(), paid.collect())
+}
+
+#[test]
+fn a_late_row_does_not_make_a_payout_of_0_2_0_younger() {
+    let (mut february, mut history) = first_batch("2027-02", &[(1, 10)]);
+    history.extend(first_batch("payroll", &[(1, 11)]).1);
+    february.rows[0].1 = 0;
+    let past = Past::of(&register::pages(&[february]).unwrap(), None, &history, None).unwrap();
+    Treasury { past, ..Treasury::default() }.refuses("2027-03", &[(1, 11)], "a second time");
+}
+
+#[test]
+fn of_two_bookings_of_one_id_the_one_that_was_paid_counts() {
+    let (paid, history) = first_batch("march", &[(1, 10), (2, 20)]);
+    let other = register::Booking { rows: paid.rows[..1].to_vec(), ..paid.clone() };
+    for bookings in [[paid.clone(), other.clone()], [other, paid.clone()]] {
+        let past = Past::of(&register::pages(&bookings).unwrap(), None, &history, None).unwrap();
+        assert_eq!(past.bookings.iter().map(|it| &it.rows).collect::<Vec<_>>(), [&paid.rows]);
     }
 }
 

@@ -1,0 +1,195 @@
+//! All that comes before a run's first payment. A sync finishes the orders that this copy has under
+//! way, so a copy that has any checks the file first, and stops those that must not go on.
+
+use std::collections::{BTreeSet, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use thistle_money::Amount;
+use thistle_program::output::notice;
+use thistle_wallet::{OrderState, RegisterEnd, Wallet, WalletError};
+
+use super::plan::Plan;
+use super::register::{self, Digest, Past};
+use super::{READS_IN_FLIGHT, Run, results};
+
+impl<'a> Run<'a> {
+    /// Makes a plan that is safe and affordable, and has it in the register. An error says what became
+    /// of the orders that were under way.
+    pub(super) fn book(&mut self) -> Result<Plan<'a>> {
+        let under_way = self.under_way()?;
+        let mut has_synced = false;
+        let error = match self.try_to_book(&under_way, &mut has_synced) {
+            Ok(plan) => return Ok(plan),
+            Err(error) => error,
+        };
+        let (mut paid, mut woken) = (0, 0);
+        for id in &under_way {
+            match self.session.wallet.order(id) {
+                Ok(OrderState::Paid(receipt)) => paid += receipt.outputs.len(),
+                Ok(OrderState::Refused(_)) => {}
+                _ => woken += usize::from(has_synced),
+            }
+        }
+        Err(error.context(match (paid, woken) {
+            (0, 0) => "nothing new was paid".to_owned(),
+            (_, 0) => format!("only {paid} payments that were under way have gone through"),
+            _ => format!("{paid} payments that were under way have gone through, and more may"),
+        }))
+    }
+
+    fn try_to_book(
+        &mut self,
+        under_way: &BTreeSet<String>,
+        has_synced: &mut bool,
+    ) -> Result<Plan<'a>> {
+        let (mut may_sync, mut paid) = (under_way.is_empty(), Vec::new());
+        loop {
+            *has_synced |= may_sync;
+            let mut past = self.learn_past(may_sync)?;
+            past.paid.extend(paid.iter().cloned());
+            let plan = Plan::new(&self.file, &past);
+            let mut rivals = self.check(&plan, &past)?;
+            rivals.extend(self.foreign_marker().and_then(|marker| marker.id_to_close(&past)));
+            let unpaid = plan.batches.iter().filter(|batch| !batch.is_paid);
+            let needed = results::total(unpaid.clone());
+            let is_short = needed > self.funds();
+            // Before the sync, the rivals' own orders may hold the money that seems to be lacking.
+            if !rivals.is_empty() && (!is_short || !may_sync) {
+                self.take_over(rivals, &past)?;
+                continue;
+            }
+            let booked = unpaid.filter(|it| it.place.is_some()).map(|it| it.booking.id.clone());
+            // So may ours, here or in another copy.
+            let mut doubtful: BTreeSet<_> = booked.filter(|_| is_short).collect();
+            if !may_sync {
+                doubtful.retain(|id| under_way.contains(id));
+                doubtful.extend(self.unwanted(&plan, under_way));
+            }
+            let fates = self.stop(doubtful, Wallet::is_paid)?;
+            let known = paid.len();
+            paid.extend(fates.into_iter().filter_map(|(id, is_paid)| is_paid.then_some(id)));
+            if !std::mem::replace(&mut may_sync, true) || paid.len() > known {
+                continue;
+            }
+            let funds = self.funds();
+            ensure!(
+                needed <= funds,
+                "the unpaid rows need {needed} tokens, but the wallet has {funds}; add funds and \
+                 run it again"
+            );
+            if rivals.is_empty()
+                && self.register(past.end, register::pages(&plan.to_register(&past))?)?
+            {
+                return Ok(plan);
+            }
+        }
+    }
+
+    /// The ids of this copy's orders that a sync would finish.
+    pub(super) fn under_way(&self) -> Result<BTreeSet<String>> {
+        Ok(self.session.wallet.orders()?.into_iter().map(|order| order.id).collect())
+    }
+
+    /// With `--ignore-unfinished`, the batches that other payouts have under way here.
+    fn unwanted(&self, plan: &Plan, under_way: &BTreeSet<String>) -> Vec<String> {
+        let ours: HashSet<_> = plan.batches.iter().map(|batch| &batch.booking.id).collect();
+        let others =
+            under_way.iter().filter(|id| Digest::in_id(id).is_some() && !ours.contains(id));
+        others.filter(|_| self.args.leave.ignore_unfinished).cloned().collect()
+    }
+
+    /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them. The
+    /// register only saves later runs from asking again.
+    fn take_over(&mut self, ids: BTreeSet<String>, past: &Past) -> Result<()> {
+        let fates = self.stop(ids, Wallet::close_id)?;
+        if !self.register(past.end, register::takeover_pages(&fates)?)? {
+            return Ok(());
+        }
+        let closed: HashSet<_> = fates.iter().filter(|it| !it.1).map(|it| &it.0).collect();
+        let ended = past.bookings.iter().filter(|it| closed.contains(&it.id));
+        for payout in ended.clone().map(|it| &it.payout).collect::<HashSet<_>>() {
+            let rows: usize =
+                ended.clone().filter(|it| it.payout == *payout).map(|it| it.rows.len()).sum();
+            notice!("Took over from {payout}, which will never pay its {rows} unpaid rows.");
+        }
+        Ok(())
+    }
+
+    /// Stops each id, and says whether it had paid.
+    fn stop(
+        &mut self,
+        ids: BTreeSet<String>,
+        how: impl AsyncFn(&Wallet, String) -> Result<bool, WalletError>,
+    ) -> Result<Vec<(String, bool)>> {
+        let paid = self.ask(async |wallet| {
+            try_join_all(ids.iter().map(|id| how(&wallet, id.clone()))).await
+        })?;
+        Ok(ids.into_iter().zip(paid).collect())
+    }
+
+    /// Adds the pages, unless another copy has added one since `end`.
+    fn register(&mut self, mut end: RegisterEnd, pages: Vec<Vec<u8>>) -> Result<bool> {
+        for page in pages {
+            match self.ask(async |wallet| wallet.extend_register(end, page).await)? {
+                Some(new_end) => end = new_end,
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// What every copy of the wallet has booked and paid. Without a sync, as far as they have archived it.
+    pub(super) fn learn_past(&mut self, may_sync: bool) -> Result<Past> {
+        if may_sync {
+            self.session.sync(self.args.patience.for_sync())?;
+            ensure!(
+                !self.session.wallet.is_restoring(),
+                "this wallet has not found all its past payments yet; run `sync` until it has"
+            );
+        } else {
+            self.ask(async |wallet| match wallet.read_archive().await {
+                Err(WalletError::UnreadPages) => Ok(()),
+                read => read,
+            })?;
+        }
+        let (wallet, mut past) = (self.session.wallet.clone(), self.load_past()?);
+        if past.untold.is_empty() {
+            return Ok(past);
+        }
+        let booked: HashSet<String> = past.bookings.iter().map(|it| it.id.clone()).collect();
+        let mut unbooked = self.file.first_bookings();
+        unbooked.retain(|booking| !booked.contains(&booking.id));
+        let ids = booked.iter().chain(unbooked.iter().map(|booking| &booking.id));
+        let ids = ids.filter(|id| past.is_open(id) || past.unreported.contains(*id));
+        let peek = async |id: &String| Some((id.clone(), wallet.untold_payer_of(id).await.ok()??));
+        // An id that does not answer counts as unpaid, which pays nothing twice.
+        let peeks = stream::iter(ids).map(peek).buffer_unordered(READS_IN_FLIGHT);
+        let payers: Vec<_> = self.session.block_on(peeks.collect())?;
+        for (id, transaction) in payers.into_iter().flatten() {
+            past.untold.remove(&transaction);
+            past.add_unreported(id);
+        }
+        unbooked.retain(|booking| past.paid.contains(&booking.id));
+        unbooked.into_iter().for_each(|booking| past.add_unregistered(booking));
+        Ok(past)
+    }
+
+    /// Waits for an answer that is needed before anything is paid.
+    fn ask<T>(
+        &mut self,
+        question: impl AsyncFnOnce(Wallet) -> Result<T, WalletError>,
+    ) -> Result<T> {
+        let (wallet, client) = (self.session.wallet.clone(), self.session.client());
+        let asked = client.timeout(self.patience(), question(wallet));
+        let answer = self.session.block_on(asked)?;
+        Ok(answer.context("too few nodes answered in time")??)
+    }
+
+    /// What is spendable, with the change that is on its way back.
+    pub(super) fn funds(&self) -> Amount {
+        let balance = self.session.wallet.balance();
+        Amount(balance.spendable.0.saturating_add(balance.pending.0))
+    }
+}

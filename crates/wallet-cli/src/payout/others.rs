@@ -1,0 +1,84 @@
+//! The other payouts, and which of them a month's payout follows on purpose.
+
+use std::collections::{HashMap, HashSet};
+
+use super::months::Month;
+use super::plan::{File, Plan};
+use super::register::{Booking, Mark, Name, Past};
+
+pub struct Other<'a> {
+    pub name: &'a Name,
+    /// The place of its first booking. A late row does not make a payout younger.
+    pub began: usize,
+    pub bookings: Vec<&'a Booking>,
+    month: Option<Month<'a>>,
+}
+
+impl Other<'_> {
+    /// The rows of the batches whose ids are `wanted`.
+    pub fn rows(&self, wanted: impl Fn(&String) -> bool) -> impl Iterator<Item = Mark> {
+        let bookings = self.bookings.iter().filter(move |it| wanted(&it.id));
+        bookings.flat_map(|it| it.rows.iter().map(|(mark, _)| *mark))
+    }
+}
+
+pub struct Others<'a> {
+    /// Oldest first.
+    pub all: Vec<Other<'a>>,
+    past: &'a Past,
+}
+
+impl<'a> Others<'a> {
+    /// What 0.2.0 paid before this file was begun keeps its date, but is no longer compared.
+    pub fn new(file: &File, plan: &Plan, past: &'a Past) -> Self {
+        let ours: HashSet<usize> = plan.batches.iter().filter_map(|batch| batch.place).collect();
+        let first = file.old_start(past).unwrap_or(0);
+        let (mut all, mut by_name) = (Vec::new(), HashMap::new());
+        for (place, booking) in past.bookings.iter().enumerate() {
+            if ours.contains(&place) {
+                continue;
+            }
+            let name = &booking.payout;
+            let at = *by_name.entry(name).or_insert(all.len());
+            if at == all.len() {
+                all.push(Other { name, began: place, bookings: Vec::new(), month: name.month() });
+            }
+            if place >= first {
+                all[at].bookings.push(booking);
+            }
+        }
+        Others { all, past }
+    }
+
+    /// The payouts whose rows one of this name pays again: last month's, and those before it. If the
+    /// name is a slip, its month is paid early, and that month's own run finds it paid.
+    pub fn followed_by(&self, name: &Name) -> HashSet<&'a Name> {
+        let Some(month) = name.month() else { return HashSet::new() };
+        let names: Vec<_> = month.before().into_iter().map(Name::Given).collect();
+        let Some(last) = self.all.iter().find(|it| names.contains(it.name)) else {
+            return HashSet::new();
+        };
+        let older = self.all.iter().filter(|it| self.past.is_before(it.began, last.began));
+        let older = older.filter(|it| !self.may_be_for(it, &month));
+        older.chain([last]).map(|it| it.name).collect()
+    }
+
+    /// Whether its name says that it has paid for this month, or a later one.
+    fn may_be_for(&self, other: &Other, month: &Month) -> bool {
+        let Some(theirs) = &other.month else { return false };
+        if theirs.year.is_some() && month.year.is_some() {
+            return (theirs.year, theirs.number) >= (month.year, month.number);
+        }
+        let since = self.all.iter().filter(|it| it.began >= other.began);
+        let months = since.filter_map(|it| Some(it.month.as_ref()?.number));
+        theirs.number == month.number && months.collect::<HashSet<_>>().len() < 12
+    }
+
+    /// Whether the name has no year, and the payouts since `began` have gone on by two months.
+    pub fn have_passed(&self, name: &Name, began: usize) -> bool {
+        let cycle = name.month().map_or(Vec::new(), |month| month.rest_of_cycle());
+        let is_in_cycle =
+            |it: &&Other| matches!(it.name, Name::Given(name) if cycle.contains(name));
+        self.all.iter().filter(|it| it.began > began).filter(is_in_cycle).count() >= 2
+    }
+}
