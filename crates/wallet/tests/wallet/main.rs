@@ -20,6 +20,7 @@ mod recalled;
 mod recovery;
 mod restoring;
 mod round_trips;
+mod stale_payers;
 mod stalls;
 mod storm;
 mod town;

@@ -1,0 +1,108 @@
+//! A payer whose knowledge is old learns what it needs before it pays, refuses or counts.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_money::Amount;
+use thistle_protocol::Request;
+use thistle_wallet::{Kind, Payment};
+use thistle_world::{Links, Verdict};
+
+use crate::holes::lasting;
+use crate::orders::{SECOND, scene};
+use crate::town::{Town, named, plain, request};
+
+#[test]
+#[should_panic(expected = "it paid with no list")] // Known bug: offline-wallet-pays-into-hole
+fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
+    let mut town = Town::new(1, 40, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    // Its change is ready for the next payment.
+    town.send(&payer, plain(&shop, 1)).unwrap();
+    let coin = town.world.group(payer.wallet.coins().unwrap()[0].key.address());
+    let mut places = (0u64..).map(|number| lasting(&town, 9, (1u8, number)));
+    let place = places.find(|it| town.world.group(*it).iter().all(|node| !coin.contains(node)));
+    town.make_hole(place.unwrap());
+    let (is_proposed, id) = (Rc::new(Cell::new(false)), payer.id);
+    let seen = Rc::clone(&is_proposed);
+    town.world.filter(move |envelope| {
+        if envelope.from == id && matches!(request(envelope), Some(Request::Accept { .. })) {
+            seen.set(true);
+        }
+        Verdict::Pass
+    });
+    let client = town.world.client(id);
+    town.start(&payer, plain(&shop, 1));
+    assert!(town.world.run_until(10 * SECOND, |_| is_proposed.get()));
+    assert!(!client.holes().is_empty(), "it paid with no list");
+}
+
+#[test]
+#[should_panic(expected = "it had the money")] // Known bug: server-refuses-with-funds
+fn an_online_wallet_looks_before_it_refuses_for_funds() {
+    let (mut town, [server, office, shop, bank]) = scene();
+    town.go_online(&server);
+    town.world.run_for(5 * SECOND);
+    let wallet = office.wallet.clone();
+    let fresh = town.world.block_on(office.id, async move { wallet.fresh_address().await });
+    town.send(&bank, Payment::to(fresh.unwrap(), Amount(500))).unwrap();
+    town.sync(&office);
+    town.send(&server, named("rent", &shop, 550)).expect("it had the money");
+}
+
+#[test]
+#[should_panic(expected = "it was taken off twice")] // Known bug: balance-takes-an-amount-off-twice
+fn an_order_that_another_copy_has_paid_is_taken_off_the_balance_once() {
+    let (mut town, [first, second, shop, _]) = scene();
+    town.go_online(&second);
+    let id = second.id;
+    town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Accept { .. }) if envelope.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    // The first holds the only coin, and the other waits behind it.
+    for (id, units) in [("small", 1), ("shared", 10)] {
+        town.start(&second, named(id, &shop, units));
+        town.world.run_for(SECOND);
+    }
+    town.send(&first, named("shared", &shop, 10)).unwrap();
+    town.sync(&first);
+    for _ in 0..40 {
+        let wallet = second.wallet.clone();
+        let balance = town.world.block_on(id, async move { wallet.checked_balance(SECOND).await });
+        let left = balance.spendable.0 + balance.pending.0;
+        assert!(!balance.complete || left >= 89, "it was taken off twice: {balance:?}");
+        town.world.run_for(SECOND / 4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the payee was lost")] // Known bug: killed-server-never-archives-payee
+fn an_online_wallet_that_dies_as_it_signs_still_archives_whom_it_paid() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    town.go_online(&payer);
+    // So quick that the spend is signed before the next fsync is due.
+    let delay = Duration::from_micros(100);
+    town.world.set_links(Links { delay, jitter: delay, ..Links::default() });
+    town.world.run_for(SECOND);
+    payer.wallet.flush().unwrap();
+    let writes = Rc::new(Cell::new(0));
+    let seen = Rc::clone(&writes);
+    town.world.filter(move |envelope| {
+        seen.update(|count| {
+            count + u32::from(matches!(request(envelope), Some(Request::Write { .. })))
+        });
+        Verdict::Pass
+    });
+    town.start(&payer, plain(&shop, 30));
+    assert!(town.world.run_until(SECOND, |_| writes.get() >= 5));
+    town.world.run_for(10 * delay);
+    town.crash(&payer);
+    town.world.run_for(SECOND);
+    let payer = town.open(1, payer.disk);
+    town.sync(&payer);
+    let entry = town.restore(1).history().pop().unwrap();
+    let Kind::Sent { to, .. } = entry.kind else { panic!("{entry:?}") };
+    assert_eq!(to, Some(shop.wallet.address()), "the payee was lost");
+}
