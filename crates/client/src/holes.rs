@@ -91,6 +91,11 @@ impl Client {
         self.routes().working.is_some()
     }
 
+    /// When a group last answered, and so when [`Self::holes`] was last sure to be current.
+    pub fn last_quorum_at(&self) -> Option<Time> {
+        self.routes().working.as_ref().map(|(_, time)| *time)
+    }
+
     /// Ends at the first change of [`Self::holes`] after this call.
     pub fn holes_changed(&self) -> impl Future<Output = ()> + Unpin + use<> {
         self.links().belief.changed.notified()

@@ -1,7 +1,7 @@
 //! A transaction's way from proposal to saved spends.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -27,6 +27,8 @@ type Posting = LocalBoxFuture<'static, Vec<Letter>>;
 pub(crate) struct Transfers {
     /// Decided transactions whose spends are not all saved, and who waits for each.
     unfinished: RefCell<BTreeMap<TxId, Notify>>,
+    /// The ids that those pay.
+    ids: RefCell<BTreeSet<String>>,
     /// What an earlier run left unfinished waits until the wallet is asked to pay, to sync or to go online.
     awake: Cell<bool>,
     /// Decided transactions also go on once a cancel has come too late for one.
@@ -86,6 +88,11 @@ impl Wallet {
             unspent.extend(self.read(|books| books.unspent(&input.key))?.map(|coin| coin.input));
         }
         self.0.pool.borrow_mut().propose(unspent.into_iter(), &intent.plan);
+        for id in intent.plan.orders.iter().filter_map(|order| order.id.as_ref()) {
+            if self.0.transfers.ids.borrow().contains(id) || self.receipt(id)?.is_some() {
+                self.0.pool.borrow_mut().note_paid(&[id]);
+            }
+        }
         Ok(())
     }
 
@@ -109,8 +116,9 @@ impl Wallet {
         if self.is_online() {
             // So that the payments which use the change need not.
             built.change.iter().for_each(|coin| self.client().look_up(coin.input.key.address()));
-        } else if !ballots.is_empty() {
-            // Safety needs no fsync here. It spares the next run from looking for lost intents.
+        }
+        if !ballots.is_empty() {
+            // Saved spends drop their slots. After a crash, only this record then says whom they paid.
             self.durable().await?;
         }
         let (decided, posting) =
@@ -185,11 +193,6 @@ impl Wallet {
             Ok(())
         })?;
         self.note_decided(built);
-        if is_foreign {
-            // In an intent, an id that has paid would only kill the orders that share it.
-            let ids = built.ids();
-            self.unqueue(|order| order.id.as_ref().is_some_and(|id| ids.contains(&id)));
-        }
         if !is_known {
             self.start_signing(Rc::clone(built), posting)?;
         }
@@ -197,15 +200,19 @@ impl Wallet {
         Ok(!is_known)
     }
 
-    /// Tells the pool that the books now hold this transaction.
+    /// Tells the pool and the queue that the books now hold this transaction.
     pub(crate) fn note_decided(&self, built: &Built) {
         let mut pool = self.0.pool.borrow_mut();
         built.inputs().iter().for_each(|input| pool.forget(&input.key));
-        pool.note_paid(&built.ids());
+        let ids = built.ids();
+        pool.note_paid(&ids);
+        // In an intent, an id that has paid would only kill the orders that share it.
+        self.unqueue(|order| order.id.as_ref().is_some_and(|id| ids.contains(&id)));
     }
 
     fn start_signing(&self, built: Rc<Built>, posting: Option<Posting>) -> Result<(), WalletError> {
         self.0.transfers.unfinished.borrow_mut().insert(built.id(), Notify::new());
+        self.0.transfers.ids.borrow_mut().extend(built.ids().into_iter().cloned());
         for coin in &built.change {
             if self.read(|books| books.unspent(&coin.input.key))?.is_some() {
                 self.0.pool.borrow_mut().add_unsaved(&coin.input, built.inputs(), self.now());
@@ -270,6 +277,9 @@ impl Wallet {
         for coin in &built.change {
             let mut pool = self.0.pool.borrow_mut();
             if saved { pool.mark_saved(&coin.input.key) } else { pool.forget(&coin.input.key) }
+        }
+        for id in built.ids() {
+            self.0.transfers.ids.borrow_mut().remove(id);
         }
         if let Some(waiters) = self.0.transfers.unfinished.borrow_mut().remove(&built.id()) {
             waiters.notify_all();

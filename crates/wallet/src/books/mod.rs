@@ -97,7 +97,7 @@ pub(crate) struct Totals {
     parked_cursor: Vec<u8>,
     pub outbox_cursor: Vec<u8>,
     pub restoring: bool,
-    /// An online wallet proposes before it has synced the disk, so a crash may lose an intent.
+    /// The books may lack an intent: they may have been copied while an online wallet paid.
     pub was_online: bool,
 }
 

@@ -15,6 +15,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::try_join;
@@ -31,6 +32,9 @@ use crate::intent::Pointer;
 use crate::payment::Order;
 use crate::pool::Opening;
 use crate::{Receipt, SendError, Wallet, WalletError};
+
+/// An online wallet whose look takes longer than this syncs instead.
+const LOOK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Transactions that are kept for the next order that needs them.
 const MAX_RECALLED: usize = 64;
@@ -241,12 +245,10 @@ impl Machine {
                 self.backoff.wait().await;
                 Stage::Opening
             }
-            // With no watch on its inboxes, the wallet may have been paid since its last sync.
-            Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
-                if !wallet.is_online() && !self.has_looked =>
-            {
+            // Another copy may have been paid, or have made change, since this one last looked.
+            Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;
-                self.look_for_funds().await?
+                self.look_afresh().await?
             }
             Err(Refusal::Stalled) if wallet.0.config.wait_for_funds => {
                 self.backoff.wait().await;
@@ -262,6 +264,19 @@ impl Machine {
             // It never left the queue, so the ballot is unused.
             Err(refusal) => Stage::Refusing(opening, self.handle.doom(refusal)),
         })
+    }
+
+    /// Only a look that begins now will do.
+    async fn look_afresh(&self) -> Result<Stage, WalletError> {
+        let wallet = &self.wallet;
+        self.handle.waiting.set(Waiting::Funds);
+        if wallet.is_online() && wallet.checked_balance(LOOK_PATIENCE).await.complete {
+            return Ok(Stage::Opening);
+        }
+        if wallet.0.freshness.is_sought.get() {
+            wallet.learn_balance().await?;
+        }
+        self.look_for_funds().await
     }
 
     async fn look_for_funds(&self) -> Result<Stage, WalletError> {

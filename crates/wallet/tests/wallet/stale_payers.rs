@@ -1,20 +1,18 @@
 //! A payer whose knowledge is old learns what it needs before it pays, refuses or counts.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_protocol::Request;
 use thistle_wallet::{Kind, Payment};
-use thistle_world::{Links, Verdict};
+use thistle_world::Verdict;
 
 use crate::holes::lasting;
 use crate::orders::{SECOND, scene};
 use crate::town::{Town, named, plain, request};
 
 #[test]
-#[should_panic(expected = "it paid with no list")] // Known bug: offline-wallet-pays-into-hole
 fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
     let mut town = Town::new(1, 40, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -39,7 +37,6 @@ fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
 }
 
 #[test]
-#[should_panic(expected = "it had the money")] // Known bug: server-refuses-with-funds
 fn an_online_wallet_looks_before_it_refuses_for_funds() {
     let (mut town, [server, office, shop, bank]) = scene();
     town.go_online(&server);
@@ -52,7 +49,6 @@ fn an_online_wallet_looks_before_it_refuses_for_funds() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken off twice")] // Known bug: balance-takes-an-amount-off-twice
 fn an_order_that_another_copy_has_paid_is_taken_off_the_balance_once() {
     let (mut town, [first, second, shop, _]) = scene();
     town.go_online(&second);
@@ -78,29 +74,23 @@ fn an_order_that_another_copy_has_paid_is_taken_off_the_balance_once() {
 }
 
 #[test]
-#[should_panic(expected = "the payee was lost")] // Known bug: killed-server-never-archives-payee
 fn an_online_wallet_that_dies_as_it_signs_still_archives_whom_it_paid() {
     let (mut town, [payer, _, shop, _]) = scene();
     town.go_online(&payer);
-    // So quick that the spend is signed before the next fsync is due.
-    let delay = Duration::from_micros(100);
-    town.world.set_links(Links { delay, jitter: delay, ..Links::default() });
     town.world.run_for(SECOND);
     payer.wallet.flush().unwrap();
-    let writes = Rc::new(Cell::new(0));
-    let seen = Rc::clone(&writes);
+    // Members can answer sooner than the next fsync comes, so the disk may stay as it is at the proposal.
+    let (image, disk) = (Rc::new(OnceCell::new()), payer.disk.clone());
+    let taken = Rc::clone(&image);
     town.world.filter(move |envelope| {
-        seen.update(|count| {
-            count + u32::from(matches!(request(envelope), Some(Request::Write { .. })))
-        });
+        if matches!(request(envelope), Some(Request::Accept { .. })) {
+            taken.get_or_init(|| disk.snapshot());
+        }
         Verdict::Pass
     });
-    town.start(&payer, plain(&shop, 30));
-    assert!(town.world.run_until(SECOND, |_| writes.get() >= 5));
-    town.world.run_for(10 * delay);
+    town.send(&payer, plain(&shop, 30)).unwrap();
     town.crash(&payer);
-    town.world.run_for(SECOND);
-    let payer = town.open(1, payer.disk);
+    let payer = town.open(1, image.get().unwrap().clone());
     town.sync(&payer);
     let entry = town.restore(1).history().pop().unwrap();
     let Kind::Sent { to, .. } = entry.kind else { panic!("{entry:?}") };

@@ -265,7 +265,6 @@ fn the_register_passes_over_a_hole_and_says_that_it_did() {
 
 /// Three copies, one of them served, collect and give out addresses while a hole opens and heals.
 #[test]
-#[should_panic(expected = "a task never finished")] // Known bug: offline-wallet-pays-into-hole
 fn whichever_page_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats_an_address() {
     let (mut certain, mut unknown) = (0, 0);
     for world_seed in seeds("PAGE_SEEDS", 0..6) {
