@@ -2,6 +2,7 @@
 //! real gossip would hide.
 
 mod cases;
+mod excuses;
 mod far;
 mod node;
 mod search;

@@ -10,7 +10,7 @@ use thistle_protocol::Time;
 use thistle_protocol::replication::Cursor;
 use thistle_store::MemoryStore;
 
-const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
+pub const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 
 pub fn secret(number: usize) -> SecretKey {
     SecretKey::from_seed(&hash("node", &(number as u64)).0)

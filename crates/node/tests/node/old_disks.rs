@@ -101,6 +101,28 @@ fn an_old_disk_seals_with_no_juror_whose_answer_it_lacks() {
     assert!(!world.run_until(3 * SOON, |it| serves(it, &nodes[..4])), "an old disk has sealed");
 }
 
+/// Two members miss a write, and the two that keep it are down. The five that run then hold exactly
+/// what they would if it had never been sent.
+#[test]
+#[should_panic(expected = "the rival is saved too")] // Known bug: short-rollback-unseen
+fn three_rollbacks_of_a_moment_save_no_rival() {
+    let mut scene = Scene::of(plan(7));
+    let nodes = scene.world.nodes();
+    scene.world.run_for(SOON);
+    nodes[..2].iter().for_each(|id| scene.world.crash(*id));
+    let disks = Vec::from_iter(nodes[2..5].iter().map(|id| scene.world.snapshot(*id)));
+    scene.paid(100);
+    nodes.iter().for_each(|id| scene.world.crash(*id));
+    nodes[..2].iter().for_each(|id| scene.world.restart(*id));
+    nodes[2..5].iter().zip(disks).for_each(|(id, disk)| scene.world.rollback(*id, disk));
+    scene.world.run_for(SOON);
+    let (rival, client) = (scene.world.purse(0).pay(101).0, scene.world.client(scene.client));
+    let write = async move {
+        client.timeout(SOON, client.write(&rival)).await.is_some_and(|it| it.is_ok())
+    };
+    assert!(!scene.world.block_on(scene.client, write), "the rival is saved too");
+}
+
 /// Nodes 0, 8 and 16 share a machine. Two are in the lowest quarter's group, and one is next in line.
 fn lost_machine() -> (Scene, Vec<Id>) {
     let order = [0, 8, 1, 2, 3, 4, 5, 6, 16, 7, 9, 10, 11, 12, 13, 14, 15];
