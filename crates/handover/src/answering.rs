@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Cell, Peer, Prefix, Roster, Stage, View};
+use thistle_overlay::{Peer, Prefix, Roster, Stage, View};
 use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Claim, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
 
+use crate::asking::Asking;
 use crate::territory::{Patch, Territory};
 use crate::{Action, Context, Me};
 
@@ -70,12 +71,22 @@ impl Answering {
         }
     }
 
+    /// How many other members of `patch` say, in the view of `ask`, that binding claims would let them
+    /// seal there. A liar could say so in every view.
+    fn could_seal(&self, patch: &Patch, ask: &Ask) -> usize {
+        patch.group.count(|key| {
+            let asker = self.askers.get(key).and_then(|zones| zones.get(&ask.zone));
+            asker.is_some_and(|it| it.ask.view == ask.view && patch.touches(&it.ask.sealable))
+        })
+    }
+
     /// Sends each asker in the same view its report, unless it already has it.
     pub fn advance(
         &mut self,
         context: Context,
         me: Me,
         territory: &mut Territory,
+        asking: &Asking,
         actions: &mut VecDeque<Action>,
     ) {
         self.askers.retain(|_, zones| {
@@ -83,13 +94,13 @@ impl Answering {
             !zones.is_empty()
         });
         let Some(since) = me.since else { return };
-        for Asker { peer, ask, considered, .. } in self.askers.values().flat_map(BTreeMap::values) {
+        for Asker { ask, considered, .. } in self.askers.values().flat_map(BTreeMap::values) {
             let is_current = considered.is_some_and(|(version, _)| version == territory.version());
             if !is_current && territory.view_of(ask.zone).is_some_and(|it| it.digest() == ask.view)
             {
                 territory.speak(ask.zone, |patch| {
-                    let is_sealable = |cell: &Cell| cell.intersection(patch.cell).is_some();
-                    patch.group.contains(&peer.key) && ask.sealable.iter().any(is_sealable)
+                    self.could_seal(patch, ask) + usize::from(asking.could_seal(patch))
+                        >= context.roster.quorum().witnesses()
                 });
             }
         }
@@ -152,6 +163,7 @@ fn report(
             has_base: patch.duty.has_base,
             holds_askers: patch.is_sealed() && ask.handing_over.is_some_and(holds_all),
             is_binding: patch.is_binding(),
+            deepest: patch.deepest,
         });
     }
     Report {

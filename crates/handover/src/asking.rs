@@ -138,6 +138,12 @@ impl Asking {
         })
     }
 
+    /// Whether binding claims would let this node seal some of `patch`.
+    pub fn could_seal(&self, patch: &Patch) -> bool {
+        patch.is_member
+            && self.rounds.get(&patch.zone).is_some_and(|it| patch.touches(&it.sealable))
+    }
+
     pub fn differs(&self, from: Peer, id: u64, scope: Prefix, actions: &mut VecDeque<Action>) {
         if let Some(round) = self.rounds.values().find(|round| round.id == id) {
             let own = round.view.scope();
@@ -278,6 +284,7 @@ fn debts_in(report: &Report, views: &[Arc<View>]) -> Option<Vec<Debt>> {
             has_base: claim.has_base,
             holds_mine: claim.holds_askers,
             is_binding: claim.is_binding,
+            deepest: claim.deepest,
         })
     });
     debts.collect()
@@ -326,7 +333,7 @@ impl Round {
             if was_custodian && context.now < self.started + RELEASE_PAUSE {
                 return false;
             }
-            let judge = Judge { quorum, roster: context.roster, view, owed, past: &[] };
+            let judge = Judge { quorum, view, owed, past: &[] };
             let parts = judge.releasable(patch.cell, self.reporters(|_| true), was_custodian);
             for part in &parts {
                 territory.update(*part, |duty| duty.release(self.left));
@@ -340,7 +347,7 @@ impl Round {
             context.copies.has_copied(&one.key, patch.cell, one.cursor)
                 && context.copies.drops_of(&one.key) <= one.drops
         };
-        let parts = self.judge(context.roster, me, patch, is_copied, Judge::sealable);
+        let parts = self.judge(quorum, me, patch, is_copied, Judge::sealable);
         for part in &parts {
             territory.update(*part, Duty::seal);
             actions.push_back(Action::Sealed);
@@ -357,7 +364,7 @@ impl Round {
         if !patch.is_member || patch.group.members().len() < quorum.size() || !debts.any(is_loose) {
             return;
         }
-        for part in self.judge(context.roster, me, patch, |_| true, Judge::promising) {
+        for part in self.judge(quorum, me, patch, |_| true, Judge::promising) {
             if self.sealable.len() < MAX_CELLS && self.sealable.iter().all(|it| !it.covers(part)) {
                 self.sealable.push(part);
                 self.asked.clear();
@@ -377,14 +384,21 @@ impl Round {
     /// The parts of a member's `patch` that pass `test`, on the word of the reporters, the departed and itself.
     fn judge<'a>(
         &'a self,
-        roster: &'a Roster,
+        quorum: Quorum,
         me: Me,
         patch: &'a Patch,
         counts: impl Fn(&Hearing) -> bool,
         test: impl FnOnce(&Judge<'a>, Cell, Vec<Voice>) -> Vec<Cell>,
     ) -> Vec<Cell> {
         let (cell, &Duty { ref view, ref owed, has_base, .. }) = (patch.cell, &patch.duty);
-        let own = [Debt { cell, owed: owed.clone(), has_base, holds_mine: true, is_binding: true }];
+        let own = [Debt {
+            cell,
+            owed: owed.clone(),
+            has_base,
+            holds_mine: true,
+            is_binding: true,
+            deepest: patch.deepest,
+        }];
         let mut voices = self.reporters(counts);
         voices.extend(me.since.map(|since| voice(me.position, since, &own)));
         let departed =
@@ -394,12 +408,11 @@ impl Round {
             stages: one.stages.clone(),
             debts: &one.debts,
         }));
-        let quorum = roster.quorum();
         if voices.len() < quorum.witnesses() {
             return Vec::new();
         }
         let past = self.past.as_deref().filter(|_| !has_base).unwrap_or_default();
-        test(&Judge { quorum, roster, view, owed, past }, cell, voices)
+        test(&Judge { quorum, view, owed, past }, cell, voices)
     }
 
     /// Asks those not asked yet, or everyone again if it is time.

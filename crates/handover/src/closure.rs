@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use thistle_overlay::{Cell, Position, Quorum, Roster, Stage, View};
+use thistle_overlay::{Cell, Position, Quorum, Stage, View};
 
 /// The most regions judged for one patch at a time. Honest reports need a few dozen at most.
 const MAX_REGIONS: usize = 512;
@@ -19,6 +19,8 @@ pub(crate) struct Debt {
     pub has_base: bool,
     pub holds_mine: bool,
     pub is_binding: bool,
+    /// The depth of the narrowest view that it has ever had there.
+    pub deepest: u8,
 }
 
 /// A node whose report may be counted.
@@ -39,7 +41,6 @@ struct Heard<'a> {
 /// Judges the addresses of one patch.
 pub(crate) struct Judge<'a> {
     pub quorum: Quorum,
-    pub roster: &'a Roster,
     /// The view that the asker and all the voices share.
     pub view: &'a Arc<View>,
     /// The views that the asker itself owes.
@@ -53,13 +54,13 @@ impl Judge<'_> {
     pub fn sealable(&self, cell: Cell, voices: Vec<Voice>) -> Vec<Cell> {
         parts_where(cell, voices, |region, mut heard| {
             heard.retain(|one| one.debt.is_binding);
-            self.is_closed(region, heard)
+            self.has_closed_set(region, heard)
         })
     }
 
     /// The parts that would be sealable if every claim were binding.
     pub fn promising(&self, cell: Cell, voices: Vec<Voice>) -> Vec<Cell> {
-        parts_where(cell, voices, |region, heard| self.is_closed(region, heard))
+        parts_where(cell, voices, |region, heard| self.has_closed_set(region, heard))
     }
 
     /// The parts of `cell` in which a majority is sealed, and holds the asker's records if it
@@ -70,6 +71,20 @@ impl Judge<'_> {
             heard.retain(|Heard { debt, .. }| debt.holds_mine || !is_custodian);
             count(&self.group(self.view, region), &heard) >= self.quorum.majority()
         })
+    }
+
+    /// A voice that has had a narrow view spoils excuses, and a liar can claim one. Any closed set
+    /// will do, so such voices are left out in turn.
+    fn has_closed_set(&self, region: &mut Cell, mut heard: Vec<Heard>) -> bool {
+        while !self.is_closed(region, heard.clone()) {
+            let (deepest, mut owed) =
+                (deepest(&heard), heard.iter().flat_map(|one| &one.debt.owed));
+            if owed.all(|view| deepest <= view.part_depth(view)) {
+                return false;
+            }
+            heard.retain(|one| one.debt.deepest < deepest);
+        }
+        true
     }
 
     /// Strikes out voices until every view that the rest owe is heard or excused. What remains
@@ -121,18 +136,20 @@ impl Judge<'_> {
 
     /// The voices whose base is later than `view`. Enough of them excuse it.
     fn beyond<'h>(&self, view: &View, heard: &[Heard<'h>]) -> Vec<Heard<'h>> {
+        let deepest = deepest(heard);
         let is_beyond = |Heard { debt, .. }: &Heard| {
-            debt.has_base && self.rules_out(debt.owed.first().unwrap_or(self.view), view)
+            debt.has_base && self.rules_out(debt.owed.first().unwrap_or(self.view), view, deepest)
         };
         heard.iter().copied().filter(is_beyond).collect()
     }
 
-    /// Whether `view` cannot have been sealed after `base`.
-    fn rules_out(&self, base: &View, view: &View) -> bool {
+    /// Whether `view` cannot have been sealed after `base`, on a way that leads through no view
+    /// narrower than `deepest`.
+    fn rules_out(&self, base: &View, view: &View, deepest: u8) -> bool {
         if base == &**self.view {
             return base != view;
         }
-        base.outweighs(view) && !base.may_have_narrowed(view, self.view, self.roster)
+        base.outweighs(view) && deepest <= base.part_depth(view)
     }
 
     /// The members in `view` at the region's first address.
@@ -142,6 +159,11 @@ impl Judge<'_> {
         *region = cell;
         members
     }
+}
+
+/// The depth of the narrowest view that any of the voices has had.
+fn deepest(heard: &[Heard]) -> u8 {
+    heard.iter().map(|one| one.debt.deepest).max().unwrap_or(0)
 }
 
 fn count(group: &[Position], heard: &[Heard]) -> usize {

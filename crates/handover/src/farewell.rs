@@ -15,6 +15,7 @@ use thistle_protocol::handover::{Farewell, Message};
 use thistle_protocol::limits::MAX_CELLS;
 
 use crate::closure::Debt;
+use crate::scopes::narrowest;
 use crate::territory::{Patch, Territory};
 use crate::{Action, Context, Me};
 
@@ -148,6 +149,7 @@ impl Farewells {
     pub fn departed(&self, roster: &Roster, zone: Prefix, view: &View) -> Vec<Departed> {
         let departed = |(position, farewell): &(Position, Farewell)| {
             let mut debts = Vec::new();
+            let scopes = || farewell.released.iter().map(|(view, _)| view.scope());
             for (last, cells) in &farewell.released {
                 let mut cells =
                     cells.iter().filter_map(|cell| cell.intersection(zone.cell())).peekable();
@@ -159,6 +161,7 @@ impl Farewells {
                         has_base: true,
                         holds_mine: false,
                         is_binding: true,
+                        deepest: narrowest(scopes(), cell).depth(),
                     }));
                 }
             }
@@ -254,8 +257,15 @@ fn sign(
     let (since, left) = stages.into_inner();
     let mut released: Vec<(View, Vec<Cell>)> = Vec::new();
     let parted = territory.duties().into_iter().filter(|(_, duty)| duty.parted_as == Some(left));
-    for (cell, duty) in parted.take(MAX_CELLS) {
+    let mut room = MAX_CELLS;
+    for (cell, duty) in parted {
         let Some(base) = duty.owed.first() else { continue };
+        let scope = territory.scopes().narrowest(cell);
+        let narrower = Some((View::new(scope, []), Vec::new()))
+            .filter(|entry| scope.depth() > base.scope().depth() && !released.contains(entry));
+        let Some(rest) = room.checked_sub(1 + usize::from(narrower.is_some())) else { break };
+        room = rest;
+        released.extend(narrower);
         match released.iter_mut().find(|(view, _)| *view == **base) {
             Some((_, cells)) => cells.push(cell),
             None => released.push((View::clone(base), vec![cell])),

@@ -11,6 +11,7 @@ mod answering;
 mod asking;
 mod closure;
 mod farewell;
+mod scopes;
 mod status;
 mod stored;
 mod territory;
@@ -137,7 +138,7 @@ impl Handover {
         Ok(Self {
             me,
             quorum: Quorum::default(),
-            territory: Territory::restart(stored::duties(store)?),
+            territory: Territory::restart(stored::duties(store)?, stored::scopes(store)?),
             asking: Asking::new(ChaCha8Rng::seed_from_u64(seed)),
             answering: Answering::default(),
             farewells: Farewells::new(network, secret, stored::farewells(store)?),
@@ -214,7 +215,7 @@ impl Handover {
         let Self { me, territory, farewells, actions, .. } = self;
         territory.begin_turn(context.roster.quorum());
         self.asking.advance(context, *me, territory, farewells, actions);
-        self.answering.advance(context, *me, territory, actions);
+        self.answering.advance(context, *me, territory, &self.asking, actions);
         farewells.advance(context, *me, territory, actions);
         if actions.contains(&Action::Sealed) {
             self.sealed_at = context.now;
@@ -241,6 +242,9 @@ impl Handover {
     pub fn save(&mut self, store: &mut dyn Store) -> bool {
         if let Some(kept) = self.farewells.take_unsaved() {
             stored::save_farewells(store, kept);
+        }
+        if let Some(scopes) = self.territory.take_unsaved_scopes() {
+            stored::save_scopes(store, scopes);
         }
         let duties = self.territory.take_unsaved();
         duties.map(|duties| stored::save_duties(store, &duties)).is_some()

@@ -8,11 +8,13 @@ use thistle_overlay::{Cell, ListedView, Position, Stage};
 use thistle_protocol::handover::Farewell;
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
+use crate::scopes::Scopes;
 use crate::territory::{Duties, Duty, Say};
 
 const TABLE: Table = Table(16);
 const DUTIES: &[u8] = b"duties";
 const FAREWELLS: &[u8] = b"kept";
+const SCOPES: &[u8] = b"scopes";
 const LISTED_DUTIES: &[u8] = b"territory";
 const LISTED_FAREWELLS: &[u8] = b"farewells";
 
@@ -68,6 +70,14 @@ pub(crate) fn duties(store: &dyn Store) -> Result<Duties, StoreError> {
     load::<_, ListedDuty, _>(store, [DUTIES, LISTED_DUTIES])
 }
 
+pub(crate) fn scopes(store: &dyn Store) -> Result<Scopes, StoreError> {
+    Ok(store.load(TABLE, SCOPES)?.unwrap_or_default())
+}
+
+pub(crate) fn save_scopes(store: &mut dyn Store, scopes: &Scopes) {
+    store.save(TABLE, SCOPES, scopes);
+}
+
 pub(crate) fn farewells(store: &dyn Store) -> Result<Vec<(Position, Farewell)>, StoreError> {
     load::<_, ListedFarewell, _>(store, [FAREWELLS, LISTED_FAREWELLS])
 }
@@ -80,6 +90,7 @@ pub(crate) fn save_duties(store: &mut dyn Store, duties: &Duties) {
 
 pub(crate) fn forget_duties(store: &mut dyn Store) {
     save_duties(store, &Duties::new());
+    store.delete(TABLE, SCOPES);
 }
 
 pub(crate) fn save_farewells(store: &mut dyn Store, kept: &[(Position, Farewell)]) {

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_overlay::{Cell, Group, Position, Prefix, Quorum, Roster, STANDBYS, Seat, Stage, View};
 
 use crate::Me;
+use crate::scopes::Scopes;
 
 /// A node follows a zone if it lies within this many bits of it. One bit holds the zone's
 /// members. The second holds those who would be next, so they have a base by then.
@@ -103,6 +104,8 @@ pub(crate) struct Patch {
     pub zone: Prefix,
     pub group: Arc<Group>,
     pub is_member: bool,
+    /// The depth of the narrowest view that this disk has had in it.
+    pub deepest: u8,
     /// The stage with which this node is leaving for good.
     pub left: Option<Stage>,
 }
@@ -120,6 +123,10 @@ impl Patch {
     /// Whether it has a base, and neither a vote nor records nor a farewell to give.
     pub fn is_bystander(&self) -> bool {
         !self.is_member && self.duty.has_base && !self.duty.is_custodian && self.left.is_none()
+    }
+
+    pub fn touches(&self, cells: &[Cell]) -> bool {
+        cells.iter().any(|cell| cell.intersection(self.cell).is_some())
     }
 
     pub fn is_binding(&self) -> bool {
@@ -145,6 +152,8 @@ pub(crate) struct Territory {
     /// What the patches were laid out for.
     layout: Option<Layout>,
     is_unsaved: bool,
+    scopes: Scopes,
+    are_scopes_unsaved: bool,
     /// Grows with every change of a patch.
     version: u64,
 }
@@ -170,8 +179,12 @@ impl Territory {
     }
 
     /// A node that starts owes its last view, so that it catches up before it answers.
-    pub fn restart(mut resting: Duties) -> Self {
+    pub fn restart(mut resting: Duties, mut scopes: Scopes) -> Self {
+        let mut are_scopes_unsaved = false;
         for (_, duty) in &mut resting {
+            for view in duty.owed.iter().chain([&duty.view]) {
+                are_scopes_unsaved |= scopes.note(view.scope());
+            }
             if duty.owed.is_empty() {
                 duty.owed.push(duty.view.clone());
             }
@@ -179,7 +192,7 @@ impl Territory {
                 duty.say = Say::Spoken;
             }
         }
-        Self { resting, ..Self::default() }
+        Self { resting, scopes, are_scopes_unsaved, ..Self::default() }
     }
 
     /// Must come before any seal, release or report.
@@ -249,6 +262,14 @@ impl Territory {
         std::mem::take(&mut self.is_unsaved).then(|| self.duties())
     }
 
+    pub fn scopes(&self) -> &Scopes {
+        &self.scopes
+    }
+
+    pub fn take_unsaved_scopes(&mut self) -> Option<&Scopes> {
+        std::mem::take(&mut self.are_scopes_unsaved).then_some(&self.scopes)
+    }
+
     /// Cuts the patches along the roster's cells, and gives each its current view. It follows the
     /// zones that are near, that hold its records, or that it is `asked` about. Returns whether
     /// anything changed, which a far fact does not.
@@ -270,6 +291,7 @@ impl Territory {
             self.resting.extend(rest.into_iter().map(|part| (part, duty.clone())));
         }
         for (&zone, (view, _)) in &layout.zones {
+            self.are_scopes_unsaved |= self.scopes.note(view.scope());
             for (cell, duty) in &before {
                 let Some(part) = cell.intersection(zone.cell()) else { continue };
                 let mut duty = duty.clone();
@@ -331,7 +353,8 @@ impl Territory {
             let is_member = is_mine && members.contains(&me.position);
             let seats = members.into_iter().filter_map(|member| roster.at(member).copied());
             let group = Arc::new(Group::new(seats.collect()));
-            self.patches.push(Patch { cell, duty: duty.clone(), zone, group, is_member, left });
+            let (duty, deepest) = (duty.clone(), self.scopes.narrowest(cell).depth());
+            self.patches.push(Patch { cell, duty, zone, group, is_member, deepest, left });
         }
     }
 
@@ -361,7 +384,7 @@ impl Territory {
             let is_whole = hull.without(pieces.iter().map(|piece| piece.cell)).is_empty();
             if is_whole && pieces.iter().all(|piece| piece.duty == pieces[0].duty) {
                 pieces.truncate(1);
-                pieces[0].cell = hull;
+                (pieces[0].cell, pieces[0].deepest) = (hull, self.scopes.narrowest(hull).depth());
             }
             self.patches.append(&mut pieces);
         }

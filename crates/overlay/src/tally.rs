@@ -16,6 +16,7 @@ const MAX_TALLIES: usize = 1024;
 pub(crate) struct Weight {
     /// The sum of their stages, which every new fact raises.
     pub stages: u128,
+    /// The sum of their incarnations. It is part of every stored view and its digest.
     pub incarnations: u64,
 }
 

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, hash};
 
 use crate::tally::{Tally, Weight};
-use crate::{Cell, Position, Prefix, Quorum, Roster, Stage, cells};
+use crate::{Cell, Position, Prefix, Quorum, Stage, cells};
 
 /// A view weighs its left facts in parts that are this many bits longer than its scope.
 pub(crate) const PART_BITS: u8 = 4;
@@ -94,7 +94,11 @@ impl View {
     /// that the other lacks, but never if the other has all of its own. Views whose scopes differ by
     /// over four bits cannot be weighed against each other.
     pub fn outweighs(&self, other: &Self) -> bool {
-        let Some((within, depth)) = common_parts([self, other]) else { return false };
+        let within = std::cmp::max_by_key(self.scope, other.scope, |scope| scope.depth());
+        let depth = self.part_depth(other);
+        if within.depth() > depth {
+            return false;
+        }
         let (own, others) = (self.weights(within, depth), other.weights(within, depth));
         let is_covered = |(part, weight): (&Prefix, &Weight)| {
             own.get(part).is_some_and(|own| own.stages >= weight.stages)
@@ -102,22 +106,10 @@ impl View {
         own != others && others.iter().all(is_covered)
     }
 
-    /// Whether the view at an address in `present`, the view of `roster` there, may at some time since this
-    /// one have been narrower than the parts in which this is weighed against `other`. Such a view would not
-    /// have carried the rest of its part on.
-    pub fn may_have_narrowed(&self, other: &Self, present: &Self, roster: &Roster) -> bool {
-        let parts =
-            common_parts([self, other]).filter(|(_, depth)| present.scope.depth() <= *depth);
-        let Some((within, depth)) = parts else { return true };
-        let before = self.weights(within, depth);
-        roster.view_under(within).weights(within, depth).into_iter().any(|(part, weight)| {
-            let members =
-                |half: Prefix| self.members.iter().filter(|it| half.contains(it.0)).count();
-            let [low, high] = part.halves().map(members);
-            let earlier = before.get(&part).map_or(0, |weight| weight.incarnations);
-            let gained = weight.incarnations.saturating_sub(earlier);
-            gained.saturating_add(low.max(high) as u64) >= roster.quorum().size() as u64
-        })
+    /// The depth of the parts in which this view is [weighed](Self::outweighs) against `other`. The
+    /// weights say nothing of a view that is narrower.
+    pub fn part_depth(&self, other: &Self) -> u8 {
+        self.scope.depth().min(other.scope.depth()) + PART_BITS
     }
 
     /// The positions of the live members, in order.
@@ -129,14 +121,6 @@ impl View {
     pub fn cells(&self, quorum: Quorum, within: Cell) -> Vec<(Cell, Vec<Position>)> {
         cells(&self.live(), quorum.size(), within)
     }
-}
-
-/// The narrower scope of `views`, which hold one address, and the depth at which both can weigh it.
-fn common_parts(views: [&View; 2]) -> Option<(Prefix, u8)> {
-    let scopes = || views.iter().map(|view| view.scope);
-    let within = scopes().max_by_key(|scope| scope.depth())?;
-    let depth = scopes().map(Prefix::depth).min()? + PART_BITS;
-    (within.depth() <= depth).then_some((within, depth))
 }
 
 impl BorshDeserialize for View {

@@ -210,26 +210,3 @@ fn a_cell_is_named_by_its_bits() {
     assert_eq!(Cell::new(0b1101 << 60, 0b0101 << 60).to_string(), "01x1*");
     assert_eq!(Cell::ALL.to_string(), "*");
 }
-
-#[test]
-fn a_base_is_doubted_only_if_a_group_can_since_have_fitted_inside_half_a_part() {
-    // Seven members under `01`, all within `0100`, and seven far away.
-    let near = (0..7).map(|index| seat(0x40 << 56 | index << 57));
-    let far = (0..7).map(|index| seat(0x80 << 56 | index << 60));
-    let mut roster = Roster::new(Quorum::default(), near.chain(far).chain([seat(0x70 << 56)]));
-    let address = Position(0x68 << 56);
-    let earlier = roster.view(address);
-    roster.merge(left(0x71 << 56));
-    let base = roster.view(address);
-    // The present view is now far wider, and its own parts would hold all seven.
-    roster.merge(left(0x70 << 56));
-    roster.merge(left(0x40 << 56));
-    let is_doubted =
-        |roster: &Roster| base.may_have_narrowed(&earlier, &roster.view(address), roster);
-    assert!(base.outweighs(&earlier) && roster.view(address).scope() == Prefix::ROOT);
-    assert!(!is_doubted(&roster));
-    (1..7).for_each(|low| _ = roster.merge(left(0x68 << 56 | low)));
-    assert!(!is_doubted(&roster));
-    roster.merge(left(0x68 << 56 | 7));
-    assert!(is_doubted(&roster));
-}

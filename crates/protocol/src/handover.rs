@@ -60,6 +60,8 @@ pub struct Claim {
     pub holds_askers: bool,
     /// It will owe the present view too. Otherwise the claim counts towards no seal.
     pub is_binding: bool,
+    /// The depth of the narrowest view that it has ever had anywhere in the cell.
+    pub deepest: u8,
 }
 
 /// A node's answer at a hearing. It says nothing of a cell that it released in this view.
@@ -88,7 +90,8 @@ pub struct Farewell {
     pub since: Stage,
     /// The stage with which it left. It answers for no later one.
     pub left: Stage,
-    /// Each view in which it was released, with the cells that it released.
+    /// Each view in which it was released, with the cells that it released. A view with no cells
+    /// gives only a scope: the leaver once had a view there, narrower than that of its release.
     pub released: Vec<(View, Vec<Cell>)>,
     /// By the leaver, on [`Self::digest`].
     pub signature: Signature,

@@ -211,6 +211,7 @@ impl Samples {
             has_base: true,
             holds_askers: false,
             is_binding: true,
+            deepest: 3,
         }];
         let missing = vec![leaver.position];
         let (key, left, signature) = (leaver.key, leaver.stage, Signature([6; 64]));

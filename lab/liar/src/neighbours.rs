@@ -39,6 +39,12 @@ impl Scene<'_> {
             has_base: true,
             holds_askers: true,
             is_binding: true,
+            // Believed, this would rule out every excuse.
+            deepest: if self.tactic != Tactic::Deny && ask.id.is_multiple_of(2) {
+                u8::MAX
+            } else {
+                0
+            },
         };
         let mut views = Vec::new();
         if self.tactic == Tactic::Refuse {

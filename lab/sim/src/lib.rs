@@ -9,6 +9,7 @@ mod aside;
 mod churn;
 mod disk_scripts;
 mod duels;
+mod excuse_scripts;
 mod failure;
 mod journal;
 mod loss_scripts;

@@ -18,6 +18,7 @@ use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
     recent_rollback, retired_backup,
 };
+use crate::excuse_scripts::{DETOUR_PLACES, NARROW_DETOUR, narrow_detour};
 use crate::failure::{Checked, require};
 use crate::loss_scripts::{
     busy_and_deaf, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster, short_outage,
@@ -93,11 +94,16 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },
     Script { name: "forgotten-dealers", cast: 7, liar: 1, play: forgotten_dealers },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
+    Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },
 ];
 
 /// The founders' positions: the extras far from `coin`'s address, and then the cast in its row.
 pub fn line_up(script: &Script, coin: &Output) -> Vec<Position> {
+    if script.name == NARROW_DETOUR {
+        let address = position_of(&coin.key.address());
+        return Vec::from(DETOUR_PLACES.map(|place| Position(address.0 ^ place << 56)));
+    }
     let first_extra = script.cast.max(8);
     let (ranks, bits) = (
         (first_extra..first_extra + EXTRAS).chain(0..script.cast),
@@ -256,7 +262,7 @@ impl Trial {
         self.await_petition(id)
     }
 
-    fn await_petition(&mut self, id: Id) -> Checked<Fact> {
+    pub fn await_petition(&mut self, id: Id) -> Checked<Fact> {
         let key = self.world.peer(id).key;
         let find =
             |trial: &Self| trial.open_petitions().into_iter().find(|fact| fact.seat.key == key);
@@ -284,7 +290,7 @@ impl Trial {
 
     /// Has `speakers` acknowledge a spend of the contested key, which the returned filter keeps
     /// from all others.
-    fn save_only_at(&mut self, speakers: &[Id]) -> Checked<Filter> {
+    pub fn save_only_at(&mut self, speakers: &[Id]) -> Checked<Filter> {
         let spend = self.sign_scripted_duel();
         speakers.iter().for_each(|id| self.offer(*id, &spend));
         let gag = self.silence(speakers.to_vec());

@@ -63,15 +63,39 @@ fn reopen_after(passers: u64, rounds: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-stays-shut-with-five-disks-back
 fn a_cell_reopens_however_often_a_seat_near_it_has_come_and_gone() {
     reopen_after(1, 6);
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: cell-stays-shut-with-five-disks-back
 fn a_cell_reopens_however_many_seats_near_it_have_come_and_gone() {
     reopen_after(16, 1);
+}
+
+#[test]
+fn a_liar_that_claims_to_have_had_a_narrow_view_spoils_no_excuse() {
+    let [sleeper, stayer, lost, also_lost, newcomer, liar] = [0, 1, 2, 3, 4, 5];
+    let mut world = found(&[0, 0x40, 0x80, 0xa0, 0x90, 0xb0, 0xf0], 4);
+    world.liars.insert(liar);
+    world.liars_depth = u8::MAX;
+    let mut facts = vec![world.enter(newcomer), world.enter(liar)];
+    facts.extend([world.leave(lost, false), world.leave(also_lost, false)]);
+    convene(&mut world, &[stayer, lost, also_lost, newcomer, liar], &facts);
+    save(&mut world, &[stayer, newcomer]);
+    facts.push(world.enter(6));
+    world.tell_all(&facts);
+    for _ in 0..40 {
+        trip(&mut world, &[sleeper, stayer, newcomer, liar]);
+        // It stands for no disk of any view, so the sleeper's voice is needed.
+        for (from, _, packet) in &mut world.in_flight {
+            if let Packet::Handover(Message::Report(report)) = packet
+                && *from == liar
+            {
+                report.since = Stage(u64::MAX);
+            }
+        }
+    }
+    assert!(world.unsealed(ADDRESS).is_none() && holds_spend(&world, sleeper));
 }
 
 const BRIDGE: usize = 0;
@@ -102,7 +126,7 @@ fn lighter_successor() -> (World, Vec<Seat>) {
 
 /// The scope of the cluster's view.
 fn narrow() -> Prefix {
-    Prefix::of(ADDRESS, 5)
+    Prefix::of(ADDRESS, 6)
 }
 
 fn evict_the_rest(world: &mut World) -> [Seat; 2] {
@@ -124,7 +148,6 @@ fn a_base_does_not_excuse_a_lighter_view_that_followed_it_through_a_narrow_one()
 
 /// The asker knows of only two of the cluster, so nothing in its roster hints at the narrow view.
 #[test]
-#[should_panic(expected = "it sealed without the spend")] // Known bug: farewell-excused-wrongly
 fn nor_one_that_only_a_farewell_names() {
     let (mut world, _) = lighter_successor();
     let left = world.leave(BRIDGE, true);
@@ -152,7 +175,6 @@ fn nor_one_that_only_a_farewell_names() {
 }
 
 #[test]
-#[should_panic(expected = "the narrow view is not named")] // Known bug: farewell-excused-wrongly
 fn a_farewell_names_a_narrow_view_that_its_leaver_has_had() {
     let mut world = found(&[0x08, 0x80, 0x90, 0xa0, 0xb0, 0, 1, 2, 3], 5);
     let all = Vec::from_iter(0..world.nodes.len());
@@ -200,7 +222,6 @@ fn stall(liar: usize, away: &[usize], meddle: impl Fn(&mut World, &[usize])) {
 }
 
 #[test]
-#[should_panic(expected = "the cell stays shut")] // Known bug: liar-keeps-a-cell-shut
 fn a_liar_that_asks_for_binding_reports_at_every_change_keeps_no_cell_shut() {
     stall(4, &[0, 1], |world, awake| {
         let roster = &world.issued;

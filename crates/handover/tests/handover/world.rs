@@ -38,6 +38,8 @@ pub struct World {
     /// They agree to everything and hide all that they know.
     pub liars: BTreeSet<usize>,
     pub liars_talk: bool,
+    /// How narrow a view they claim to have had.
+    pub liars_depth: u8,
     pub in_flight: Vec<(usize, usize, Packet)>,
     pub now: Time,
     pub random: ChaCha8Rng,
@@ -67,6 +69,7 @@ impl World {
             peers: seats.iter().map(Seat::peer).collect(),
             liars: BTreeSet::new(),
             liars_talk: true,
+            liars_depth: 0,
             in_flight: Vec::new(),
             now: Time(0),
             saved: BTreeMap::new(),
@@ -191,6 +194,7 @@ impl World {
                     has_base: true,
                     holds_askers: true,
                     is_binding: true,
+                    deepest: self.liars_depth,
                 };
                 let cursor = thistle_protocol::replication::Cursor { log: 0, entries: 0 };
                 let (since, views, claims) = (Stage::FOUNDER, Vec::new(), vec![claim]);

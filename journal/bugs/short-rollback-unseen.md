@@ -1,0 +1,20 @@
+# Three short rollbacks lose a saved spend (open: no fix is possible)
+
+**Found by** an independent tester (a model) of the stated limits.
+
+**How it showed.** Two members missed a write. All seven crashed, three of the five that had acknowledged it came back from snapshots taken 10 ms before, and the other two stayed down. The key read as unspent, and a rival was saved.
+
+**Cause.** No running node holds any trace of the write.
+
+**Why nothing can fix it.** Take a network of seven, `a` to `g`, and two runs. In both, `a` and `b` are down for a while, and then come back as `f` and `g` go down.
+
+1. In the first, a spend is written meanwhile. It must be saved, since only two members are down. Then `c`, `d` and `e` go back to their disks from before it.
+2. In the second, nothing is written and nothing is rolled back.
+
+Afterwards `a` to `e` have the same disks in both runs, whatever the protocol, since all that it wrote went to `c` to `g`. In the second run they must save a spend of that key, as only two members are down.
+So they do in the first. Having jurors store a stamp before each acknowledgement, for one more round trip and fsync, changes nothing: the only jurors that could are `c` to `g`.
+The length of the rollback plays no part either. Only storage that cannot go back, such as a hardware counter, would tell the runs apart.
+
+The run has five faulty members of seven. With two rollbacks the promises hold. When `f` or `g` returns with a later stamp, it [exposes the three](late-juror-never-asked.md).
+
+**Test.** `old_disks::three_rollbacks_of_a_moment_save_no_rival` in `crates/node`, marked as expected to fail.
