@@ -1,6 +1,7 @@
 //! Scripted cases for one rule of the node each, on a virtual network.
 
 mod accusing;
+mod answered_halves;
 mod congestion;
 mod copying;
 mod disks;

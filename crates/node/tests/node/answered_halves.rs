@@ -1,0 +1,112 @@
+//! A half of a conflict that a member has answered with more than "try again" burns its key.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_money::Spend;
+use thistle_overlay::GroupId;
+use thistle_protocol::{Message, Refusal, Reply, Request};
+use thistle_world::{Filter, Id, Verdict, World};
+
+use crate::{SOON, Scene, is_burnt, record};
+
+const KEPT: Reply = Reply::Refused(Refusal::ParentUnreachable);
+/// With no more nodes than a group, none is evicted, and each holds the parent too.
+const NODES: usize = 7;
+
+/// A member that is cut off, and the second spend of a key whose first the others have saved.
+fn conflict(scene: &mut Scene) -> (Id, Spend) {
+    let (coin, loner) = (scene.paid(100), scene.world.nodes()[0]);
+    scene.isolate(loner);
+    let deafness = scene.world.filter(move |envelope| match envelope.to == loner {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    scene.write(&coin.pay(101).0).unwrap();
+    scene.world.lift(deafness);
+    (loner, coin.pay(102).0)
+}
+
+/// The member's first reply to the write, even if that is `Busy`.
+fn first_reply(scene: &mut Scene, node: Id, spend: &Spend) -> Option<Reply> {
+    let reply = Rc::new(RefCell::new(None));
+    let (heard, client) = (Rc::clone(&reply), scene.client);
+    scene.world.filter(move |envelope| {
+        if let Message::Reply { id: 2, body, .. } = &envelope.message
+            && (envelope.from, envelope.to) == (node, client)
+        {
+            heard.borrow_mut().get_or_insert(body.clone());
+        }
+        Verdict::Pass
+    });
+    let write = Request::write(Box::new(spend.clone()));
+    scene.world.send(client, node, Message::request(2, GroupId::NONE, write));
+    scene.world.run_for(SOON / 2);
+    reply.take()
+}
+
+/// Lets the loner check parents, and hear nothing else of its group.
+fn let_only_checks_pass(scene: &mut Scene, loner: Id) -> Filter {
+    let client = scene.client;
+    scene.world.heal();
+    scene.world.filter(move |envelope| match &envelope.message {
+        Message::Request { body: Request::Check { .. }, .. }
+        | Message::Reply { body: Reply::State(_), .. } => Verdict::Pass,
+        _ if [envelope.from, envelope.to].contains(&client) => Verdict::Pass,
+        _ if [envelope.from, envelope.to].contains(&loner) => Verdict::Drop,
+        _ => Verdict::Pass,
+    })
+}
+
+fn burns_within_a_minute(scene: &mut Scene, spend: &Spend) -> bool {
+    let is_burnt_everywhere = |world: &World| {
+        let burns =
+            |node: &Id| record(world, *node, spend.address()).is_some_and(|it| is_burnt(&it));
+        world.nodes().iter().all(burns)
+    };
+    scene.world.run_until(Duration::from_secs(60), is_burnt_everywhere)
+}
+
+#[test]
+#[should_panic(expected = "it has no room")] // Known bug: double-spend-answered-but-never-burns
+fn a_member_with_no_room_does_not_say_that_it_keeps_a_spend() {
+    let mut scene = Scene::new(NODES);
+    let (loner, second) = conflict(&mut scene);
+    for name in 1000..3100 {
+        scene.send_write(loner, &scene.world.purse(1).pay(name).1.pay(0).0);
+    }
+    scene.world.run_for(SOON / 2);
+    let client = std::mem::replace(&mut scene.client, scene.world.add_client());
+    assert_eq!(first_reply(&mut scene, loner, &second), Some(KEPT), "a newcomer finds room");
+    let unpaid = scene.world.purse(2).pay(200).1.pay(0).0;
+    scene.client = client;
+    let busy = Reply::Refused(Refusal::Busy);
+    assert_eq!(first_reply(&mut scene, loner, &unpaid), Some(busy), "it has no room");
+}
+
+#[test]
+#[should_panic(expected = "the key never burnt")] // Known bug: double-spend-answered-but-never-burns
+fn a_kept_half_outlasts_a_partition_in_which_its_parent_burns() {
+    let mut scene = Scene::new(NODES);
+    let (loner, second) = conflict(&mut scene);
+    assert_eq!(first_reply(&mut scene, loner, &second), Some(KEPT));
+    scene.write(&scene.world.purse(0).pay(200).0).unwrap_err();
+    let filter = let_only_checks_pass(&mut scene, loner);
+    scene.world.run_for(Duration::from_secs(120));
+    scene.world.restart(loner);
+    scene.world.lift(filter);
+    assert!(burns_within_a_minute(&mut scene, &second), "the key never burnt");
+}
+
+#[test]
+#[should_panic(expected = "the key never burnt")] // Known bug: double-spend-answered-but-never-burns
+fn a_half_is_not_refused_for_a_burnt_parent_before_its_group_has_seen_it() {
+    let mut scene = Scene::new(NODES);
+    let (loner, second) = conflict(&mut scene);
+    scene.write(&scene.world.purse(0).pay(200).0).unwrap_err();
+    let filter = let_only_checks_pass(&mut scene, loner);
+    first_reply(&mut scene, loner, &second);
+    scene.world.lift(filter);
+    assert!(burns_within_a_minute(&mut scene, &second), "the key never burnt");
+}
