@@ -248,6 +248,7 @@ fn inspect(shared: &Shared, arrival: &Arrival) -> std::result::Result<Inspection
         Request::Clear(clearance) if clearance.ids.len() > MAX_NOTE_IDS => {
             return Err(Refusal::Oversized);
         }
+        Request::Show { key, signed } => signed.batch_item(network, key),
         Request::Prepare { owner, promise, .. } => promise.batch_item(network, owner),
         Request::Accept { owner, proposal, .. } => proposal.batch_item(network, owner),
         Request::List { pass, .. } | Request::Take { pass, .. } => {
@@ -283,6 +284,10 @@ fn serve_sealed(
             return spends.check(shared, asker, address, group, wait);
         }
         (Request::Burn(proof), _) => spends.burn(shared, &proof)?,
+        (Request::Show { signed, .. }, _) => {
+            shared.records.add_rival(&address, signed)?;
+            Reply::Done
+        }
         (Request::Read(_), _) => Reply::Record(shared.records.spend(&address)?.map(Box::new)),
         (Request::ReadSpend(_, tx), _) => {
             Reply::Record(shared.records.spend_of(&address, tx)?.map(Box::new))

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, BurnProof, Note, Signed, Spend, WalletAddress};
+use thistle_money::{Address, BurnProof, Note, OneTimeKey, Signed, Spend, WalletAddress};
 use thistle_overlay::{GroupId, Peer, Prefix, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
@@ -168,10 +168,18 @@ pub enum Request {
     Accuse(Box<[Acknowledgement; 2]>),
     /// Which node a seed stands for now, and whether it is still a member. Gets [`Reply::Introduced`].
     Introduce,
+    /// Shows that a key has signed a transaction. It burns the key if the member holds another spend
+    /// of it, and otherwise changes nothing. Gets [`Reply::Done`].
+    Show {
+        /// The key.
+        key: OneTimeKey,
+        /// What it has signed.
+        signed: Signed,
+    },
 }
 
 impl Request {
-    /// A write whose parents are saved, and are to be asked.
+    /// A write whose parents are saved.
     pub fn write(spend: Box<Spend>) -> Self {
         Self::Write { spend, wait_for_parents: false }
     }
@@ -186,6 +194,7 @@ impl Request {
             | Self::Post { inbox: address, .. } => *address,
             Self::Write { spend, .. } => spend.address(),
             Self::Burn(proof) => proof.key.address(),
+            Self::Show { key, .. } => key.address(),
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)
             }

@@ -27,7 +27,7 @@ pub enum Refusal {
     /// A parent's key was spent in another transaction.
     #[error("a parent is unrelated: its key was spent in a transaction that does not pay this key")]
     ParentUnrelated,
-    /// A parent's group gave no quorum. The member remembers the spend, and tries again.
+    /// A parent's group gave no quorum. The member has the spend on its disk, and tries again.
     #[error("a parent's group cannot be reached: try the same spend again later")]
     ParentUnreachable,
     /// A burn proof does not show two transactions signed by its key.

@@ -97,6 +97,7 @@ impl Samples {
                 is_brief: true,
             },
             Request::Accuse(Box::new([acknowledgement.clone(), acknowledgement.clone()])),
+            Request::Show { key: spend.key, signed: self.record.signed() },
         ]
     }
 

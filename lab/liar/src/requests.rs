@@ -68,6 +68,7 @@ impl Scene<'_> {
             }
             Request::Peek(owner) => slot(Slot::empty(*owner)),
             Request::Burn(_)
+            | Request::Show { .. }
             | Request::Accept { .. }
             | Request::Post { .. }
             | Request::Clear(_) => Reply::Done,

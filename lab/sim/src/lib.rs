@@ -11,6 +11,7 @@ mod disk_scripts;
 mod duels;
 mod excuse_scripts;
 mod failure;
+mod half_scripts;
 mod journal;
 mod loss_scripts;
 mod machines;

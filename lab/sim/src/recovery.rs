@@ -16,7 +16,7 @@ use crate::oracle::{has_mark, record};
 use crate::report::Promised;
 use crate::trial::Trial;
 
-const BURN_LIMIT: Duration = Duration::from_micros(BURN_LIMIT_US);
+pub const BURN_LIMIT: Duration = Duration::from_micros(BURN_LIMIT_US);
 pub const REPAIR_LIMIT: Duration = Duration::from_micros(REPAIR_LIMIT_US);
 /// A node checks its list of stalled cells every 20 s, and a member looks at its own every second.
 const UNLISTING_LIMIT: Duration = Duration::from_secs(22);

@@ -20,6 +20,7 @@ use crate::disk_scripts::{
 };
 use crate::excuse_scripts::{DETOUR_PLACES, NARROW_DETOUR, narrow_detour};
 use crate::failure::{Checked, require};
+use crate::half_scripts::{crowded_half, orphaned_half};
 use crate::loss_scripts::{
     busy_and_deaf, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster, short_outage,
 };
@@ -62,6 +63,8 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "crossing-views", cast: 6, liar: 3, play: crossing_views },
     Script { name: "short-fleet", cast: 4, liar: 3, play: short_fleet },
     Script { name: "stray-half", cast: 6, liar: 1, play: stray_half },
+    Script { name: "orphaned-half", cast: 4, liar: 3, play: orphaned_half },
+    Script { name: "crowded-half", cast: 4, liar: 3, play: crowded_half },
     Script { name: "recent-rollback", cast: 4, liar: 1, play: recent_rollback },
     Script { name: "empty-starts", cast: 6, liar: 3, play: empty_starts },
     Script { name: "late-empty-start", cast: 4, liar: 3, play: late_empty_start },

@@ -152,11 +152,11 @@ impl Trial {
         Ok(readings.expect("just required"))
     }
 
-    fn cast_liar(&self) -> Id {
+    pub fn cast_liar(&self) -> Id {
         self.world.id_of(&self.plot.colluders[0].public()).expect("a colluder is a node")
     }
 
-    fn offer_to_group(&mut self, spend: &Spend) {
+    pub fn offer_to_group(&mut self, spend: &Spend) {
         self.world.group(spend.address()).into_iter().for_each(|id| self.offer(id, spend));
     }
 

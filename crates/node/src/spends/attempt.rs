@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use thistle_money::{Address, Checked, Spend, TxId};
-use thistle_protocol::{Request, Subnet, Time};
+use thistle_overlay::GroupId;
+use thistle_protocol::{Refusal, Request, Subnet, Time};
 use thistle_rules::Passed;
 
 use super::kept::{Kept, Row};
+use super::parting::Parting;
 use super::{ParentChecks, Purpose, parents};
 use crate::outbox::Asker;
 use crate::shared::Shared;
@@ -18,7 +20,6 @@ pub(super) const LIFETIME: Duration = Duration::from_secs(30);
 /// so neither a payment nor refused junk costs that write.
 const KEEP_AFTER: Duration = parents::PATIENCE;
 /// How long a spend is kept while its parents are out of reach, or its cell is unsealed.
-/// Forgetting it sooner would lose a conflict that was sent into a partition.
 const KEPT_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// How long it is kept once its parents have been reached, and have failed. The node is just back,
 /// and has yet to copy the other half of a conflict, which needs no parents to burn.
@@ -41,6 +42,8 @@ pub(super) enum Step {
         again_at: Time,
         takers: u64,
     },
+    /// It can get no record. Those who still wait are then told that a parent is burnt.
+    Parting(Parting),
 }
 
 pub(super) struct Attempt {
@@ -97,24 +100,55 @@ impl Attempt {
         self.row.is_none().then(|| self.arrived + KEEP_AFTER)
     }
 
-    /// Keeps a spend that has waited long. Returns whether the attempt goes on.
-    pub fn persist(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
-        if self.keep_at().is_some_and(|keep_at| keep_at <= shared.now) {
+    /// Writes it to disk, if there is room. Returns whether it is there once this turn is durable.
+    pub fn keep(&mut self, shared: &mut Shared, kept: &mut Kept) -> bool {
+        if self.row.is_none() {
             self.row = kept.add(shared.records.store_mut(), &self.spend, self.sender);
             if self.row.is_some() {
                 self.expires = shared.now + KEPT_LIFETIME;
-            } else if matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. }) {
-                // Junk that waits for others must not take the places of new writes.
-                return false;
             }
         }
-        self.expires > shared.now
+        self.row.is_some()
+    }
+
+    /// Keeps a spend that has waited long, and parts with one that has been kept long enough.
+    /// Returns whether the attempt goes on.
+    pub fn persist(&mut self, shared: &mut Shared, address: &Address, kept: &mut Kept) -> bool {
+        let is_due = self.keep_at().is_some_and(|keep_at| keep_at <= shared.now);
+        let waits_for_others =
+            matches!(self.step, Step::Postponed { .. } | Step::Forwarded { .. } | Step::Parting(_));
+        if is_due && !self.keep(shared, kept) && waits_for_others {
+            // Junk that waits for others must not take the places of new writes.
+            self.tell_waiters(shared, GroupId::NONE, &Refusal::Busy);
+            return false;
+        }
+        if self.expires <= shared.now && !matches!(self.step, Step::Parting(_)) {
+            if self.row.is_none() {
+                return false;
+            }
+            self.waiters.clear();
+            self.step = Step::Parting(Parting::new(shared));
+        }
+        let Step::Parting(parting) = &mut self.step else { return true };
+        let pause = if self.row.is_some() { FORWARD_PAUSE } else { POSTPONED_PAUSE };
+        let is_done = parting.is_done(shared, self.spend.key, self.checked.signed, pause);
+        if is_done {
+            let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
+            self.tell_waiters(shared, group, &Refusal::ParentBurnt);
+        }
+        !is_done
+    }
+
+    pub fn tell_waiters(&mut self, shared: &mut Shared, group: GroupId, refusal: &Refusal) {
+        self.waiters.drain(..).for_each(|waiter| shared.refuse(&waiter, group, refusal.clone()));
     }
 
     /// When it next needs a look.
     pub fn due(&self, now: Time) -> Time {
         let due = match self.step {
-            Step::Postponed { until } | Step::Forwarded { again_at: until, .. } => until,
+            Step::Postponed { until }
+            | Step::Forwarded { again_at: until, .. }
+            | Step::Parting(Parting { again_at: until, .. }) => until,
             _ => self.expires,
         };
         let keep_at = self.keep_at().filter(|keep_at| *keep_at > now);
@@ -128,7 +162,6 @@ impl Attempt {
 
     /// Takes a lasting refusal, and returns whether the attempt goes on.
     pub fn refuse(&mut self, now: Time) -> bool {
-        self.waiters.clear();
         self.expires = self.expires.min(now + REFUSED_LIFETIME);
         self.row.is_some()
     }
@@ -142,6 +175,7 @@ impl Attempt {
         }
         let now = shared.now;
         match &mut self.step {
+            Step::Parting(_) => true,
             Step::Forwarded { takers, .. }
                 if takers.count_ones() as usize >= shared.network.quorum().witnesses() =>
             {

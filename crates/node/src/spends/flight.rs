@@ -10,12 +10,15 @@ use thistle_rules::{Grant, Passed, Pledge};
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step};
 use super::kept::{Kept, Row};
 use super::parents::{ParentChecks, Verdict};
+use super::parting::Parting;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 use crate::{Result, draws};
 
 /// Distinct spends or witnesses of one key that are checked at once. Honest wallets need one.
 const MAX_ATTEMPTS: usize = 8;
+/// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
+const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Flight {
@@ -44,18 +47,18 @@ impl Flight {
     /// The request ids under which its spends are being passed on.
     pub fn forward_ids(&self) -> impl Iterator<Item = u64> {
         self.attempts.iter().filter_map(|attempt| match attempt.step {
-            Step::Forwarded { id, .. } => Some(id),
+            Step::Forwarded { id, .. } | Step::Parting(Parting { id, .. }) => Some(id),
             _ => None,
         })
     }
 
-    /// Notes that the group's member at `index` has taken the spend passed on as `answered`.
-    pub fn taken(&mut self, answered: u64, index: usize) {
+    /// Notes that the member at `index` has taken, in `group`, what was passed on as `answered`.
+    pub fn taken(&mut self, answered: u64, group: GroupId, index: usize) {
         for attempt in &mut self.attempts {
-            if let Step::Forwarded { id, takers, .. } = &mut attempt.step
-                && *id == answered
-            {
-                *takers |= 1 << index;
+            match &mut attempt.step {
+                Step::Forwarded { id, takers, .. } if *id == answered => *takers |= 1 << index,
+                Step::Parting(parting) if parting.id == answered => parting.hear(group, index),
+                _ => {}
             }
         }
     }
@@ -92,6 +95,9 @@ impl Flight {
             self.attempts.push(Attempt { wait, sender, ..attempt });
         }
         let attempt = &mut self.attempts[index];
+        if attempt.expires <= shared.now && matches!(attempt.step, Step::Parting(_)) {
+            attempt.step = Step::Unchecked;
+        }
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
         if let Some(asker) = asker {
             attempt.waiters.retain(|waiter| !waiter.is_same(&asker));
@@ -110,7 +116,7 @@ impl Flight {
         address: &Address,
         check: u64,
         verdict: Verdict,
-        pause: Duration,
+        kept: &mut Kept,
     ) {
         let is_checked = |attempt: &Attempt| attempt.step == Step::Checking(check);
         let Some(index) = self.attempts.iter().position(is_checked) else { return };
@@ -124,17 +130,24 @@ impl Flight {
             Err(refusal) => refusal,
         };
         let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
-        for waiter in &attempt.waiters {
-            if refusal.is_lasting() {
-                shared.refuse(waiter, group, refusal.clone());
-            } else {
-                // It says that the spend is kept, and a node that passed it on relies on that.
+        let pause = POSTPONED_PAUSE.max(PAUSE_PER_KEPT * kept.len() as u32);
+        attempt.step = Step::Postponed { until: shared.now + pause };
+        if refusal == Refusal::ParentBurnt && attempt.row.is_none() {
+            // Of all lasting refusals, only this can meet a true spend whose rival is saved.
+            attempt.step = Step::Parting(Parting::new(shared));
+        } else if refusal.is_lasting() {
+            attempt.tell_waiters(shared, group, &refusal);
+            if !attempt.refuse(shared.now) {
+                self.attempts.remove(index);
+            }
+        } else if attempt.keep(shared, kept) {
+            // It says that the spend is kept, and a node that passed it on relies on that.
+            for waiter in &attempt.waiters {
                 shared.counters.refused += 1;
                 shared.reply(waiter, group, Reply::Refused(refusal.clone()));
             }
-        }
-        attempt.step = Step::Postponed { until: shared.now + POSTPONED_PAUSE.max(pause) };
-        if refusal.is_lasting() && !attempt.refuse(shared.now) {
+        } else {
+            attempt.tell_waiters(shared, GroupId::NONE, &Refusal::Busy);
             self.attempts.remove(index);
         }
     }
@@ -164,7 +177,7 @@ impl Flight {
         } else {
             self.attempts.retain_mut(|attempt| attempt.forward(shared, address));
         }
-        self.attempts.retain_mut(|attempt| attempt.persist(shared, kept));
+        self.attempts.retain_mut(|attempt| attempt.persist(shared, address, kept));
         let is_wanted = |row| self.attempts.iter().any(|attempt| attempt.row == Some(row));
         kept.retain(shared.records.store_mut(), *address, is_wanted);
         let dues = self.attempts.iter().map(|attempt| attempt.due(now));

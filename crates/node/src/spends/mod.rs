@@ -6,6 +6,7 @@ mod held_checks;
 mod herald;
 mod kept;
 mod parents;
+mod parting;
 mod read;
 mod repeats;
 
@@ -34,8 +35,6 @@ use crate::shared::Shared;
 
 /// The most keys with a write in progress. Beyond it a new write is refused as busy.
 const MAX_FLIGHTS: usize = 8192;
-/// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
-const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
 const HURRY_INTERVAL: Duration = Duration::from_secs(4);
 /// The most tickets that are remembered as saved, although they lie in other groups.
 const REMEMBERED_TICKETS: usize = 64;
@@ -187,7 +186,7 @@ impl Spends {
         if let Some(index) = index.filter(|_| group != GroupId::NONE)
             && let Some(flight) = self.flights.get_mut(&address)
         {
-            flight.taken(id, index);
+            flight.taken(id, group, index);
             self.nudge(shared, address)?;
         }
         Ok(())
@@ -323,7 +322,7 @@ impl Spends {
         }
         let has_healed =
             flight.is_stranded(shared.now) && verdict != Err(Refusal::ParentUnreachable);
-        flight.checked(shared, &address, check, verdict, PAUSE_PER_KEPT * self.kept.len() as u32);
+        flight.checked(shared, &address, check, verdict, &mut self.kept);
         self.fly(shared, address, flight)?;
         // One parent within reach again suggests that the others are too.
         if has_healed && self.may_hurry_at <= shared.now {

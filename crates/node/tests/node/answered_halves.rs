@@ -69,7 +69,6 @@ fn burns_within_a_minute(scene: &mut Scene, spend: &Spend) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it has no room")] // Known bug: double-spend-answered-but-never-burns
 fn a_member_with_no_room_does_not_say_that_it_keeps_a_spend() {
     let mut scene = Scene::new(NODES);
     let (loner, second) = conflict(&mut scene);
@@ -86,7 +85,6 @@ fn a_member_with_no_room_does_not_say_that_it_keeps_a_spend() {
 }
 
 #[test]
-#[should_panic(expected = "the key never burnt")] // Known bug: double-spend-answered-but-never-burns
 fn a_kept_half_outlasts_a_partition_in_which_its_parent_burns() {
     let mut scene = Scene::new(NODES);
     let (loner, second) = conflict(&mut scene);
@@ -100,7 +98,6 @@ fn a_kept_half_outlasts_a_partition_in_which_its_parent_burns() {
 }
 
 #[test]
-#[should_panic(expected = "the key never burnt")] // Known bug: double-spend-answered-but-never-burns
 fn a_half_is_not_refused_for_a_burnt_parent_before_its_group_has_seen_it() {
     let mut scene = Scene::new(NODES);
     let (loner, second) = conflict(&mut scene);
