@@ -16,7 +16,7 @@ use crate::town::{Holder, Town, plain, request, seed, settled};
 
 /// A saved coin that no wallet guards.
 pub struct Loose {
-    secret: SecretKey,
+    pub secret: SecretKey,
     pub coin: Coin,
 }
 

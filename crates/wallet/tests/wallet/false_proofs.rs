@@ -1,0 +1,57 @@
+//! A proof passes only for the address that was paid.
+
+use thistle_crypto::{Hash, hash};
+use thistle_money::{Delivery, Paid, Payee, PublicKeys, Source, Steering, WalletAddress};
+use thistle_wallet::{PaymentProof, ProofError};
+
+use crate::hostile::{loosen, write};
+use crate::town::Town;
+
+/// What a proof holds after its version, and the address that it names.
+type Claim = (String, WalletAddress);
+
+/// Saves a payment as release 0.3.0 made it. Gives its true claim, and one for an address that has the
+/// shop's scan key and was never paid. The paid key is a sum of two tweaks, in either order.
+fn two_claims(town: &mut Town) -> [Claim; 2] {
+    let (forger, shop) = (town.create(1), town.create(2));
+    let (loose, network) = (loosen(town, &forger, 100), town.world.network().id());
+    let (view, coin) = (forger.wallet.view_keys(), &loose.coin);
+    let (source, amount) = (Source::Lead(coin.input.key), coin.input.amount);
+    let pay = |to: PublicKeys| {
+        let payees = [Payee::Wallet { address: to.address(network), amount, memo: "mine".into() }];
+        let (coins, steering) = (std::slice::from_ref(coin), Steering::Counters(Vec::new()));
+        view.pay_steered(network, coins, &payees, &hash("entropy", &0), &steering).unwrap()
+    };
+    let Paid::Wallet { secret, input: tweaked, .. } = pay(view.public()).paid.remove(0) else {
+        panic!("a wallet gets a note")
+    };
+    let like_shop = PublicKeys { scan: shop.wallet.view_keys().public().scan, ..view.public() };
+    let other = Delivery::with_memo(&like_shop, &secret, source, 0, amount, "order-17").unwrap();
+    let paid = PublicKeys { spend: other.input().key.0, ..view.public() };
+    let unpaid = PublicKeys { spend: tweaked.key.0, ..like_shop };
+
+    let assembled = pay(paid).assembled;
+    assert!(write(town, assembled.spend(&loose.secret, coin.origin.clone()).unwrap()));
+    let output = assembled.output(0).unwrap().0;
+    [(paid, "mine"), (unpaid, "order-17")].map(|(keys, memo)| {
+        let (address, secret): (_, Hash) = (keys.address(network), secret);
+        (hex::encode(borsh::to_vec(&(address, output, secret, memo)).unwrap()), address)
+    })
+}
+
+fn check(town: &mut Town, text: &str) -> Result<bool, ProofError> {
+    let (proof, id): (PaymentProof, _) = (text.parse()?, town.world.add_client());
+    let client = town.world.client(id);
+    town.world.block_on(id, async move { proof.check(&client).await })
+}
+
+#[test]
+#[should_panic(expected = "nobody paid it")] // Known bug: proof-of-a-payment-nobody-made
+fn no_proof_passes_for_an_address_that_was_made_to_fit_an_output() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let [_, (forged, _)] = two_claims(&mut town);
+    for version in 1..=3 {
+        let checked = check(&mut town, &format!("thistleproof{version}:{forged}"));
+        assert!(checked.is_err(), "nobody paid it");
+    }
+}
