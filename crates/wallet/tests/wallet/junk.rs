@@ -14,9 +14,9 @@ use crate::restoring::inbox;
 use crate::town::{Holder, ROUND_TRIP, Town, plain, request, settled};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
-const LATER_VERSION: u8 = 9;
+pub const LATER_VERSION: u8 = 9;
 
-fn rubbish(version: u8, count: u32) -> Vec<Note> {
+pub fn rubbish(version: u8, count: u32) -> Vec<Note> {
     let note = |number: u32| {
         let mut note = Note([version; NOTE_BYTES]);
         note.0[4..8].copy_from_slice(&number.to_le_bytes());
@@ -25,7 +25,7 @@ fn rubbish(version: u8, count: u32) -> Vec<Note> {
     (0..count).map(note).collect()
 }
 
-fn parked(holder: &Holder) -> usize {
+pub fn parked(holder: &Holder) -> usize {
     let mut rows = 0;
     let mut count = |_: &[u8], _: &[u8]| {
         rows += 1;
@@ -35,13 +35,13 @@ fn parked(holder: &Holder) -> usize {
     rows
 }
 
-fn open_on(town: &mut Town, day: u64, disk: MemoryStore) -> Holder {
+pub fn open_on(town: &mut Town, day: u64, disk: MemoryStore) -> Holder {
     let config = Config { unix_ms_at_open: day * DAY_MS, restoring: true, ..Config::default() };
     town.open_with(2, disk, config)
 }
 
 /// Opens the holder's store on that day, and syncs.
-fn visit(town: &mut Town, holder: &Holder, day: u64) -> Holder {
+pub fn visit(town: &mut Town, holder: &Holder, day: u64) -> Holder {
     holder.wallet.close();
     let again = open_on(town, day, holder.disk.clone());
     town.sync(&again);

@@ -6,6 +6,7 @@ mod chronicle;
 mod copies;
 mod cut_short;
 mod early_ids;
+mod ending_notes;
 mod false_proofs;
 mod finality;
 mod freshness;

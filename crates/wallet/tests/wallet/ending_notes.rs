@@ -1,0 +1,116 @@
+//! Only a wallet's seed, and its own reading of a note, can end that note.
+
+use thistle_client::NoteId;
+use thistle_crypto::hash;
+use thistle_money::{Amount, Delivery, Effect, Note, Source, Transaction, WalletAddress};
+use thistle_store::MemoryStore;
+
+use crate::hostile::{loosen, post, write};
+use crate::junk::{LATER_VERSION, open_on, rubbish, visit};
+use crate::restoring::inbox;
+use crate::town::{Holder, Town, plain, settled};
+
+pub fn fresh_address(town: &mut Town, holder: &Holder) -> WalletAddress {
+    let wallet = holder.wallet.clone();
+    town.world.block_on(holder.id, async move { wallet.fresh_address().await }).unwrap()
+}
+
+fn post_at(town: &mut Town, address: WalletAddress, note: &Note) {
+    let (id, note) = (town.world.add_client(), note.clone());
+    let client = town.world.client(id);
+    town.world.block_on(id, async move { client.post(address.inbox_key(), &note).await }).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the payment is lost")] // Known bug: note-copied-to-other-inbox-destroys-payment
+fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
+    for is_online in [false, true] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let other = fresh_address(&mut town, &shop);
+        let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+        post(&mut town, &shop, vec![note.clone()]);
+        assert_eq!(town.sync(&shop).waiting_notes, 1);
+        if is_online {
+            town.go_online(&shop);
+        }
+        post_at(&mut town, other, &note);
+        town.sync(&shop);
+        assert!(write(&mut town, spend));
+        town.sync(&shop);
+        assert_eq!(shop.wallet.balance(), settled(100), "the payment is lost");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one for each address")] // Known bug: note-copied-to-other-inbox-destroys-payment
+fn a_note_of_a_later_version_is_kept_for_each_address_that_got_it() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let shop = town.create(2);
+    let other = fresh_address(&mut town, &shop);
+    let note = rubbish(LATER_VERSION, 1).remove(0);
+    post_at(&mut town, other, &note);
+    town.sync(&shop);
+    post_at(&mut town, shop.wallet.address(), &note);
+    assert_eq!(town.sync(&shop).waiting_notes, 2, "one for each address");
+    assert_eq!(inbox(&mut town, &shop), []);
+}
+
+#[test]
+#[should_panic(expected = "the payment is lost")] // Known bug: view-key-deletes-payments
+fn a_view_key_clears_no_payment() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 25)).unwrap();
+    let ids = Vec::from_iter(inbox(&mut town, &shop).iter().map(NoteId::of));
+    assert_eq!(ids.len(), 1);
+    let secret = shop.wallet.view_keys().inbox_secret(town.world.network().id());
+    let client = town.world.client(payer.id);
+    town.world.block_on(payer.id, async move { client.clear(&secret, &ids).await }).unwrap();
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(25), "the payment is lost");
+    assert_eq!(inbox(&mut town, &shop), []);
+}
+
+#[test]
+#[should_panic(expected = "hidden after")] // Known bug: wrong-clock-hides-a-payment
+fn a_clock_that_was_wrong_hides_no_payment() {
+    let today = 20_000;
+    let ahead = [today, today + 365, today + 365, today];
+    for days in [ahead, [today, today + 1, today + 365, today + 1], [0, 1, today, today]] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, mut shop) = (town.create(1), town.create(2));
+        let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+        post(&mut town, &shop, vec![note]);
+        for day in days {
+            shop = visit(&mut town, &shop, day);
+        }
+        assert!(write(&mut town, spend));
+        let shop = visit(&mut town, &shop, days[3]);
+        assert_eq!(shop.wallet.balance(), settled(100), "hidden after {days:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "one payment has two memos")] // Known bug: one-payment-pays-two-invoices
+fn a_key_that_binds_no_memo_has_one_memo_on_every_copy() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, first) = (town.create(1), town.create(2));
+    let second = open_on(&mut town, 0, MemoryStore::new());
+    let (network, loose) = (town.world.network().id(), loosen(&mut town, &payer, 100));
+    let (to, coin) = (first.wallet.view_keys().public(), &loose.coin);
+    let delivery =
+        Delivery::new(&to, &hash("secret", &0), Source::Lead(coin.input.key), 0, Amount(100));
+    let delivery = delivery.unwrap();
+    let effect = Effect::Pay(vec![delivery.input().output()]);
+    let assembled = Transaction { inputs: vec![coin.input], effect }.assemble(network).unwrap();
+    assert!(write(&mut town, assembled.spend(&loose.secret, coin.origin.clone()).unwrap()));
+    for (copy, memo) in [(&first, "invoice:1"), (&second, "invoice:2")] {
+        town.go_online(copy);
+        copy.wallet.import(&delivery.note(assembled.output(0).unwrap().1, memo).unwrap()).unwrap();
+        town.wait_for(copy, 100);
+    }
+    assert_eq!(first.received(), ["invoice:1"]);
+    assert_eq!(second.received(), ["invoice:1"], "one payment has two memos");
+    town.drain(&second, 100);
+}
