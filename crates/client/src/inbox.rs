@@ -4,7 +4,9 @@ use futures_util::future::try_join_all;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_money::{Address, Note};
 use thistle_protocol::Request;
-use thistle_protocol::inbox::{Clearance, NoteId, Pass, toll_subject};
+use thistle_protocol::inbox::{
+    Clearance, Countersignature, Inbox, Keeper, NoteId, Pass, toll_subject,
+};
 use thistle_protocol::limits::{BASE_WORK, MAX_NOTE_IDS};
 
 use crate::tally::Progress;
@@ -21,12 +23,31 @@ pub fn spare_inbox(inbox: &PublicKey) -> (Hash, PublicKey) {
     spares.find(|(_, spare)| half(spare) != half(inbox)).unwrap_or((Hash::default(), *inbox))
 }
 
+/// What reads an inbox, and the plain one beside it.
+#[derive(Clone, Copy)]
+pub struct Access<'a> {
+    /// The secret of [`Inbox::key`].
+    pub secret: &'a SecretKey,
+    /// [`Inbox::keeper`].
+    pub keeper: Keeper,
+}
+
+/// To the plain inbox alone.
+impl<'a> From<&'a SecretKey> for Access<'a> {
+    fn from(secret: &'a SecretKey) -> Self {
+        Self { secret, keeper: Keeper::of(&secret.public()) }
+    }
+}
+
 impl Client {
     /// Leaves `note` in an inbox, paying its toll, and returns once a majority holds it. If the inbox is
     /// in a stalled cell, the note goes to its [spare](spare_inbox).
-    pub async fn post(&self, inbox: PublicKey, note: &Note) -> Result<(), Error> {
-        let is_stalled = self.holes().contains(&Address::of(&inbox));
-        let inbox = Address::of(&if is_stalled { spare_inbox(&inbox).1 } else { inbox });
+    pub async fn post(&self, inbox: impl Into<Inbox>, note: &Note) -> Result<(), Error> {
+        let mut inbox = inbox.into();
+        if self.holes().contains(&inbox.address()) {
+            inbox.key = spare_inbox(&inbox.key).1;
+        }
+        let inbox = inbox.address();
         let request = |nonce| Request::Post { inbox, note: Box::new(note.clone()), nonce };
         let subject = toll_subject(&inbox, NoteId::of(note));
         let mut tolled = Tolled::start(self, inbox, subject, BASE_WORK, request).await?;
@@ -41,14 +62,14 @@ impl Client {
 
     /// Every note that was acknowledged before this call and is not cleared, in order of id. There
     /// may be others too: anyone can post junk, and a member that lags can show a cleared note.
-    pub async fn list(&self, inbox: &SecretKey) -> Result<Vec<Note>, Error> {
-        self.list_except(inbox, |_| false).await
+    pub async fn list<'a>(&self, inbox: impl Into<Access<'a>>) -> Result<Vec<Note>, Error> {
+        self.list_except(inbox.into(), |_| false).await
     }
 
     /// The same, without fetching the notes that the caller has already.
     pub async fn list_except(
         &self,
-        inbox: &SecretKey,
+        inbox: Access<'_>,
         is_known: impl Fn(NoteId) -> bool,
     ) -> Result<Vec<Note>, Error> {
         let mut unknown = listing::Unknown { notes: std::collections::BTreeMap::new(), is_known };
@@ -56,17 +77,28 @@ impl Client {
         Ok(unknown.notes.into_values().collect())
     }
 
-    /// Drops any number of notes from the inbox.
+    /// Drops any number of notes from the plain inbox.
     pub async fn clear(&self, inbox: &SecretKey, notes: &[NoteId]) -> Result<(), Error> {
-        let orders = notes
-            .chunks(MAX_NOTE_IDS)
-            .map(|ids| Clearance::new(self.network().id(), inbox, ids.to_vec()));
-        try_join_all(orders.map(|order| self.change(Request::Clear(Box::new(order)))))
-            .await
-            .map(drop)
+        self.clear_as(None, inbox, notes).await
     }
 
-    pub(crate) fn pass(&self, inbox: &SecretKey) -> Pass {
-        Pass::new(self.network().id(), inbox, &self.shared.identity)
+    /// The same, and from the inbox of `keeper` too.
+    pub async fn clear_as(
+        &self,
+        keeper: Option<&SecretKey>,
+        inbox: &SecretKey,
+        notes: &[NoteId],
+    ) -> Result<(), Error> {
+        let network = self.network().id();
+        let clear = |ids: &[NoteId]| {
+            let plain = Box::new(Clearance::new(network, inbox, ids.to_vec()));
+            let signed = keeper.map(|key| Box::new(Countersignature::new(network, key, &plain)));
+            self.change(Request::Clear(plain, signed))
+        };
+        try_join_all(notes.chunks(MAX_NOTE_IDS).map(clear)).await.map(drop)
+    }
+
+    pub(crate) fn pass(&self, Access { secret, keeper }: Access<'_>) -> Pass {
+        Pass { keeper, ..Pass::new(self.network().id(), secret, &self.shared.identity) }
     }
 }

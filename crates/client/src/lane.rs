@@ -31,7 +31,7 @@ impl Lane {
             | Request::Prepare { .. }
             | Request::Accept { .. }
             | Request::Post { .. }
-            | Request::Clear(_) => Self::Store,
+            | Request::Clear(..) => Self::Store,
             Request::Scan { .. } | Request::Draw(_) | Request::Accuse(_) => Self::Rationed,
             _ => Self::Read,
         }

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use thistle_crypto::{PublicKey, SecretKey};
+use thistle_crypto::PublicKey;
 use thistle_money::{Address, Note};
 use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
@@ -20,7 +20,7 @@ use crate::exchange::{Answer, Exchange};
 use crate::listing::{self, Sink};
 use crate::sync::Notify;
 use crate::tally::Tally;
-use crate::{Client, Error, Task};
+use crate::{Access, Client, Error, Task};
 
 /// The bounds on the time between renewals.
 const SOONEST_RENEWAL: Duration = Duration::from_secs(3);
@@ -114,14 +114,14 @@ struct Feed {
 
 impl Client {
     /// Starts to watch an inbox. The watch renews itself, and follows the group through changes.
-    pub fn watch(&self, inbox: &SecretKey) -> Watch {
+    pub fn watch<'a>(&self, inbox: impl Into<Access<'a>>) -> Watch {
         let feed = Feed {
             client: self.clone(),
             state: Rc::default(),
             changed: Notify::new(),
             fell_behind: Notify::new(),
         };
-        let (pass, pushes, listings) = (self.pass(inbox), feed.clone(), feed.clone());
+        let (pass, pushes, listings) = (self.pass(inbox.into()), feed.clone(), feed.clone());
         let task = self.spawn(async move {
             select(pin!(pushes.stand_by(pass)), pin!(listings.catch_up(pass))).await;
         });

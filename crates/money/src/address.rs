@@ -33,6 +33,10 @@ impl PublicKeys {
     pub(crate) fn inbox_tweak(&self, network_tag: &[u8; NETWORK_TAG_BYTES]) -> Hash {
         hash("thistle/inbox", &(network_tag, self))
     }
+
+    pub(crate) fn clearing_tweak(&self, network_tag: &[u8; NETWORK_TAG_BYTES]) -> Hash {
+        hash("thistle/clearing", &(network_tag, self))
+    }
 }
 
 pub(crate) fn network_tag(network: NetworkId) -> [u8; NETWORK_TAG_BYTES] {
@@ -85,10 +89,16 @@ impl WalletAddress {
         Ok(address)
     }
 
-    /// The key that owns this wallet's inbox. Only those who know the address can link the two.
+    /// The key that lists this wallet's inbox. Only those who know the address can link the two.
     pub fn inbox_key(&self) -> PublicKey {
         // The fallback is for keys put together by hand, which cannot be paid either.
         self.keys.scan.tweaked(&self.keys.inbox_tweak(&self.network_tag)).unwrap_or(self.keys.scan)
+    }
+
+    /// The key that clears this wallet's inbox. Its secret takes the spend key, so a view key lacks it.
+    pub fn clearing_key(&self) -> PublicKey {
+        let tweak = self.keys.clearing_tweak(&self.network_tag);
+        self.keys.spend.tweaked(&tweak).unwrap_or(self.keys.spend)
     }
 }
 

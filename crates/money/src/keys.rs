@@ -5,6 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
+use crate::address::network_tag;
 use crate::delivery::settle_tweak;
 use crate::payment::map_all;
 use crate::{
@@ -79,6 +80,12 @@ impl WalletKeys {
             0 => self.spend.tweaked(tweak),
             number => self.spend.tweaked(&self.view.address_tweak(number)).tweaked(tweak),
         }
+    }
+
+    /// The secret half of [`WalletAddress::clearing_key`]. See [`WalletKeys::secret`].
+    pub fn clearing_secret(&self, address_number: u32, network: NetworkId) -> SecretKey {
+        let keys = self.view.receiver(address_number).public();
+        self.secret_of(address_number, &keys.clearing_tweak(&network_tag(network)))
     }
 
     /// The spend of `coin` in `assembled`. Signing one coin into two transactions burns it.

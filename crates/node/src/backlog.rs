@@ -204,7 +204,7 @@ fn begins_work(request: &Request) -> bool {
         Request::Prepare { .. }
             | Request::Accept { .. }
             | Request::Post { .. }
-            | Request::Clear(_)
+            | Request::Clear(..)
             | Request::List { watch: true, .. }
     )
 }

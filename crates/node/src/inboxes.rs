@@ -1,20 +1,20 @@
 //! Posting, listing and clearing notes, and pushing new ones to those who watch.
-//! Passes and clearances have been checked by now.
+//! Passes, and clearances of plain inboxes, have been checked by now.
 
 use std::collections::BTreeMap;
 
 use thistle_money::{Address, Note};
 use thistle_overlay::GroupId;
-use thistle_protocol::inbox::{Clearance, NoteId, toll_subject};
+use thistle_protocol::inbox::{Clearance, Countersignature, NoteId, Pass, toll_subject};
 use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS, WATCH};
-use thistle_protocol::{Reply, Time};
+use thistle_protocol::{Refusal, Reply, Time};
 
 use crate::outbox::Asker;
 use crate::shared::Shared;
 use crate::{Result, toll};
 
-/// Beyond this many watched inboxes a listing is answered, but nothing is pushed.
-const MAX_WATCHED_INBOXES: usize = 64 * 1024;
+/// Beyond this many watched inboxes a listing is answered, but nothing is pushed. A watch takes two.
+const MAX_WATCHED_INBOXES: usize = 128 * 1024;
 const MAX_WATCHERS_PER_INBOX: usize = 16;
 
 #[derive(Default)]
@@ -24,7 +24,11 @@ pub(crate) struct Inboxes {
 
 impl Inboxes {
     /// Starts or renews a watch, and returns whether it has started one.
-    pub fn watch(&mut self, now: Time, inbox: Address, asker: Asker) -> bool {
+    pub fn watch(&mut self, now: Time, pass: &Pass, asker: Asker) -> bool {
+        pass.addresses().map(|inbox| self.watch_one(now, inbox, asker))[0]
+    }
+
+    fn watch_one(&mut self, now: Time, inbox: Address, asker: Asker) -> bool {
         if self.watchers.len() >= MAX_WATCHED_INBOXES && !self.watchers.contains_key(&inbox) {
             return false;
         }
@@ -77,32 +81,54 @@ pub(crate) fn post(
 /// A new watcher would ask for the notes next, so it gets the first ones at once.
 pub(crate) fn list(
     shared: &Shared,
-    inbox: &Address,
+    pass: &Pass,
     after: Option<NoteId>,
     is_new_watch: bool,
 ) -> Result<Reply> {
-    let mut ids = shared.records.note_ids(inbox, after, MAX_NOTE_IDS + 1)?;
+    let mut ids = Vec::new();
+    for inbox in pass.addresses() {
+        ids.extend(shared.records.note_ids(&inbox, after, MAX_NOTE_IDS + 1)?);
+    }
+    ids.sort();
+    ids.dedup();
     let more = ids.len() > MAX_NOTE_IDS;
     ids.truncate(MAX_NOTE_IDS);
     let first = if is_new_watch { ids.len().min(FIRST_NOTES) } else { 0 };
-    Ok(Reply::NoteIds { notes: notes(shared, inbox, &ids[..first])?, ids, more })
+    Ok(Reply::NoteIds { notes: notes(shared, pass, &ids[..first])?, ids, more })
 }
 
-pub(crate) fn notes(shared: &Shared, inbox: &Address, ids: &[NoteId]) -> Result<Vec<Note>> {
-    let mut notes = Vec::new();
+pub(crate) fn notes(shared: &Shared, pass: &Pass, ids: &[NoteId]) -> Result<Vec<Note>> {
+    let (mut notes, [kept, plain]) = (Vec::new(), pass.addresses());
     for id in ids {
-        notes.extend(shared.records.note(inbox, *id)?.map(|note| *note));
+        let note = match shared.records.note(&kept, *id)? {
+            None => shared.records.note(&plain, *id)?,
+            found => found,
+        };
+        notes.extend(note.map(|note| *note));
     }
     Ok(notes)
 }
 
+pub(crate) fn clear(
+    shared: &mut Shared,
+    plain: Clearance,
+    keeper: Option<&Countersignature>,
+) -> Result<Reply> {
+    if let Some((inbox, clearance)) = keeper.map(|it| it.clearance(&plain)) {
+        if !clearance.verify(shared.network.id()) {
+            return Ok(Reply::Refused(Refusal::BadSignature));
+        }
+        clear_one(shared, &inbox, clearance)?;
+    }
+    clear_one(shared, &Address::of(&plain.inbox), plain).map(|()| Reply::Done)
+}
+
 /// A clearance is free, so it is kept only if it clears something.
-pub(crate) fn clear(shared: &mut Shared, inbox: &Address, clearance: Clearance) -> Result<Reply> {
+fn clear_one(shared: &mut Shared, inbox: &Address, clearance: Clearance) -> Result {
     for id in &clearance.ids {
         if shared.records.note(inbox, *id)?.is_some() {
-            shared.records.clear(inbox, clearance)?;
-            break;
+            return shared.records.clear(inbox, clearance);
         }
     }
-    Ok(Reply::Done)
+    Ok(())
 }

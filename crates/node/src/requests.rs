@@ -245,7 +245,7 @@ fn inspect(shared: &Shared, arrival: &Arrival) -> std::result::Result<Inspection
             return Err(Refusal::Oversized);
         }
         Request::Take { ids, .. } if ids.len() > MAX_NOTES_TAKEN => return Err(Refusal::Oversized),
-        Request::Clear(clearance) if clearance.ids.len() > MAX_NOTE_IDS => {
+        Request::Clear(clearance, _) if clearance.ids.len() > MAX_NOTE_IDS => {
             return Err(Refusal::Oversized);
         }
         Request::Show { key, signed } => signed.batch_item(network, key),
@@ -254,7 +254,7 @@ fn inspect(shared: &Shared, arrival: &Arrival) -> std::result::Result<Inspection
         Request::List { pass, .. } | Request::Take { pass, .. } => {
             pass.batch_item(network, &arrival.asker.peer.key)
         }
-        Request::Clear(clearance) => clearance.batch_item(network),
+        Request::Clear(clearance, _) => clearance.batch_item(network),
         _ => return Ok(Inspection::default()),
     };
     Ok(Inspection { claim: Some(claim), checked: None })
@@ -300,12 +300,12 @@ fn serve_sealed(
         }
         (Request::Peek(owner), _) => slots::peek(shared, owner)?,
         (Request::Post { note, nonce, .. }, _) => inboxes::post(shared, &address, note, nonce)?,
-        (Request::List { after, watch, .. }, _) => {
-            let is_new_watch = watch && inboxes.watch(shared.now, address, asker);
-            inboxes::list(shared, &address, after, is_new_watch)?
+        (Request::List { pass, after, watch }, _) => {
+            let is_new_watch = watch && inboxes.watch(shared.now, &pass, asker);
+            inboxes::list(shared, &pass, after, is_new_watch)?
         }
-        (Request::Take { ids, .. }, _) => Reply::Notes(inboxes::notes(shared, &address, &ids)?),
-        (Request::Clear(clearance), _) => inboxes::clear(shared, &address, *clearance)?,
+        (Request::Take { pass, ids }, _) => Reply::Notes(inboxes::notes(shared, &pass, &ids)?),
+        (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),
     };
     match reply {

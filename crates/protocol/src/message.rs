@@ -6,7 +6,7 @@ use thistle_money::{Address, BurnProof, Note, OneTimeKey, Signed, Spend, WalletA
 use thistle_overlay::{GroupId, Peer, Prefix, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
-use crate::inbox::{Clearance, NoteId, Pass};
+use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
@@ -148,8 +148,8 @@ pub enum Request {
         /// The notes wanted.
         ids: Vec<NoteId>,
     },
-    /// Gets [`Reply::Done`].
-    Clear(Box<Clearance>),
+    /// Clears the plain inbox, and the keeper's if it has signed. Gets [`Reply::Done`].
+    Clear(Box<Clearance>, Option<Box<Countersignature>>),
     /// Where the node's operator is paid. Any node answers with [`Reply::Payout`].
     Payout,
     /// A step of a ticket's draw. Gets [`Reply::Draw`].
@@ -199,7 +199,7 @@ impl Request {
                 Address::of(owner)
             }
             Self::List { pass, .. } | Self::Take { pass, .. } => Address::of(&pass.inbox),
-            Self::Clear(clearance) => Address::of(&clearance.inbox),
+            Self::Clear(clearance, _) => Address::of(&clearance.inbox),
             Self::Payout | Self::Introduce | Self::Scan { .. } => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),

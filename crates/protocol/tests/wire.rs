@@ -8,7 +8,7 @@ use thistle_money::{
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
 use thistle_protocol::handover::{self, Ask, Claim, Farewell, Report};
 use thistle_protocol::holes;
-use thistle_protocol::inbox::{Clearance, NoteId, Pass};
+use thistle_protocol::inbox::{Clearance, Countersignature, NoteId, Pass};
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot};
@@ -74,6 +74,8 @@ impl Samples {
     fn requests(&self) -> Vec<Request> {
         let Self { spend, slot, acknowledgement, .. } = self;
         let (address, owner, nonce) = (spend.address(), slot.owner, 6);
+        let countersignature =
+            Countersignature::new(self.network.id(), &secret(14), &self.clearance);
         let pass = Pass::new(self.network.id(), &secret(12), &secret(13).public());
         vec![
             Request::Locate(address),
@@ -88,7 +90,7 @@ impl Samples {
             Request::Post { inbox: address, note: self.note.clone(), nonce },
             Request::List { pass, after: Some(NoteId([2; 16])), watch: true },
             Request::Take { pass, ids: vec![NoteId([2; 16])] },
-            Request::Clear(Box::new(self.clearance.clone())),
+            Request::Clear(Box::new(self.clearance.clone()), Some(Box::new(countersignature))),
             Request::Payout,
             Request::Draw(Box::new(DrawRequest::Deal { key: owner })),
             Request::Scan {

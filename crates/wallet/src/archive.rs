@@ -22,7 +22,7 @@ use crate::gaps::Gaps;
 use crate::history::{Cause, Posting};
 use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
-use crate::outbox::Letter;
+use crate::outbox::{Letter, PlainLetter};
 use crate::pages::{MAX_SKIPPED, Until};
 use crate::tight::{TightArrival, TightPlan};
 use crate::turns::{Offer, Turns};
@@ -56,8 +56,8 @@ pub(crate) enum Record {
         address_number: u32,
         note: Box<Note>,
     },
-    /// A note from us that its inbox may not have.
-    Unposted(Letter),
+    /// [`Record::Undelivered`], as releases that knew only plain inboxes wrote it.
+    Unposted(PlainLetter),
     /// So many addresses have been given out, beside the main one.
     Addresses(u32),
     /// An application's name and value.
@@ -93,6 +93,8 @@ pub(crate) enum Record {
     ShortNonce([u8; 16]),
     /// Whom one output paid, of a transaction whose plan may be lost.
     Recalled(Box<Posting>),
+    /// A note from us that its inbox may not have.
+    Undelivered(Letter),
 }
 
 impl Record {
@@ -429,7 +431,9 @@ impl Wallet {
     /// The books have most of what this copy has just written.
     pub(crate) fn take_in_own(&self, number: u64, records: Vec<Record>) -> Result<(), WalletError> {
         self.index_page(number, &records)?;
-        let mut news = records.into_iter().filter(Record::needs_a_page);
+        // The first page to have a payment of note version 1 gives it its memo.
+        let is_news = |it: &Record| it.needs_a_page() || matches!(it, Record::Settled(_));
+        let mut news = records.into_iter().filter(is_news);
         news.try_for_each(|record| self.take_in_record(number, record))
     }
 
@@ -488,8 +492,9 @@ impl Wallet {
             Record::Closed(number) => self.change(|books| books.close_place(number)),
             Record::Leased(number) => self.change(|books| books.lease_place(number)),
             Record::Register(page) => self.change(|books| books.record_register_page(place, &page)),
-            Record::Unposted(_) if keys.is_watch_only() => Ok(()),
-            Record::Unposted(letter) => self.write(|books| {
+            Record::Unposted(it) => self.take_in_record(place, Record::Undelivered(it.into())),
+            Record::Undelivered(_) if keys.is_watch_only() => Ok(()),
+            Record::Undelivered(letter) => self.write(|books| {
                 books.keep_letter(&letter);
                 Ok(())
             }),

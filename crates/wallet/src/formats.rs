@@ -12,7 +12,7 @@ use crate::history::{Cause, Posting};
 use crate::intent::{Built, Intent, Plan, Pointer, SlotValue, Transfer, bare_coin};
 use crate::keyring::{Keyring, Lasting};
 use crate::order::{Generation, Refusal};
-use crate::outbox::Letter;
+use crate::outbox::PlainLetter;
 use crate::payment::Order;
 use crate::{Payee, Payment, Recipient, Seed, WalletError, address_of};
 
@@ -70,7 +70,7 @@ fn slots_keep_their_keys_and_encodings() {
         Record::Genesis(arrival, Box::new(coin())),
         Record::Sent { transaction: built.id(), plan },
         Record::Unsettled { address_number: 15, note: note.clone() },
-        Record::Unposted(Letter { inbox, note }),
+        Record::Unposted(PlainLetter { inbox: inbox.key, note }),
         Record::Addresses(16),
     ];
     let (id, first_page) =

@@ -5,34 +5,57 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::future::join;
-use thistle_client::{NoteId, spare_inbox};
+use thistle_client::{Access, Inbox, Keeper, NoteId, spare_inbox};
 use thistle_crypto::SecretKey;
 use thistle_money::{Address, Note};
 
 use crate::{Wallet, WalletError};
 
-/// The notes that this run has found in spares, and has yet to clear.
+/// The notes that this run has found in spares, and has yet to clear, with their addresses' numbers.
 #[derive(Default)]
-pub(crate) struct SpareNotes(RefCell<BTreeSet<NoteId>>);
+pub(crate) struct SpareNotes(RefCell<BTreeSet<(u32, NoteId)>>);
 
 impl SpareNotes {
-    pub fn add(&self, note: &Note) {
-        self.0.borrow_mut().insert(NoteId::of(note));
+    pub fn add(&self, address_number: u32, note: &Note) {
+        self.0.borrow_mut().insert((address_number, NoteId::of(note)));
     }
 }
 
-/// By address number. Each takes several curve multiplications, and every settle and clearance needs one.
-#[derive(Default)]
-pub(crate) struct InboxKeys(RefCell<BTreeMap<u32, Rc<SecretKey>>>);
-
-pub(crate) fn spare_of(inbox: &SecretKey) -> SecretKey {
-    inbox.tweaked(&spare_inbox(&inbox.public()).0)
+/// What reads the inboxes of one address.
+pub(crate) struct Inboxes {
+    first: SecretKey,
+    spare: SecretKey,
+    keeper: Keeper,
 }
 
+impl Inboxes {
+    pub fn first(&self) -> Access<'_> {
+        Access { secret: &self.first, keeper: self.keeper }
+    }
+
+    pub fn spare(&self) -> Access<'_> {
+        Access { secret: &self.spare, keeper: self.keeper }
+    }
+}
+
+pub(crate) fn place_of(inbox: Access<'_>) -> Address {
+    Address::of(&inbox.secret.public())
+}
+
+/// By address number. Each takes several curve multiplications, and every look needs them all.
+#[derive(Default)]
+pub(crate) struct InboxKeys(RefCell<BTreeMap<u32, Rc<Inboxes>>>);
+
 impl Wallet {
-    pub(crate) fn inbox(&self, address_number: u32) -> Rc<SecretKey> {
+    pub(crate) fn inboxes(&self, address_number: u32) -> Rc<Inboxes> {
         let keys = &self.0.keys;
-        let derive = || Rc::new(keys.view.receiver(address_number).inbox_secret(keys.network));
+        let derive = || {
+            let receiver = keys.view.receiver(address_number);
+            let first = receiver.inbox_secret(keys.network);
+            let spare = first.tweaked(&spare_inbox(&first.public()).0);
+            let keeper = Inbox::of(&receiver.address(keys.network)).keeper;
+            Rc::new(Inboxes { first, spare, keeper })
+        };
         Rc::clone(self.0.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
     }
 
@@ -42,20 +65,21 @@ impl Wallet {
         &self,
         address_number: u32,
     ) -> (Vec<Note>, Result<(), WalletError>) {
-        let inbox = self.inbox(address_number);
-        let (first, spare) = join(self.list_inbox(&inbox), self.list_spare(&inbox)).await;
+        let inboxes = self.inboxes(address_number);
+        let (first, spare) =
+            join(self.list_inbox(inboxes.first()), self.list_spare(address_number)).await;
         let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
         (first.into_iter().chain(spare).flatten().collect(), result)
     }
 
-    pub(crate) async fn list_spare(&self, inbox: &SecretKey) -> Result<Vec<Note>, WalletError> {
-        let notes = self.list_inbox(&spare_of(inbox)).await?;
-        notes.iter().for_each(|note| self.0.spare_notes.add(note));
+    pub(crate) async fn list_spare(&self, address_number: u32) -> Result<Vec<Note>, WalletError> {
+        let notes = self.list_inbox(self.inboxes(address_number).spare()).await?;
+        notes.iter().for_each(|note| self.0.spare_notes.add(address_number, note));
         Ok(notes)
     }
 
-    async fn list_inbox(&self, inbox: &SecretKey) -> Result<Vec<Note>, WalletError> {
-        let (client, address) = (self.client(), Address::of(&inbox.public()));
+    async fn list_inbox(&self, inbox: Access<'_>) -> Result<Vec<Note>, WalletError> {
+        let (client, address) = (self.client(), place_of(inbox));
         match self.unless_stalled(|| address, client.list(inbox)).await {
             Some(listed) if !self.is_stalled(&address) => Ok(listed?),
             _ => Ok(Vec::new()),
@@ -63,12 +87,13 @@ impl Wallet {
     }
 
     pub(crate) async fn clear_notes(&self, address_number: u32, notes: &[NoteId]) {
-        let (client, inbox) = (self.client(), self.inbox(address_number));
-        let is_spare = |id: &NoteId| self.0.spare_notes.0.borrow_mut().remove(id);
+        let (client, keys, inboxes) = (self.client(), &self.0.keys, self.inboxes(address_number));
+        let Ok(spending) = keys.spending() else { return };
+        let keeper = spending.clearing_secret(address_number, keys.network);
+        let is_spare =
+            |id: &NoteId| self.0.spare_notes.0.borrow_mut().remove(&(address_number, *id));
         let (spare, first): (Vec<NoteId>, Vec<NoteId>) = notes.iter().copied().partition(is_spare);
-        let clear_spare = async {
-            if spare.is_empty() { Ok(()) } else { client.clear(&spare_of(&inbox), &spare).await }
-        };
-        let _ = join(client.clear(&inbox, &first), clear_spare).await;
+        let clear = |inbox, notes| client.clear_as(Some(&keeper), inbox, notes);
+        let _ = join(clear(&inboxes.first, &first), clear(&inboxes.spare, &spare)).await;
     }
 }

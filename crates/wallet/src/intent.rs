@@ -6,7 +6,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use thistle_crypto::{Hash, PublicKey};
+use thistle_client::Inbox;
+use thistle_crypto::Hash;
 use thistle_money::{
     Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note,
     OneTimeKey, Origin, Paid, Proof, PublicKeys, Steering, Trail, Transaction, TxId,
@@ -197,13 +198,13 @@ impl Built {
     }
 
     /// Each note, and the inbox that it goes to.
-    pub fn notes(&self, network: NetworkId) -> Vec<(PublicKey, &Note)> {
+    pub fn notes(&self, network: NetworkId) -> Vec<(Inbox, &Note)> {
         let lines = self.orders().flat_map(|(order, paid)| order.lines.iter().zip(paid));
         let notes = lines.filter_map(|(line, paid)| match (&line.to, paid) {
             (Destination::Wallet(to), Paid::Wallet { note, .. }) => Some((to, &**note)),
             _ => None,
         });
-        let address = |(to, note): (&PublicKeys, _)| (to.address(network).inbox_key(), note);
+        let address = |(to, note): (&PublicKeys, _)| (Inbox::of(&to.address(network)), note);
         if self.paid.len() < PARALLEL_FROM_LINES {
             return notes.map(address).collect();
         }

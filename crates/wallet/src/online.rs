@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures_util::future::{try_join, try_join_all, try_join3};
 use thistle_client::Watch;
-use thistle_money::{Address, Note};
+use thistle_money::Note;
 use thistle_protocol::Time;
 
 use crate::books::{Books, Totals};
 use crate::claim::{Claim, Collector, Cue};
-use crate::inboxes::spare_of;
+use crate::inboxes::place_of;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
@@ -152,13 +152,14 @@ impl Wallet {
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         search.look().await.inspect_err(|_| self.0.freshness.doubt())?;
         // A payer may have taken an inbox for stalled while this wallet did not.
-        let list = async |number| self.list_spare(&self.inbox(number)).await;
+        let list = async |number| self.list_spare(number).await;
         let spares = try_join_all(self.address_numbers()?.map(list)).await;
         if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
             self.0.freshness.doubt();
         }
         self.keep_posting();
-        Collector(self).wake_dormant().await
+        let parked = self.read(Books::parked_ids)?;
+        Collector(self).wake_dormant(&parked.into_iter().collect()).await
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.
@@ -175,12 +176,12 @@ impl Wallet {
     }
 
     async fn watch_inbox(&self, number: u32) -> Result<(), WalletError> {
-        let inbox = self.inbox(number);
-        let (watch, address) = (self.client().watch(&inbox), Address::of(&inbox.public()));
+        let inboxes = self.inboxes(number);
+        let (watch, address) = (self.client().watch(inboxes.first()), place_of(inboxes.first()));
         let spare = async {
             self.until_stalled(|| address).await;
-            let watch = self.client().watch(&spare_of(&inbox));
-            self.claim_pushes(number, watch, |note| self.0.spare_notes.add(note)).await
+            let watch = self.client().watch(inboxes.spare());
+            self.claim_pushes(number, watch, |note| self.0.spare_notes.add(number, note)).await
         };
         let first = async {
             self.unless_stalled(|| address, watch.ready()).await;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join_all;
+use thistle_client::Inbox;
 use thistle_client::sync::Semaphore;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Note};
@@ -32,8 +33,21 @@ const MAX_INBOXES_LOOKED_UP: usize = 64;
 /// A note, and where it goes.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Letter {
+    pub inbox: Inbox,
+    pub note: Box<Note>,
+}
+
+/// A letter of the releases before 0.4.0, which goes to the plain inbox.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlainLetter {
     pub inbox: PublicKey,
     pub note: Box<Note>,
+}
+
+impl From<PlainLetter> for Letter {
+    fn from(PlainLetter { inbox, note }: PlainLetter) -> Self {
+        Self { inbox: inbox.into(), note }
+    }
 }
 
 pub(crate) struct Outbox {
@@ -105,7 +119,7 @@ impl Wallet {
         let chores_end = self.write(|books| {
             for letter in &letters {
                 books.keep_letter(letter);
-                books.add_chore(&Chore::Archive(Record::Unposted(letter.clone())));
+                books.add_chore(&Chore::Archive(Record::Undelivered(letter.clone())));
             }
             books.hurry_chores();
             Ok(books.totals.next_chore)

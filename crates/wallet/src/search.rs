@@ -11,12 +11,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_util::future::{join, join_all, join3, try_join_all};
+use futures_util::future::{join, join_all, join3, try_join, try_join_all};
 use thistle_crypto::Hash;
-use thistle_money::{Address, Note, Receiver};
+use thistle_money::{Note, Receiver};
 
 use crate::books::End;
 use crate::claim::{Claim, Collector, Cue};
+use crate::inboxes::place_of;
 use crate::pages::Until;
 use crate::survey::{Survey, Thrift};
 use crate::{Wallet, WalletError};
@@ -134,14 +135,15 @@ impl<'a> Search<'a> {
             (self.wallet, Collector(self.wallet), self.wallet.client());
         let open = collector.open_claims()?;
         let list = async |number| {
-            let inbox = wallet.inbox(number);
-            let notes = if client.holes().contains(&Address::of(&inbox.public())) {
+            let inboxes = wallet.inboxes(number);
+            let notes = if client.holes().contains(&place_of(inboxes.first())) {
                 let (notes, listed) = wallet.list_notes(number).await;
                 listed.map(|()| notes)?
             } else {
                 // A payer may have seen a hole that this wallet never did.
-                let first = client.list_except(&inbox, |note| wallet.0.claims.has_met(note));
-                let (first, spare) = join(first, wallet.list_spare(&inbox)).await;
+                let first = client
+                    .list_except(inboxes.first(), |note| wallet.0.claims.has_met(number, note));
+                let (first, spare) = join(first, wallet.list_spare(number)).await;
                 [first?, spare?].concat()
             };
             Ok::<_, WalletError>((number, notes))
@@ -181,10 +183,10 @@ impl<'a> Search<'a> {
         // A cell that has turned out stalled may hide a lift.
         survey().await?;
         self.coins.end(strays);
-        for (_, receiver, (notes, listed)) in listings? {
+        for (number, receiver, (notes, listed)) in listings? {
             listed?;
             for note in notes {
-                if Collector(wallet).is_news(&receiver, &note)? {
+                if Collector(wallet).is_news(&receiver, &Claim::new(number, note))? {
                     return Ok(false);
                 }
             }
@@ -223,12 +225,9 @@ impl<'a> Search<'a> {
                 done.insert(number);
                 result = result.and(listed);
                 for note in notes {
-                    tried.insert(note.id());
-                    claims.push(take_listed(
-                        wallet,
-                        Rc::clone(&receiver),
-                        Claim::new(number, note),
-                    ));
+                    let claim = Claim::new(number, note);
+                    tried.insert(claim.id());
+                    claims.push(take_listed(wallet, Rc::clone(&receiver), claim));
                 }
             }
             // A note is archived before it is cleared, so a reading that follows the listing finds
@@ -245,14 +244,12 @@ impl<'a> Search<'a> {
             collector.find_treasury()?;
         }
         let result = read.and(result);
-        if result.is_ok() {
-            collector.wake_dormant().await?;
-        }
         let mut parked: Vec<Hash> = wallet.read(|books| books.parked_ids())?;
-        parked.retain(|id| !tried.contains(id));
-        let attempts = tried.len() + parked.len();
-        collector.retry(parked).await?;
-        self.retry_unanswered(attempts).await.and(result)
+        parked.retain(|id| tried.insert(*id));
+        let wake =
+            async { if result.is_ok() { collector.wake_dormant(&tried).await } else { Ok(()) } };
+        try_join(collector.retry(parked), wake).await?;
+        self.retry_unanswered(tried.len()).await.and(result)
     }
 
     /// Tries the claims that have no answer, for as long as there are fewer than `before`.

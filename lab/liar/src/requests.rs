@@ -71,7 +71,7 @@ impl Scene<'_> {
             | Request::Show { .. }
             | Request::Accept { .. }
             | Request::Post { .. }
-            | Request::Clear(_) => Reply::Done,
+            | Request::Clear(..) => Reply::Done,
             Request::List { .. } => {
                 Reply::NoteIds { ids: Vec::new(), more: false, notes: Vec::new() }
             }

@@ -154,7 +154,7 @@ impl Member {
             Request::Take { ids, .. } => {
                 Reply::Notes(ids.iter().filter_map(|id| self.notes.get(id).cloned()).collect())
             }
-            Request::Clear(clearance) => {
+            Request::Clear(clearance, _) => {
                 self.notes.retain(|id, _| !clearance.ids.contains(id));
                 Reply::Done
             }

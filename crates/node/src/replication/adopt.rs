@@ -5,7 +5,7 @@
 
 use thistle_crypto::{Claim, verify_batch};
 use thistle_money::Address;
-use thistle_protocol::inbox::NoteId;
+use thistle_protocol::inbox::{Keeper, NoteId};
 use thistle_protocol::limits::{MAX_NOTE_IDS, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Held, Network, Record, ShortId};
@@ -49,9 +49,10 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
         }
         Item::Note(note) => (key.address, Kind::Note(NoteId::of(note)), Vec::new()),
         Item::Clearance(clearance) if clearance.ids.len() > MAX_NOTE_IDS => return None,
+        Item::Clearance(it) if Keeper::of(&it.inbox) != Keeper::at(&key.address) => return None,
         Item::Clearance(clearance) => {
             let claims = vec![clearance.batch_item(id)];
-            (Address::of(&clearance.inbox), Kind::Clearance(clearance.id()), claims)
+            (key.address, Kind::Clearance(clearance.id()), claims)
         }
         Item::Admission(admission) => {
             let price = network.rules().ticket_price;

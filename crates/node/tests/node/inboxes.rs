@@ -5,7 +5,9 @@ use std::{cell::RefCell, ops::ControlFlow, rc::Rc};
 use thistle_crypto::{SecretKey, puzzle};
 use thistle_money::{Address, NOTE_BYTES, Note};
 use thistle_overlay::GroupId;
-use thistle_protocol::inbox::{Clearance, NoteId, Pass, toll_subject};
+use thistle_protocol::inbox::{
+    Clearance, Countersignature, Inbox, Keeper, NoteId, Pass, toll_subject,
+};
 use thistle_protocol::limits::BASE_WORK;
 use thistle_protocol::replication::Kind;
 use thistle_protocol::{Message, Refusal, Reply, Request};
@@ -53,9 +55,41 @@ fn a_pass_that_a_member_has_seen_opens_nothing_for_anyone_else() {
         inbox: inbox.public(),
         ..Clearance::new(network, &Purse::secret(901), ids.clone())
     };
-    for request in [list, Request::Take { pass, ids }, Request::Clear(Box::new(forged))] {
+    for request in [list, Request::Take { pass, ids }, Request::Clear(Box::new(forged), None)] {
         assert_eq!(scene.ask(node, request), Reply::Refused(Refusal::BadSignature));
     }
+}
+
+#[test]
+fn only_its_keeper_clears_an_inbox_and_a_listing_shows_the_plain_one_too() {
+    let (mut scene, [lister, keeper, other]) = (Scene::new(7), [900, 901, 902].map(Purse::secret));
+    let (node, network) = (scene.world.nodes()[0], scene.world.network().id());
+    let inbox = Inbox { key: lister.public(), keeper: Keeper::of(&keeper.public()) };
+    let client = scene.world.client(scene.client);
+    scene.world.block_on(scene.client, async move {
+        client.post(inbox, &note(1)).await.unwrap();
+        client.post(inbox.key, &note(2)).await.unwrap();
+    });
+    let ids = [1, 2].map(|number| NoteId::of(&note(number)));
+    let pass = Pass::new(network, &lister, &scene.world.peer(scene.client).key);
+    let take = Request::Take { pass: Pass { keeper: inbox.keeper, ..pass }, ids: ids.to_vec() };
+    scene.world.run_for(SOON);
+    assert_eq!(scene.ask(node, take.clone()), Reply::Notes(vec![note(1), note(2)]));
+
+    let plain = Box::new(Clearance::new(network, &lister, ids.to_vec()));
+    let [right, foreign] = [&keeper, &other].map(|key| Countersignature::new(network, key, &plain));
+    let forged = Countersignature { keeper: keeper.public(), ..foreign };
+    for (signed, reply, left) in [
+        (Some(forged), Reply::Refused(Refusal::BadSignature), vec![note(1), note(2)]),
+        (None, Reply::Done, vec![note(1)]),
+        (Some(foreign), Reply::Done, vec![note(1)]),
+        (Some(right), Reply::Done, vec![]),
+    ] {
+        assert_eq!(scene.ask(node, Request::Clear(plain.clone(), signed.map(Box::new))), reply);
+        assert_eq!(scene.ask(node, take.clone()), Reply::Notes(left));
+    }
+    scene.world.run_for(std::time::Duration::from_secs(20));
+    assert_eq!(scene.ask(scene.world.nodes()[1], take), Reply::Notes(vec![]));
 }
 
 #[test]

@@ -54,6 +54,6 @@ async fn promise(
     let Some(Paid::Wallet { note, .. }) = payment.paid.first() else {
         bail!("a payment to a wallet has no note");
     };
-    client.post(victim.inbox_key(), note).await?;
+    client.post(thistle_client::Inbox::of(&victim), note).await?;
     payment.assembled.spend(secret, coin.origin.clone()).context("cannot sign")
 }

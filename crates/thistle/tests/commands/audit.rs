@@ -82,7 +82,7 @@ fn no_file_or_log_of_a_node_holds_a_wallets_address_keys_or_memo() {
     let network = Network::from_toml(&folder.read(NETWORK)).unwrap().id();
     for text in addresses {
         let address: WalletAddress = text.parse().unwrap();
-        assert!(is_stored(&address.inbox_key().0), "the search misses what is there");
+        assert!(is_stored(&address.clearing_key().0), "the search misses what is there");
         let keys = address.keys_on(network).unwrap();
         for key in [keys.scan, keys.spend] {
             assert!(!is_stored(&key.0) && !is_stored(key.to_string().as_bytes()));

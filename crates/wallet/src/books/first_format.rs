@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use thistle_money::ViewKeys;
 use thistle_store::{StoreError, Table};
 
-use super::{Books, CHORES, Fate};
+use super::{Books, CHORES, Fate, OUTBOX};
 use crate::archive::{Chore, Record};
 use crate::history::Cause;
 use crate::keyring::Keyring;
+use crate::outbox::PlainLetter;
 
 /// Serial to name, for each time that a name got a value, and the last serial under `last`.
 const CHANGES: Table = Table(31);
@@ -16,6 +17,10 @@ const POSTINGS_AT_ONCE: usize = 4096;
 
 impl Books {
     pub(super) fn upgrade_first_format(&mut self, keys: &Keyring) -> Result<(), StoreError> {
+        self.rename_claims()?;
+        for (_, letter) in self.range::<PlainLetter>(OUTBOX, &[], usize::MAX)? {
+            self.keep_letter(&letter.into());
+        }
         self.store.delete(CHANGES, b"last");
         for (serial, name) in self.range::<String>(CHANGES, &[], usize::MAX)? {
             self.store.delete(CHANGES, &serial);

@@ -49,7 +49,7 @@ const POSTED: Table = Table(9);
 const RECEIPTS: Table = Table(10);
 /// Serial to what is waiting for the archive.
 pub(crate) const CHORES: Table = Table(11);
-/// Note id to claim, for notes that could not be settled yet.
+/// Id to claim, for notes that could not be settled yet.
 pub(crate) const PARKED: Table = Table(12);
 /// Note id to inbox and note, for notes that could not be posted yet.
 pub(crate) const OUTBOX: Table = Table(13);
@@ -63,7 +63,7 @@ const REFUSED: Table = Table(16);
 const MINTED: Table = Table(17);
 /// Idempotency key to itself and how it is to be stopped, for cancels that have no verdict yet.
 const CANCELS: Table = Table(50);
-/// Note id to when it was first found unpaid, and the state of the waking of dormant notes.
+/// A claim's id to when it was first found unpaid, or was archived if that was much later, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.
 pub(crate) const WAITING_PAGES: Table = Table(21);

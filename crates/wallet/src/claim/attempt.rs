@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use thistle_client::{Error, Reading};
-use thistle_money::{NoteError, Received, Settle};
+use thistle_money::{NoteError, NoteVersion, Received, Settle};
 
 use super::Cue;
 use super::state::Finding;
+use crate::archive::{Arrival, Chore, Record};
 use crate::finality::{Finality, finality};
+use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
 /// How long a group has to show that it is there, after it has left a write unanswered.
@@ -67,6 +69,9 @@ pub(super) async fn attempt(
             return Ok(Finding::Credited);
         }
     }
+    if finding == Finding::Credited && has_loose_memo(received) {
+        return credit_by_archive(wallet, received).await;
+    }
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited {
         // A write succeeds just as well if another copy made it long ago, and has spent the coin.
@@ -84,6 +89,24 @@ pub(super) async fn attempt(
         wallet.write(|books| books.set_unsettled(&paid.input.output(), false))?;
     }
     Ok(finding)
+}
+
+/// Any number of notes can give one key of version 1 a memo each. Genesis alone has no payer to write them.
+fn has_loose_memo(received: &Received) -> bool {
+    received.version == NoteVersion::One && received.parents.is_some()
+}
+
+/// The payment is credited as the first page has it, so that every copy shows one memo.
+async fn credit_by_archive(wallet: &Wallet, received: &Received) -> Result<Finding, WalletError> {
+    if wallet.is_watch_only() {
+        return Ok(Finding::Unknown);
+    }
+    let arrival = Arrival::of(&received.coin, received.memo.clone(), wallet.unix_ms());
+    wallet.change(|books| books.add_chore(&Chore::Archive(Record::Settled(arrival))))?;
+    wallet.client().timeout(STALL, wallet.await_archive()).await.transpose()?;
+    wallet.coins_changed();
+    let is_credited = wallet.read(|books| books.is_credited(&received.coin.input.key))?;
+    Ok(if is_credited { Finding::Credited } else { Finding::Unknown })
 }
 
 impl Attempt<'_> {

@@ -61,11 +61,11 @@ impl Wallet {
         }
         let (claim, now_unix_ms) =
             (Claim::new(received.coin.address_number, note.clone()), self.unix_ms());
+        let id = claim.id();
         self.write(|books| {
             books.park_imported(claim, now_unix_ms);
             Ok(())
         })?;
-        let id = note.id();
         self.0.claims.unanswered.borrow_mut().insert(id, self.now());
         if self.is_online() {
             self.archive_soon();

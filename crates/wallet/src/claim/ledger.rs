@@ -7,15 +7,9 @@ use thistle_crypto::Hash;
 use thistle_money::{Coin, Received};
 use thistle_store::{StoreError, StoreExt};
 
-use super::state::{Claim, Finding, Next, TIME_AWAKE};
+use super::state::{Claim, Finding, Next, TIME_IN_INBOX};
 use crate::archive::{Arrival, Chore, Record};
-use crate::books::{Books, PARKED, PARKED_SINCE, WAITING_PAGES};
-
-/// Dormant notes cost a wallet this many pages, and one read for each note on them, this often.
-const PAGES_PER_WAKING: usize = 16;
-const WAKING_GAP: Duration = Duration::from_secs(24 * 3600);
-/// Where the next waking starts, and when the last one was. No page's number is this short.
-const WAKING: &[u8] = b"waking";
+use crate::books::{Books, PARKED, PARKED_SINCE};
 
 fn age(since_unix_ms: u64, now_unix_ms: u64) -> Duration {
     Duration::from_millis(now_unix_ms.saturating_sub(since_unix_ms))
@@ -39,14 +33,27 @@ impl Books {
     }
 
     fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
-        let id = claim.note.id();
+        let id = claim.id();
         self.store.save(PARKED, &id.0, claim);
         self.store.save(PARKED_SINCE, &id.0, &since_unix_ms);
     }
 
+    /// Releases before 0.4.0 filed each claim under its note's id.
+    pub fn rename_claims(&mut self) -> Result<(), StoreError> {
+        for (name, claim) in self.range::<Claim>(PARKED, &[], usize::MAX)? {
+            for table in [PARKED, PARKED_SINCE] {
+                if let Some(row) = self.store.get(table, &name)? {
+                    self.store.delete(table, &name);
+                    self.store.put(table, &claim.id().0, row);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Parks a note that the archive has. False if it was parked already.
     pub fn park_archived(&mut self, claim: Claim, since_unix_ms: u64) -> Result<bool, StoreError> {
-        let is_new = self.parked(&claim.note.id())?.is_none();
+        let is_new = self.parked(&claim.id())?.is_none();
         if is_new {
             self.park(&Claim { archived: true, answers: 1, ..claim }, since_unix_ms);
         }
@@ -68,12 +75,18 @@ impl Books {
         is_in_inbox: bool,
         now_unix_ms: u64,
     ) -> Result<Option<Duration>, StoreError> {
-        let id = claim.note.id();
+        let id = claim.id();
         let since = self.store.load::<u64>(PARKED_SINCE, &id.0)?.filter(|_| claim.answers > 0);
-        let since = since.map_or(now_unix_ms, |since| since.min(now_unix_ms));
+        let mut since = since.unwrap_or(now_unix_ms);
         let is_in_inbox = is_in_inbox || !claim.archived;
         let next = claim.advance(finding, age(since, now_unix_ms));
+        // It only paces the attempts, which a date in the future must not keep at their quickest.
+        let apparent_age = Duration::from_millis(now_unix_ms.abs_diff(since));
         if next == Next::Archive {
+            if age(since, now_unix_ms) >= TIME_IN_INBOX {
+                // A clock that was behind must not send it to sleep at once.
+                since = now_unix_ms;
+            }
             self.add_chore(&waiting(&claim, since));
             claim.archived = true;
         }
@@ -84,7 +97,7 @@ impl Books {
         }
         if matches!(next, Next::Wait | Next::Archive) {
             self.park(&claim, since);
-            return Ok(Some(age(since, now_unix_ms)));
+            return Ok(Some(apparent_age));
         }
         self.store.delete(PARKED, &id.0);
         self.store.delete(PARKED_SINCE, &id.0);
@@ -104,34 +117,6 @@ impl Books {
             self.add_chore(&Chore::Archive(Record::of_final(arrival, received)));
         }
         Ok(())
-    }
-
-    /// Remembers a page that holds unpaid notes, so that they can be woken.
-    pub fn index_page(&mut self, number: u64, records: &[Record], now_unix_ms: u64) {
-        if let Some(oldest) =
-            records.iter().filter_map(|it| it.claim(now_unix_ms)).map(|it| it.1).min()
-        {
-            self.store.save(WAITING_PAGES, &number.to_be_bytes(), &(number, oldest));
-        }
-    }
-
-    pub(super) fn unindex_page(&mut self, number: u64) {
-        self.store.delete(WAITING_PAGES, &number.to_be_bytes());
-    }
-
-    /// The pages whose dormant notes have their turn now, if a waking is due.
-    pub(super) fn pages_to_wake(&mut self, now_unix_ms: u64) -> Result<Vec<u64>, StoreError> {
-        let (cursor, last): (Vec<u8>, u64) =
-            self.store.load(PARKED_SINCE, WAKING)?.unwrap_or_default();
-        if Duration::from_millis(now_unix_ms.abs_diff(last)) < WAKING_GAP {
-            return Ok(Vec::new());
-        }
-        let (pages, cursor) = self.turn::<(u64, u64)>(WAITING_PAGES, &cursor, PAGES_PER_WAKING)?;
-        if !pages.is_empty() {
-            self.store.save(PARKED_SINCE, WAKING, &(cursor, now_unix_ms));
-        }
-        let is_old = |since: u64| Duration::from_millis(now_unix_ms.abs_diff(since)) >= TIME_AWAKE;
-        Ok(pages.into_iter().filter(|(_, since)| is_old(*since)).map(|(page, _)| page).collect())
     }
 }
 

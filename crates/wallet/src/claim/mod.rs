@@ -4,6 +4,7 @@
 //! module says when: each claim has one attempt at a time, and junk waits in a queue of its own.
 
 mod attempt;
+mod dormant;
 mod handover;
 mod ledger;
 mod state;
@@ -17,7 +18,7 @@ use futures_util::future::{join, try_join_all};
 use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
 use thistle_crypto::Hash;
-use thistle_money::{Note, NoteError, Received, Receiver};
+use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::Time;
 
 pub use handover::treasury_delivery;
@@ -70,7 +71,7 @@ pub(crate) struct Claims {
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
-    recent: RefCell<[BTreeSet<NoteId>; 2]>,
+    recent: RefCell<[BTreeSet<(u32, NoteId)>; 2]>,
     /// Searches that are reading the archive beside their listed notes' attempts.
     pub archive_readings: Cell<usize>,
     filter: RefCell<Option<Filter>>,
@@ -103,16 +104,16 @@ impl Claims {
     }
 
     /// Whether the note's claim is sure to be active, parked or over.
-    pub fn has_met(&self, note: NoteId) -> bool {
-        self.recent.borrow().iter().any(|notes| notes.contains(&note))
+    pub fn has_met(&self, address_number: u32, note: NoteId) -> bool {
+        self.recent.borrow().iter().any(|notes| notes.contains(&(address_number, note)))
     }
 
-    fn meet(&self, note: &Note) {
+    fn meet(&self, claim: &Claim) {
         let [newer, older] = &mut *self.recent.borrow_mut();
         if newer.len() == RECENT_NOTES {
             *older = std::mem::take(newer);
         }
-        newer.insert(NoteId::of(note));
+        newer.insert((claim.address_number, NoteId::of(&claim.note)));
     }
 
     pub fn are_all_answered(&self) -> bool {
@@ -141,21 +142,23 @@ impl Collector<'_> {
         claim: Claim,
         cue: Cue,
     ) -> Result<(), WalletError> {
-        self.claims().meet(&claim.note);
-        self.step(claim.note.id(), Some((receiver, claim)), cue).await
+        self.claims().meet(&claim);
+        self.step(claim.id(), Some((receiver, claim)), cue).await.map(drop)
     }
 
     /// Gives each of these parked claims one attempt.
     pub async fn retry(self, ids: Vec<Hash>) -> Result<(), WalletError> {
-        let retry = |id| {
-            self.0.run(async move |wallet| {
-                // No place is held while another attempt is under way.
-                Collector(&wallet).until_idle(&id).await;
-                let _permit = Collector(&wallet).queue_of(&id).acquire().await;
-                Collector(&wallet).step(id, None, Cue::Turn).await
-            })
-        };
-        try_join_all(ids.into_iter().map(retry)).await.map(drop)
+        try_join_all(ids.into_iter().map(|id| self.retry_one(id))).await.map(drop)
+    }
+
+    async fn retry_one(self, id: Hash) -> Result<Option<Finding>, WalletError> {
+        let retry = self.0.run(async move |wallet| {
+            // No place is held while another attempt is under way.
+            Collector(&wallet).until_idle(&id).await;
+            let _permit = Collector(&wallet).queue_of(&id).acquire().await;
+            Collector(&wallet).step(id, None, Cue::Turn).await
+        });
+        retry.await
     }
 
     /// The claims that are parked, or have an attempt under way.
@@ -166,50 +169,24 @@ impl Collector<'_> {
     }
 
     /// Whether a sync would do anything about this note.
-    pub fn is_news(self, receiver: &Receiver, note: &Note) -> Result<bool, WalletError> {
-        let Ok(received) = receiver.open(note, self.0.client().network().genesis()) else {
+    pub fn is_news(self, receiver: &Receiver, claim: &Claim) -> Result<bool, WalletError> {
+        let Ok(received) = self.open(claim, Some(receiver)) else {
             return Ok(false);
         };
         self.0.read(|books| {
-            Ok(books.parked(&note.id())?.is_none()
+            Ok(books.parked(&claim.id())?.is_none()
                 && !books.is_credited(&received.coin.input.key)?)
         })
     }
 
     /// Takes in a note that the archive has.
     pub fn adopt(self, claim: Claim, since_unix_ms: u64) -> Result<(), WalletError> {
-        let id = claim.note.id();
+        let id = claim.id();
         if self.0.write(|books| books.park_archived(claim, since_unix_ms))? {
             self.claims().unanswered.borrow_mut().insert(id, self.0.now());
             self.set_alarm(id, Duration::ZERO);
         }
         Ok(())
-    }
-
-    /// Parks the dormant notes whose turn it is, and forgets pages whose notes have all been paid.
-    pub async fn wake_dormant(self) -> Result<(), WalletError> {
-        let wallet = self.0;
-        let now_unix_ms = wallet.unix_ms();
-        let wake = async |number| {
-            let mut is_needed = false;
-            // A page that is out of reach has another turn.
-            let Ok(records) = wallet.reread_page(number).await else { return Ok(()) };
-            for (claim, since_unix_ms) in records.iter().filter_map(|record| record.claim(0)) {
-                let paid = self.open(&claim, None).map(|received| received.coin.input.key);
-                if !wallet.read(|books| paid.map_or(Ok(false), |key| books.is_credited(&key)))? {
-                    is_needed = true;
-                    self.adopt(claim, since_unix_ms)?;
-                }
-            }
-            wallet.write(|books| {
-                if !is_needed {
-                    books.unindex_page(number);
-                }
-                Ok(())
-            })
-        };
-        let pages = wallet.write(|books| books.pages_to_wake(now_unix_ms))?;
-        try_join_all(pages.into_iter().map(wake)).await.map(drop)
     }
 
     /// How many parked notes were answered, and may yet be paid.
@@ -261,7 +238,7 @@ impl Collector<'_> {
         id: Hash,
         listed: Option<(&Receiver, Claim)>,
         cue: Cue,
-    ) -> Result<(), WalletError> {
+    ) -> Result<Option<Finding>, WalletError> {
         let active = &self.claims().active;
         // An attempt that began before the caller did may be out of date, so it is no substitute.
         self.until_idle(&id).await;
@@ -277,18 +254,18 @@ impl Collector<'_> {
         id: Hash,
         listed: Option<(&Receiver, Claim)>,
         cue: Cue,
-    ) -> Result<(), WalletError> {
+    ) -> Result<Option<Finding>, WalletError> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
         let answers = parked.as_ref().map(|claim| claim.answers);
-        let Some(claim) = parked.or(listed) else { return Ok(()) };
+        let Some(claim) = parked.or(listed) else { return Ok(None) };
         let opened = self.open(&claim, receiver);
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
         {
             claims.held.borrow_mut().push(claim);
-            return Ok(());
+            return Ok(None);
         }
         let finding = Box::pin(attempt::attempt(wallet, answers, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
@@ -311,7 +288,7 @@ impl Collector<'_> {
         if wallet.is_online() {
             wallet.archive_soon();
         }
-        Ok(())
+        Ok(Some(finding))
     }
 
     /// Gives a parked claim its next turn after `gap`, if the wallet is online.
@@ -328,7 +305,10 @@ impl Collector<'_> {
             if !wallet.is_online() {
                 return Ok(());
             }
-            join(collector.step(id, None, Cue::Turn), client.sleep(RETRY_PLACE_TIME)).await.0
+            join(collector.step(id, None, Cue::Turn), client.sleep(RETRY_PLACE_TIME))
+                .await
+                .0
+                .map(drop)
         });
         let earlier = self.claims().alarms.borrow_mut().insert(id, alarm);
         earlier.into_iter().for_each(|task| self.0.abort(task));

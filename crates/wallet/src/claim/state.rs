@@ -19,13 +19,14 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::{Hash, hash};
 use thistle_money::Note;
 
 /// A note that stays in its inbox raises the toll for honest payers.
 const ANSWERS_IN_INBOX: u32 = 32;
-const TIME_IN_INBOX: Duration = Duration::from_secs(3600);
+pub(super) const TIME_IN_INBOX: Duration = Duration::from_secs(3600);
 /// Until then every sync looks at the note.
-pub(crate) const TIME_AWAKE: Duration = Duration::from_secs(30 * 24 * 3600);
+const TIME_AWAKE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// A note, and our efforts on it. The store holds this encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -80,7 +81,12 @@ impl Claim {
         Self { address_number, note: Box::new(note), answers: 0, archived: false, is_burnt: false }
     }
 
-    /// Takes in a finding, made `age` after the first answer.
+    /// Anyone can copy a note to another address's inbox. That is another claim, and ends alone.
+    pub fn id(&self) -> Hash {
+        hash("thistle/claim", &(self.address_number, self.note.id()))
+    }
+
+    /// Takes in a finding, made `age` after the claim's date.
     pub fn advance(&mut self, finding: Finding, age: Duration) -> Next {
         let is_worth_waiting_for = match finding {
             Finding::Credited | Finding::Dead => return Next::End,

@@ -22,7 +22,6 @@ fn post_at(town: &mut Town, address: WalletAddress, note: &Note) {
 }
 
 #[test]
-#[should_panic(expected = "the payment is lost")] // Known bug: note-copied-to-other-inbox-destroys-payment
 fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
     for is_online in [false, true] {
         let mut town = Town::new(1, 7, &[(1, 1000)]);
@@ -43,7 +42,6 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
 }
 
 #[test]
-#[should_panic(expected = "one for each address")] // Known bug: note-copied-to-other-inbox-destroys-payment
 fn a_note_of_a_later_version_is_kept_for_each_address_that_got_it() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let shop = town.create(2);
@@ -57,7 +55,6 @@ fn a_note_of_a_later_version_is_kept_for_each_address_that_got_it() {
 }
 
 #[test]
-#[should_panic(expected = "the payment is lost")] // Known bug: view-key-deletes-payments
 fn a_view_key_clears_no_payment() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -73,7 +70,6 @@ fn a_view_key_clears_no_payment() {
 }
 
 #[test]
-#[should_panic(expected = "hidden after")] // Known bug: wrong-clock-hides-a-payment
 fn a_clock_that_was_wrong_hides_no_payment() {
     let today = 20_000;
     let ahead = [today, today + 365, today + 365, today];
@@ -92,7 +88,6 @@ fn a_clock_that_was_wrong_hides_no_payment() {
 }
 
 #[test]
-#[should_panic(expected = "one payment has two memos")] // Known bug: one-payment-pays-two-invoices
 fn a_key_that_binds_no_memo_has_one_memo_on_every_copy() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, first) = (town.create(1), town.create(2));

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use thistle_client::Inbox;
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
 use thistle_protocol::{Message, Reply};
@@ -64,7 +65,7 @@ impl Loose {
 
 pub fn post(town: &mut Town, to: &Holder, notes: Vec<Note>) {
     let id = town.world.add_client();
-    let (client, inbox) = (town.world.client(id), to.wallet.address().inbox_key());
+    let (client, inbox) = (town.world.client(id), Inbox::of(&to.wallet.address()));
     town.world.block_on(id, async move {
         join_all(notes.iter().map(|note| client.post(inbox, note)))
             .await

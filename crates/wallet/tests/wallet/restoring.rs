@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use thistle_client::{Access, Inbox};
 use thistle_money::{Amount, Note, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Payment, SendError, Wallet, WalletError};
@@ -10,8 +11,11 @@ use crate::town::{Holder, Town, named, plain, seed, settled};
 
 pub fn inbox(town: &mut Town, holder: &Holder) -> Vec<Note> {
     let secret = holder.wallet.view_keys().inbox_secret(town.world.network().id());
-    let client = town.world.client(holder.id);
-    town.world.block_on(holder.id, async move { client.list(&secret).await }).unwrap()
+    let (client, keeper) =
+        (town.world.client(holder.id), Inbox::of(&holder.wallet.address()).keeper);
+    town.world
+        .block_on(holder.id, async move { client.list(Access { secret: &secret, keeper }).await })
+        .unwrap()
 }
 
 pub fn watch_only(town: &mut Town, name: u32) -> Holder {

@@ -12,11 +12,11 @@ use thistle_world::{Filter, Purse, Verdict};
 
 use crate::town::{Town, named, plain, recipient, request, settled};
 
-/// Nothing that clients ask about `address` arrives.
+/// Nothing that clients ask about `address` arrives, nor about an inbox that begins like it.
 fn stall(town: &mut Town, address: Address) -> Filter {
     town.world.filter(move |envelope| match request(envelope) {
         Some(Request::Locate(_)) | None => Verdict::Pass,
-        Some(request) if request.address() == address => Verdict::Drop,
+        Some(request) if request.address().0.0[..16] == address.0.0[..16] => Verdict::Drop,
         Some(_) => Verdict::Pass,
     })
 }

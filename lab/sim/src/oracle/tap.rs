@@ -106,8 +106,10 @@ impl Tap {
                 subject = Some(Subject::Intent(address, proposal.ballot))
             }
             Request::Post { note, .. } => subject = Some(Subject::Note(address, NoteId::of(note))),
-            Request::Clear(order) => {
-                self.cleared.extend(order.ids.iter().map(|id| Subject::Note(address, *id)))
+            Request::Clear(order, keeper) => {
+                for inbox in keeper.iter().map(|it| it.clearance(order).0).chain([address]) {
+                    self.cleared.extend(order.ids.iter().map(|id| Subject::Note(inbox, *id)));
+                }
             }
             _ => {}
         }

@@ -241,7 +241,7 @@ fn truncated_and_oversized_messages() {
     assert_refused(&mut rig, &paying(&spend, &vec![1; 10_000]), "oversized");
     let ids = vec![thistle_client::NoteId([0; 16]); MAX_NOTE_IDS + 1];
     let clearance = thistle_protocol::inbox::Clearance::new(rig.network, &coin.secret, ids);
-    assert_all_refuse(&mut rig, &spend, &Request::Clear(Box::new(clearance)), "oversized");
+    assert_all_refuse(&mut rig, &spend, &Request::Clear(Box::new(clearance), None), "oversized");
     rig.write(&spend).unwrap();
     rig.finish();
 }
