@@ -29,4 +29,6 @@ mod stores;
 mod support;
 mod treasurer;
 mod turnover;
+#[cfg(target_os = "linux")]
+mod untold;
 mod upgrade;

@@ -10,7 +10,7 @@ use thistle_store::{DiskStore, StoreExt, Table};
 
 use crate::old_files::copy;
 use crate::operator::found;
-use crate::support::{Folder, TOKEN};
+use crate::support::{Folder, Process, TOKEN};
 
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 
@@ -22,15 +22,20 @@ fn memos(folder: &Folder, wallet: &str) -> Vec<String> {
     memos
 }
 
-fn goes_on(release: &str) {
-    // The nodes' addresses are in their files, so two runs of this test must take turns.
+/// The release's network, running. Its nodes' addresses are in their files, so tests take turns by the lock.
+fn resume(release: &str) -> (Vec<Process>, Folder, File) {
     let turn = File::create(std::env::temp_dir().join(format!("thistle-{release}.lock"))).unwrap();
     turn.lock().unwrap();
     let folder = Folder::new();
     copy(&Path::new(RELEASED).join(release), &folder.path(""));
     let start = |n| folder.start(&format!("node run --dir n{n}"), &format!("n{n}.log"));
-    let _nodes: Vec<_> = (1..=7).map(start).collect();
+    let nodes = (1..=7).map(start).collect();
     (1..=7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));
+    (nodes, folder, turn)
+}
+
+fn goes_on(release: &str) {
+    let (_, folder, _) = &resume(release);
     let made = |name: &str| folder.read(&format!("{name}.json")).parse::<Value>().unwrap();
     let [alice, bob] = ["alice", "bob"].map(|name| made(name)["address"].take());
     let [alice, bob] = [alice, bob].map(|address| address.as_str().unwrap().to_owned());
@@ -48,7 +53,7 @@ fn goes_on(release: &str) {
         assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
         assert_eq!(folder.json(&format!("wallet --dir {wallet} {rent}"))["repeated"], true);
         assert_eq!(folder.synced_balance(wallet), 77 * TOKEN);
-        assert_eq!(memos(&folder, wallet), ["March", "tip", "wages"]);
+        assert_eq!(memos(folder, wallet), ["March", "tip", "wages"]);
     }
     folder.refuses(&check_proof, "not final");
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
@@ -94,4 +99,26 @@ fn every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses() {
     found(&folder, 7);
     assert!(format(&folder, "n0") > node, "a founder that never ran has no format");
     assert!(format(&folder, "launch/treasury") > wallet);
+}
+
+/// `released/cut-short` has Alice's store after that release's `send BOB 3` was killed, or timed out.
+fn a_send_that_was_cut_short_is_paid_once(release: &str) {
+    let (_, folder, _) = &resume(release);
+    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+    copy(&Path::new(RELEASED).join("cut-short").join(release), &folder.path("alice/store"));
+    let bob = folder.run("wallet --dir bob address");
+    folder.output(&format!("wallet --dir alice send {} 3", bob.trim()));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: half-done-old-send-pays-twice
+fn a_send_that_0_2_0_left_half_done_is_paid_once() {
+    a_send_that_was_cut_short_is_paid_once("0.2.0");
+}
+
+#[test]
+fn a_send_that_0_3_0_left_half_done_is_paid_once() {
+    a_send_that_was_cut_short_is_paid_once("0.3.0");
 }

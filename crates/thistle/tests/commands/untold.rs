@@ -1,0 +1,183 @@
+//! A `send` whose outcome was not told: its repeat never pays again, and its refusal is not kept quiet.
+
+use std::fs::{self, File};
+use std::process::Output;
+
+use crate::holder::Scene;
+use crate::support::{Devnet, Folder, TOKEN};
+
+const NETWORK: &str = "net/network.toml";
+
+/// Alice has 100 tokens, and the network is down. Gives Alice's address and Bob's.
+fn outage() -> (Folder, String, String) {
+    let folder = Folder::new();
+    let _devnet = folder.devnet("net");
+    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
+    folder.run(&format!("wallet --dir net/treasury send {alice} 100"));
+    folder.run("wallet --dir alice sync");
+    (folder, alice, bob)
+}
+
+fn heal(folder: &Folder) -> Devnet {
+    folder.devnet("net")
+}
+
+/// Runs a command to its end, with nowhere to put what it has to say.
+fn unheard(folder: &Folder, line: &str) {
+    let full = || File::create("/dev/full").unwrap();
+    assert!(!folder.command(line).stdout(full()).stderr(full()).status().unwrap().success());
+}
+
+fn complaint(output: Output) -> String {
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+#[should_panic] // Known bug: send-all-repeat-pays-again
+fn a_repeat_of_send_all_means_the_first_amount() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let send = format!("wallet --dir alice send {bob} all");
+    unheard(folder, &send);
+    let alice = folder.run("wallet --dir alice address");
+    folder.run(&format!("wallet --dir net/treasury send {} 50", alice.trim()));
+    folder.refuses(&send, "has already been paid");
+    assert_eq!(folder.synced_balance("bob"), 100 * TOKEN);
+    folder.run(&send);
+    assert_eq!(folder.synced_balance("bob"), 150 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: damaged-store-pays-twice
+fn a_repeat_pays_nothing_although_the_store_was_lost_and_its_memo_is_new() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    for (tokens, retyped) in [(1, ""), (2, " --memo rent"), (4, " --id rent")] {
+        let send = format!("wallet --dir alice send {bob} {tokens}");
+        unheard(folder, &send);
+        fs::remove_dir_all(folder.path("alice/store")).unwrap();
+        folder.refuses(&format!("{send}{retyped}"), "has already been paid");
+    }
+    assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: repeat-after-failed-send-pays-twice
+fn a_send_is_a_repeat_until_one_of_its_repeats_has_been_heard() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let send = format!("wallet --dir alice send {bob} 1");
+    (0..3).for_each(|_| unheard(folder, &send));
+    folder.refuses(&send, "has already been paid");
+    assert_eq!(folder.synced_balance("bob"), TOKEN);
+    folder.run(&send);
+    assert_eq!(folder.synced_balance("bob"), 2 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: send-all-id-after-lost-disk
+fn send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let send = |wallet| format!("wallet --dir {wallet} send {bob} all --id sweep");
+    // It ends before it archives the payment.
+    unheard(folder, &send("alice"));
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    let repeat = folder.json(&send("again"));
+    assert_eq!((&repeat["repeated"], &repeat["amount"]), (&true.into(), &(100 * TOKEN).into()));
+    folder.run(&format!("wallet --dir again prove {}", repeat["key"].as_str().unwrap()));
+}
+
+#[test]
+#[should_panic] // Known bug: request-repeated-without-id-pays-twice
+fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
+    let (folder, ..) = outage();
+    let [first, second] = ["17", "18"].map(|order| {
+        let request = folder.run(&format!("wallet --dir bob address --amount 5 --memo {order}"));
+        format!("wallet --dir alice send {}", request.trim())
+    });
+    folder.refuses(&format!("{first} --id order-17 --timeout 1"), "may or may not");
+    let _devnet = heal(&folder);
+    folder.refuses(&first, "still under way");
+    folder.run(&second);
+    folder.run("wallet --dir alice sync");
+    folder.refuses(&first, "has already been paid");
+    assert_eq!(folder.synced_balance("bob"), 10 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: sync-drops-waiting-payment-silently
+fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
+    let (folder, _, bob) = outage();
+    for id in ["rent", "car"] {
+        let send = format!("wallet --dir alice send {bob} 80 --id {id} --timeout 1");
+        folder.refuses(&send, "may or may not");
+    }
+    let _devnet = heal(&folder);
+    unheard(&folder, "wallet --dir alice sync");
+    let told = complaint(folder.output("wallet --dir alice sync"));
+    let history = folder.run("wallet --dir alice history --csv");
+    let unpaid = if history.contains("rent") { "car" } else { "rent" };
+    assert!(told.contains(&format!("{unpaid:?}")) && told.contains("NOT PAID"), "{told}");
+    assert_eq!(complaint(folder.output("wallet --dir alice sync")), "");
+}
+
+#[test]
+#[should_panic] // Known bug: timeout-does-not-bound
+fn a_timeout_also_bounds_the_wait_for_another_command() {
+    let (folder, _, bob) = outage();
+    let lock = File::open(folder.path("alice/lock")).unwrap();
+    lock.lock().unwrap();
+    for command in ["sync", &format!("send {bob} 1"), "cancel rent"] {
+        let line = format!("wallet --dir alice {command} --timeout 1");
+        let mut waiting = folder.start(&line, "waiting.log");
+        let began = std::time::Instant::now();
+        waiting.wait_for_line("another command is still using");
+        // Without the limit it waits two minutes.
+        assert!(began.elapsed().as_secs() < 60);
+    }
+}
+
+#[test]
+#[should_panic] // Known bug: restore-not-repeatable
+fn a_restore_that_timed_out_is_run_again() {
+    let (folder, ..) = outage();
+    let restore = |owner: &str, limit: &str| {
+        folder.write("words", &folder.run(&format!("wallet --dir {owner} seed-words")));
+        let line = format!("wallet --dir again restore --network {NETWORK}{limit}");
+        folder.command(&line).stdin(File::open(folder.path("words")).unwrap()).output().unwrap()
+    };
+    assert!(!restore("alice", " --timeout 1").status.success());
+    let _devnet = heal(&folder);
+    assert!(complaint(restore("bob", "")).contains("already holds a wallet"));
+    assert!(restore("alice", "").status.success());
+    assert_eq!(folder.json("wallet --dir again balance")["spendable"], 100 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: import-denies-own-note
+fn a_copy_imports_a_note_for_an_address_that_it_has_yet_to_hear_of() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "copy", "wallet --dir bob seed-words");
+    let fresh = folder.run("wallet --dir bob address --fresh");
+    let paid = folder.json(&format!("wallet --dir alice send {} 3", fresh.trim()));
+    let note = folder.run(&format!("wallet --dir alice note {}", paid["key"].as_str().unwrap()));
+    let imported = folder.json(&format!("wallet --dir copy import {}", note.trim()));
+    assert_eq!(imported["spendable"], 3 * TOKEN);
+}
+
+#[test]
+#[should_panic] // Known bug: damaged-network-id-blames-the-network
+fn a_damaged_network_id_is_named_and_its_advice_works() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let own = folder.read("alice/network-id");
+    let one_digit_off = format!("{}{}", if own.starts_with('0') { 1 } else { 0 }, &own[1..]);
+    for damaged in ["", &own[..9], &one_digit_off] {
+        folder.write("alice/network-id", damaged);
+        folder.refuses("wallet --dir alice sync", "network-id");
+        fs::remove_file(folder.path("alice/network-id")).unwrap();
+        assert_eq!(folder.synced_balance("alice"), 100 * TOKEN);
+    }
+}
