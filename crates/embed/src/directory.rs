@@ -32,6 +32,7 @@ const PROGRAM_PREFIX: &str = "process ";
 pub struct Directory {
     path: PathBuf,
     tell: fn(&str),
+    deadline: Option<Instant>,
 }
 
 /// Who has locked a folder. Only a command is worth waiting for.
@@ -48,13 +49,25 @@ fn exists(path: &Path) -> Result<bool> {
 impl Directory {
     /// The folder at `path`, which need not exist. What its owner should know goes to `tracing`.
     pub fn new(path: PathBuf) -> Self {
-        Self { path, tell: |notice| tracing::warn!("{notice}") }
+        Self { path, tell: |notice| tracing::warn!("{notice}"), deadline: None }
     }
 
     /// Gives those notices to `tell` instead.
     #[must_use]
     pub fn telling(self, tell: fn(&str)) -> Self {
         Self { tell, ..self }
+    }
+
+    /// Ends the waits for another command and for the archive at `deadline`, if not before.
+    #[must_use]
+    pub fn until(self, deadline: Option<Instant>) -> Self {
+        Self { deadline, ..self }
+    }
+
+    /// `patience`, or what is left until the deadline.
+    pub(crate) fn at_most(&self, patience: Duration) -> Duration {
+        self.deadline
+            .map_or(patience, |it| patience.min(it.saturating_duration_since(Instant::now())))
     }
 
     /// Where it is.
@@ -117,8 +130,13 @@ impl Directory {
         Ok(())
     }
 
+    /// Whether it has a key file.
+    pub fn holds_wallet(&self) -> Result<bool> {
+        exists(&self.keys())
+    }
+
     fn ensure_wallet(&self) -> Result<()> {
-        ensure!(exists(&self.keys())?, Error::NoWallet(self.path.clone()));
+        ensure!(self.holds_wallet()?, Error::NoWallet(self.path.clone()));
         Ok(())
     }
 
@@ -174,6 +192,8 @@ impl Directory {
         let path = self.lock_file();
         let file = File::options().append(true).create(true).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        // It takes that long to tell a server from a command.
+        let patience = self.at_most(LOCK_PATIENCE).max(SERVER_NOTICE_AFTER + LOCK_POLL);
         let (start, mut has_told) = (Instant::now(), false);
         loop {
             match file.try_lock() {
@@ -192,7 +212,7 @@ impl Directory {
                 }
                 ensure!(holder.is_empty(), Error::HeldByServer { url: holder });
             }
-            ensure!(start.elapsed() <= LOCK_PATIENCE, Error::HeldByCommand);
+            ensure!(start.elapsed() <= patience, Error::HeldByCommand);
             if start.elapsed() > LOCK_NOTICE_AFTER && !std::mem::replace(&mut has_told, true) {
                 (self.tell)("Waiting for another command that is using this wallet...");
             }
@@ -227,7 +247,8 @@ impl Directory {
             damaged::set_aside(&self.store()).context("cannot move the damaged store aside")?;
         (self.tell)(&format!(
             "The wallet's local records were damaged, and have been moved to {}. \
-             No money is lost: `sync` rebuilds them from the network.",
+             No money is lost: `sync` rebuilds them from the network. Payments that were waiting \
+             are no longer among them, so ask for those again, as before.",
             aside.display()
         ));
         Ok(())

@@ -13,7 +13,7 @@ const TELLING_LETTERS: usize = 4;
 const VIEW_KEY_PREFIX: &str = "thistleview1:";
 
 /// What a key file holds.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Secret {
     /// The seed of a wallet that can spend.
     Seed([u8; 32]),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use thistle_client::{Client, Host};
 use thistle_money::{Address, Note, WalletAddress};
 use thistle_program::files::{Readers, read_network, replace};
@@ -16,6 +16,7 @@ use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::{Config, Seed, Wallet, WalletError};
 use tokio::sync::oneshot;
 
+use crate::Error;
 use crate::directory::Directory;
 use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
@@ -98,6 +99,22 @@ impl Session {
         });
         let (secret, lock) = unlocked?.expect("the scope has passed on any panic")?;
         Self::start(socket, directory, &secret, lock, true)
+    }
+
+    /// Opens the wallet in `directory` if it is the very one that [`Session::make`] would make there.
+    pub fn open_as(
+        directory: Directory,
+        network_file: &Path,
+        secret: &Secret,
+        passphrase: impl FnOnce() -> Result<Passphrase>,
+    ) -> Result<Session> {
+        let occupied = || Error::Occupied { folder: directory.path().into(), owner: "wallet" };
+        let network = directory.network()?;
+        ensure!(read_network(network_file)?.id() == network.id(), occupied());
+        let own = directory.unlock(passphrase).with_context(occupied)?;
+        ensure!(own == *secret, occupied());
+        let lock = directory.lock()?;
+        Self::start(Socket::open(&directory, &network)?, directory, secret, lock, true)
     }
 
     /// Makes a wallet in `directory`. It asks for `secret` and `passphrase` once the rest is in order.
@@ -190,7 +207,8 @@ impl Session {
     /// Archives what is waiting, unless that takes long.
     pub fn try_to_archive(&mut self) -> Result<()> {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        self.block_on(client.timeout(ARCHIVE_PATIENCE, wallet.archive())).map(drop)
+        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), wallet.archive()))
+            .map(drop)
     }
 }
 

@@ -23,9 +23,14 @@ pub fn network(folder: &Path) -> Result<Network, FileError> {
 /// Whether the folder is bound to `network`, or to none yet. Any other is an error.
 pub fn is_bound(folder: &Path, network: NetworkId) -> Result<bool, FileError> {
     let path = folder.join(ID_FILE);
-    match fs::read_to_string(&path) {
-        Ok(own) if own.trim() == network.to_string() => Ok(true),
-        Ok(_) => Err(foreign(folder, network)),
+    match fs::read(&path) {
+        Ok(own) if own.trim_ascii() == network.to_string().as_bytes() => Ok(true),
+        // Nothing tells a damaged id from another network's.
+        Ok(_) => {
+            let cause =
+                format!("{}. If that is its own, {ID_FILE} is damaged: delete it", not_of(network));
+            Err(FileError::new("use", folder, cause))
+        }
         Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(false),
         Err(cause) => Err(FileError::new("read", &path, cause)),
     }
@@ -41,11 +46,14 @@ pub fn bind(folder: &Path, network: NetworkId) -> Result<(), FileError> {
 
 /// The refusal of `network`, which is not the folder's.
 pub fn foreign(folder: &Path, network: NetworkId) -> FileError {
-    let cause = format!(
+    FileError::new("use", folder, not_of(network))
+}
+
+fn not_of(network: NetworkId) -> String {
+    format!(
         "it belongs to another network than {network}. Nothing was changed; \
          give it its own network's {NETWORK_FILE}"
-    );
-    FileError::new("use", folder, cause)
+    )
 }
 
 /// Replaces the folder's network file, which was `known`, with the `renewed` one of the same network.

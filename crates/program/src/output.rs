@@ -41,11 +41,21 @@ pub fn line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
-/// Tells the user why a command failed, unless it is only that its reader has gone.
+/// A failure that the user has been told of.
+#[derive(Debug, thiserror::Error)]
+#[error("the command failed")]
+pub struct Told;
+
+/// Tells the user now why the command fails. It then ends with [`Told`].
+pub fn tell_failure(error: &anyhow::Error) -> io::Result<Told> {
+    writeln!(io::stderr(), "error: {}", explain(error)).map(|()| Told)
+}
+
+/// Tells the user why a command failed, unless that is done, or it is only that its reader has gone.
 pub fn complain(error: &anyhow::Error) {
     let cause = error.downcast_ref::<io::Error>();
-    if cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
-        let _ = writeln!(io::stderr(), "error: {}", explain(error));
+    if !error.is::<Told>() && cause.is_none_or(|cause| cause.kind() != io::ErrorKind::BrokenPipe) {
+        let _ = tell_failure(error);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The routes, and the handlers that describe the wallet as a whole.
 
 use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
@@ -31,6 +32,11 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/history", get(events::history))
         .fallback(async || {
             Code::NotFound.because("there is no such path; /openapi.json lists them")
+        })
+        .method_not_allowed_fallback(async || {
+            let failure =
+                Code::Invalid.because("this path takes another method; see /openapi.json");
+            (StatusCode::METHOD_NOT_ALLOWED, failure)
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(middleware::map_response(page::harden))

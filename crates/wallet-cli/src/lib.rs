@@ -11,6 +11,7 @@ mod report;
 mod send;
 mod session;
 mod setup;
+mod untold;
 
 use std::path::PathBuf;
 
@@ -102,16 +103,18 @@ pub fn run(args: Args) -> Result<()> {
         Command::SeedWords => setup::show_seed_words(&directory?, format),
         Command::Passphrase => setup::change_passphrase(&directory?, format),
         Command::Address(args) => receive::address(&directory?, args, format),
-        Command::Sync(patience) => {
-            receive::sync(&mut Session::open_for_network(directory?, None)?, &patience, format)
-        }
+        Command::Sync(patience) => receive::sync(
+            &mut Session::open_for_network(patience.bound(directory?), None)?,
+            &patience,
+            format,
+        ),
         Command::Import(args) => receive::import(directory?, &args, format),
         Command::Balance(args) => {
             report::balance(&mut Session::open_in(directory?)?, &args, format)
         }
         Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
         Command::Send(args) => send::run(directory?, args, format),
-        Command::Cancel(args) => send::cancel(&mut Session::open_in(directory?)?, &args, format),
+        Command::Cancel(args) => send::cancel(directory?, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),

@@ -1,16 +1,17 @@
 //! Being paid: addresses, requests, notes and `sync`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_embed::local::Directory;
-use thistle_money::{Amount, Note};
+use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport};
+use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport, WalletError};
 
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
+use crate::untold::{Untold, tell_unpaid};
 use crate::{Session, report};
 
 #[derive(clap::Args)]
@@ -68,6 +69,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
 
 /// Prints what it knows even if the sync fails. Counts that it could not learn are `null`.
 pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
+    let earlier = Untold::list(session)?;
     let synced = session.sync(patience.for_sync());
     let report = synced.as_ref().ok();
     let mut balance = session.wallet.balance();
@@ -99,6 +101,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     value["unknown_notes"] = json!(report.map(|report| report.unknown_notes));
     value["stalled_notes"] = json!(report.map(|report| report.stalled_notes));
     format.print(&value, text)?;
+    tell_unpaid(session, &earlier)?;
     ensure!(
         synced?.unfinished == 0,
         "part of the network did not answer, so some coins or payments are unfinished. \
@@ -114,7 +117,15 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
 
 pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result<()> {
     let note: Note = args.note.trim().parse()?;
-    let mut session = Session::open_in(directory)?;
-    session.wallet.import(&note)?;
+    let mut session = Session::open_in(args.patience.bound(directory))?;
+    match session.wallet.import(&note) {
+        // Another copy may have given out its address.
+        Err(WalletError::Note(NoteError::NotOurs)) => {
+            let synced = session.sync(args.patience.for_sync());
+            synced.context("the note is for no address that this copy knows, and was not taken")?;
+            session.wallet.import(&note)?;
+        }
+        imported => imported?,
+    }
     sync(&mut session, &args.patience, format)
 }

@@ -1,19 +1,21 @@
 //! `send` and `cancel`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
 use serde_json::json;
 use thistle_embed::Error;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
-use thistle_program::output::Format;
+use thistle_program::output::{Format, notice};
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError, Wallet, WalletError,
+    IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payment, PaymentUri, Receipt, SendError,
+    Wallet, WalletError,
 };
 
 use crate::Session;
 use crate::patience::Patience;
+use crate::report::STALLED_RECORDS;
+use crate::untold::{Untold, tell_unpaid};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +47,7 @@ enum Naming {
     Given(String),
     /// From a request that is meant to be paid once.
     Request(String),
-    /// The wallet keeps it for a repeat of this command, until the user has been told the outcome.
+    /// The folder keeps it for a repeat of this command, until the user has been told the outcome.
     Minted,
 }
 
@@ -72,89 +74,181 @@ fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let (request, naming) =
         request(&args, directory.network()?.id()).context("this command paid nothing")?;
-    let mut session = Session::open_for_network(directory, Some(request.address))?;
-    let (wallet, patience) = (session.wallet.clone(), &args.patience);
-    let amount = match request.amount {
-        Some(amount) => amount,
-        None => whole_balance(&mut session, args.id.as_deref(), patience)?,
+    let patience = &args.patience;
+    let mut session = Session::open_for_network(patience.bound(directory), Some(request.address))?;
+    let mut earlier = Untold::list(&session)?;
+    let this = match find_repeat(&mut session, &earlier, &request, &naming, patience)? {
+        Some(repeat) => repeat,
+        None => begin(&mut session, &request, &naming, patience)?,
     };
-    let (payee, memo) = (Payee::Address(request.address), request.memo.clone());
-    let mut payment = Payment { id: None, recipients: vec![Recipient { payee, amount, memo }] };
-    refuse_second_attempt(&wallet, &payment, &naming)?;
-    let id = match &naming {
-        Naming::Given(id) | Naming::Request(id) => id.clone(),
-        Naming::Minted => session.block_on(wallet.mint_id(&payment))??,
-    };
-    payment.id = Some(id.clone());
-    let was_under_way = matches!(wallet.order(&id)?, OrderState::UnderWay(_));
+    earlier.retain(|untold| untold.id != this.id);
+    let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
     if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
-        let is_paid = is_paid(&mut session, &id, patience, Wallet::is_paid)?;
-        ensure!(is_paid, "the request has expired. Nothing was paid; ask for a new one");
+        let is_paid = is_paid(&mut session, &this.id, patience, Wallet::is_paid)?;
+        let expired = anyhow!("the request has expired. Nothing was paid; ask for a new one");
+        ensure!(is_paid, this.fail(&session, &expired));
     }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
-    if wallet.receipt(&id)?.is_none() {
-        wallet.prepare_archive();
+    let is_paid = session.wallet.receipt(&this.id)?.is_some();
+    if !is_paid {
+        session.wallet.prepare_archive();
     }
-    let told = match send(&mut session, &payment, patience)? {
+    // A named id that has an order or a receipt may have had it for other terms.
+    if this.is_minted || !(was_under_way || is_paid) {
+        this.keep(&session)?;
+    }
+    let failure = match send(&mut session, &this.payment(), patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
-            Err(already_paid(&naming, &receipt))
+            session.archive_payments()?;
+            already_paid(&naming, Some(&receipt))
         }
-        Ok(receipt) => Ok(print(&request, &id, &receipt, was_under_way, format)?),
-        Err(refusal) if refusal.is_refusal() => Err(refusal.into()),
-        Err(unknown) => return Err(unknown.into()),
+        Ok(receipt) => {
+            print(&request, &this.id, &receipt, was_under_way, format)?;
+            session.archive_payments()?;
+            // This payment is made, so nothing that follows may fail the command.
+            let _ = tell_unpaid(&mut session, &earlier);
+            this.release(&session);
+            return Ok(());
+        }
+        Err(SendError::IdReused) if this.is_minted => already_paid(&naming, None),
+        Err(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))
+            if session.wallet.balance().has_stalled_records =>
+        {
+            anyhow!("{short}. But {STALLED_RECORDS}")
+        }
+        Err(refusal) => refusal.into(),
     };
-    if wallet.minted_id(&payment).is_ok_and(|minted| minted == Some(id)) {
-        wallet.release_id(&payment)?;
-    }
-    told.and_then(|()| session.archive_payments())
+    Err(this.fail(&session, &failure))
 }
 
-/// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
-/// two ids of the user's own show that the same amount to the same address is meant twice.
-fn refuse_second_attempt(wallet: &Wallet, payment: &Payment, naming: &Naming) -> Result<()> {
-    let minted = wallet.minted_id(payment)?;
-    let own_id = match naming {
-        Naming::Given(id) | Naming::Request(id) => Some(id),
-        Naming::Minted => minted.as_ref(),
-    };
-    let is_given = matches!(naming, Naming::Given(_));
-    if let Some(id) = minted.as_ref().filter(|id| !is_given || own_id != Some(id))
-        && let OrderState::Paid(receipt) = wallet.order(id)?
-    {
-        wallet.release_id(payment)?;
-        return Err(already_paid(&Naming::Minted, &receipt));
-    }
-    let Recipient { payee, amount, .. } = payment.recipients[0];
-    let is_twin = |order: &OpenOrder| {
-        let is_alike =
-            matches!(&order.recipients[..], [it] if (it.payee, it.amount) == (payee, amount));
-        let is_this = Some(&order.id) == own_id && order.recipients == payment.recipients;
-        let has_no_id = matches!(naming, Naming::Minted) || Some(&order.id) == minted.as_ref();
-        is_alike && has_no_id && !is_this
-    };
-    if let Some(OpenOrder { id, .. }) = wallet.orders()?.into_iter().find(is_twin) {
-        bail!(
+/// The untold send that this command repeats, if there is one.
+///
+/// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only two
+/// ids of the user's own, or two requests, show that the same amount to the same address is meant twice.
+fn find_repeat(
+    session: &mut Session,
+    earlier: &[Untold],
+    request: &PaymentUri,
+    naming: &Naming,
+    patience: &Patience,
+) -> Result<Option<Untold>> {
+    let mut earlier = earlier.to_vec();
+    if let Some(amount) = request.amount {
+        let mut old = untold(request, String::new(), amount, true);
+        let terms = Payment { id: None, ..old.payment() };
+        ensure!(
+            !session.wallet.has_unnamed_order(&terms)?,
             "an earlier payment of this amount to this address is still under way, so this command \
-             began no other. Finish that one with `sync`, or `cancel` its id, {id:?}"
+             began no other. Finish that one with `sync`"
         );
+        if let Some(id) = session.wallet.minted_id(&terms)?
+            && earlier.iter().all(|untold| untold.id != id)
+        {
+            old.id = id;
+            earlier.push(old);
+        }
     }
-    Ok(())
+    let is_alike = |untold: &&Untold| {
+        let has_amount = request.amount.map_or(untold.is_all, |amount| amount == untold.amount);
+        untold.address == request.address && has_amount
+    };
+    let is_this = |untold: &Untold| match naming {
+        Naming::Given(id) | Naming::Request(id) => *id == untold.id,
+        Naming::Minted => untold.is_minted,
+    };
+    let mut alike: Vec<_> = earlier.iter().filter(is_alike).collect();
+    alike.sort_by_key(|untold| !is_this(untold));
+    for untold in alike {
+        let has_memo = untold.memo == request.memo;
+        let state = session.wallet.order(&untold.id)?;
+        let may_be_meant = match naming {
+            Naming::Given(_) => untold.is_minted,
+            Naming::Request(_) => untold.is_minted || has_memo,
+            Naming::Minted => true,
+        };
+        match state {
+            OrderState::Refused(_) if is_this(untold) => untold.release(session),
+            OrderState::Refused(_) => {}
+            _ if is_this(untold) && has_memo => return Ok(Some(untold.clone())),
+            _ if may_be_meant => refuse_twin(session, untold, state, patience)?,
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+/// Fails, unless the `twin` can never be paid.
+fn refuse_twin(
+    session: &mut Session,
+    twin: &Untold,
+    state: OrderState,
+    patience: &Patience,
+) -> Result<()> {
+    let receipt = match state {
+        OrderState::Paid(receipt) => Some(receipt),
+        OrderState::Unknown => match id_use(session, &twin.id, patience)? {
+            IdUse::Paid(_) => None,
+            IdUse::Closed => return Ok(()),
+            IdUse::Unpaid | IdUse::Proposed(_) => bail!(under_way(twin)),
+        },
+        _ => bail!(under_way(twin)),
+    };
+    Err(twin.fail(session, &already_paid(&Naming::Minted, receipt.as_ref())))
+}
+
+fn under_way(twin: &Untold) -> String {
+    format!(
+        "an earlier payment of this amount to this address is still under way, so this command began \
+         no other. Finish that one by repeating its `send`, or `cancel` its id, {:?}",
+        twin.id
+    )
+}
+
+fn untold(request: &PaymentUri, id: String, amount: Amount, is_minted: bool) -> Untold {
+    let (address, memo) = (request.address, request.memo.clone());
+    Untold { id, is_minted, address, amount, is_all: request.amount.is_none(), memo }
+}
+
+/// Settles the amount and the id of a payment that repeats no untold one.
+fn begin(
+    session: &mut Session,
+    request: &PaymentUri,
+    naming: &Naming,
+    patience: &Patience,
+) -> Result<Untold> {
+    let id = match naming {
+        Naming::Given(id) | Naming::Request(id) => Some(id.clone()),
+        Naming::Minted => None,
+    };
+    ensure!(
+        id.as_ref().is_none_or(|id| (1..=MAX_ID_BYTES).contains(&id.len())),
+        SendError::Invalid(InvalidPayment::Id)
+    );
+    let amount = match request.amount {
+        Some(amount) => amount,
+        None => whole_balance(session, id.as_deref(), patience)?,
+    };
+    let mut this = untold(request, id.clone().unwrap_or_default(), amount, id.is_none());
+    if this.is_minted {
+        let (wallet, terms) = (session.wallet.clone(), Payment { id: None, ..this.payment() });
+        this.id = session.block_on(wallet.mint_id(&terms, patience.for_payment()))??;
+    }
+    Ok(this)
 }
 
 /// With no id from the user, a repeat may also be meant as a second payment. Success would hide
 /// that none was made.
-fn already_paid(naming: &Naming, receipt: &Receipt) -> anyhow::Error {
+fn already_paid(naming: &Naming, receipt: Option<&Receipt>) -> anyhow::Error {
     let (what, remedy) = match naming {
         Naming::Minted => {
             ("an earlier `send` of this payment was cut short, but", "run this again")
         }
         _ => ("this request", "give it an --id"),
     };
-    anyhow::anyhow!(
-        "{what} has already been paid (payment key {}). Nothing more was paid; to pay it a second \
-         time, {remedy}",
-        receipt.outputs[0].key
+    let key = receipt.map(|it| format!(" (payment key {})", it.outputs[0].key)).unwrap_or_default();
+    anyhow!(
+        "{what} has already been paid{key}. Nothing more was paid; to pay it a second time, {remedy}"
     )
 }
 
@@ -181,25 +275,46 @@ fn print(
     )
 }
 
-/// A repeat of `send all` means the amount that it stood for the first time.
+/// What `all` stands for. With an id that has been used, that is what it stood for then.
 fn whole_balance(session: &mut Session, id: Option<&str>, patience: &Patience) -> Result<Amount> {
     session.sync(patience.for_sync()).context("no new payment was begun")?;
-    match id.map(|id| session.wallet.order(id)).transpose()? {
-        Some(OrderState::Paid(receipt)) => return Ok(receipt.outputs[0].amount),
-        Some(OrderState::UnderWay(order)) => return Ok(order.recipients[0].amount),
-        _ => {}
+    if let Some(id) = id {
+        if let OrderState::UnderWay(order) = session.wallet.order(id)? {
+            return Ok(order.recipients[0].amount);
+        }
+        if let IdUse::Paid(amount) | IdUse::Proposed(Some(amount)) = id_use(session, id, patience)?
+        {
+            return Ok(amount);
+        }
     }
-    let spendable = session.wallet.balance().spendable;
-    if let (Amount::ZERO, Some(id)) = (spendable, id) {
+    let balance = session.wallet.balance();
+    if balance.has_stalled_records {
+        notice!("This may not be all: {STALLED_RECORDS}.");
+    } else {
         ensure!(
-            !is_paid(session, id, patience, Wallet::is_paid)?,
-            "another copy has paid this id; see `history`"
+            balance.complete,
+            "the balance could not be brought up to date, so no new payment was begun; run this \
+             again later, or give an amount"
         );
     }
-    ensure!(spendable > Amount::ZERO, "the wallet has nothing to send");
-    Ok(spendable)
+    if balance.frozen > Amount::ZERO {
+        notice!("Another {} tokens are frozen in a stalled cell, and stay here.", balance.frozen);
+    }
+    ensure!(balance.spendable > Amount::ZERO, "the wallet has nothing to send");
+    Ok(balance.spendable)
 }
 
+fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let used = session.block_on(client.timeout(patience.for_payment(), wallet.id_use(id)))?;
+    Ok(used.with_context(|| {
+        format!(
+            "too few nodes said in time whether the id {id:?} has paid, so no new payment was begun"
+        )
+    })??)
+}
+
+/// The receipt or the refusal. Any other end leaves the outcome unknown, and is the outer error.
 fn send(
     session: &mut Session,
     payment: &Payment,
@@ -210,14 +325,19 @@ fn send(
     let attempt = handle.with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
     let why = match session.block_on(attempt)? {
         Ok(receipt) => return Ok(Ok(receipt)),
-        Err(Error::Send(error)) => return Ok(Err(error)),
-        Err(Error::Unfinished(why)) => why.map(|why| format!(" ({why})")).unwrap_or_default(),
+        Err(Error::Send(refusal)) if refusal.is_refusal() || refusal == SendError::WatchOnly => {
+            return Ok(Err(refusal));
+        }
+        Err(Error::Unfinished(why)) => {
+            let why = why.map(|why| format!(" ({why})")).unwrap_or_default();
+            format!("the payment did not finish in time{why}, so it")
+        }
+        Err(Error::Stopped(cause)) => format!("{cause}. The payment"),
         Err(error) => return Err(error.into()),
     };
     bail!(
-        "the payment did not finish in time{why}, so it may or may not go through. No money is \
-         lost. Run the same command again: that never pays twice. Any `sync` or `send` also goes \
-         on with it, unless you `cancel` its id, {id:?}"
+        "{why} may or may not go through. No money is lost. Run the same command again: that never \
+         pays twice. Any `sync` or `send` also goes on with it, unless you `cancel` its id, {id:?}"
     )
 }
 
@@ -239,8 +359,9 @@ fn is_paid(
     }
 }
 
-pub fn cancel(session: &mut Session, args: &CancelArgs, format: Format) -> Result<()> {
-    let id = &args.id;
+pub fn cancel(directory: Directory, args: &CancelArgs, format: Format) -> Result<()> {
+    let (session, id) = (&mut Session::open_in(args.patience.bound(directory))?, &args.id);
+    let earlier = Untold::list(session)?;
     ensure!(
         !is_paid(session, id, &args.patience, Wallet::cancel)?,
         "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
@@ -252,5 +373,7 @@ pub fn cancel(session: &mut Session, args: &CancelArgs, format: Format) -> Resul
     format.print(
         &json!({ "id": id, "cancelled": true }),
         format_args!("The id {id:?} has not paid. {outlook}"),
-    )
+    )?;
+    earlier.iter().filter(|untold| untold.id == *id).for_each(|untold| untold.release(session));
+    Ok(())
 }

@@ -90,13 +90,12 @@ fn rebuild(
     secret: impl FnOnce() -> Result<Secret>,
     format: Format,
 ) -> Result<()> {
-    let session = local::Session::make(
-        directory.clone(),
-        &args.file.network,
-        secret,
-        choose_passphrase,
-        Past::Unknown,
-    )?;
+    let (directory, network) = (args.patience.bound(directory.clone()), &args.file.network);
+    let session = if directory.holds_wallet()? {
+        local::Session::open_as(directory, network, &secret()?, ask_passphrase)?
+    } else {
+        local::Session::make(directory, network, secret, choose_passphrase, Past::Unknown)?
+    };
     receive::sync(&mut Session(session), &args.patience, format)
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")
 }

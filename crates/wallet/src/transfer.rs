@@ -13,7 +13,7 @@ use thistle_store::StoreExt;
 
 use crate::books::{Fate, PROPOSED, SIGNING, Source};
 use crate::finality::has_moved_on;
-use crate::intent::{Built, Intent, Transfer};
+use crate::intent::{Built, Intent, Plan, Transfer};
 use crate::outbox::Letter;
 use crate::pool::Opening;
 use crate::pursuits::{Finding, Pursuits};
@@ -61,6 +61,17 @@ impl Wallet {
 
     pub(crate) async fn awake(&self) -> Result<(), WalletError> {
         self.until(|| Ok(self.is_awake())).await
+    }
+
+    /// The plans of our transactions that are proposed, or not yet saved.
+    pub(crate) fn unfinished_plans(&self) -> Result<Vec<Plan>, WalletError> {
+        let proposed = self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))?;
+        let decided = self.read(|books| books.range(SIGNING, &[], usize::MAX))?;
+        let decided = decided.into_iter().filter_map(|(_, transfer)| match transfer {
+            Transfer::Planned(plan) => Some(plan),
+            Transfer::Seen(_) => None,
+        });
+        Ok(proposed.into_iter().map(|(_, intent)| intent.plan).chain(decided).collect())
     }
 
     /// Picks up the transactions that an earlier run left unfinished.

@@ -33,7 +33,6 @@ fn complaint(output: Output) -> String {
 }
 
 #[test]
-#[should_panic] // Known bug: send-all-repeat-pays-again
 fn a_repeat_of_send_all_means_the_first_amount() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -48,7 +47,6 @@ fn a_repeat_of_send_all_means_the_first_amount() {
 }
 
 #[test]
-#[should_panic] // Known bug: damaged-store-pays-twice
 fn a_repeat_pays_nothing_although_the_store_was_lost_and_its_memo_is_new() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -62,7 +60,6 @@ fn a_repeat_pays_nothing_although_the_store_was_lost_and_its_memo_is_new() {
 }
 
 #[test]
-#[should_panic] // Known bug: repeat-after-failed-send-pays-twice
 fn a_send_is_a_repeat_until_one_of_its_repeats_has_been_heard() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -75,7 +72,6 @@ fn a_send_is_a_repeat_until_one_of_its_repeats_has_been_heard() {
 }
 
 #[test]
-#[should_panic] // Known bug: send-all-id-after-lost-disk
 fn send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -89,7 +85,6 @@ fn send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it() {
 }
 
 #[test]
-#[should_panic] // Known bug: request-repeated-without-id-pays-twice
 fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
     let (folder, ..) = outage();
     let [first, second] = ["17", "18"].map(|order| {
@@ -106,7 +101,6 @@ fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
 }
 
 #[test]
-#[should_panic] // Known bug: sync-drops-waiting-payment-silently
 fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
     let (folder, _, bob) = outage();
     for id in ["rent", "car"] {
@@ -123,7 +117,6 @@ fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
 }
 
 #[test]
-#[should_panic] // Known bug: timeout-does-not-bound
 fn a_timeout_also_bounds_the_wait_for_another_command() {
     let (folder, _, bob) = outage();
     let lock = File::open(folder.path("alice/lock")).unwrap();
@@ -139,7 +132,6 @@ fn a_timeout_also_bounds_the_wait_for_another_command() {
 }
 
 #[test]
-#[should_panic] // Known bug: restore-not-repeatable
 fn a_restore_that_timed_out_is_run_again() {
     let (folder, ..) = outage();
     let restore = |owner: &str, limit: &str| {
@@ -155,7 +147,6 @@ fn a_restore_that_timed_out_is_run_again() {
 }
 
 #[test]
-#[should_panic] // Known bug: import-denies-own-note
 fn a_copy_imports_a_note_for_an_address_that_it_has_yet_to_hear_of() {
     let scene = Scene::new();
     let folder = &scene.folder;
@@ -168,7 +159,6 @@ fn a_copy_imports_a_note_for_an_address_that_it_has_yet_to_hear_of() {
 }
 
 #[test]
-#[should_panic] // Known bug: damaged-network-id-blames-the-network
 fn a_damaged_network_id_is_named_and_its_advice_works() {
     let scene = Scene::new();
     let folder = &scene.folder;

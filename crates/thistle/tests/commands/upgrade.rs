@@ -113,7 +113,6 @@ fn a_send_that_was_cut_short_is_paid_once(release: &str) {
 }
 
 #[test]
-#[should_panic] // Known bug: half-done-old-send-pays-twice
 fn a_send_that_0_2_0_left_half_done_is_paid_once() {
     a_send_that_was_cut_short_is_paid_once("0.2.0");
 }

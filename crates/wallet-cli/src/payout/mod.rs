@@ -105,7 +105,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
     let results = Results::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
         .context("nothing was paid")?;
-    let session = Session::open_in(directory)?;
+    let session = Session::open_in(args.patience.bound(directory))?;
     let marker =
         Marker::read(&session.directory.unfinished_payout()).context("nothing was paid")?;
     let run = Run { session, file: File::new(&sheet.rows, id), marker, args };

@@ -59,7 +59,7 @@ const UNSETTLED: Table = Table(14);
 const ORDERS: Table = Table(15);
 /// Idempotency key to why it was last refused, and where its slot goes on.
 const REFUSED: Table = Table(16);
-/// A digest of payees and amounts to the id minted for them, while its caller does not know the outcome.
+/// A digest of payees and amounts to the id that release 0.3.0 minted for them, while its caller does not know the outcome.
 const MINTED: Table = Table(17);
 /// Idempotency key to itself and how it is to be stopped, for cancels that have no verdict yet.
 const CANCELS: Table = Table(50);

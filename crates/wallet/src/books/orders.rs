@@ -124,10 +124,7 @@ impl Books {
         self.store.load(MINTED, &terms.0)
     }
 
-    pub fn set_minted_id(&mut self, terms: &Hash, id: Option<&String>) {
-        match id {
-            Some(id) => self.store.save(MINTED, &terms.0, id),
-            None => self.store.delete(MINTED, &terms.0),
-        }
+    pub fn release_minted_id(&mut self, terms: &Hash) {
+        self.store.delete(MINTED, &terms.0);
     }
 }

@@ -170,58 +170,62 @@ impl Wallet {
             .find(|id| !self.is_slot_stalled(&Lasting::Id(id)))
     }
 
-    /// An id for a payment whose caller has none. The same payees and amounts get the same id, also
-    /// after a restart, until [`Wallet::release_id`] says that the caller knows the outcome.
+    /// A new id for a payment whose caller has none. The caller stores it before it pays.
     ///
-    /// An id that has reached the disk may be in a backup, and can never be given up for another. So a
-    /// new one is stored only after its Prepare, whose answers also say which cells to avoid.
-    pub async fn mint_id(&self, payment: &Payment) -> Result<String, SendError> {
-        if let Some(id) = self.minted_id(payment)? {
-            return Ok(id);
-        }
+    /// An id that has reached the disk may be in a backup, and can never be given up for another. So this
+    /// waits, within `patience`, for the id's Prepare, whose answers also say which cells to avoid.
+    pub async fn mint_id(
+        &self,
+        payment: &Payment,
+        patience: Duration,
+    ) -> Result<String, SendError> {
         self.0.keys.spending().map_err(|_| SendError::WatchOnly)?;
         let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
         self.look_up_inboxes(&order);
         self.keep_coins_ready()?;
-        let id = loop {
+        loop {
             let id = self.draw_id().ok_or(SendError::Stalled)?;
             let address = || self.address_of(&Lasting::Id(&id));
             let prepared = self.unless_stalled(address, self.prepare_id(&id));
-            self.client().timeout(MINT_PATIENCE, prepared).await;
+            self.client().timeout(patience.min(MINT_PATIENCE), prepared).await;
             if !self.is_slot_stalled(&Lasting::Id(&id)) {
-                break id;
+                return Ok(id);
             }
-        };
-        // Another call may have minted one meanwhile.
-        let (id, terms) = (self.minted_id(payment)?.unwrap_or(id), self.terms_of(payment)?);
-        self.write(|books| {
-            books.set_minted_id(&terms, Some(&id));
-            Ok(())
-        })?;
-        Ok(id)
+        }
     }
 
-    /// The id that was minted for these payees and amounts, if it has not been released.
+    /// Whether an order with no id, as releases up to 0.2.0 left them, is under way for these payees and amounts.
+    pub fn has_unnamed_order(&self, payment: &Payment) -> Result<bool, SendError> {
+        let terms = self.terms_of(payment)?;
+        let plans = self.unfinished_plans()?;
+        let mut orders = plans.iter().flat_map(|plan| &plan.orders);
+        Ok(orders.any(|order| order.id.is_none() && Self::terms(order) == terms))
+    }
+
+    /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released.
     pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
         let terms = self.terms_of(payment)?;
         Ok(self.read(|books| books.minted_id(&terms))?)
     }
 
-    /// Has [`Wallet::mint_id`] take the next such payment for a new one.
+    /// Forgets the [`Wallet::minted_id`], whose caller now knows the outcome.
     pub fn release_id(&self, payment: &Payment) -> Result<(), SendError> {
         let terms = self.terms_of(payment)?;
         self.write(|books| {
-            books.set_minted_id(&terms, None);
+            books.release_minted_id(&terms);
             Ok(())
         })?;
         Ok(self.flush()?)
     }
 
-    /// Memos are left out, since someone who types a payment again may word it anew.
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
-        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        Ok(Self::terms(&Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?))
+    }
+
+    /// Memos are left out, since someone who types a payment again may word it anew.
+    fn terms(order: &Order) -> Hash {
         let terms: Vec<_> = order.lines.iter().map(|line| (line.to, line.amount)).collect();
-        Ok(hash("thistle/order-terms", &terms))
+        hash("thistle/order-terms", &terms)
     }
 
     fn describe(&self, placed: Placed) -> OpenOrder {

@@ -239,10 +239,11 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
     let (mut payer, mut payment) = (payer, plain(&shop, 1));
     let mut backups = Vec::new();
     for _ in 0..64 {
-        payer.wallet.release_id(&payment).unwrap();
         payer = town.run_again(&payer);
         let (wallet, terms) = (payer.wallet.clone(), payment.clone());
-        let id = town.world.block_on(payer.id, async move { wallet.mint_id(&terms).await });
+        let id = town
+            .world
+            .block_on(payer.id, async move { wallet.mint_id(&terms, Duration::MAX).await });
         assert!(!holes.contains(&slot(&town, payment.id.insert(id.unwrap()))));
     }
     let mut sending = town.start(&payer, payment);

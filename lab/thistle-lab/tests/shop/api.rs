@@ -224,6 +224,7 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
         ("/v1/invoices/%FF", 400, "UTF-8"),
         ("/v1/payments/a", 404, "Nothing was paid"),
         ("/v1/payments/b", 404, "no finished payment"),
+        ("/v1/payments/a/cancel", 405, "another method"),
         ("/shop/full.token", 404, "no such path"),
     ] {
         assert_fails(api, path, None, status, cause);

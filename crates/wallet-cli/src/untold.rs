@@ -1,0 +1,143 @@
+//! The sends whose outcome nobody has been told, which a repeat must not pay again.
+//!
+//! Each has a file of its own beside the store, since the store may be damaged or lost meanwhile. The
+//! file is durable before the wallet hears of the payment, and goes only once the outcome is written out.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use thistle_crypto::hash;
+use thistle_money::{Amount, WalletAddress};
+use thistle_program::files::{Readers, replace};
+use thistle_program::output::{self, notice};
+use thistle_wallet::{OrderState, Payee, Payment, Recipient, SendError};
+
+use crate::Session;
+
+const PREFIX: &str = "untold-send-";
+
+/// A payment to one address.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Untold {
+    pub id: String,
+    /// The wallet chose the id, so the user cannot repeat the payment by it.
+    pub is_minted: bool,
+    pub address: WalletAddress,
+    pub amount: Amount,
+    /// The user asked for `all`.
+    pub is_all: bool,
+    pub memo: String,
+}
+
+impl Untold {
+    /// Every untold send of the folder, and the other orders under way that pay one address.
+    pub fn list(session: &Session) -> Result<Vec<Untold>> {
+        let mut found = Vec::<Untold>::new();
+        for entry in fs::read_dir(session.directory.path())? {
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+                let path = entry.path();
+                let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+                found.push(read().with_context(|| {
+                    format!(
+                        "cannot read {}, which records a `send` that was cut short. Look for that \
+                         payment in `history`, and then delete the file",
+                        path.display()
+                    )
+                })?);
+            }
+        }
+        for order in session.wallet.orders()? {
+            if let [Recipient { payee: Payee::Address(address), amount, memo }] =
+                &order.recipients[..]
+                && found.iter().all(|untold| untold.id != order.id)
+            {
+                let (address, amount, memo) = (*address, *amount, memo.clone());
+                let (id, is_minted, is_all) = (order.id, false, false);
+                let mut untold = Untold { id, is_minted, address, amount, is_all, memo };
+                untold.is_minted = untold.is_minted_in_store(session)?;
+                found.push(untold);
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn payment(&self) -> Payment {
+        let (payee, amount, memo) = (Payee::Address(self.address), self.amount, self.memo.clone());
+        Payment { id: Some(self.id.clone()), recipients: vec![Recipient { payee, amount, memo }] }
+    }
+
+    /// Release 0.3.0 kept a minted id in the store alone.
+    fn is_minted_in_store(&self, session: &Session) -> Result<bool> {
+        Ok(session.wallet.minted_id(&self.payment())?.as_ref() == Some(&self.id))
+    }
+
+    pub fn keep(&self, session: &Session) -> Result<()> {
+        Ok(replace(&path(session, &self.id), &serde_json::to_vec(self)?, Readers::Owner)?)
+    }
+
+    /// Ends the record, once the outcome is written out. If that fails, a repeat only tells it again.
+    pub fn release(&self, session: &Session) {
+        let release = || {
+            if self.is_minted_in_store(session)? {
+                session.wallet.release_id(&self.payment())?;
+            }
+            match fs::remove_file(path(session, &self.id)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+                removed => removed?,
+            }
+            anyhow::Ok(File::open(session.directory.path())?.sync_all()?)
+        };
+        if let Err(error) = release() {
+            notice!("That outcome stands, but the same `send` may tell it once more: {error:#}");
+        }
+    }
+
+    /// Tells the user an `outcome` that fails the command, and only then ends the record.
+    pub fn fail(&self, session: &Session, outcome: &anyhow::Error) -> anyhow::Error {
+        match output::tell_failure(outcome) {
+            Ok(told) => {
+                self.release(session);
+                told.into()
+            }
+            Err(error) => error.into(),
+        }
+    }
+}
+
+fn path(session: &Session, id: &str) -> PathBuf {
+    let name = hex::encode(&hash("thistle/untold-send", &id).0[..16]);
+    session.directory.path().join(format!("{PREFIX}{name}.json"))
+}
+
+/// Tells of each of the `earlier` sends that has ended unpaid, or that the store no longer has.
+pub(crate) fn tell_unpaid(session: &mut Session, earlier: &[Untold]) -> Result<()> {
+    let wallet = session.wallet.clone();
+    for untold in earlier {
+        let Untold { id, amount, address, .. } = untold;
+        let payment =
+            format!("the earlier payment of {amount} tokens to {address}, with the id {id:?}");
+        let refusal = match wallet.order(id)? {
+            OrderState::UnderWay(_) => continue,
+            OrderState::Refused(refusal) => refusal,
+            // With a receipt at hand this only compares the terms.
+            OrderState::Paid(_) => match session.block_on(wallet.send(untold.payment()))? {
+                Err(refusal @ SendError::IdReused) => refusal,
+                _ => continue,
+            },
+            OrderState::Unknown => {
+                notice!(
+                    "UNKNOWN: {payment}, is not in the wallet's records. Repeat that `send`, or `cancel` the id."
+                );
+                continue;
+            }
+        };
+        writeln!(io::stderr(), "NOT PAID: {payment}: {refusal}.")?;
+        untold.release(session);
+    }
+    Ok(())
+}
