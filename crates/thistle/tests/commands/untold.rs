@@ -3,8 +3,15 @@
 use std::fs::{self, File};
 use std::process::Output;
 
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use thistle_daemon::control;
+use thistle_money::{Address, WalletAddress};
+use thistle_program::files::read_network;
+use thistle_runtime::Driver;
+
 use crate::holder::Scene;
-use crate::support::{Devnet, Folder, TOKEN};
+use crate::support::{Devnet, Folder, TOKEN, wait_until};
 
 const NETWORK: &str = "net/network.toml";
 
@@ -169,5 +176,34 @@ fn a_damaged_network_id_is_named_and_its_advice_works() {
         folder.refuses("wallet --dir alice sync", "network-id");
         fs::remove_file(folder.path("alice/network-id")).unwrap();
         assert_eq!(folder.synced_balance("alice"), 100 * TOKEN);
+    }
+}
+
+#[test]
+fn send_says_that_a_stalled_cell_may_hide_more_money() {
+    const NODES: usize = 30;
+    let folder = Folder::new();
+    let mut devnet = folder.start(&format!("devnet --nodes {NODES} --dir net --json"), "log");
+    devnet.wait_for_line("}");
+    let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
+    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
+    let inbox = Address::of(&alice.parse::<WalletAddress>().unwrap().inbox_key());
+    let (mut driver, mut host) =
+        Driver::host(&read_network(&folder.path(NETWORK)).unwrap()).unwrap();
+    let client = host.client();
+    let group = driver.block_on(&mut host, client.locate(inbox)).unwrap().unwrap();
+    for index in 0..NODES {
+        let key = control::status(&folder.path(format!("net/nodes/{index}"))).unwrap().key;
+        if group.peers[..3].iter().any(|peer| peer.key == key) {
+            let process = Pid::from_raw(ready["process_ids"][index].as_i64().unwrap() as i32);
+            kill_process(process.unwrap(), Signal::KILL).unwrap();
+        }
+    }
+    wait_until("the inbox is known to be stalled", || {
+        let synced = folder.output("wallet --dir alice sync --json --timeout 5").stdout;
+        serde_json::from_slice::<Value>(&synced).unwrap()["has_stalled_records"] == true
+    });
+    for amount in ["12", "all"] {
+        folder.refuses(&format!("wallet --dir alice send {bob} {amount}"), "may be missing");
     }
 }
