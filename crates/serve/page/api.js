@@ -6,7 +6,9 @@
  * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "lost", key: string, payment_id?: string | null }} WalletEvent
- * @typedef {Transfer & { id: string, recipients: number, reason: string }} Order
+ * @typedef {Transfer & { id: string, recipients: number, reason: string }} Terms
+ * @typedef {Terms & { waiting: string }} Order
+ * @typedef {Terms & { refusal: string | null }} RefusedOrder
  * @typedef {{ address: string, amount: bigint | null, memo: string, payment_id: string | null }} PaymentRequest
  * @typedef {{ amount: bigint, repeated: boolean }} Receipt
  * @typedef {{
@@ -14,13 +16,13 @@
  *   balance: Balance,
  *   address: { address: string, uri: string, qr_svg: string },
  *   request: PaymentRequest,
- *   payments: { orders: Order[], count: number },
+ *   payments: { orders: Order[], count: number, refused: RefusedOrder[] },
  *   events: unknown,
  *   history: { events: WalletEvent[], next: number | null },
  * }} Answers
  */
 
-/** @typedef {Error & { code?: string }} Failure It has a code only if the wallet itself answered. */
+/** @typedef {Error & { code?: string, refusal?: string }} Failure It has a code only if the wallet itself answered. */
 
 const AMOUNT_FIELDS = new Set(["amount", "spendable", "pending", "frozen"]);
 // A server that is frozen, or a path that drops packets, never closes the connection.
@@ -29,6 +31,9 @@ const ORDER_MS = 35_000;
 
 /** @type {(key: string, value: number | null, context?: { source?: string }) => bigint | number | null} */
 const exact = (key, value, context) => (AMOUNT_FIELDS.has(key) && value !== null ? BigInt(context?.source ?? value) : value);
+
+/** @param {string} message One of the wallet's. */
+export const sentence = (message) => `${message[0].toUpperCase()}${message.slice(1)}.`;
 
 /**
  * Forgets the token and everything on the screen.
@@ -56,8 +61,9 @@ async function call(path, body) {
   }
   if (response?.ok && result) return result;
   if (typeof result?.code !== "string" || !result.message) throw new Error("The wallet cannot be reached.");
-  const message = `${result.message[0].toUpperCase()}${result.message.slice(1)}.`;
-  throw Object.assign(new Error(message), { code: result.code });
+  // What follows in a refusal is advice for programs.
+  const [message] = result.message.split(". To ask again");
+  throw Object.assign(new Error(sentence(message)), { code: result.code, refusal: result.refusal });
 }
 
 /**
@@ -71,21 +77,18 @@ export function get(path, query = {}) {
 }
 
 /**
- * @param {{ id: string, to: string, memo: string }} fields
+ * @param {{ id: string, to: string, memo: string, after_refusal?: string }} fields
  * @param {bigint} units
  * @returns {Promise<Receipt>}
  */
-export const pay = ({ id, to, memo }, units) =>
-  call("payments", `{"amount":${units},${JSON.stringify({ id, to, memo }).slice(1)}`);
+export const pay = ({ id, to, memo, after_refusal }, units) =>
+  call("payments", `{"amount":${units},${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`);
 
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payments/${encodeURIComponent(id)}`);
 
 /** @type {(id: string) => Promise<{ paid: boolean }>} */
 export const cancelPayment = (id) => call(`payments/${encodeURIComponent(id)}/cancel`, "{}");
-
-/** @type {(id: string) => Promise<unknown>} */
-export const preparePayment = (id) => call(`payments/${encodeURIComponent(id)}/prepare`, "{}");
 
 /** @type {() => Promise<{ id: string }>} */
 export const mintId = () => call("payment-ids", "{}");

@@ -3,11 +3,11 @@
 /**
  * @typedef {"connection" | "unlock-result" | "receive-result" | "send-result" | "waiting" | "order-result" | "history-note"} MessageId
  * @typedef {"unlock" | "receive" | "send" | "find"} FormId
- * @typedef {Record<MessageId | "wallet" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "history", HTMLElement>
+ * @typedef {Record<MessageId | "wallet" | "balance" | "spendable" | "unit" | "balance-note" | "orders" | "refused" | "history", HTMLElement>
  *   & Record<FormId, HTMLFormElement>
  *   & Record<"token" | "ask-amount" | "ask-memo" | "amount" | "memo" | "search", HTMLInputElement>
  *   & Record<"request" | "to", HTMLTextAreaElement>
- *   & Record<"lock" | "pay" | "give-up" | "copy" | "older", HTMLButtonElement>
+ *   & Record<"lock" | "pay" | "twice" | "give-up" | "copy" | "older", HTMLButtonElement>
  *   & { qr: HTMLImageElement, payment: HTMLFieldSetElement }} Elements
  */
 

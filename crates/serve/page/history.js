@@ -1,7 +1,7 @@
-// The orders under way, and the payments: newest first, a page at a time, with a search.
+// The payments: newest first, a page at a time, with a search.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, get } from "./api.js";
+import { get } from "./api.js";
 import { element, failure, make, onSubmit, say } from "./elements.js";
 
 const PAGE_ROWS = 100;
@@ -18,7 +18,6 @@ const newView = (search) => ({ search, newest: 0, next: null, rows: PAGE_ROWS, i
 let view = newView("");
 let lastEvent = 0;
 let isComplete = false;
-let shownOrders = "";
 /** Changes of the list run one after another. */
 let changes = Promise.resolve();
 
@@ -29,7 +28,7 @@ let changes = Promise.resolve();
  * @param {import("./api.js").Transfer} transfer
  * @param {Record<string, string | null | undefined>} facts Shown when the row is opened.
  */
-function row(style, name, amount, { unix_ms, memo, to }, facts) {
+export function row(style, name, amount, { unix_ms, memo, to }, facts) {
   const summary = make("summary", "");
   summary.append(make("span", "type", name), make("bdi", "memo", memo), make("span", "amount", amount));
   summary.append(make("span", "time", new Date(unix_ms).toLocaleString()));
@@ -48,31 +47,6 @@ function eventRow(event) {
   const { type, amount, key, payment_id, to } = event;
   const facts = { ...(type === "sent" && !to && { To: "Not known to this copy of the wallet" }), Id: payment_id, Key: key };
   return row(type, NAMES[type], amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
-}
-
-/** @param {import("./api.js").Order} order */
-function orderRow(order) {
-  const facts = { Recipients: order.recipients > 1 ? String(order.recipients) : "", Id: order.id };
-  const cancel = make("button", "quiet", "Cancel");
-  cancel.addEventListener("click", async () => {
-    say("order-result", "Cancelling…", "hint");
-    const outcome = await cancelPayment(order.id).catch(() => null);
-    if (!outcome) say("order-result", "The cancellation is not confirmed, so the payment may still be sent.");
-    else say("order-result", outcome.paid ? "Too late to cancel: it was sent." : "Cancelled. Nothing was paid.", "hint");
-  });
-  const [item, footer] = [make("div", "order"), make("p", "hint", `It is ${order.reason}.`)];
-  footer.append(cancel);
-  item.append(row("waiting", "Waiting", `−${toTokens(order.amount)}`, order, facts), footer);
-  return item;
-}
-
-/** @param {import("./api.js").Answers["payments"]} underWay */
-export function showOrders({ orders, count }) {
-  const summary = JSON.stringify([count, orders.map(({ id, reason }) => [id, reason])]);
-  if (summary === shownOrders) return;
-  shownOrders = summary;
-  element("orders").replaceChildren(...orders.map(orderRow));
-  if (count > orders.length) element("orders").append(make("p", "hint", `${count - orders.length} more are waiting.`));
 }
 
 /**

@@ -4,10 +4,10 @@
 // tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
 
 import { toTokens, toUnits } from "./amounts.js";
-import { cancelPayment, findPayment, get, mintId, pay, preparePayment } from "./api.js";
+import { cancelPayment, findPayment, get, mintId, pay, sentence } from "./api.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 
-/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string }} Attempt */
+/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, after_refusal?: string }} Attempt */
 
 const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
 /**
@@ -16,6 +16,7 @@ const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
  */
 const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_funds", "burnt", "expired", "cancelled", "stalled"]);
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
+const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
 
 let wallet = "";
@@ -26,6 +27,8 @@ let isHandedOver = false;
 let isBusy = false;
 /** Whether the amount and the memo belong to a request in `to`. */
 let isFilledFromRequest = false;
+/** The last refusal that the wallet has answered. A request keeps its id, so paying it later must name that. */
+let lastRefused = { id: "", refusal: "" };
 
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
@@ -59,7 +62,7 @@ function conclude(text, style) {
 
 /** @param {() => Promise<unknown>} work */
 async function whileBusy(work) {
-  isBusy = true;
+  isBusy = element("twice").hidden = true;
   showControls();
   try {
     await work();
@@ -80,36 +83,58 @@ async function fillFromRequest() {
   element("amount").value = request.amount ? toTokens(request.amount) : "";
   element("memo").value = request.memo;
   isFilledFromRequest = true;
-  // It only makes Send quicker.
-  if (request.payment_id) preparePayment(request.payment_id).catch(() => null);
 }
 
-/** A request is paid once, and so is a payment that is entered again while it waits. */
-async function newAttempt() {
+/** What was said of one payment must not stand under the next. The history goes on with it. */
+function forgetLastPayment() {
+  if (isHandedOver) remember(null);
+  say("send-result", "");
+  element("twice").hidden = true;
+}
+
+/**
+ * Null if the same payment is waiting, since that may be this one, entered again.
+ * @param {boolean} isMeantTwice
+ */
+async function newAttempt(isMeantTwice) {
   const [to, amount, memo] = FIELDS.map((field) => element(field).value);
   const units = toUnits(amount);
   const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId()]);
-  const [request, { orders }, minted] = await asked.catch((error) => {
+  const [request, { orders, refused }, minted] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
-  const same = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
-  const id = same?.id ?? request.payment_id ?? minted.id;
-  return { wallet, id, to, amount, memo, wasWaiting: Boolean(same) };
+  const id = request.payment_id ?? minted.id;
+  const isWaiting = orders.some((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
+  if (orders.some((it) => it.id === id)) {
+    conclude("This request is already waiting, and is paid only once.", "hint");
+    return null;
+  }
+  if (isWaiting && !isMeantTwice) {
+    say("send-result", "The same payment is already waiting, so this one was not sent.");
+    element("twice").hidden = false;
+    return null;
+  }
+  const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
+  return { wallet, id, to, amount, memo, after_refusal };
 }
 
-async function send() {
-  const fresh = attempt && !isHandedOver ? null : await newAttempt();
-  const current = fresh ?? /** @type {Attempt} */ (attempt);
+/** @param {boolean} isMeantTwice */
+async function send(isMeantTwice) {
+  if (isHandedOver) remember(null);
+  const isFresh = !attempt;
+  const current = attempt ?? (await newAttempt(isMeantTwice));
+  if (!current) return;
   remember(current);
   say("send-result", "Sending…", "hint");
   try {
     const { amount, repeated } = await pay(current, toUnits(current.amount));
-    if (fresh?.wasWaiting) conclude(`Sent ${toTokens(amount)} tokens, once: the same payment was already waiting.`, "done");
-    else if (fresh && repeated) conclude("This request was paid before. Nothing more was sent.", "hint");
+    if (isFresh && repeated) conclude("This request was paid before. Nothing more was sent.", "hint");
     else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
   } catch (error) {
-    const { code, message } = failure(error);
-    if (REFUSALS.has(code)) conclude(message, "error");
+    const { code, message, refusal } = failure(error);
+    if (refusal) lastRefused = { id: current.id, refusal };
+    if (code === "cancelled") conclude(CANCELLED, "error");
+    else if (REFUSALS.has(code)) conclude(message, "error");
     else say("send-result", UNKNOWN);
   }
 }
@@ -125,12 +150,16 @@ async function giveUp() {
 
 /**
  * Finds out what has become of the attempt.
- * @param {import("./api.js").Order[]} orders Those under way.
+ * @param {import("./api.js").Answers["payments"]} lists
  */
-export async function followAttempt(orders) {
+export async function followAttempt({ orders, refused }) {
   const asked = attempt;
   if (!asked || isBusy) return;
-  if (orders.some((order) => order.id === asked.id)) {
+  // The refusal that the attempt follows is an earlier order's.
+  const ended = refused.find((order) => order.id === asked.id && order.refusal !== asked.after_refusal);
+  if (ended) {
+    conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
+  } else if (orders.some((order) => order.id === asked.id)) {
     if (!isHandedOver) clearForm();
     isHandedOver = true;
     say("send-result", WAITING, "hint");
@@ -138,8 +167,9 @@ export async function followAttempt(orders) {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked) return;
     if (!(found instanceof Error)) conclude(`Sent ${toTokens(found.amount)} tokens.`, "done");
+    else if (found.code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(found.code)) conclude(found.message, "error");
-    else if (found.code === "not_found") say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+    else if (found.code === "not_found" && !isHandedOver) say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
   }
   showControls();
 }
@@ -158,6 +188,9 @@ export function startSending(address) {
   showControls();
 }
 
-onSubmit("send", () => whileBusy(send));
+onSubmit("send", () => null);
+element("send").addEventListener("input", forgetLastPayment);
+element("pay").addEventListener("click", () => element("send").reportValidity() && whileBusy(() => send(false)));
+element("twice").addEventListener("click", () => whileBusy(() => send(true)));
 element("give-up").addEventListener("click", () => whileBusy(giveUp));
 element("to").addEventListener("input", fillFromRequest);

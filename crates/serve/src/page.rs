@@ -8,7 +8,7 @@ use axum::routing::get;
 use crate::shop::Shop;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/amounts.js", SCRIPT, include_str!("../page/amounts.js")),
@@ -17,6 +17,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/history.js", SCRIPT, include_str!("../page/history.js")),
     ("/page.js", SCRIPT, include_str!("../page/page.js")),
     ("/receive.js", SCRIPT, include_str!("../page/receive.js")),
+    ("/orders.js", SCRIPT, include_str!("../page/orders.js")),
     ("/send.js", SCRIPT, include_str!("../page/send.js")),
     ("/openapi.json", "application/json", include_str!("../openapi.json")),
 ];

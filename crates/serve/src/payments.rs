@@ -12,8 +12,8 @@ use thistle_client::Client;
 use thistle_embed::{Error, Pay};
 use thistle_money::Amount;
 use thistle_wallet::{
-    IdPeek, InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, SendError, Wallet,
-    WalletError,
+    IdPeek, InvalidPayment, MAX_ID_BYTES, OpenOrder, OrderState, Payee, Receipt, Recipient,
+    RefusedOrder, SendError, Wallet, WalletError,
 };
 
 use crate::access::Owner;
@@ -217,23 +217,38 @@ pub(crate) struct ListQuery {
     limit: Option<usize>,
 }
 
-fn describe_order(order: &OpenOrder) -> Value {
-    // Only an order that the command line left behind has more than one recipient.
-    let only = order.recipients.first().filter(|_| order.recipients.len() == 1);
+/// Only an order that the command line left behind has more than one recipient.
+fn describe_terms(
+    id: &str,
+    unix_ms: u64,
+    total: Option<Amount>,
+    count: usize,
+    first: &Recipient,
+) -> Value {
+    let only = (count == 1).then_some(first);
     let to = only.and_then(|recipient| match recipient.payee {
         Payee::Address(address) => Some(address),
         _ => None,
     });
-    json!({
-        "id": order.id,
-        "unix_ms": order.unix_ms,
-        "amount": Amount::checked_sum(order.recipients.iter().map(|recipient| recipient.amount)),
-        "recipients": order.recipients.len(),
-        "to": to,
-        "memo": only.map_or("", |recipient| &recipient.memo),
-        "waiting": order.waiting.name(),
-        "reason": order.waiting.to_string(),
-    })
+    let memo = only.map_or("", |recipient| &recipient.memo);
+    json!({ "id": id, "unix_ms": unix_ms, "amount": total, "recipients": count, "to": to, "memo": memo })
+}
+
+fn describe_order(order: &OpenOrder) -> Value {
+    let OpenOrder { id, unix_ms, recipients, waiting } = order;
+    let total = Amount::checked_sum(recipients.iter().map(|recipient| recipient.amount));
+    let mut shown = describe_terms(id, *unix_ms, total, recipients.len(), &recipients[0]);
+    shown["waiting"] = waiting.name().into();
+    shown["reason"] = waiting.to_string().into();
+    shown
+}
+
+fn describe_refused(wallet: &Wallet, order: &RefusedOrder) -> Result<Value, WalletError> {
+    let RefusedOrder { id, unix_ms, total, recipient_count, first_recipient, reason } = order;
+    let mut shown = describe_terms(id, *unix_ms, Some(*total), *recipient_count, first_recipient);
+    shown["reason"] = reason_of(reason).into();
+    shown["refusal"] = wallet.last_refusal(id)?.into();
+    Ok(shown)
 }
 
 pub(crate) async fn under_way(
@@ -242,7 +257,12 @@ pub(crate) async fn under_way(
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Value>, Failure> {
     let limit = page_limit(query?.limit)?;
-    let orders = shop.wallet.ask(Wallet::orders).await??;
-    let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
-    Ok(Json(json!({ "orders": shown, "count": orders.len() })))
+    let list = move |wallet: &Wallet| {
+        let (orders, refused) = (wallet.orders()?, wallet.refused_orders()?);
+        let shown = Vec::from_iter(orders.iter().take(limit).map(describe_order));
+        let refused = refused.iter().take(limit).map(|order| describe_refused(wallet, order));
+        let refused = refused.collect::<Result<Vec<_>, WalletError>>()?;
+        Ok(Json(json!({ "orders": shown, "count": orders.len(), "refused": refused })))
+    };
+    shop.wallet.ask(list).await?
 }

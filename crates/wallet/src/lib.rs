@@ -68,7 +68,9 @@ pub use error::{InvalidPayment, SendError, WalletError};
 pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
-pub use order::{IdPeek, IdUse, MAX_EARLY_IDS, OpenOrder, OrderState, Waiting};
+pub use order::{
+    IdPeek, IdUse, MAX_EARLY_IDS, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting,
+};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
 pub use register::{MAX_REGISTER_PAGE_BYTES, RegisterEnd};

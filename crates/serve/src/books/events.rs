@@ -83,15 +83,29 @@ pub(crate) struct Facts {
 }
 
 impl Facts {
-    /// `wanted` is in lower case. Part of a memo or an id is enough, and the start of anything else.
+    /// `wanted` is in lower case. It may be written as the page shows it, or as its forms take it.
     fn matches(self, wanted: &str) -> bool {
+        let amount = wanted.trim_start_matches(['+', '-', '−']).replace(',', ".").parse().ok();
+        let is_code = |code: String| {
+            let (start, end) = wanted.split_once('…').unwrap_or_default();
+            code.contains(wanted)
+                || (wanted.contains('…') && code.starts_with(start) && code.ends_with(end))
+        };
+        // Random ids are full of digits.
+        let is_id = |id: String| match amount {
+            Some(_) => {
+                id == wanted
+                    || id.split(|it: char| !it.is_alphanumeric()).any(|word| word == wanted)
+            }
+            None => id.to_lowercase().contains(wanted),
+        };
         let mut codes =
             [Some(self.key.to_string()), self.to, self.transaction].into_iter().flatten();
-        let mut words = [Some(self.memo), self.payment_id].into_iter().flatten();
-        // Any short text begins some code.
-        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.any(|code| code.starts_with(wanted)))
-            || words.any(|text| text.to_lowercase().contains(wanted))
-            || wanted.parse() == Ok(self.amount)
+        // Any short text is in some code.
+        (wanted.len() >= LEAST_CODE_CHARACTERS && codes.any(is_code))
+            || self.memo.to_lowercase().contains(wanted)
+            || self.payment_id.is_some_and(is_id)
+            || amount == Some(self.amount)
     }
 }
 

@@ -15,7 +15,7 @@ use thistle_crypto::{Hash, hash};
 use thistle_store::{Store, StoreError, StoreExt, Table};
 
 pub(crate) use coins::End;
-pub(crate) use orders::Placed;
+pub(crate) use orders::{Placed, Unpaid};
 pub(crate) use postings::{Fate, Source};
 
 use crate::WalletError;
@@ -63,6 +63,8 @@ const REFUSED: Table = Table(16);
 const MINTED: Table = Table(17);
 /// Idempotency key to itself and how it is to be stopped, for cancels that have no verdict yet.
 const CANCELS: Table = Table(50);
+/// Idempotency key to [`Unpaid`], for the last orders that were refused.
+const UNPAID: Table = Table(51);
 /// A claim's id to when it was first found unpaid, or was archived if that was much later, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.

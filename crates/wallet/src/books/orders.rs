@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
+use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED};
-use crate::Receipt;
+use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED, UNPAID};
 use crate::order::{Generation, Refusal, Stop};
-use crate::payment::Order;
+use crate::payment::{Line, Order};
+use crate::{MAX_REFUSED_ORDERS, Receipt};
 
 /// An order under way.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -18,11 +19,25 @@ pub(crate) struct Placed {
     pub generation: Generation,
 }
 
+/// What is kept of a refused order, for whoever did not hear the answer.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Unpaid {
+    /// Later refusals have greater ones.
+    serial: u64,
+    pub id: String,
+    pub unix_ms: u64,
+    pub total: Amount,
+    pub line_count: u32,
+    pub first_line: Line,
+    pub refusal: Refusal,
+}
+
 impl Books {
     /// Keeps an order until its id is paid or refused.
     pub fn place(&mut self, placed: &Placed) -> Result<(), StoreError> {
         let id = placed.order.id.as_ref().expect("only orders with ids are stored");
         if self.receipt(id)?.is_none() {
+            self.store.delete(UNPAID, id.as_bytes());
             self.store.save(ORDERS, id.as_bytes(), placed);
         }
         Ok(())
@@ -60,9 +75,32 @@ impl Books {
         next: Generation,
     ) -> Result<(), StoreError> {
         let next = next.max(self.first_generation(id)?);
+        let refusal = next.explain(refusal.clone());
+        self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));
+        let Some(Placed { mut order, unix_ms, .. }) = self.placed(id)? else { return Ok(()) };
         self.store.delete(ORDERS, id.as_bytes());
-        self.store.save(REFUSED, id.as_bytes(), &(next.explain(refusal.clone()), next));
+        let earlier = self.unpaid_orders()?;
+        for forgotten in earlier.iter().skip(MAX_REFUSED_ORDERS - 1) {
+            self.store.delete(UNPAID, forgotten.id.as_bytes());
+        }
+        let unpaid = Unpaid {
+            serial: earlier.first().map_or(0, |last| last.serial + 1),
+            id: id.to_owned(),
+            unix_ms,
+            total: Amount(order.total()),
+            line_count: order.lines.len() as u32,
+            first_line: order.lines.swap_remove(0),
+            refusal,
+        };
+        self.store.save(UNPAID, id.as_bytes(), &unpaid);
         Ok(())
+    }
+
+    /// The last to be refused comes first.
+    pub fn unpaid_orders(&self) -> Result<Vec<Unpaid>, StoreError> {
+        let mut orders = self.range::<Unpaid>(UNPAID, &[], usize::MAX)?;
+        orders.sort_by_key(|(_, unpaid)| std::cmp::Reverse(unpaid.serial));
+        Ok(orders.into_iter().map(|(_, unpaid)| unpaid).collect())
     }
 
     /// How the id is to be stopped, if a cancel of it has no verdict yet.
@@ -99,6 +137,7 @@ impl Books {
         if let Some(id) = &order.id {
             self.store.delete(ORDERS, id.as_bytes());
             self.store.delete(REFUSED, id.as_bytes());
+            self.store.delete(UNPAID, id.as_bytes());
             self.store.save(RECEIPTS, id.as_bytes(), &(order.digest(), receipt()));
         }
     }

@@ -31,10 +31,10 @@ use thistle_crypto::{Hash, hash};
 pub use early::MAX_EARLY_IDS;
 pub(crate) use fate::{Generation, Stop};
 pub(crate) use state::Refusal;
-pub use state::{OpenOrder, OrderState, Waiting};
+pub use state::{MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{IdPeek, IdUse};
 
-use crate::books::Placed;
+use crate::books::{Placed, Unpaid};
 use crate::keyring::Lasting;
 use crate::payment::Order;
 use crate::{Payment, Receipt, SendError, Wallet, WalletError};
@@ -157,6 +157,19 @@ impl Wallet {
     pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
         let placed = self.read(|books| books.placed_orders())?;
         Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
+    }
+
+    /// This copy's last refused orders, newest first, but for ids that have been ordered or paid since.
+    pub fn refused_orders(&self) -> Result<Vec<RefusedOrder>, WalletError> {
+        let describe = |unpaid: Unpaid| RefusedOrder {
+            id: unpaid.id,
+            unix_ms: unpaid.unix_ms,
+            total: unpaid.total,
+            recipient_count: unpaid.line_count as usize,
+            first_recipient: unpaid.first_line.recipient(self.0.keys.network),
+            reason: unpaid.refusal.into(),
+        };
+        Ok(self.read(|books| books.unpaid_orders())?.into_iter().map(describe).collect())
     }
 
     fn random_id(&self) -> String {

@@ -33,6 +33,26 @@ pub struct OpenOrder {
     pub waiting: Waiting,
 }
 
+/// How many [`RefusedOrder`]s a copy keeps.
+pub const MAX_REFUSED_ORDERS: usize = 100;
+
+/// An order that this copy took, and that ended unpaid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RefusedOrder {
+    /// Its idempotency key.
+    pub id: String,
+    /// When this copy was asked for it.
+    pub unix_ms: u64,
+    /// What all its recipients would have got.
+    pub total: Amount,
+    /// How many those are.
+    pub recipient_count: usize,
+    /// The first of them.
+    pub first_recipient: Recipient,
+    /// Why it was not paid.
+    pub reason: SendError,
+}
+
 /// What an order is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_protocol::Request;
-use thistle_wallet::{IdUse, InvalidPayment, SendError};
+use thistle_wallet::{IdUse, InvalidPayment, MAX_REFUSED_ORDERS, SendError};
 use thistle_world::Verdict;
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, is_paid, scene, scene_of};
@@ -167,4 +167,19 @@ fn a_look_tells_what_an_id_paid_after_a_lost_disk_and_stops_nothing() {
     town.world.run_for(30 * SECOND);
     assert_eq!(id_use(&mut town, &restored, "gas"), IdUse::Unpaid);
     assert_shop_has(&mut town, &[&payer], &shop, 35);
+}
+
+#[test]
+fn the_last_refused_orders_outlive_a_restart_until_their_ids_are_paid() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    for number in 0..=MAX_REFUSED_ORDERS {
+        town.send(&payer, named(&number.to_string(), &shop, 500)).unwrap_err();
+    }
+    town.send(&payer, named("2", &shop, 5)).unwrap();
+    let refused = restart(&mut town, payer).wallet.refused_orders().unwrap();
+    let ids = Vec::from_iter(refused.iter().map(|order| order.id.parse::<usize>().unwrap()));
+    assert_eq!(ids, Vec::from_iter((1..=MAX_REFUSED_ORDERS).rev().filter(|id| *id != 2)));
+    let (needed, available) = (Amount(500), Amount(100));
+    assert_eq!(refused[0].reason, SendError::Insufficient { needed, available });
+    assert_eq!(refused[0].first_recipient, named(&refused[0].id, &shop, 500).recipients[0]);
 }

@@ -9,6 +9,7 @@ mod invoices;
 mod market;
 mod orders;
 mod page;
+mod page_orders;
 mod proxy;
 mod storm;
 mod webhooks;

@@ -11,7 +11,7 @@ use crate::browser::Browser;
 use crate::market::{FORTUNE, Market, address};
 use crate::proxy::{Proxy, Sends};
 
-fn send(browser: &Browser, to: &Served, amount: &str) {
+pub fn send(browser: &Browser, to: &Served, amount: &str) {
     browser.fill("#to", address(to).as_str().unwrap());
     browser.fill("#amount", amount);
     browser.click("#pay");
@@ -118,9 +118,8 @@ fn an_order_made_in_an_outage_is_shown_waiting_in_a_new_tab_and_is_paid_once() {
     browser.await_text("#history-note", "payments may be missing");
     browser.look("outage");
     send(&browser, &market.shop, "6");
-    browser.await_text("#send-result", "Sending");
+    browser.await_text("#send-result", "already waiting, so this one was not sent");
     market.strike_three(FaultKind::Resume);
-    browser.await_text("#send-result", "Sent 6 tokens, once");
     browser.await_text("#spendable", "9007199248.740993");
     market.wait_until("nothing waits", || browser.count(".order") == 0);
     market.await_balance(&market.shop, 6_000_000);
