@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
-use thistle_membership::Departed;
+use thistle_membership::{Departed, has_run};
 use thistle_overlay::{Peer, Seat};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, replace};
 use thistle_program::home;
@@ -166,8 +166,7 @@ impl NodeDirectory {
         if files::exists(&self.path.join(NETWORK_FILE))? {
             return Ok(true);
         }
-        let store = self.store_path();
-        if DiskStore::exists(&store)? && thistle_membership::has_run(&DiskStore::open(store)?)? {
+        if DiskStore::exists(&self.store_path())? {
             return Err(DaemonError::NoNetworkFile(self.path.clone()));
         }
         Ok(false)
@@ -217,7 +216,12 @@ impl NodeDirectory {
     /// It refuses a node that has a seat. If all signs of that were lost, the jury exposes the new
     /// store as an old copy.
     pub fn found(&self, network: &Network, founders: &[Seat]) -> Result<(), DaemonError> {
-        self.refuse_second_seat()?;
+        match self.refuse_second_seat() {
+            // A founding that was cut short may be repeated.
+            Err(DaemonError::NoNetworkFile(_))
+                if !has_run(&DiskStore::open(self.store_path())?)? => {}
+            checked => checked?,
+        }
         if Rules::founders_digest(founders) != network.rules().founders {
             return Err(DaemonError::Founders(
                 "they are not the ones that its genesis names".into(),

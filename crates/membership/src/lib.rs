@@ -36,6 +36,7 @@ mod message;
 mod pages;
 mod petitions;
 mod proof;
+mod provenance;
 mod references;
 mod retention;
 mod seeking;
@@ -55,7 +56,8 @@ mod whereabouts;
 pub use commons::Commons;
 pub use departed::Departed;
 pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
-pub use membership::{Membership, found, has_run};
+pub use membership::{Membership, found};
+pub use provenance::{has_run, is_own_life};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {

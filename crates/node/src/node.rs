@@ -22,7 +22,7 @@ use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
-use crate::records::{Records, take_format};
+use crate::records::{Records, claim};
 use crate::replication::Strays;
 use crate::requests::Requests;
 use crate::shared::Shared;
@@ -43,7 +43,7 @@ pub fn found(
     secret: &SecretKey,
     founders: &[Seat],
 ) -> Result {
-    take_format(store)?;
+    claim(store, network.id(), secret)?;
     thistle_membership::found(store, network, secret, founders);
     let roster = Roster::new(network.quorum(), founders.iter().copied());
     if let Some(seat) = roster.get(&secret.public()) {
@@ -72,9 +72,10 @@ pub struct Node {
 
 impl Node {
     /// Starts from `store`. The node catches up with its groups before it answers for them.
-    pub fn open(setup: Setup, store: Box<dyn Store>, now: Time) -> Result<Self> {
+    pub fn open(setup: Setup, mut store: Box<dyn Store>, now: Time) -> Result<Self> {
         let Setup { network, secret, address, admission, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
+        claim(&mut *store, network.id(), &secret)?;
         let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
             network: network.clone(),

@@ -19,6 +19,12 @@ pub enum StoreError {
     /// Another process has the store open.
     #[error("another process is using the store; stop it or wait for it")]
     Locked,
+    /// The store is whole, but it is not this node's.
+    #[error(
+        "the store belongs to another node or network, and was left as it is; put this node's own \
+         store in its place, or an empty folder if it has none"
+    )]
+    Foreign,
     /// The store was written in a format that this release cannot read.
     #[error("the store has format {found}, but this release reads {supported}; upgrade Thistle")]
     Format {

@@ -31,6 +31,7 @@ use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
 use crate::message::Need;
 use crate::petitions::{Petitions, admit};
+use crate::provenance::founding_life;
 use crate::references::References;
 use crate::retention::Retention;
 use crate::spread::Spread;
@@ -59,14 +60,9 @@ pub fn found(store: &mut dyn Store, network: &Network, secret: &SecretKey, found
         save_fact(store, &Fact { seat: *seat, moves: 0 });
     }
     let since = founders.iter().find(|seat| seat.key == secret.public()).map(|seat| seat.stage);
-    let id = Position::of(&secret.derive("thistle/founding-life", &network.id())).0;
+    let id = founding_life(network.id(), secret);
     Record { id, since, held: since, ..Record::default() }.save(store);
     Retention::default().save(store);
-}
-
-/// Whether a node has ever been started on `store`.
-pub fn has_run(store: &dyn Store) -> Result<bool, StoreError> {
-    Ok(Record::load(store)?.is_some_and(|record| record.has_run))
 }
 
 /// One node's part in keeping the roster.

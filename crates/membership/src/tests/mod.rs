@@ -13,6 +13,7 @@ mod helpers;
 mod joining;
 mod liars;
 mod lookout;
+mod provenance;
 mod random;
 mod reach;
 mod restart;

@@ -1,13 +1,31 @@
-//! Telling which network a store is from.
+//! Telling which node and network a store is from.
 
 use std::ops::ControlFlow;
 
+use thistle_crypto::SecretKey;
 use thistle_money::NetworkId;
 use thistle_protocol::replication::{Item, Key, Kind};
-use thistle_store::{Store, decode};
+use thistle_store::{Store, StoreError, StoreExt, decode};
 
-use super::{ITEMS, row};
+use super::{ITEMS, META, row, take_format};
 use crate::Result;
+
+/// Makes `store` this node's for good, or refuses it if it is another's. Nothing else may read it first.
+pub(crate) fn claim(store: &mut dyn Store, network: NetworkId, secret: &SecretKey) -> Result {
+    take_format(store)?;
+    let owner = (network, secret.public());
+    if let Some(named) = store.load(META, b"owner")? {
+        return if owner == named { Ok(()) } else { Err(StoreError::Foreign) };
+    }
+    // It is empty, or from a release before 0.4.0.
+    if thistle_membership::is_own_life(store, network, secret)? == Some(false)
+        || holds_foreign_spends(store, network)?
+    {
+        return Err(StoreError::Foreign);
+    }
+    store.save(META, b"owner", &owner);
+    Ok(())
+}
 
 /// Whether the store's first spend was signed for another network.
 pub fn holds_foreign_spends(store: &dyn Store, network: NetworkId) -> Result<bool> {

@@ -29,6 +29,7 @@ use thistle_store::{Store, StoreError, StoreExt, Table};
 use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
+pub(crate) use self::foreign::claim;
 pub use self::foreign::holds_foreign_spends;
 use self::log::Log;
 use self::memo::Memo;
@@ -89,7 +90,7 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 }
 
 /// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.
-pub(crate) fn take_format(store: &mut dyn Store) -> Result {
+fn take_format(store: &mut dyn Store) -> Result {
     match store.load::<u32>(META, b"format")? {
         Some(FORMAT) => return Ok(()),
         Some(1) => migration::name_doubts_by_spend(store)?,

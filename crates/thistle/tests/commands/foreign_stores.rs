@@ -40,7 +40,6 @@ fn assert_refused(folder: &Folder, node: &str, store: &Path) {
 }
 
 #[test]
-#[should_panic(expected = "it took")] // Known bug: store-of-another-node-serves
 fn a_store_of_another_node_is_refused_before_and_after_its_first_run() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -51,7 +50,6 @@ fn a_store_of_another_node_is_refused_before_and_after_its_first_run() {
 }
 
 #[test]
-#[should_panic(expected = "it took")] // Known bug: other-networks-store-merges-rosters
 fn so_is_a_store_that_the_same_key_had_in_another_network() {
     let folder = Folder::new();
     let init = |index| folder.run(&format!("node init --dir n{index} --listen {}", free_address()));
@@ -65,7 +63,6 @@ fn so_is_a_store_that_the_same_key_had_in_another_network() {
 }
 
 #[test]
-#[should_panic(expected = "it took")] // Known bug: wrong-node-voids-a-store
 fn so_are_the_stores_of_earlier_releases_which_name_no_owner() {
     let releases = ["0.1.0", "0.2.0", "0.3.0"].map(|it| Path::new(RELEASED).join(it));
     for (index, release) in releases.iter().enumerate() {
@@ -77,7 +74,6 @@ fn so_are_the_stores_of_earlier_releases_which_name_no_owner() {
 }
 
 #[test]
-#[should_panic(expected = "did not say")] // Known bug: join-sells-a-founder-a-ticket
 fn join_sells_no_ticket_to_a_founder_that_has_lost_its_network_file() {
     let folder = Folder::new();
     found(&folder, 7);

@@ -1,0 +1,3 @@
+# `mixed-up-stores-voided`
+
+A store named neither its node nor its network. The account is in [store-of-another-node-serves](store-of-another-node-serves.md).

@@ -1,0 +1,3 @@
+# `retired-nodes-volume-retires-another`
+
+A store named neither its node nor its network. The account is in [store-of-another-node-serves](store-of-another-node-serves.md).
