@@ -50,8 +50,19 @@ impl Delivery {
         Self::derive(to, secret, source, index, amount, Some(memo))
     }
 
-    /// The delivery behind `output`, if `secret` shows that it paid `to`. A key of version 2 is shown
+    /// The secret that a payment to `to` is made with, from the one that its proof shows.
+    ///
+    /// A tweak does not otherwise depend on the spend key, so for any output and memo one could subtract
+    /// it from the paid key, and name the result as the address.
+    pub fn bind(shown: &Hash, to: &PublicKeys) -> Hash {
+        hash("thistle/ephemeral/3", &(shown, to.scan, to.spend))
+    }
+
+    /// The delivery behind `output`, if it was made for `to` with `secret`. A key of version 2 is shown
     /// only with its `memo`, and one of version 1 only without.
+    ///
+    /// That proves a payment to `to` only if `secret` comes from [`Delivery::bind`], or `to` is known
+    /// by other means to be a true address.
     pub fn proven(
         to: &PublicKeys,
         secret: &Hash,
@@ -73,8 +84,10 @@ impl Delivery {
         let steered =
             (0..COUNTERS).map(|it| (Self::steered_secret(entropy, output.index, it), Some(memo)));
         let mut candidates = steered.chain([(Self::secret(entropy, output.index), None)]);
-        let found =
-            candidates.find(|(secret, memo)| Self::proven(to, secret, output, *memo).is_some());
+        let found = candidates.find(|(secret, memo)| {
+            let seeds = [Self::bind(secret, to), *secret];
+            seeds.iter().any(|seed| Self::proven(to, seed, output, *memo).is_some())
+        });
         found.map(|(secret, _)| secret)
     }
 

@@ -22,22 +22,54 @@ pub enum Steering {
     /// No choice, and notes of version 1. It rebuilds the payments of releases that had no other.
     Version1,
     /// Notes of version 2, and a number below [`COUNTERS`] for each payee. Zeros at the end are left out.
+    /// It rebuilds the payments of release 0.3.0, whose keys do not commit to their addresses.
     Counters(Vec<u8>),
+    /// The same, and each key commits to the address that it pays: see [`Delivery::bind`].
+    Bound(Vec<u8>),
 }
 
 impl Default for Steering {
     fn default() -> Self {
-        Self::Counters(Vec::new())
+        Self::Bound(Vec::new())
     }
 }
 
 impl Steering {
-    fn counter(&self, position: usize) -> Option<u8> {
+    /// Goes before the stored counters of [`Self::Bound`]. No counter is this high.
+    const BOUND: u8 = u8::MAX;
+
+    /// Its stored form. [`Self::Version1`] has none.
+    pub fn to_bytes(&self) -> Option<Vec<u8>> {
         match self {
             Self::Version1 => None,
-            Self::Counters(counters) => Some(counters.get(position).copied().unwrap_or(0)),
+            Self::Counters(counters) => Some(counters.clone()),
+            Self::Bound(counters) => Some([&[Self::BOUND], &counters[..]].concat()),
         }
     }
+
+    /// The reverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        match bytes {
+            [Self::BOUND, counters @ ..] => Self::Bound(counters.to_vec()),
+            counters => Self::Counters(counters.to_vec()),
+        }
+    }
+
+    fn choice(&self, position: usize) -> Choice {
+        let counter = |counters: &[u8]| Some(counters.get(position).copied().unwrap_or(0));
+        match self {
+            Self::Version1 => Choice { counter: None, is_bound: false },
+            Self::Counters(counters) => Choice { counter: counter(counters), is_bound: false },
+            Self::Bound(counters) => Choice { counter: counter(counters), is_bound: true },
+        }
+    }
+}
+
+/// What a [`Steering`] says of one output.
+#[derive(Clone, Copy)]
+struct Choice {
+    counter: Option<u8>,
+    is_bound: bool,
 }
 
 /// One output to make.
@@ -67,7 +99,7 @@ pub enum Paid {
         input: Input,
         /// What to leave in its inbox.
         note: Box<Note>,
-        /// Proves the payment to a third party: see [`Delivery::proven`].
+        /// Proves the payment to a third party: see [`Delivery::bind`] and [`Delivery::proven`].
         secret: Hash,
     },
     /// A change coin.
@@ -148,7 +180,7 @@ impl ViewKeys {
                     source,
                     index,
                     entropy,
-                    Some(counter),
+                    Choice { counter: Some(counter), is_bound: true },
                 )?;
                 let settled = match payee {
                     Keyed::Wallet { delivery, .. } => delivery.settled_key(),
@@ -166,7 +198,7 @@ impl ViewKeys {
             counters[position] = counter;
         }
         while counters.pop_if(|counter| *counter == 0).is_some() {}
-        Ok(Steering::Counters(counters))
+        Ok(Steering::Bound(counters))
     }
 
     /// Builds the transaction that pays `coins` to `payees`, whose amounts must add up to theirs.
@@ -184,9 +216,9 @@ impl ViewKeys {
     ) -> Result<Payment, PayError> {
         let source = Source::Lead(coins.first().ok_or(SpendError::InputCount)?.input.key);
         let derive = |&(index, position): &(u32, usize)| {
-            let counter = steering.counter(position);
+            let choice = steering.choice(position);
             let (output, payee) =
-                self.key_for(&payees[position], network, source, index, entropy, counter)?;
+                self.key_for(&payees[position], network, source, index, entropy, choice)?;
             Ok((output, (position, index, payee)))
         };
         let derived: Result<(Vec<Output>, Vec<_>), PayError> =
@@ -214,7 +246,7 @@ impl ViewKeys {
         source: Source,
         index: u32,
         entropy: &Hash,
-        counter: Option<u8>,
+        Choice { counter, is_bound }: Choice,
     ) -> Result<(Output, Keyed<'a>), PayError> {
         if counter >= Some(COUNTERS) {
             return Err(PayError::Counter);
@@ -226,8 +258,9 @@ impl ViewKeys {
                     None => Delivery::secret(entropy, index),
                     Some(counter) => Delivery::steered_secret(entropy, index, counter),
                 };
-                let bound = counter.map(|_| memo.as_str());
-                let delivery = Delivery::derive(&to, &secret, source, index, *amount, bound)?;
+                let seed = if is_bound { Delivery::bind(&secret, &to) } else { secret };
+                let kept = counter.map(|_| memo.as_str());
+                let delivery = Delivery::derive(&to, &seed, source, index, *amount, kept)?;
                 (
                     delivery.input().output(),
                     Keyed::Wallet { delivery: Box::new(delivery), secret, memo },

@@ -5,7 +5,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use thistle_money::OneTimeKey;
+use thistle_money::{OneTimeKey, WalletAddress};
 use thistle_wallet::{PaymentProof, ProofError, WalletError};
 
 use crate::access::{Access, Owner};
@@ -38,6 +38,7 @@ pub(crate) async fn make(
 #[serde(deny_unknown_fields)]
 pub(crate) struct Shown {
     proof: String,
+    address: Option<WalletAddress>,
 }
 
 pub(crate) async fn check(
@@ -45,12 +46,12 @@ pub(crate) async fn check(
     State(shop): State<Shop>,
     body: Result<Json<Shown>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let proof: PaymentProof =
-        body?.proof.trim().parse().map_err(|error| Code::Invalid.because(error))?;
+    let Json(Shown { proof, address }) = body?;
+    let proof: PaymentProof = proof.trim().parse().map_err(|error| Code::Invalid.because(error))?;
     let shown = proof.clone();
-    let checked = shop
-        .wallet
-        .run(async move |_, client| client.timeout(PATIENCE, shown.check(&client)).await);
+    let checked = shop.wallet.run(async move |_, client| {
+        client.timeout(PATIENCE, shown.check_for(&client, address)).await
+    });
     match checked.await?.unwrap_or(Err(ProofError::Unavailable)) {
         Ok(is_final) => Ok(Json(json!({
             "address": proof.to,
@@ -60,6 +61,9 @@ pub(crate) async fn check(
             "final": is_final,
         }))),
         Err(error @ ProofError::Unavailable) => Err(Code::Unavailable.because(error)),
+        Err(error @ ProofError::NeedsAddress) => {
+            Err(Code::Invalid.because(format!("{error} as `address`")))
+        }
         Err(error) => Err(Code::Invalid.because(error)),
     }
 }

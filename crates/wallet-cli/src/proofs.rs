@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use thistle_money::OneTimeKey;
+use thistle_money::{OneTimeKey, WalletAddress};
 use thistle_program::files::{nobody_answers, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::Driver;
-use thistle_wallet::PaymentProof;
+use thistle_wallet::{PaymentProof, ProofError};
 
 use crate::Session;
 use crate::setup::NetworkFile;
@@ -25,6 +25,9 @@ pub struct ProveArgs {
 pub struct CheckArgs {
     /// The proof, which begins with `thistleproof`
     proof: String,
+    /// Pass only a payment to this address. A proof of release 0.3.0 or earlier needs it
+    #[arg(long, value_name = "ADDRESS")]
+    to: Option<WalletAddress>,
     #[command(flatten)]
     file: NetworkFile,
 }
@@ -77,11 +80,13 @@ pub fn note(session: &mut Session, args: &ProveArgs, format: Format) -> Result<(
 pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     let proof: PaymentProof = args.proof.trim().parse()?;
     let (mut driver, mut host) = Driver::host(&read_network(&args.file.network)?)?;
-    let (client, checked) = (host.client(), proof.clone());
-    let is_final = driver.block_on(&mut host, async move { checked.check(&client).await })?;
+    let (client, checked, to) = (host.client(), proof.clone(), args.to);
+    let is_final =
+        driver.block_on(&mut host, async move { checked.check_for(&client, to).await })?;
     if host.client().lost_since().is_some() {
         notice!("{}", nobody_answers(&args.file.network));
     }
+    ensure!(is_final != Err(ProofError::NeedsAddress), "{} with --to", ProofError::NeedsAddress);
     let is_final = is_final?;
     let (address, amount, key) = (proof.to, proof.amount(), proof.output.key);
     let memo = match &proof.memo {

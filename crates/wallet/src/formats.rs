@@ -95,14 +95,20 @@ fn steered_plans_and_payments_keep_their_encodings() {
 
 #[test]
 fn a_stored_plan_of_either_version_builds_the_same_transaction_again() {
-    let steerings = [Steering::Version1, Steering::default(), Steering::Counters(vec![3, 0, 15])];
+    let steerings = [
+        Steering::Version1,
+        Steering::default(),
+        Steering::Counters(Vec::new()),
+        Steering::Counters(vec![3, 0, 15]),
+        Steering::Bound(vec![3, 0, 15]),
+    ];
     let ids = steerings.map(|steering| {
         let built = built_with(steering);
         let stored = borsh::from_slice(&borsh::to_vec(&built.transfer).unwrap()).unwrap();
         assert_eq!(Built::new(stored, &[], &keys()).unwrap().id(), built.id());
         built.id()
     });
-    assert_eq!(std::collections::BTreeSet::from(ids).len(), 3);
+    assert_eq!(std::collections::BTreeSet::from(ids).len(), 5);
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl Plan {
 impl BorshSerialize for Plan {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.entropy, self.unix_ms).serialize(writer)?;
-        if let Steering::Counters(counters) = &self.steering {
+        if let Some(counters) = self.steering.to_bytes() {
             (Vec::<Input>::new(), counters).serialize(writer)?;
         }
         (&self.inputs, &self.orders, &self.change).serialize(writer)
@@ -67,9 +67,9 @@ impl BorshDeserialize for Plan {
             BorshDeserialize::deserialize_reader(reader)?;
         let mut steering = Steering::Version1;
         if inputs.is_empty() {
-            let counters;
+            let counters: Vec<u8>;
             (counters, inputs) = BorshDeserialize::deserialize_reader(reader)?;
-            steering = Steering::Counters(counters);
+            steering = Steering::from_bytes(&counters);
         }
         let (orders, change) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Plan { entropy, unix_ms, inputs, orders, change, steering })

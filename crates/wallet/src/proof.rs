@@ -7,14 +7,15 @@ use futures_util::future::try_join_all;
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, Source, WalletAddress,
+    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source,
+    WalletAddress,
 };
 
 use crate::finality::{Finality, finality};
 use crate::history::{Cause, Direction};
 use crate::{Wallet, WalletError};
 
-/// Then comes the version of the payment's note, and a colon.
+/// Then comes a version, and a colon.
 const TEXT_PREFIX: &str = "thistleproof";
 
 /// Shows that one output paid one address. It reveals nothing else of either wallet, and it does not
@@ -28,6 +29,8 @@ pub struct PaymentProof {
     /// The payer's memo. `None` for a payment with a note of version 1, whose memo cannot be proved.
     pub memo: Option<String>,
     secret: Hash,
+    /// Whether the paid key commits to `to`, as those of release 0.3.0 and earlier do not.
+    is_bound: bool,
 }
 
 /// Why a [`PaymentProof`] was not accepted.
@@ -41,6 +44,15 @@ pub enum ProofError {
         "the proof is false: its output does not belong to that address and memo on this network"
     )]
     False,
+    /// It is for another address than the expected one.
+    #[error("the proof is for another address")]
+    OtherAddress,
+    /// Anyone can make such a proof for some address, which may begin like a true one.
+    #[error(
+        "this proof is of release 0.3.0 or earlier, and holds only for an address that you know to be true; \
+         name the address that should have been paid"
+    )]
+    NeedsAddress,
     /// No saved transaction has the output.
     #[error("the payment is not saved on this network, so the recipient does not have the money")]
     Unpaid,
@@ -86,9 +98,16 @@ impl Wallet {
         Ok(posting.and_then(|posting| match posting.cause {
             Cause::Sent { to: Some((keys, secret)), .. } => {
                 let to = keys.address(self.0.keys.network);
-                let bound = Delivery::proven(&keys, &secret, &posting.output, Some(&posting.memo));
-                let memo = bound.map(|_| posting.memo.clone());
-                Some((PaymentProof { to, output: posting.output, memo, secret }, posting.memo))
+                let (output, memo) = (posting.output, Some(posting.memo.clone()));
+                let forms = [(memo.clone(), true), (memo, false), (None, false)];
+                let mut proofs = forms.into_iter().map(|(memo, is_bound)| PaymentProof {
+                    to,
+                    output,
+                    memo,
+                    secret,
+                    is_bound,
+                });
+                Some((proofs.find(|proof| proof.delivery(&keys).is_some())?, posting.memo))
             }
             _ => None,
         }))
@@ -99,6 +118,20 @@ impl PaymentProof {
     /// Checks the proof against the network. Returns whether the payment is final; if it is not, the
     /// recipient has yet to settle, and the payer could still destroy it.
     pub async fn check(&self, client: &Client) -> Result<bool, ProofError> {
+        self.check_for(client, None).await
+    }
+
+    /// The same, but only a payment to `expected` passes. Proofs of earlier releases need that.
+    pub async fn check_for(
+        &self,
+        client: &Client,
+        expected: Option<WalletAddress>,
+    ) -> Result<bool, ProofError> {
+        match expected {
+            Some(expected) if expected != self.to => return Err(ProofError::OtherAddress),
+            None if !self.is_bound => return Err(ProofError::NeedsAddress),
+            _ => {}
+        }
         let (_, assembled) = self.find(client).await?;
         if self.is_final(client).await? {
             return Ok(true);
@@ -128,13 +161,17 @@ impl PaymentProof {
         }
     }
 
+    fn delivery(&self, to: &PublicKeys) -> Option<Delivery> {
+        let seed = if self.is_bound { Delivery::bind(&self.secret, to) } else { self.secret };
+        Delivery::proven(to, &seed, &self.output, self.memo.as_deref())
+    }
+
     /// Derives the output's key again, and reads the transaction that pays it.
     async fn find(&self, client: &Client) -> Result<(Delivery, Assembled), ProofError> {
         let network = client.network().id();
         let Input { source, index, .. } = self.output;
         let to = self.to.keys_on(network).map_err(|_| ProofError::False)?;
-        let delivery = Delivery::proven(&to, &self.secret, &self.output, self.memo.as_deref());
-        let (Some(delivery), Source::Lead(lead)) = (delivery, source) else {
+        let (Some(delivery), Source::Lead(lead)) = (self.delivery(&to), source) else {
             return Err(ProofError::False);
         };
         let spend = match read(client, lead).await? {
@@ -181,7 +218,7 @@ impl fmt::Display for PaymentProof {
         let shown = (self.to, self.output, self.secret);
         let (version, bytes) = match &self.memo {
             None => (1, borsh::to_vec(&shown)),
-            Some(memo) => (2, borsh::to_vec(&(shown, memo))),
+            Some(memo) => (if self.is_bound { 3 } else { 2 }, borsh::to_vec(&(shown, memo))),
         };
         write!(formatter, "{TEXT_PREFIX}{version}:{}", hex::encode(bytes.map_err(|_| fmt::Error)?))
     }
@@ -196,10 +233,10 @@ impl FromStr for PaymentProof {
         let bytes = hex::decode(digits).map_err(|_| ProofError::Text)?;
         let decoded = match version {
             "1" => borsh::from_slice(&bytes).map(|shown| (shown, None)),
-            "2" => borsh::from_slice(&bytes).map(|(shown, memo)| (shown, Some(memo))),
+            "2" | "3" => borsh::from_slice(&bytes).map(|(shown, memo)| (shown, Some(memo))),
             _ => return Err(ProofError::Text),
         };
         let ((to, output, secret), memo) = decoded.map_err(|_| ProofError::Text)?;
-        Ok(Self { to, output, memo, secret })
+        Ok(Self { to, output, memo, secret, is_bound: version == "3" })
     }
 }

@@ -45,7 +45,7 @@ pub(crate) struct TightPlan {
 impl TightPlan {
     fn new(plan: &Plan) -> Option<Self> {
         let Plan { entropy, unix_ms, inputs, orders, change, steering } = plan.clone();
-        let Steering::Counters(counters) = steering else { return None };
+        let counters = steering.to_bytes()?;
         let line = |Line { to, amount, memo }| (to, amount, Text(memo));
         let order = |Order { id, lines }| (id.map(Text), lines.into_iter().map(line).collect());
         let tight = Self {
@@ -75,7 +75,7 @@ impl TightPlan {
             change = others;
             change.push(Amount(held.0.checked_sub(paid.0)?));
         }
-        let (unix_ms, steering) = (self.unix_ms.0, Steering::Counters(self.counters.0));
+        let (unix_ms, steering) = (self.unix_ms.0, Steering::from_bytes(&self.counters.0));
         Some(Plan {
             entropy: self.entropy,
             unix_ms,

@@ -164,7 +164,7 @@ fn a_payments_secret_shows_a_third_party_who_was_paid() {
     let derive = |keys: &WalletKeys| {
         Delivery::with_memo(
             &keys.view().public(),
-            &secret,
+            &Delivery::bind(&secret, &keys.view().public()),
             input.source,
             input.index,
             input.amount,

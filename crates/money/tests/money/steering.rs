@@ -69,12 +69,18 @@ fn whoever_knows_a_payments_secret_can_change_neither_its_memo_nor_its_version()
     let world = World::new(&[100]);
     let (bob, to) = (world.bob.view(), world.bob.view().public());
     let unpaid = Err(NoteError::Unpaid(SpendError::FalseProof));
-    for (steering, bound) in [(Steering::default(), Some("thanks")), (Steering::Version1, None)] {
+    for (steering, bound) in [
+        (Steering::default(), Some("thanks")),
+        (Steering::Counters(Vec::new()), Some("thanks")),
+        (Steering::Version1, None),
+    ] {
         let payment = world.pay_bob_steered(70, 2, &steering);
         let Paid::Wallet { input, secret, note } = &payment.paid[0] else { panic!("no note") };
         let (Input { source, index, amount, .. }, origin) =
             payment.assembled.output(input.index).unwrap();
         assert_eq!(Delivery::find_secret(&to, &entropy(2), input, "thanks"), Some(*secret));
+        let is_bound = steering == Steering::default();
+        let secret = &if is_bound { Delivery::bind(secret, &to) } else { *secret };
         for memo in [None, Some("thanks"), Some("other"), Some("")] {
             assert_eq!(Delivery::proven(&to, secret, input, memo).is_some(), memo == bound);
             let forged = match memo {

@@ -67,14 +67,16 @@ fn notes_of_version_2_have_not_changed() {
     let payment = world.pay_bob_steered(70, 2, &Steering::Counters(vec![3, 15]));
     let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap();
     let settle = world.bob.view().settle(world.network, &received.coin, received.version).unwrap();
+    let id_with = |steering| world.pay_bob_steered(70, 2, &steering).assembled.id().to_string();
     let actual = [
-        ("unsteered_payment_id", world.pay_bob(70, 2).assembled.id().to_string()),
+        ("unsteered_payment_id", id_with(Steering::Counters(Vec::new()))),
         ("payment_id", payment.assembled.id().to_string()),
         ("note", note(&payment.paid[0]).to_string()),
         ("coin", encoded(&received.coin)),
         ("change", encoded(crate::change(&payment.paid[1]))),
         ("settle_id", settle.assembled.id().to_string()),
         ("settled_coin", encoded(&settle.coin)),
+        ("bound_payment_id", id_with(Steering::Bound(vec![3, 15]))),
     ]
     .map(|(name, value)| format!("{name} {value}\n"))
     .concat();

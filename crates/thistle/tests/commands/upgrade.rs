@@ -39,10 +39,12 @@ fn goes_on(release: &str) {
     let made = |name: &str| folder.read(&format!("{name}.json")).parse::<Value>().unwrap();
     let [alice, bob] = ["alice", "bob"].map(|name| made(name)["address"].take());
     let [alice, bob] = [alice, bob].map(|address| address.as_str().unwrap().to_owned());
-    let check_proof = format!(
+    let unaddressed = format!(
         "wallet check-proof {} --network launch/network.toml",
         folder.read("proof.txt").trim()
     );
+    folder.refuses(&unaddressed, "with --to");
+    let check_proof = format!("{unaddressed} --to {bob}");
     let rent = format!("send {bob} 30 --memo March --id rent");
 
     // The words alone lead to the archive, the id, the fresh address and its uncollected note.

@@ -39,19 +39,29 @@ fn two_claims(town: &mut Town) -> [Claim; 2] {
     })
 }
 
-fn check(town: &mut Town, text: &str) -> Result<bool, ProofError> {
+fn check(town: &mut Town, text: &str, to: Option<WalletAddress>) -> Result<bool, ProofError> {
     let (proof, id): (PaymentProof, _) = (text.parse()?, town.world.add_client());
     let client = town.world.client(id);
-    town.world.block_on(id, async move { proof.check(&client).await })
+    town.world.block_on(id, async move { proof.check_for(&client, to).await })
 }
 
 #[test]
-#[should_panic(expected = "nobody paid it")] // Known bug: proof-of-a-payment-nobody-made
 fn no_proof_passes_for_an_address_that_was_made_to_fit_an_output() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let [_, (forged, _)] = two_claims(&mut town);
     for version in 1..=3 {
-        let checked = check(&mut town, &format!("thistleproof{version}:{forged}"));
+        let checked = check(&mut town, &format!("thistleproof{version}:{forged}"), None);
         assert!(checked.is_err(), "nobody paid it");
     }
+}
+
+#[test]
+fn a_proof_of_an_earlier_release_passes_for_the_expected_address_only() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let [(true_claim, paid), (forged, _)] = two_claims(&mut town);
+    let [true_proof, forged] = [true_claim, forged].map(|claim| format!("thistleproof2:{claim}"));
+    let shop = town.create(2).wallet.address();
+    assert_eq!(check(&mut town, &true_proof, None), Err(ProofError::NeedsAddress));
+    assert_eq!(check(&mut town, &true_proof, Some(paid)), Ok(false));
+    assert_eq!(check(&mut town, &forged, Some(shop)), Err(ProofError::OtherAddress));
 }

@@ -54,7 +54,7 @@ impl Loose {
             panic!("a wallet gets a note")
         };
         let shown = borsh::to_vec(&(address, input, secret, "cheat")).unwrap();
-        let proof = format!("thistleproof2:{}", hex::encode(shown)).parse().unwrap();
+        let proof = format!("thistleproof3:{}", hex::encode(shown)).parse().unwrap();
         (
             payment.assembled.spend(&self.secret, self.coin.origin.clone()).unwrap(),
             *note.clone(),

@@ -34,6 +34,7 @@ fn a_proofs_holder_cannot_rewrite_the_memo() {
         let Ok(Reading::Valid(spend)) = read else { panic!("{read:?}") };
         let assembled = spend.transaction().unwrap().clone().assemble(network).unwrap();
         let (to, origin) = (to.keys_on(network).unwrap(), assembled.output(index).unwrap().1);
+        let secret = Delivery::bind(&secret, &to);
         // So many that some are listed before the true note.
         let forged = (0..32).flat_map(|number| {
             let memo = format!("invoice:other{number}");
@@ -63,7 +64,11 @@ fn a_proof_holds_only_with_the_payers_memo() {
         let checked = town.world.block_on(shop.id, async move { shown.check(&client).await });
         assert_eq!(
             checked,
-            if memo == proof.memo.as_deref() { Ok(true) } else { Err(ProofError::False) }
+            match memo {
+                Some("invoice:alice") => Ok(true),
+                Some(_) => Err(ProofError::False),
+                None => Err(ProofError::NeedsAddress),
+            }
         );
     }
 }
