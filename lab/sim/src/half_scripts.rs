@@ -15,7 +15,7 @@ use crate::scripts::SCENE;
 use crate::trial::Trial;
 
 /// More spends than a node has room to keep for one subnet.
-const JUNK: u64 = 2100;
+const JUNK: usize = 2100;
 
 /// The others have saved a spend. The last honest member can only check parents, and gets a rival
 /// once the parent has burnt. Whatever it answers, the key must burn.
@@ -36,8 +36,9 @@ pub fn orphaned_half(trial: &mut Trial) -> Checked {
 pub fn crowded_half(trial: &mut Trial) -> Checked {
     let purse = trial.scripted_purse();
     let (loner, rival, cut) = trial.rival_for_loner(&purse)?;
-    for name in 0..JUNK {
-        let junk = purse.pay(1000 + name).1.pay(0).0;
+    let unpaid = (1000..).map(|name| purse.pay(name).1);
+    let is_near = |coin: &Purse| trial.world.group(coin.key().address()).contains(&loner);
+    for junk in Vec::from_iter(unpaid.filter(is_near).take(JUNK).map(|coin| coin.pay(0).0)) {
         trial.request(loner, Request::write(Box::new(junk)));
         trial.run_for(SCENE / 5000)?;
     }

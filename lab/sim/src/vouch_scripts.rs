@@ -100,16 +100,19 @@ pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
 /// The members check a parent while it is good, for one child. Another is first sent once it has burnt.
 pub fn late_child(trial: &mut Trial) -> Checked {
     let (purse, network) = (trial.scripted_purse(), trial.world.network().id());
-    let amounts = [Amount(1), Amount(purse.input.amount.0 - 1)];
-    let effect = Effect::Pay(vec![Purse::output(1, amounts[0]), Purse::output(2, amounts[1])]);
+    let group = |name| trial.world.group(Purse::output(name, Amount(1)).key.address());
+    let neighbour = (2..).find(|name| group(*name) == group(1)).expect("there are few groups");
+    let rest = Amount(purse.input.amount.0 - 1);
+    let effect = Effect::Pay(vec![Purse::output(1, Amount(1)), Purse::output(neighbour, rest)]);
     let parent = Transaction { inputs: vec![purse.input], effect }.assemble(network);
     let parent = parent.expect("the sums agree");
-    let [early, late] = [1, 2].map(|name| Purse::paid_by(network, &parent, name as u32 - 1, name));
-    for spend in [purse.sign(&parent), early.pay(3).0, purse.pay(4).0] {
+    let [early, late] =
+        [(0, 1), (1, neighbour)].map(|(index, name)| Purse::paid_by(network, &parent, index, name));
+    for spend in [purse.sign(&parent), early.pay(1001).0, purse.pay(1002).0] {
         trial.offer_to_group(&spend);
         trial.run_for(SCENE / 5)?;
     }
-    let child = late.pay(5).0;
+    let child = late.pay(1003).0;
     trial.offer_to_group(&child);
     trial.run_for(SCENE)?;
     for (id, node) in trial.world.honest_nodes() {
