@@ -14,41 +14,54 @@ use super::plan::Plan;
 use super::register::{self, Digest, Past};
 use super::{READS_IN_FLIGHT, Run, results};
 
+/// What a run has done on its way to a plan.
+#[derive(Default)]
+struct Progress {
+    has_synced: bool,
+    /// The ids that it has closed, each with whether it had paid first.
+    closed: Vec<(String, bool)>,
+}
+
 impl<'a> Run<'a> {
     /// Makes a plan that is safe and affordable, and has it in the register. An error says what became
     /// of the orders that were under way.
     pub(super) fn book(&mut self) -> Result<Plan<'a>> {
         let under_way = self.under_way()?;
-        let mut has_synced = false;
-        let error = match self.try_to_book(&under_way, &mut has_synced) {
+        let mut progress = Progress::default();
+        let error = match self.try_to_book(&under_way, &mut progress) {
             Ok(plan) => return Ok(plan),
             Err(error) => error,
         };
+        // The ids stay closed, and a later takeover asks again if this record fails.
+        let _ = self.record_takeover(&progress.closed);
         let (mut paid, mut woken) = (0, 0);
         for id in &under_way {
             match self.session.wallet.order(id) {
                 Ok(OrderState::Paid(receipt)) => paid += receipt.outputs.len(),
                 Ok(OrderState::Refused(_)) => {}
-                _ => woken += usize::from(has_synced),
+                _ => woken += usize::from(progress.has_synced),
             }
         }
         Err(error.context(match (paid, woken) {
             (0, 0) => "nothing new was paid".to_owned(),
-            (_, 0) => format!("only {paid} payments that were under way have gone through"),
-            _ => format!("{paid} payments that were under way have gone through, and more may"),
+            (_, 0) => format!("this run began no payment, but {paid} that were under way are now paid"),
+            _ => format!(
+                "this run began no payment, but {paid} that were under way are now paid, and more may be"
+            ),
         }))
     }
 
     fn try_to_book(
         &mut self,
         under_way: &BTreeSet<String>,
-        has_synced: &mut bool,
+        progress: &mut Progress,
     ) -> Result<Plan<'a>> {
         let (mut may_sync, mut paid) = (under_way.is_empty(), Vec::new());
         loop {
-            *has_synced |= may_sync;
+            progress.has_synced |= may_sync;
             let mut past = self.learn_past(may_sync)?;
             past.paid.extend(paid.iter().cloned());
+            progress.closed.iter().for_each(|fate| past.add_fate(fate.clone()));
             let plan = Plan::new(&self.file, &past);
             let mut rivals = self.check(&plan, &past)?;
             rivals.extend(self.foreign_marker().and_then(|marker| marker.id_to_close(&past)));
@@ -57,7 +70,7 @@ impl<'a> Run<'a> {
             let is_short = needed > self.funds();
             // Before the sync, the rivals' own orders may hold the money that seems to be lacking.
             if !rivals.is_empty() && (!is_short || !may_sync) {
-                self.take_over(rivals, &past)?;
+                progress.closed.extend(self.take_over(rivals, &past)?);
                 continue;
             }
             let booked = unpaid.filter(|it| it.place.is_some()).map(|it| it.booking.id.clone());
@@ -79,9 +92,9 @@ impl<'a> Run<'a> {
                 "the unpaid rows need {needed} tokens, but the wallet has {funds}; add funds and \
                  run it again"
             );
-            if rivals.is_empty()
-                && self.register(past.end, register::pages(&plan.to_register(&past))?)?
-            {
+            let mut pages = register::takeover_pages(&progress.closed)?;
+            pages.extend(register::pages(&plan.to_register(&past))?);
+            if rivals.is_empty() && self.register(past.end, pages)? {
                 return Ok(plan);
             }
         }
@@ -100,19 +113,21 @@ impl<'a> Run<'a> {
         others.filter(|_| self.args.leave.ignore_unfinished).cloned().collect()
     }
 
-    /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them. The
-    /// register only saves later runs from asking again.
-    fn take_over(&mut self, ids: BTreeSet<String>, past: &Past) -> Result<()> {
+    /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them.
+    fn take_over(&mut self, ids: BTreeSet<String>, past: &Past) -> Result<Vec<(String, bool)>> {
         let fates = self.stop(ids, Wallet::close_id)?;
-        if !self.register(past.end, register::takeover_pages(&fates)?)? {
-            return Ok(());
-        }
         let closed: HashSet<_> = fates.iter().filter(|it| !it.1).map(|it| &it.0).collect();
         let ended = past.bookings.iter().filter(|it| closed.contains(&it.id));
         for payout in ended.clone().map(|it| &it.payout).collect::<HashSet<_>>() {
             let rows: usize =
                 ended.clone().filter(|it| it.payout == *payout).map(|it| it.rows.len()).sum();
             notice!("Took over from {payout}, which will never pay its {rows} unpaid rows.");
+        }
+        Ok(fates)
+    }
+
+    fn record_takeover(&mut self, fates: &[(String, bool)]) -> Result<()> {
+        while !self.register(self.session.wallet.register()?.1, register::takeover_pages(fates)?)? {
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ struct Command {
 enum Step {
     Plan,
     Close(String),
-    RecordTakeover,
+    Record(Vec<u8>),
     Book(Vec<u8>),
     Send(String, Vec<Row>),
     Exit,
@@ -66,18 +66,21 @@ fn count(lines: &[Line], person: u8) -> usize {
 }
 
 impl World {
-    fn plan(&self, Command { id, lines, leave, .. }: &Command) -> anyhow::Result<VecDeque<Step>> {
+    fn plan(&self, command: &Command, fates: &[(String, bool)]) -> anyhow::Result<VecDeque<Step>> {
+        let Command { id, lines, leave, .. } = command;
         let rows: Vec<_> = (2..).zip(lines).map(row).collect();
         let mut file = File::new(&rows, Some(id));
         file.rows_per_batch = self.rows_per_batch;
-        let past = Past::of(&self.pages, None, &self.history, Some(id))?;
+        let mut past = Past::of(&self.pages, None, &self.history, Some(id))?;
+        fates.iter().for_each(|fate| past.add_fate(fate.clone()));
         let plan = Plan::new(&file, &past);
         let rivals = repeats::check(&file, &plan, &past, *leave)?;
         if !rivals.is_empty() {
             let closes = rivals.into_iter().map(Step::Close);
-            return Ok(closes.chain([Step::RecordTakeover, Step::Plan]).collect());
+            return Ok(closes.chain([Step::Plan]).collect());
         }
-        let mut steps = VecDeque::new();
+        let mut steps: VecDeque<_> =
+            register::takeover_pages(fates)?.into_iter().map(Step::Record).collect();
         for booking in plan.to_register(&past) {
             steps.extend(register::pages(&[booking])?.into_iter().map(Step::Book));
         }
@@ -104,18 +107,19 @@ impl World {
         match run.steps.pop_front() {
             None => {}
             Some(Step::Plan) => {
-                (run.end, run.fates) = (self.pages.len(), Vec::new());
-                run.steps = self.plan(&run.command).unwrap_or_default();
+                run.end = self.pages.len();
+                let record =
+                    register::takeover_pages(&run.fates).unwrap().into_iter().map(Step::Record);
+                run.steps =
+                    self.plan(&run.command, &run.fates).unwrap_or_else(|_| record.collect());
             }
             Some(Step::Close(id)) => {
                 let is_paid = *self.slots.entry(id.clone()).or_insert(false);
                 run.fates.push((id, is_paid));
             }
-            Some(Step::RecordTakeover) => {
-                let page = register::takeover_pages(&run.fates).unwrap().remove(0);
-                if self.write(run, page) {
-                    self.last_booker = None;
-                }
+            Some(Step::Record(page)) => {
+                let is_written = self.write(run, page);
+                self.last_booker.take_if(|_| is_written);
             }
             Some(Step::Book(page)) => {
                 let booker = self.write(run, page).then(|| run.command.clone());
@@ -226,7 +230,7 @@ proptest! {
             }
         }
         if let Some(command) = &world.last_booker {
-            let refusal = world.plan(command).err();
+            let refusal = world.plan(command, &[]).err();
             prop_assert!(refusal.is_none(), "the last booker cannot go on: {:?}", refusal);
         }
     }
