@@ -12,7 +12,7 @@ use super::repeats::{self, Leave};
 use super::sheet::Row;
 use super::tests::address;
 
-const PEOPLE: u8 = 3;
+const PEOPLE: u8 = 2;
 /// Somebody who was missed.
 const LATE: u8 = PEOPLE;
 
@@ -33,7 +33,8 @@ enum Step {
     Record(Vec<u8>),
     Book(Vec<u8>),
     Send(String, Vec<Row>),
-    Exit,
+    /// With the ids of all its batches.
+    Exit(Vec<String>),
 }
 
 struct Run {
@@ -59,6 +60,10 @@ struct World {
 fn row((line, (person, units, memo)): (u64, &Line)) -> Row {
     let (address, amount, memo) = (address(*person), Amount(*units), (*memo).to_owned());
     Row { line, address, amount, memo, other_cells: Vec::new() }
+}
+
+fn name_of(month: usize, suffix: &str) -> String {
+    format!("{}-{:02}{suffix}", 2027 + month / 12, month % 12 + 1)
 }
 
 fn count(lines: &[Line], person: u8) -> usize {
@@ -88,7 +93,7 @@ impl World {
             let rows = batch.present().map(|(_, it)| row((0, &lines[it.line as usize - 2])));
             steps.push_back(Step::Send(batch.booking.id.clone(), rows.collect()));
         }
-        steps.push_back(Step::Exit);
+        steps.push_back(Step::Exit(plan.batches.into_iter().map(|it| it.booking.id).collect()));
         Ok(steps)
     }
 
@@ -127,7 +132,7 @@ impl World {
             }
             Some(Step::Send(id, rows)) => match self.slots.get(&id) {
                 Some(true) => {}
-                Some(false) => run.steps.retain(|step| !matches!(step, Step::Exit)),
+                Some(false) => run.steps.retain(|step| !matches!(step, Step::Exit(_))),
                 None => {
                     self.slots.insert(id.clone(), true);
                     for row in rows {
@@ -137,7 +142,12 @@ impl World {
                     }
                 }
             },
-            Some(Step::Exit) => {
+            Some(Step::Exit(ids)) => {
+                // Nobody knows which of several equal rows a cut file has kept.
+                assert!(
+                    ids.iter().all(|id| self.slots.get(id) == Some(&true)),
+                    "exit 0, unfinished"
+                );
                 for person in 0..=LATE {
                     let got = self.got.get(&(month, person)).copied().unwrap_or(0);
                     assert!(got >= count(&run.command.lines, person), "exit 0, with rows unpaid");
@@ -150,6 +160,8 @@ impl World {
 #[derive(Clone, Debug)]
 enum Event {
     NextMonth,
+    /// Somebody who was missed last month is paid from a file of their own.
+    FixLastMonth,
     /// A run's steps. It is counted from the latest.
     Advance(usize, usize),
     Start {
@@ -176,6 +188,7 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
     );
     let event = prop_oneof![
         1 => Just(Event::NextMonth),
+        1 => Just(Event::FixLastMonth),
         5 => start,
         2 => (0..4usize).prop_map(Event::Repeat),
         8 => (0..1usize, 1..12usize).prop_map(|(run, steps)| Event::Advance(run, steps)),
@@ -185,6 +198,8 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8000))]
+
     #[test]
     fn no_race_pays_a_row_twice_or_reports_an_unpaid_one_as_paid(
         sheet in prop::collection::vec((0..PEOPLE, 1..3u64, prop::sample::select(vec!["", "a", "b"])), 1..7),
@@ -192,7 +207,7 @@ proptest! {
         events in events(),
     ) {
         let mut world = World { rows_per_batch, ..World::default() };
-        let (mut runs, mut month) = (Vec::<Run>::new(), 0);
+        let (mut runs, mut month) = (Vec::<Run>::new(), 10);
         let start = |command| Run { command, steps: [Step::Plan].into(), end: 0, fates: Vec::new() };
         for event in events {
             match event {
@@ -200,6 +215,13 @@ proptest! {
                 Event::NextMonth => {
                     runs.retain(|run| matches!(run.steps.front(), Some(Step::Send(..))));
                     month += 1;
+                }
+                Event::FixLastMonth => {
+                    let (id, lines) = (name_of(month - 1, "-fix"), vec![(LATE, 5, "")]);
+                    let mut run = start(Command { month: month - 1, id, lines, leave: Leave::default() });
+                    while !run.steps.is_empty() {
+                        world.step(&mut run);
+                    }
                 }
                 Event::Advance(back, steps) => {
                     if let Some(run) = runs.iter_mut().nth_back(back) {
@@ -219,7 +241,7 @@ proptest! {
                     let lines = lines.into_iter().enumerate().filter(|(at, _)| kept >> at & 1 == 1);
                     let lines = lines.map(|(_, line)| line).chain(is_late.then_some((LATE, 5, "")));
                     let suffix = ["", "", "", "-fix", "-rest", "x"][name];
-                    let id = format!("{}-{:02}{suffix}", 2027 + month / 12, month % 12 + 1);
+                    let id = name_of(month, suffix);
                     let leave = Leave { again: false, ignore_unfinished: takes_over };
                     runs.push(start(Command { month, id, lines: lines.collect(), leave }));
                 }
