@@ -15,6 +15,13 @@ pub struct Other<'a> {
 }
 
 impl Other<'_> {
+    pub fn is_of_another_month(&self, name: &Name) -> bool {
+        self.month.as_ref().zip(name.month()).is_some_and(|(theirs, ours)| {
+            theirs.number != ours.number
+                || theirs.year.zip(ours.year).is_some_and(|it| it.0 != it.1)
+        })
+    }
+
     /// The rows of the batches whose ids are `wanted`.
     pub fn rows(&self, wanted: impl Fn(&String) -> bool) -> impl Iterator<Item = Mark> {
         let bookings = self.bookings.iter().filter(move |it| wanted(&it.id));

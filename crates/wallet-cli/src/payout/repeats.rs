@@ -173,7 +173,8 @@ impl<'a> Due<'a> {
     ) -> BTreeMap<u64, String> {
         let is_ended = |id: &String| rivals.contains(id) || self.past.closed.contains(id);
         let mut excuses = vec![(others.followed_by(&self.plan.payout), None)];
-        for ended in others.all.iter().filter(|it| it.rows(is_ended).next().is_some()) {
+        let ended = others.all.iter().filter(|it| it.rows(is_ended).next().is_some());
+        for ended in ended.filter(|it| !it.is_of_another_month(&self.plan.payout)) {
             let heirs = self.heirs(ended, others, is_ended, leave);
             excuses.push((others.followed_by(ended.name), Some(heirs)));
         }

@@ -354,6 +354,7 @@ fn a_takeover_of_a_monthly_payroll_pays_that_month_once() {
     assert!(error.contains("1 of its rows would be paid a second time"), "{error}");
     assert_eq!(treasury.run("fix", &[(2, 21)], IGNORE, 9).unwrap(), 1);
     assert!(treasury.try_refusal("slip", &[(2, 20)], IGNORE).contains("\"2027-02\""));
+    treasury.refuses("2027-02-fix", &[(1, 10)], "a second time");
     assert_eq!(treasury.pay("rest", &[(1, 10)]), 1);
 }
 
