@@ -46,7 +46,7 @@ impl Scene {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
-    fn copy(&self, from: &str, to: &str) {
+    pub fn copy(&self, from: &str, to: &str) {
         let _ = fs::remove_dir_all(self.folder.path(to));
         let mut copy = Command::new("cp");
         assert!(

@@ -91,6 +91,37 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
 }
 
 #[test]
+fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() {
+    let scene = scene();
+    let folder = &scene.folder;
+    let payout = |name| format!("wallet --dir {name} payout");
+    // The office is a backup from the middle of a payout.
+    let has_order = |round| {
+        save(&scene, "pay.csv", round, 1);
+        let arguments = format!("pay.csv --id r{round}");
+        interrupt(&scene, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
+        scene.copy("alice", "backup");
+        let has_order = folder.run("wallet --dir backup history").contains("waiting");
+        folder.run(&format!("{} {arguments}", payout("alice")));
+        has_order
+    };
+    assert!((1..MAX_SYNCS).any(has_order));
+    for round in 1..MAX_SYNCS {
+        let before = folder.synced_balance("bob");
+        save(&scene, "pay.csv", MAX_SYNCS + round, 1);
+        let arguments = format!("pay.csv --id lost{round}");
+        let Some(mut killed) = interrupt(&scene, &arguments, Signal::KILL, round) else { break };
+        killed.wait().unwrap();
+        if folder.synced_balance("bob") > before {
+            scene.copy("backup", "office");
+            save(&scene, "next.csv", 2 * MAX_SYNCS + round, 1);
+            folder.run(&format!("{} next.csv --id next{round}", payout("office")));
+        }
+        folder.run(&format!("{} {arguments}", payout("alice")));
+    }
+}
+
+#[test]
 fn a_paused_payout_and_its_takeover_never_both_pay() {
     let scene = scene();
     let folder = &scene.folder;

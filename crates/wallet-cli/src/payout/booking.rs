@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use thistle_money::Amount;
 use thistle_program::output::notice;
-use thistle_wallet::{OrderState, RegisterEnd, Wallet, WalletError};
+use thistle_wallet::{IdUse, OrderState, RegisterEnd, Wallet, WalletError};
 
 use super::plan::Plan;
 use super::register::{self, Digest, Past};
@@ -155,7 +155,7 @@ impl<'a> Run<'a> {
         Ok(true)
     }
 
-    /// What every copy of the wallet has booked and paid. Without a sync, as far as they have archived it.
+    /// What every copy of the wallet has booked and paid. Without a sync it wakes no order.
     pub(super) fn learn_past(&mut self, may_sync: bool) -> Result<Past> {
         if may_sync {
             self.session.sync(self.args.patience.for_sync())?;
@@ -170,6 +170,10 @@ impl<'a> Run<'a> {
             })?;
         }
         let (wallet, mut past) = (self.session.wallet.clone(), self.load_past()?);
+        // A takeover finds this out as it closes them, and records it.
+        if !may_sync && !self.args.leave.ignore_unfinished {
+            self.find_unarchived(&mut past)?;
+        }
         if past.untold.is_empty() {
             return Ok(past);
         }
@@ -189,6 +193,20 @@ impl<'a> Run<'a> {
         unbooked.retain(|booking| past.paid.contains(&booking.id));
         unbooked.into_iter().for_each(|booking| past.add_unregistered(booking));
         Ok(past)
+    }
+
+    /// Asks the open ids whether they have paid, which otherwise only a sync would show.
+    fn find_unarchived(&mut self, past: &mut Past) -> Result<()> {
+        let wallet = self.session.wallet.clone();
+        let open = past.bookings.iter().map(|it| it.id.clone()).filter(|id| past.is_open(id));
+        let paid = self.ask_each(open, async |id| {
+            // Unlike the second look, the first gives up on silent nodes.
+            let is_paid = wallet.may_be_paid(id).await.ok()?
+                && matches!(wallet.id_use(id).await, Ok(IdUse::Paid(_)));
+            is_paid.then_some(())
+        })?;
+        paid.into_keys().for_each(|id| past.add_unreported(id));
+        Ok(())
     }
 
     /// Waits for an answer that is needed before anything is paid.

@@ -26,10 +26,11 @@ mod status;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::Hash;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
@@ -207,6 +208,29 @@ impl<'a> Run<'a> {
         }
         repeats::check(&self.file, plan, past, self.args.leave)
             .with_context(|| self.args.file.display().to_string())
+    }
+
+    /// The answers that come in time. A silent network must not cost a wait for every window of them.
+    fn ask_each<K: Eq + Hash, T>(
+        &mut self,
+        keys: impl Iterator<Item = K>,
+        question: impl AsyncFn(&K) -> Option<T>,
+    ) -> Result<HashMap<K, T>> {
+        let (client, patience) = (self.session.client(), self.patience());
+        let asks = stream::iter(keys).map(async |key| (question(&key).await, key));
+        self.session.block_on(async {
+            let (mut asks, mut answers) = (asks.buffer_unordered(READS_IN_FLIGHT), HashMap::new());
+            let mut deadline = Instant::now() + patience;
+            while let Some(left) = deadline.checked_duration_since(Instant::now())
+                && let Some(Some((answer, key))) = client.timeout(left, asks.next()).await
+            {
+                if let Some(answer) = answer {
+                    answers.insert(key, answer);
+                    deadline = Instant::now() + patience;
+                }
+            }
+            answers
+        })
     }
 
     fn patience(&self) -> Duration {

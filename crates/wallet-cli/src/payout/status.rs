@@ -1,16 +1,11 @@
 //! `payout --status`: which rows are paid, and which of those are collected.
 
-use std::collections::HashMap;
-use std::hash::Hash;
-use std::time::Instant;
-
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
 use thistle_wallet::{Finality, IdUse, finality};
 
+use super::Run;
 use super::plan::{Batch, Plan};
 use super::results::{Outcome, Results, Status};
-use super::{READS_IN_FLIGHT, Run};
 
 impl Run<'_> {
     pub(super) fn show_status(mut self, results: &Results) -> Result<()> {
@@ -50,28 +45,5 @@ impl Run<'_> {
             (answer != Finality::Unknown).then_some(answer != Finality::NotYet)
         })?;
         results.report_collection(&outcomes, &answers)
-    }
-
-    /// The answers that come in time. A silent network must not cost a wait for every window of them.
-    fn ask_each<K: Eq + Hash, T>(
-        &mut self,
-        keys: impl Iterator<Item = K>,
-        question: impl AsyncFn(&K) -> Option<T>,
-    ) -> Result<HashMap<K, T>> {
-        let (client, patience) = (self.session.client(), self.patience());
-        let asks = stream::iter(keys).map(async |key| (question(&key).await, key));
-        self.session.block_on(async {
-            let (mut asks, mut answers) = (asks.buffer_unordered(READS_IN_FLIGHT), HashMap::new());
-            let mut deadline = Instant::now() + patience;
-            while let Some(left) = deadline.checked_duration_since(Instant::now())
-                && let Some(Some((answer, key))) = client.timeout(left, asks.next()).await
-            {
-                if let Some(answer) = answer {
-                    answers.insert(key, answer);
-                    deadline = Instant::now() + patience;
-                }
-            }
-            answers
-        })
     }
 }
