@@ -16,6 +16,7 @@ mod holder;
 #[cfg(target_os = "linux")]
 mod interrupted_payouts;
 mod joining;
+mod late_sends;
 #[cfg(target_os = "linux")]
 mod machines;
 mod old_files;
