@@ -150,7 +150,13 @@ impl Session {
         let view = secret.view()?;
         let open = || {
             let store = Box::new(DiskStore::open(directory.store())?);
-            let config = Config { unix_ms_at_open: unix_ms(), restoring, ..Config::default() };
+            // The host's clock stands still while its driver does not run.
+            let lag_ms = (driver.now() - client.now()).as_millis() as u64;
+            let config = Config {
+                unix_ms_at_open: unix_ms().saturating_sub(lag_ms),
+                restoring,
+                ..Config::default()
+            };
             match secret {
                 Secret::Seed(seed) => Wallet::open(host.client(), store, &Seed(*seed), config),
                 Secret::View(..) => {

@@ -72,6 +72,7 @@ fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
+    let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
     let (request, naming) =
         request(&args, directory.network()?.id()).context("this command paid nothing")?;
     let patience = &args.patience;
@@ -98,7 +99,8 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     if this.is_minted || !(was_under_way || is_paid) {
         this.keep(&session)?;
     }
-    let failure = match send(&mut session, &this.payment(), patience)? {
+    let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
+    let failure = match send(&mut session, &this.payment(), refusal, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
             session.archive_payments()?;
             already_paid(&naming, Some(&receipt))
@@ -318,11 +320,12 @@ fn id_use(session: &mut Session, id: &str, patience: &Patience) -> Result<IdUse>
 fn send(
     session: &mut Session,
     payment: &Payment,
+    refusal: Option<String>,
     patience: &Patience,
 ) -> Result<Result<Receipt, SendError>> {
     let id = payment.id.as_deref().expect("a command's payment has an id");
-    let (handle, refusal) = (session.handle(), session.wallet.last_refusal(id)?);
-    let attempt = handle.with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
+    let attempt =
+        session.handle().with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
     let why = match session.block_on(attempt)? {
         Ok(receipt) => return Ok(Ok(receipt)),
         Err(Error::Send(refusal)) if refusal.is_refusal() || refusal == SendError::WatchOnly => {

@@ -9,7 +9,6 @@ use crate::support::{Folder, TOKEN};
 const NETWORK: &str = "net/network.toml";
 
 #[test]
-#[should_panic(expected = "it revived the id")] // Known bug: paid-after-cancel
 fn a_send_that_waited_for_the_folder_does_not_revive_an_id_that_was_refused_meanwhile() {
     let folder = Folder::new();
     let _devnet = folder.devnet("net");
@@ -34,7 +33,6 @@ fn a_send_that_waited_for_the_folder_does_not_revive_an_id_that_was_refused_mean
 }
 
 #[test]
-#[should_panic(expected = "it paid the order")] // Known bug: cancel-pays-the-other-order
 fn verify_leaves_a_waiting_order_alone() {
     let folder = Folder::new();
     let devnet = folder.devnet("net");

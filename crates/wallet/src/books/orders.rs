@@ -5,7 +5,7 @@ use thistle_crypto::Hash;
 use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED, UNPAID};
+use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
 use crate::order::{Generation, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt};
@@ -62,6 +62,11 @@ impl Books {
         Ok(self.refused(id)?.map(|(refusal, _)| refusal))
     }
 
+    /// `None` also if an earlier release recorded the refusal.
+    pub fn refused_at_unix_ms(&self, id: &str) -> Result<Option<u64>, StoreError> {
+        self.store.load(REFUSED_AT, id.as_bytes())
+    }
+
     /// Where the id's slot goes on after the refusals that we know of.
     pub fn first_generation(&self, id: &str) -> Result<Generation, StoreError> {
         Ok(self.refused(id)?.map_or(Generation::FIRST, |(_, generation)| generation))
@@ -73,7 +78,9 @@ impl Books {
         id: &str,
         refusal: &Refusal,
         next: Generation,
+        now_unix_ms: u64,
     ) -> Result<(), StoreError> {
+        self.store.save(REFUSED_AT, id.as_bytes(), &now_unix_ms);
         let next = next.max(self.first_generation(id)?);
         let refusal = next.explain(refusal.clone());
         self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));
@@ -126,17 +133,19 @@ impl Books {
         id: &str,
         stop: Stop,
         next: Option<Generation>,
+        now_unix_ms: u64,
     ) -> Result<(), StoreError> {
         if self.cancel(id)? <= Some(stop) {
             self.store.delete(CANCELS, id.as_bytes());
         }
-        next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next))
+        next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next, now_unix_ms))
     }
 
     pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
         if let Some(id) = &order.id {
             self.store.delete(ORDERS, id.as_bytes());
             self.store.delete(REFUSED, id.as_bytes());
+            self.store.delete(REFUSED_AT, id.as_bytes());
             self.store.delete(UNPAID, id.as_bytes());
             self.store.save(RECEIPTS, id.as_bytes(), &(order.digest(), receipt()));
         }

@@ -15,6 +15,17 @@ impl Wallet {
         Ok((next.life() > 0 && !next.is_last_life()).then(|| self.name_refusal(id, next.life())))
     }
 
+    /// The same, unless it was recorded after this time. It is for a command, which may have waited for
+    /// its passphrase or for the store while another command on this machine had the id refused.
+    pub fn last_refusal_before(
+        &self,
+        id: &str,
+        unix_ms: u64,
+    ) -> Result<Option<String>, WalletError> {
+        let is_later = self.read(|books| books.refused_at_unix_ms(id))? > Some(unix_ms);
+        Ok(self.last_refusal(id)?.filter(|_| !is_later))
+    }
+
     fn name_refusal(&self, id: &str, life: u32) -> String {
         let keys = &self.0.keys;
         let check = keys.view.derive("thistle/refusal-name", &(keys.network, id, life));

@@ -96,7 +96,7 @@ impl Wallet {
                 break Some(next);
             }
         };
-        self.write(|books| books.end_cancel(id, stop, next))?;
+        self.write(|books| books.end_cancel(id, stop, next, self.unix_ms()))?;
         if let (Some(handle), Some(next)) = (self.0.orders.find(id), next) {
             handle.cancelled.set(Some(next));
         }

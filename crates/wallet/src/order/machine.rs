@@ -160,7 +160,8 @@ impl Machine {
         };
         let ending = ending.map_err(|refusal| self.placed.generation.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
-            self.wallet.write(|books| books.record_refused(id, refusal, self.placed.generation))?;
+            let (next, now) = (self.placed.generation, self.wallet.unix_ms());
+            self.wallet.write(|books| books.record_refused(id, refusal, next, now))?;
         }
         self.wallet.durable().await?;
         Ok(ending?)
