@@ -96,3 +96,21 @@ fn an_online_wallet_that_dies_as_it_signs_still_archives_whom_it_paid() {
     let Kind::Sent { to, .. } = entry.kind else { panic!("{entry:?}") };
     assert_eq!(to, Some(shop.wallet.address()), "the payee was lost");
 }
+
+#[test]
+#[should_panic(expected = "it would wait for the cell")] // Known bug: minted-id-in-unlisted-hole
+fn a_minted_id_keeps_clear_of_a_stalled_cell_that_is_not_listed_yet() {
+    let mut town = Town::new(1, 30, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let lost = town.world.group(lasting(&town, 9, (1u8, 0u64)))[..3].to_vec();
+    lost.iter().for_each(|node| town.world.crash(*node));
+    let mint = |_| {
+        let (wallet, terms) = (payer.wallet.clone(), plain(&shop, 1));
+        town.world.spawn(payer.id, async move { wallet.mint_id(&terms, 60 * SECOND).await })
+    };
+    for minted in Vec::from_iter((0..40).map(mint)) {
+        let id = town.world.finish(minted).unwrap();
+        let group = town.world.group(lasting(&town, 1, (0u8, id)));
+        assert!(!lost.iter().all(|node| group.contains(node)), "it would wait for the cell");
+    }
+}
