@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use thistle_crypto::{Hash, hash};
 
 pub use early::MAX_EARLY_IDS;
@@ -47,6 +48,8 @@ const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 const MAX_DRAWS: usize = 64;
 /// In an outage an order must still be stored soon, so that it goes on later.
 const MINT_PATIENCE: Duration = Duration::from_secs(2);
+/// Ids whose Prepares begin within that time, until one is answered.
+const MINT_ATTEMPTS: u32 = 6;
 
 /// The orders that this run is working on.
 #[derive(Default)]
@@ -196,14 +199,25 @@ impl Wallet {
         let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
         self.look_up_inboxes(&order);
         self.keep_coins_ready()?;
-        loop {
-            let id = self.draw_id().ok_or(SendError::Stalled)?;
-            let address = || self.address_of(&Lasting::Id(&id));
-            let prepared = self.unless_stalled(address, self.prepare_id(&id));
-            self.client().timeout(patience.min(MINT_PATIENCE), prepared).await;
-            if !self.is_slot_stalled(&Lasting::Id(&id)) {
-                return Ok(id);
-            }
+        // A cell is listed only a while after it has stalled, so a silent id gets rivals.
+        let attempt = |number: u32| {
+            Box::pin(async move {
+                self.client().sleep(MINT_PATIENCE * number / MINT_ATTEMPTS).await;
+                loop {
+                    let id = self.draw_id().ok_or(SendError::Stalled)?;
+                    let address = || self.address_of(&Lasting::Id(&id));
+                    if let Some(prepared) = self.unless_stalled(address, self.prepare_id(&id)).await
+                        && !self.is_slot_stalled(&Lasting::Id(&id))
+                    {
+                        return prepared.map(|_| id);
+                    }
+                }
+            })
+        };
+        let attempts = select_ok((0..MINT_ATTEMPTS).map(attempt));
+        match self.client().timeout(patience.min(MINT_PATIENCE), attempts).await {
+            Some(Ok((id, _))) => Ok(id),
+            _ => self.draw_id().ok_or(SendError::Stalled),
         }
     }
 

@@ -98,7 +98,6 @@ fn an_online_wallet_that_dies_as_it_signs_still_archives_whom_it_paid() {
 }
 
 #[test]
-#[should_panic(expected = "it would wait for the cell")] // Known bug: minted-id-in-unlisted-hole
 fn a_minted_id_keeps_clear_of_a_stalled_cell_that_is_not_listed_yet() {
     let mut town = Town::new(1, 30, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
