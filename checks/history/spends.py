@@ -10,7 +10,7 @@ BURN_LIMIT_US = 60_000_000
 
 
 def durability(history: History) -> Violations:
-    """Every read that begins after a spend was accepted returns it, or a burn, and does not call it unsaved."""
+    """A read that begins after a spend was accepted returns it or a burn, and never calls it unsaved."""
     for key, tx, at_us in history.accepted():
         for read in history.answers_after(key, at_us):
             if read["result"] == "unsaved" or (read["result"] != "burnt" and read.get("tx") != tx):

@@ -1,0 +1,13 @@
+# A complete balance took one payment off twice
+
+**Found by** an independent tester (a model) of the stated limits.
+
+**How it showed.** Two copies had one order. One paid it. The other showed 800 of the 900 that were left, for as long as its link was bad.
+
+**Cause.** An order stayed in the queue when the archive showed its id as paid, and went into an intent. Only intents that existed when an id was paid were counted as dead.
+
+**Fix.** Every way of learning that an id has paid takes its order out of the queue. An intent, new or reloaded, counts as dead if the books have one of its ids.
+
+**Test.** `stale_payers::an_order_that_another_copy_has_paid_is_taken_off_the_balance_once` in `crates/wallet`.
+
+**Cost.** None.
