@@ -139,6 +139,10 @@ impl<'a> Copier<'a> {
                 self.untold.borrow_mut().insert(sequence, Instant::now());
                 self.expect_page();
             } else if !is_for_invoice(&entry) {
+                // Nobody may be waiting for this order, and other copies' events wait for its payee.
+                if matches!(entry.kind, Kind::Sent { .. }) {
+                    self.wallet.hurry_archive()?;
+                }
                 at.steps.push(Step::Record(entry));
             } else if let Some(place) = self.wallet.place_in_chronicle(&entry.key)? {
                 self.take_facts(at, place)?;

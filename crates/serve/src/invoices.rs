@@ -1,5 +1,7 @@
 //! Making, finding and listing invoices. The wallet decides their terms, and the books follow it.
 
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -10,6 +12,7 @@ use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
 use thistle_wallet::{Attachment, InvalidPayment, PaymentUri, Wallet, WalletError};
+use tokio::sync::Mutex;
 
 use crate::access::Access;
 use crate::failure::{Code, Failure};
@@ -159,16 +162,25 @@ async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
 
 /// Has the archive decide the terms of a reference that this server has no invoice for. No answer may
 /// name them sooner, since another copy may be offering others.
-async fn agree_on(wallet: &Wallet, name: String, offer: Vec<u8>) -> Result<(), WalletError> {
+async fn agree_on(
+    wallet: &Wallet,
+    name: String,
+    offer: Vec<u8>,
+    unanswered: &Mutex<HashSet<String>>,
+) -> Result<(), WalletError> {
+    // A watch-only wallet has no say in the archive, and can only give way.
     if wallet.is_watch_only() {
-        // It has no say in the archive, and can only give way.
         match wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages) => return wallet.attach(name, offer),
+            Ok(()) | Err(WalletError::UnreadPages) => {}
             Err(error) => return Err(error),
         }
     }
-    wallet.attach(name.clone(), offer)?;
-    wallet.await_archived(&name).await
+    let mut offers = unanswered.lock().await;
+    if wallet.attach(name.clone(), offer)? {
+        offers.insert(name.clone());
+    }
+    drop(offers);
+    if wallet.is_watch_only() { Ok(()) } else { wallet.await_archived(&name).await }
 }
 
 /// The answer for a reference that is still unknown after this reading of the archive.
@@ -201,10 +213,10 @@ pub(crate) async fn create(
         if look_up(&shop, &reference, left()).await?.is_some() {
             return Ok(());
         }
-        shop.unanswered.lock().await.entry(reference.clone()).or_insert(asked);
-        let name = memo_of(&reference);
+        let (name, unanswered) = (memo_of(&reference), Arc::clone(&shop.unanswered));
         let agreed = shop.wallet.run(async move |wallet, client| {
-            let agreed = client.timeout(PATIENCE, agree_on(&wallet, name, offer)).await;
+            let agreed =
+                client.timeout(PATIENCE, agree_on(&wallet, name, offer, &unanswered)).await;
             agreed.unwrap_or(Err(WalletError::Unavailable))
         });
         agreed.await?.map_err(|error| {
@@ -218,9 +230,13 @@ pub(crate) async fn create(
     let found = look_up(&shop, &reference, left().max(NETWORK_PATIENCE)).await?;
     let found = found.ok_or_else(Failure::busy)?;
     let terms = found.invoice.terms;
-    let is_new = shop.unanswered.lock().await.remove(&reference) == Some(terms)
-        && found.attachment.as_ref().is_some_and(|it| it.value.ends_with(&shop.nonce));
-    if (terms.amount, terms.lifetime_s) != (amount, expires_in_s) {
+    let is_ours = found.attachment.as_ref().is_some_and(|it| it.value.ends_with(&shop.nonce));
+    let is_same = (terms.amount, terms.lifetime_s) == (amount, expires_in_s);
+    // An offer that has won is kept for the request that made it.
+    let is_new = (is_same || !is_ours)
+        && shop.unanswered.lock().await.remove(&memo_of(&reference))
+        && is_ours;
+    if !is_same {
         let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));
         let expiry =
             terms.lifetime_s.map_or("no expiry".into(), |it| format!("an expiry of {it} s"));

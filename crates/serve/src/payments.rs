@@ -121,11 +121,7 @@ pub(crate) async fn send(
         Ok(receipt) => receipt,
         Err(error) => return Err(failure_of_order(&shop, id, error).await),
     };
-    // The payment is saved. A restore learns whom it paid from the archive, or else from a repeat.
-    let archive = async |wallet: Wallet, client: Client| {
-        client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
-    };
-    let _ = shop.wallet.run(archive).await;
+    shop.await_archive().await;
     Ok(describe(&id, &receipt))
 }
 
@@ -179,7 +175,10 @@ pub(crate) async fn find(
     State(shop): State<Shop>,
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await).await?
+    let found = shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await);
+    let paid = found.await??;
+    shop.await_archive().await;
+    Ok(paid)
 }
 
 pub(crate) async fn cancel(
@@ -188,6 +187,9 @@ pub(crate) async fn cancel(
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
     let is_paid = shop.wallet.with_patience(PATIENCE).cancel(&id).await.map_err(failure)?;
+    if is_paid {
+        shop.await_archive().await;
+    }
     Ok(Json(json!({ "id": id, "paid": is_paid })))
 }
 

@@ -1,6 +1,6 @@
 //! What every handler can reach, and the one test of whether the books have every payment.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -13,7 +13,6 @@ use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::{Code, Failure};
-use crate::invoice::Terms;
 
 /// How long a question waits for the network, before its answer says what is unknown.
 pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
@@ -32,8 +31,8 @@ pub(crate) struct Shop {
     pub copied: watch::Receiver<Copied>,
     /// Follows the terms that this run offers, since another copy may offer the very same.
     pub nonce: [u8; 16],
-    /// The terms that this run has offered and told nobody of. A repeat after a 503 finds them new.
-    pub unanswered: Arc<Mutex<HashMap<String, Terms>>>,
+    /// The invoices that this run has offered and told nobody of, by memo. A repeat after a 503 finds them new.
+    pub unanswered: Arc<Mutex<HashSet<String>>>,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
     pub webhook_error: Option<watch::Receiver<Option<String>>>,
 }
@@ -47,6 +46,15 @@ impl Shop {
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };
         self.has_copied(last_entry, NETWORK_PATIENCE).await
+    }
+
+    /// For every answer that a payment is paid. A restore learns whom it paid from the archive, or else
+    /// from a repeat.
+    pub async fn await_archive(&self) {
+        let archived = self.wallet.run(async |wallet, client| {
+            client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
+        });
+        let _ = archived.await;
     }
 
     /// Waits until the books have the wallet's chronicle as it is now, and its payments up to `last_entry`.

@@ -91,8 +91,9 @@ pub(crate) enum Record {
     Received(TightArrival),
     /// [`Record::Nonce`] in short.
     ShortNonce([u8; 16]),
-    /// Whom one output paid, of a transaction whose plan may be lost.
-    Recalled(Box<Posting>),
+    /// Whom one output paid, of a transaction whose plan may be lost. With its order's digest, if that
+    /// paid nobody else, since the receipt then follows.
+    Recalled(Box<Posting>, Option<Hash>),
     /// A note from us that its inbox may not have.
     Undelivered(Letter),
 }
@@ -263,7 +264,9 @@ impl Wallet {
 
     /// Has what has happened so far archived now, in the background, and not with the next batch.
     pub fn hurry_archive(&self) -> Result<(), WalletError> {
-        self.change(Books::hurry_chores)?;
+        if self.read(|books| Ok(books.waiting_chores() > 0))? {
+            self.change(Books::hurry_chores)?;
+        }
         self.archive_soon();
         Ok(())
     }
@@ -483,7 +486,9 @@ impl Wallet {
                 let (claim, since_unix_ms) = record.claim(self.unix_ms()).expect("it holds a note");
                 Collector(self).adopt(claim, since_unix_ms)
             }
-            Record::Recalled(posting) => self.write(|books| books.post_recalled(*posting)),
+            Record::Recalled(posting, order) => {
+                self.write(|books| books.post_recalled(*posting, order))
+            }
             // An attachment counts only when its page is indexed.
             Record::Nonce(_) | Record::ShortNonce(_) | Record::Attachment(..) => Ok(()),
             Record::Lifted { key, generation } => {

@@ -67,14 +67,14 @@ impl Books {
 
 impl Wallet {
     /// Offers this value for `name` unless this copy has one, and has it archived at once. A watch-only
-    /// wallet keeps it in its store alone.
+    /// wallet keeps it in its store alone. Returns whether it was offered.
     ///
     /// # Panics
     /// If the two exceed [`MAX_ATTACHMENT_BYTES`].
-    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<(), WalletError> {
+    pub fn attach(&self, name: String, value: Vec<u8>) -> Result<bool, WalletError> {
         assert!(name.len() + value.len() <= MAX_ATTACHMENT_BYTES, "an attachment is small");
         if self.read(|books| books.attachment(&name))?.is_some() {
-            return Ok(());
+            return Ok(false);
         }
         let offer = Attachment { name: name.clone(), value, is_archived: false };
         self.write(|books| {
@@ -88,7 +88,7 @@ impl Wallet {
         })?;
         self.0.progress.notify_all();
         self.archive_soon();
-        Ok(())
+        Ok(true)
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.

@@ -200,8 +200,11 @@ fn recalled_payees_and_hands_keep_their_encodings() {
     let to = Some((keys().view.public(), Hash([2; 32])));
     let cause = Cause::Sent { transaction, to, id };
     let posting = Posting { unix_ms: 1, output: coin().input, memo: "memo".into(), cause };
-    let all = (Record::Recalled(posting.into()), keys().public_owner(&Lasting::Hand(1)));
-    assert_eq!(digest(&borsh::to_vec(&all).unwrap()), "4417215b3f410704");
+    let all = (
+        Record::Recalled(posting.into(), Some(Hash([3; 32]))),
+        keys().public_owner(&Lasting::Hand(1)),
+    );
+    assert_eq!(digest(&borsh::to_vec(&all).unwrap()), "07a69524269a0a01");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use thistle_money::ViewKeys;
 use thistle_store::{StoreError, Table};
 
 use super::{Books, CHORES, Fate, OUTBOX};
-use crate::archive::{Chore, Record};
+use crate::archive::Chore;
 use crate::history::Cause;
 use crate::keyring::Keyring;
 use crate::outbox::PlainLetter;
@@ -53,7 +53,7 @@ impl Books {
                     Cause::Sent { transaction, id: Some(_), .. }
                         if self.fate(transaction)? == Some(Fate::Seen) =>
                     {
-                        self.add_chore(&Chore::Archive(Record::Recalled(posting.into())));
+                        self.archive_recalled(posting)?;
                     }
                     _ => {}
                 }

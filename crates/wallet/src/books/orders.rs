@@ -143,12 +143,16 @@ impl Books {
 
     pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
         if let Some(id) = &order.id {
-            self.store.delete(ORDERS, id.as_bytes());
-            self.store.delete(REFUSED, id.as_bytes());
-            self.store.delete(REFUSED_AT, id.as_bytes());
-            self.store.delete(UNPAID, id.as_bytes());
-            self.store.save(RECEIPTS, id.as_bytes(), &(order.digest(), receipt()));
+            self.keep_receipt(id, order.digest(), receipt());
         }
+    }
+
+    pub(super) fn keep_receipt(&mut self, id: &str, order: Hash, receipt: Receipt) {
+        self.store.delete(ORDERS, id.as_bytes());
+        self.store.delete(REFUSED, id.as_bytes());
+        self.store.delete(REFUSED_AT, id.as_bytes());
+        self.store.delete(UNPAID, id.as_bytes());
+        self.store.save(RECEIPTS, id.as_bytes(), &(order, receipt));
     }
 
     /// The digest of the order that `id` paid, and its receipt.

@@ -177,14 +177,34 @@ impl Books {
             let cause = Cause::Sent { transaction, to, id: order.id.clone() };
             let posting =
                 Posting { unix_ms: placed.unix_ms, output, memo: line.memo.clone(), cause };
-            self.add_chore(&Chore::Archive(Record::Recalled(posting.clone().into())));
+            self.archive_recalled(posting.clone())?;
             self.post(posting)?;
         }
         Ok(())
     }
 
+    pub(super) fn archive_recalled(&mut self, posting: Posting) -> Result<(), StoreError> {
+        let Cause::Sent { id: Some(id), to, .. } = &posting.cause else { return Ok(()) };
+        let sole =
+            self.receipt(id)?.filter(|(_, it)| to.is_some() && it.outputs == [posting.output]);
+        let record = Record::Recalled(posting.into(), sole.map(|(order, _)| order));
+        self.add_chore(&Chore::Archive(record));
+        Ok(())
+    }
+
     /// Takes in what another copy has recalled, unless as much is known.
-    pub fn post_recalled(&mut self, posting: Posting) -> Result<(), StoreError> {
+    pub fn post_recalled(
+        &mut self,
+        posting: Posting,
+        order: Option<Hash>,
+    ) -> Result<(), StoreError> {
+        if let (Cause::Sent { transaction, id: Some(id), .. }, Some(order)) =
+            (&posting.cause, order)
+        {
+            let (transaction, outputs) = (*transaction, vec![posting.output]);
+            let receipt = Receipt { transaction, repeated: false, outputs, origins: Vec::new() };
+            self.keep_receipt(id, order, receipt);
+        }
         let known = self.sequence_of(Direction::Out, &posting.output.key)?;
         match known.map(|sequence| self.posting(sequence)).transpose()? {
             Some(Posting { cause: Cause::Sent { id: Some(_), .. }, .. }) => Ok(()),

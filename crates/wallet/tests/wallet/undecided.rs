@@ -36,7 +36,7 @@ fn a_watcher_takes_no_value_or_booking_from_a_page_that_loses() {
                 if is_booking {
                     wallet.extend_register(wallet.register()?.1, vec![value]).await.map(drop)
                 } else {
-                    wallet.attach("name".into(), vec![value])
+                    wallet.attach("name".into(), vec![value]).map(drop)
                 }
             }));
             town.world.run_for(ROUND_TRIP * 6);

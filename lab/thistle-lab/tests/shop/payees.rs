@@ -6,7 +6,6 @@ use thistle_history::FaultKind;
 use crate::market::{Market, address, assert_fails};
 
 #[test]
-#[should_panic(expected = "its payee is not in the archive")] // Known bug: paid-by-get-loses-payee
 fn a_payment_that_ends_in_the_background_is_archived_before_it_is_told() {
     let mut market = Market::open(None);
     let to = address(&market.customer);
@@ -29,7 +28,6 @@ fn a_payment_that_ends_in_the_background_is_archived_before_it_is_told() {
 }
 
 #[test]
-#[should_panic(expected = "nobody got the 201")] // Known bug: conflict-takes-the-201
 fn a_conflict_leaves_the_201_to_the_invoices_maker() {
     let market = Market::open(None);
     let (api, terms) = (&market.shop.full, |amount| json!({ "reference": "a", "amount": amount }));

@@ -1,0 +1,16 @@
+# One busy copy kept the other out of the archive
+
+**Found by.** An independent tester (a model) of shops.
+
+**How it showed.** While one copy paid 12 times a second, the other could make no invoice, was never `complete`, and archived none of its payments.
+
+**Cause.** The last writer uses round 0 of the next place, and so starts a few round trips ahead of anyone else. The loser tried again for ever, and kept its own readers out meanwhile. Fresh addresses, bookings and lifts starved likewise.
+
+**Fix.** All writers go through `in_turn` (`turns.rs`), which lets readers in after each lost page. A writer that has lost twice raises a hand, a slot that the others peek at beside their pages, and they rest until it is lowered.
+Two near copies could pass one hand between them and keep a third out, so there is a second for a writer that has lost four times. A copy also leaves out of its page the incoming payments that another has archived.
+
+**Test.** `busy_copies_let_another_write_whether_it_is_as_near_or_far` and `a_command_gets_an_address_and_a_booking_beside_a_busy_server`.
+
+**Cost.** Two peeks beside each page after a run's first, which the page does not wait for. Up to two more lasting slots for a wallet whose copies have met. A writer that dies with its hand up holds the others back once, for 3 s, or 13 s with both hands.
+
+**What is left.** Writers that have raised the same hand still race each other. A hand in a stalled cell does nothing.
