@@ -233,9 +233,9 @@ pub(crate) async fn create(
     let is_ours = found.attachment.as_ref().is_some_and(|it| it.value.ends_with(&shop.nonce));
     let is_same = (terms.amount, terms.lifetime_s) == (amount, expires_in_s);
     // An offer that has won is kept for the request that made it.
-    let is_new = (is_same || !is_ours)
-        && shop.unanswered.lock().await.remove(&memo_of(&reference))
-        && is_ours;
+    let ends_offer = is_same || !is_ours;
+    let was_unanswered = ends_offer && shop.unanswered.lock().await.remove(&memo_of(&reference));
+    let is_new = was_unanswered && is_ours;
     if !is_same {
         let amount = terms.amount.map_or("deposits".into(), |it| format!("{} base units", it.0));
         let expiry =

@@ -109,3 +109,20 @@ fn an_old_watch_only_store_keeps_its_own_values_and_reads_the_archives_again() {
     assert_eq!(names(&upgraded), ["own", "paid", "terms"]);
     assert_eq!(upgraded.history(), watcher.history());
 }
+
+/// To keep the order, a copy would have to stop billing for as long as the cell is stalled, perhaps for good.
+#[test]
+#[should_panic(expected = "the copies' orders differ")] // Known bug: stalled-page-reorders-events
+fn copies_agree_on_the_order_although_a_hole_hid_a_page_from_one() {
+    let mut town = Town::new(1, 100, &[(2, 1000)]);
+    let (one, other) = (town.restore(1), town.restore(1));
+    town.attach(&one, "first", 1);
+    let (lost, _) = town.make_hole(lasting(&town, 1, (1u8, 0u64)));
+    town.attach(&other, "second", 1);
+    town.reopen(&lost);
+    for copy in [&one, &other] {
+        town.sync(copy);
+        assert_eq!(names(copy).len(), 2);
+    }
+    assert_eq!(names(&one), names(&other), "the copies' orders differ");
+}
