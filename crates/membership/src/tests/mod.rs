@@ -16,6 +16,7 @@ mod lookout;
 mod provenance;
 mod random;
 mod reach;
+mod relaying;
 mod restart;
 mod upkeep;
 mod wire;

@@ -1,0 +1,79 @@
+//! What others can make a node send to a third address.
+
+use std::net::SocketAddr;
+
+use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_overlay::Peer;
+use thistle_protocol::reach::{Message as Aside, Reason};
+
+use super::fleet::Fleet;
+use crate::Action;
+use crate::message::Message;
+
+const PUBLIC: &str = "198.51.100.7:7000";
+const THIRD_PARTY: &str = "203.0.113.9:7000";
+
+fn stranger(number: u32) -> Peer {
+    Peer { key: PublicKey(hash("stranger", &number).0), address: PUBLIC.parse().unwrap() }
+}
+
+fn check(reply_to: SocketAddr) -> Aside {
+    Aside::Knock { address: reply_to, reason: Reason::Check { nonce: 0, reply_to } }
+}
+
+/// How many messages node 0 sends to `target` on hearing all this at once.
+fn sent_to(
+    fleet: &mut Fleet,
+    target: SocketAddr,
+    asides: &[(Peer, Aside)],
+    messages: &[(Peer, Message)],
+) -> usize {
+    let (mut disk, mut count) = (fleet.nodes[0].disk.clone(), 0);
+    fleet.act(0, |node, now| {
+        for (from, aside) in asides {
+            node.handle_aside(now, *from, *aside, &mut disk).unwrap();
+        }
+        for (from, message) in messages {
+            node.handle(now, *from, &message.encode(), &mut disk).unwrap();
+        }
+        while let Some(action) = node.poll_action() {
+            if let Action::Send(to, _) | Action::SendAside(to, _) = action {
+                count += usize::from(to.address == target);
+            }
+        }
+    });
+    count
+}
+
+#[test]
+#[should_panic(expected = "sent to")] // Known bug: stranger-reaches-loopback-through-node
+fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
+    let mut fleet = Fleet::found(7, 1);
+    let member = Peer { address: PUBLIC.parse().unwrap(), ..fleet.nodes[1].peer };
+    let inside = ["127.0.0.9:1", "10.9.0.9:1", "100.64.0.9:1", "[::1]:1", "[::ffff:10.9.0.9]:1"];
+    for target in inside.into_iter().chain([THIRD_PARTY]) {
+        let address = target.parse().unwrap();
+        let asides = [
+            (stranger(0), Aside::Ask { run: 0, address }),
+            (stranger(0), check(address)),
+            (member, Aside::Occupied { asker: address, proof: Hash([0; 32]) }),
+        ];
+        let mut moved = fleet.fact(1);
+        (moved.seat.address, moved.moves) = (address, 1);
+        let messages = [
+            (member, Message::Sighted(Peer { address, ..fleet.nodes[2].peer })),
+            (member, Message::Petition { fact: moved, admission: None }),
+        ];
+        let expected = if target == THIRD_PARTY { asides.len() + messages.len() } else { 0 };
+        assert_eq!(sent_to(&mut fleet, address, &asides, &messages), expected, "sent to {target}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "answers went")] // Known bug: stranger-reaches-loopback-through-node
+fn strangers_checks_share_the_budget_of_their_knocks() {
+    let (mut fleet, target) = (Fleet::found(7, 1), THIRD_PARTY.parse().unwrap());
+    let checks = Vec::from_iter((0..4000).map(|number| (stranger(number), check(target))));
+    let count = sent_to(&mut fleet, target, &checks, &[]);
+    assert!((1..700).contains(&count), "{count} answers went");
+}
