@@ -60,8 +60,11 @@ impl Budget {
         is_live: bool,
         message: &reach::Message,
     ) -> bool {
-        let is_relayed =
-            matches!(message, reach::Message::Ask { .. } | reach::Message::Occupied { .. });
+        let is_relayed = match message {
+            reach::Message::Ask { .. } | reach::Message::Occupied { .. } => true,
+            reach::Message::Knock { reason, .. } => matches!(reason, reach::Reason::Check { .. }),
+            reach::Message::Seen { .. } | reach::Message::Taken { .. } => false,
+        };
         self.charge(now, key, is_live, if is_relayed { 500 } else { 20 })
     }
 

@@ -19,11 +19,16 @@ pub fn check(context: &mut Context, peer: Peer, nonce: u64) {
 /// Takes [`Message::Ask`].
 pub fn oblige(context: &mut Context, from: Peer, run: u64, address: SocketAddr) {
     context.send_aside(from, Message::Seen { run, address: from.address });
-    // A stranger must not reach into this machine or its local network by way of this node.
-    if scope(address.ip()) >= scope(from.address.ip()).max(Scope::Machine) {
+    if may_name(from, address) {
         let reason = Reason::Asked { run, asker: from.address };
         context.send_aside(Peer { address, ..from }, Message::Knock { address, reason });
     }
+}
+
+/// Whether this node may send to `address` on the word of `from`. Nobody must reach into this
+/// machine or its local network from outside, by way of this node.
+pub fn may_name(from: Peer, address: SocketAddr) -> bool {
+    scope(address.ip()) >= scope(from.address.ip()).max(Scope::Machine)
 }
 
 /// From how far away an address can be reached.
@@ -39,6 +44,9 @@ fn scope(ip: IpAddr) -> Scope {
     match ip.to_canonical() {
         ip if ip.is_unspecified() || ip.is_multicast() => Scope::Nowhere,
         ip if ip.is_loopback() => Scope::Machine,
+        IpAddr::V4(ip) if ip.is_broadcast() => Scope::Nowhere,
+        // Shared by the customers of one carrier, as in RFC 6598.
+        IpAddr::V4(ip) if matches!(ip.octets(), [100, 64..128, ..]) => Scope::Site,
         IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() => Scope::Site,
         IpAddr::V6(ip) if ip.is_unique_local() || ip.is_unicast_link_local() => Scope::Site,
         _ => Scope::World,

@@ -97,7 +97,7 @@ impl Petitions {
             self.open(context, fact, ticket.filter(|_| held.is_none()));
         }
         let Some(case) = self.cases.iter().find(|case| case.fact == fact) else { return };
-        if case.awaits_echo {
+        if case.awaits_echo && knocks::may_name(from, fact.seat.address) {
             knocks::check(context, fact.seat.peer(), case.token);
         }
         if let Some(Admitted { address, tx, .. }) = case.awaited_ticket {

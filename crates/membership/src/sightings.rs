@@ -9,6 +9,7 @@ use thistle_crypto::PublicKey;
 use thistle_overlay::{Peer, Position};
 
 use crate::context::Context;
+use crate::knocks;
 use crate::message::Message;
 
 /// How many groups' worth of nodes around a mover are told.
@@ -41,13 +42,18 @@ pub fn locate(context: &mut Context, peer: Peer) {
 }
 
 /// Takes [`Message::Sighted`].
-pub fn sighted(context: &mut Context, from: &PublicKey, peer: Peer) {
+pub fn sighted(context: &mut Context, from: Peer, peer: Peer) {
+    if !knocks::may_name(from, peer.address) {
+        return;
+    }
     let roster = context.book.roster();
-    let (Some(_), Some(seat)) = (roster.get(from), roster.get(&peer.key).copied()) else { return };
+    let (Some(_), Some(seat)) = (roster.get(&from.key), roster.get(&peer.key).copied()) else {
+        return;
+    };
     if seat.address != peer.address {
         locate(context, peer);
     }
-    if *from == peer.key {
+    if from.key == peer.key {
         spread(context, seat.position, peer);
     }
 }

@@ -14,7 +14,7 @@ use crate::pages::Page;
 use crate::retention::Retention;
 use crate::spread::News;
 use crate::watch::Watch;
-use crate::{pages, proof, references, seeking, sightings};
+use crate::{knocks, pages, proof, references, seeking, sightings};
 
 impl Membership {
     /// Takes a message from another node's [`Action::Send`]. Malformed ones are dropped.
@@ -200,7 +200,7 @@ impl Membership {
                     context.send(from, &page);
                 }
             }
-            Message::Sighted(peer) => sightings::sighted(context, &from.key, peer),
+            Message::Sighted(peer) => sightings::sighted(context, from, peer),
             Message::Located { nonce, address } => {
                 if sightings::located(context, from.key, nonce, address) {
                     votes.roster_changed(context);
@@ -222,6 +222,7 @@ impl Membership {
             let seat = self.roster().get(&fact.seat.key);
             if seat.is_some_and(|seat| seat.address != fact.seat.address)
                 && self.context.book.lacks(fact)
+                && knocks::may_name(from, fact.seat.address)
             {
                 sightings::locate(&mut self.context, fact.seat.peer());
             }

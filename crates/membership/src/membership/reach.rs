@@ -42,7 +42,10 @@ impl Membership {
             Message::Ask { run, address } => knocks::oblige(context, from, run, address),
             Message::Seen { run, address } => locator.seen(context, from.key, run, address),
             Message::Knock { address, reason } => {
-                if let Reason::Check { nonce, reply_to } = reason {
+                if let Reason::Check { nonce, reply_to } = reason
+                    && (knocks::may_name(from, reply_to)
+                        || seat.is_some_and(|seat| seat.address == reply_to))
+                {
                     let knocker = Peer { address: reply_to, ..from };
                     // Without a roster it cannot step out, so it has itself evicted.
                     if self.bootstrap.is_none() {
@@ -54,7 +57,9 @@ impl Membership {
                 }
                 self.is_unsettled |= locator.knocked(context, from.key, address, reason);
             }
-            Message::Occupied { asker, proof } if seat.is_some() => {
+            Message::Occupied { asker, proof }
+                if seat.is_some() && knocks::may_name(from, asker) =>
+            {
                 context.send_aside(Peer { address: asker, ..from }, Message::Taken { proof });
             }
             Message::Occupied { .. } => {}

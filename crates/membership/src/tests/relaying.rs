@@ -46,7 +46,6 @@ fn sent_to(
 }
 
 #[test]
-#[should_panic(expected = "sent to")] // Known bug: stranger-reaches-loopback-through-node
 fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
     let mut fleet = Fleet::found(7, 1);
     let member = Peer { address: PUBLIC.parse().unwrap(), ..fleet.nodes[1].peer };
@@ -70,7 +69,6 @@ fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
 }
 
 #[test]
-#[should_panic(expected = "answers went")] // Known bug: stranger-reaches-loopback-through-node
 fn strangers_checks_share_the_budget_of_their_knocks() {
     let (mut fleet, target) = (Fleet::found(7, 1), THIRD_PARTY.parse().unwrap());
     let checks = Vec::from_iter((0..4000).map(|number| (stranger(number), check(target))));
