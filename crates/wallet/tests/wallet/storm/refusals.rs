@@ -64,7 +64,7 @@ impl Record {
         };
         let outlasts_refusal = |call: &Call| call.end.is_none_or(|end| end > refusal.start);
         let is_asked_again =
-            calls().any(|it| it.is_request && it.told != Told::Refused && outlasts_refusal(it));
+            calls().any(|it| it.is_request && it.told != Told::Refused && it.start > refusal.start);
         receipts.all(|it| has_paid && outlasts_refusal(it)) && (is_asked_again || !has_paid)
     }
 }
