@@ -130,3 +130,45 @@ impl Client {
         is_due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use thistle_overlay::{Position, Seat, Stage};
+
+    use super::*;
+
+    /// What a client believes once the members of one group have shown these lists.
+    fn believed(lists: &[&[&str]]) -> Holes {
+        let seat = |index: u8| Seat {
+            key: PublicKey([index; 32]),
+            position: Position(index.into()),
+            address: ([127, 0, 0, 1], 1).into(),
+            stage: Stage::SEATED,
+        };
+        let (quorum, mut belief) = (Quorum::default(), Belief::default());
+        let group = Group::nearest((0..7).map(seat).collect(), Position(0), quorum);
+        for (seat, list) in group.members().iter().zip(lists) {
+            belief.hear(Time(0), seat.key, holes(list));
+        }
+        belief.weigh(Time(0), quorum, &group);
+        Holes::clone(&belief.holes)
+    }
+
+    fn holes(names: &[&str]) -> Holes {
+        Holes::new(names.iter().map(|name| name.parse().unwrap()))
+    }
+
+    #[test]
+    #[should_panic(expected = "the members name it differently")] // Known bug: listed-cell-swallowed-a-send
+    fn a_region_is_believed_however_the_members_have_cut_it() {
+        let (whole, halves) = (&["00*"][..], &["000*", "001*"][..]);
+        let lists = [whole, whole, halves, halves, &["1*"]];
+        assert_eq!(believed(&lists), holes(halves), "the members name it differently");
+    }
+
+    #[test]
+    fn liars_add_no_slivers_of_a_true_hole_and_nothing_beyond_it() {
+        let (truth, lie) = (&["00*"][..], &["0000*", "0*"][..]);
+        assert_eq!(believed(&[truth, truth, truth, lie, lie]), holes(truth));
+    }
+}

@@ -9,6 +9,7 @@ mod feeds;
 mod holes;
 mod inboxes;
 mod kept;
+mod lasting_holes;
 mod late_children;
 mod leaving;
 mod lone_marks;
