@@ -59,14 +59,14 @@ impl Belief {
         if lists.len() < quorum.witnesses() || lists.iter().all(|list| **list == *self.holes) {
             return false;
         }
-        let naming = |cell: &Cell| lists.iter().filter(|list| list.lists(cell)).count();
+        // Members that have not yet heard of the same changes cut one region in different ways.
+        let covering = |cell: &Cell| lists.iter().filter(|list| list.covers(*cell)).count();
+        let denying = |cell: &Cell| lists.len() - covering(cell);
         let named = lists.iter().flat_map(|list| list.cells());
-        let added = named.filter(|cell| naming(cell) >= quorum.witnesses());
-        let kept =
-            self.holes.cells().iter().filter(|it| lists.len() - naming(it) < quorum.majority());
-        let holes = Holes::new(added.chain(kept).copied());
-        let is_in_doubt =
-            holes.cells().iter().any(|it| lists.len() - naming(it) >= quorum.witnesses());
+        let added = named.filter(|cell| covering(cell) >= quorum.witnesses());
+        let kept = self.holes.cells().iter().filter(|it| denying(it) < quorum.majority());
+        let holes = Holes::outermost(added.chain(kept).copied());
+        let is_in_doubt = holes.cells().iter().any(|it| denying(it) >= quorum.witnesses());
         if holes != *self.holes {
             (self.digest, self.holes) = (holes.digest(), Rc::new(holes));
             // What other groups said before is older than what has just been believed.
@@ -159,7 +159,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the members name it differently")] // Known bug: listed-cell-swallowed-a-send
     fn a_region_is_believed_however_the_members_have_cut_it() {
         let (whole, halves) = (&["00*"][..], &["000*", "001*"][..]);
         let lists = [whole, whole, halves, halves, &["1*"]];

@@ -94,9 +94,12 @@ impl Watch {
         }
     }
 
-    /// How many neighbours have stopped answering.
-    pub fn silent(&self, now: Time) -> usize {
-        self.watched.iter().filter(|watched| self.is_silent(now, &watched.seat.key)).count()
+    /// The neighbours that have stopped answering.
+    pub fn silent(&self, now: Time) -> impl Iterator<Item = PublicKey> {
+        self.watched
+            .iter()
+            .map(|watched| watched.seat.key)
+            .filter(move |key| self.is_silent(now, key))
     }
 
     pub fn is_silent(&self, now: Time, key: &PublicKey) -> bool {

@@ -107,13 +107,13 @@ impl Node {
         };
         let mut node = Self {
             spends: Spends::open(&shared)?,
+            holes: HoleList::open(&shared)?,
             shared,
             duties: Duties::default(),
             requests: Requests::new(),
             strays: Strays::default(),
             inboxes: Inboxes::default(),
             openings: Openings::default(),
-            holes: HoleList::new(),
             tick_at: now,
             aged_at: now,
             released_at: None,

@@ -25,6 +25,18 @@ impl Holes {
         Self(cells)
     }
 
+    /// The same, without those that lie within another.
+    pub fn outermost(cells: impl IntoIterator<Item = Cell>) -> Self {
+        let (mut cells, mut kept) = (Vec::from_iter(cells), Self::default());
+        cells.sort_unstable_by_key(Self::rank);
+        for cell in cells {
+            if kept.0.len() < MAX_HOLES && !kept.covers(cell) {
+                kept.0.push(cell);
+            }
+        }
+        kept
+    }
+
     fn rank(cell: &Cell) -> (u32, Cell) {
         (cell.fixed_bits(), *cell)
     }
@@ -47,6 +59,16 @@ impl Holes {
     /// Whether `address` lies in one of them.
     pub fn contains(&self, address: &Address) -> bool {
         self.0.iter().any(|cell| cell.contains(position_of(address)))
+    }
+
+    /// Whether all of `cell` lies in one of them.
+    pub fn covers(&self, cell: Cell) -> bool {
+        self.lists(&cell) || self.0.iter().any(|own| own.covers(cell))
+    }
+
+    /// Whether any of `cell` lies in one of them.
+    pub fn touches(&self, cell: Cell) -> bool {
+        self.lists(&cell) || self.0.iter().any(|own| own.intersection(cell).is_some())
     }
 
     /// The cells that only one of the two sets lists.
@@ -72,13 +94,22 @@ impl BorshDeserialize for Holes {
     }
 }
 
+/// What a member says of its own cells. It names neither way one that it is not yet sure of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Where it has long been stalled.
+    pub stalled: Holes,
+    /// Where it is sealed, and misses too few members to be stalled.
+    pub working: Holes,
+}
+
 /// What is said of stalled cells.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// From one node to another, which answers with [`Message::Own`].
     Ask,
-    /// The cells in which the sender is itself a stalled member.
-    Own(Holes),
+    /// How the sender stands in its own cells.
+    Own(Report),
     /// The sender's whole list. A node that hears it only learns whom to ask.
     Rumour(Holes),
     /// The sender's whole list, for a client whose request showed another.

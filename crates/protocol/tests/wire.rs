@@ -272,7 +272,7 @@ impl Samples {
         let list = || holes::Holes::new([thistle_overlay::Cell::new(5 << 60, 1 << 60)]);
         let words = [
             holes::Message::Ask,
-            holes::Message::Own(list()),
+            holes::Message::Own(holes::Report { stalled: list(), working: list() }),
             holes::Message::Rumour(list()),
             holes::Message::Hint { id: 1, holes: list() },
         ];

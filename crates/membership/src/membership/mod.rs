@@ -234,6 +234,11 @@ impl Membership {
         self.watch.is_silent(now, key)
     }
 
+    /// All of which [`Self::is_silent`] holds.
+    pub fn silent_members(&self, now: Time) -> impl Iterator<Item = PublicKey> {
+        self.watch.silent(now)
+    }
+
     /// Whether a member is silent, or has said that it does no work. It may be this node.
     pub fn is_missing(&self, now: Time, key: &PublicKey) -> bool {
         match *key == self.context.key {
@@ -476,7 +481,8 @@ impl Membership {
         if self.is_absent() {
             absences::tell(&mut self.context);
         }
-        let is_unanswered = self.watch.silent(self.context.now) > self.context.quorum().faults();
+        let is_unanswered =
+            self.watch.silent(self.context.now).count() > self.context.quorum().faults();
         self.locator.tick(&mut self.context, is_unanswered);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);

@@ -8,7 +8,7 @@ use thistle_client::{Error, Holes};
 use thistle_money::OneTimeKey;
 use thistle_overlay::{Cell, Position};
 use thistle_protocol::Message;
-use thistle_protocol::holes::Message as Word;
+use thistle_protocol::holes::{Message as Word, Report};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -106,14 +106,19 @@ fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
         let strangers = nodes.iter().filter(|node| !group.contains(node));
         let liars: Vec<Id> = group[..liars].iter().chain(strangers.skip(1)).copied().collect();
         let victim = *nodes.iter().find(|node| !group.contains(node)).unwrap();
-        let (silenced, truth) = (liars.clone(), Message::Holes(Word::Own(Holes::default())));
-        scene.world.filter(move |envelope| match silenced.contains(&envelope.from) {
-            true if envelope.message == truth => Verdict::Drop,
+        let (silenced, report) =
+            (liars.clone(), Report { stalled: lie.clone(), ..Report::default() });
+        scene.world.filter(move |envelope| match &envelope.message {
+            Message::Holes(Word::Own(own))
+                if own.stalled.is_empty() && silenced.contains(&envelope.from) =>
+            {
+                Verdict::Drop
+            }
             _ => Verdict::Pass,
         });
         for _ in 0..SOON.as_secs() {
             for liar in &liars {
-                for word in [Word::Rumour(lie.clone()), Word::Own(lie.clone())] {
+                for word in [Word::Rumour(lie.clone()), Word::Own(report.clone())] {
                     scene.world.deliver(*liar, victim, Message::Holes(word));
                 }
             }

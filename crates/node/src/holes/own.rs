@@ -1,0 +1,98 @@
+//! What a node sees for itself: where it is stalled, where it works, and which neighbours are gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use thistle_crypto::PublicKey;
+use thistle_handover::{CellState, CellStatus};
+use thistle_overlay::Cell;
+use thistle_protocol::Time;
+use thistle_protocol::holes::{Holes, Report};
+
+use crate::Status;
+use crate::shared::Shared;
+
+/// A restart or a short partition ends sooner than this, and is better waited out.
+pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Own {
+    /// This node's cells that have not worked since they stalled, and when that was.
+    ailing: Vec<(Cell, Time)>,
+    /// Since when each silent neighbour has been so.
+    missed: BTreeMap<PublicKey, Time>,
+    pub report: Report,
+}
+
+impl Own {
+    pub fn is_ailing(&self) -> bool {
+        !self.ailing.is_empty()
+    }
+
+    pub fn misses_any(&self) -> bool {
+        !self.missed.is_empty()
+    }
+
+    /// Returns whether another neighbour has fallen silent.
+    pub fn look(&mut self, shared: &Shared, status: &Status) -> bool {
+        let (mut ailing, mut working, mut unsure) = (Vec::new(), Vec::new(), Vec::new());
+        for it @ CellStatus { name, state, members, .. } in &status.cells {
+            let cell: Cell = name.parse().expect("a cell's name leads back to it");
+            // Each change of view redraws the cells and starts a new hearing, but not a new stall.
+            let earlier = self.ailing.iter().filter(|(old, _)| old.intersection(cell).is_some());
+            let since = earlier.map(|(_, since)| *since).min();
+            let since = match state {
+                _ if status.stalled.iter().any(|stall| stall.cell == *name) => {
+                    since.or(Some(shared.now))
+                }
+                CellState::Sealing | CellState::Stalled => since,
+                CellState::Sealed => {
+                    working.push((cell, it));
+                    continue;
+                }
+                CellState::Releasing => continue,
+            };
+            ailing.extend(since.map(|since| (cell, since)));
+            unsure.extend(since.is_none_or(|since| !is_long(shared, since)).then_some(members));
+        }
+        // Word that part of a group's cell works takes it all off, so word of the rest must come with it.
+        working.retain(|(_, it)| !unsure.contains(&&it.members));
+        let long = ailing.iter().filter(|(_, since)| is_long(shared, *since));
+        self.report = Report {
+            stalled: redrawn(shared, long.map(|(cell, _)| *cell)),
+            working: Holes::new(working.into_iter().map(|(cell, _)| cell)),
+        };
+        self.ailing = ailing;
+        let since = |key| (key, self.missed.get(&key).copied().unwrap_or(shared.now));
+        let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
+        let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
+        self.missed = missed;
+        has_news
+    }
+
+    /// The cells nearby that have missed `f+1` members for `span`. None may be left to say so.
+    pub fn deserted(&self, shared: &Shared, span: Duration) -> Vec<Cell> {
+        let (roster, witnesses) = (shared.roster(), shared.network.quorum().witnesses());
+        let is_gone =
+            |key: &PublicKey| self.missed.get(key).is_some_and(|it| shared.now - *it >= span);
+        let gone = Vec::from_iter(self.missed.keys().filter(|key| is_gone(key)));
+        if gone.len() < witnesses {
+            return Vec::new();
+        }
+        let seats = gone.into_iter().filter_map(|key| roster.get(key));
+        // A group also serves the addresses beside its own prefix, if no node lies there.
+        let around = seats.map(|seat| roster.view(seat.position).scope().widened(2).cell());
+        let mut cells = roster.redraw(&Vec::from_iter(BTreeSet::from_iter(around)));
+        cells.retain(|cell| roster.group(cell.first()).count(is_gone) >= witnesses);
+        cells
+    }
+}
+
+fn is_long(shared: &Shared, since: Time) -> bool {
+    shared.now - since >= LISTED_AFTER
+}
+
+/// A region in the one form that the roster gives it, however it was cut.
+pub(super) fn redrawn(shared: &Shared, cells: impl IntoIterator<Item = Cell>) -> Holes {
+    Holes::new(shared.roster().redraw(&Vec::from_iter(cells)))
+}
