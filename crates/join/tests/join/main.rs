@@ -2,6 +2,7 @@
 
 mod churn;
 mod operator;
+mod stalls;
 mod wallets;
 
 use std::{sync::mpsc, time::Duration};

@@ -20,6 +20,7 @@ mod old_disks;
 mod outages;
 mod overload;
 mod resuming;
+mod scans;
 mod slots;
 mod spends;
 mod standbys;

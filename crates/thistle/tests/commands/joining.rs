@@ -66,6 +66,62 @@ fn a_folder_with_a_network_file_or_a_store_is_refused_before_the_price_is_paid()
     folder.refuses(&format!("wallet --dir unseated create --network {NETWORK}"), "holds a node");
 }
 
+#[test]
+#[should_panic(expected = "has no seat yet")] // Known bug: join-after-network-file
+fn a_paid_join_resumes_although_a_network_file_was_put_in_its_directory() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let join = format!("node join --dir new --wallet launch/treasury --listen {}", free_address());
+    folder.run(&join);
+    // What a kill before the last step leaves, and then a file with newer seeds.
+    fs::remove_dir_all(folder.path("new/store")).unwrap();
+    fs::remove_file(folder.path("new/admission")).unwrap();
+    folder.run("network --from launch/treasury --out new/network.toml");
+    folder.run(&join);
+    assert!(folder.path("new/admission").exists(), "it has no seat yet");
+    assert_eq!(folder.synced_balance("launch/treasury"), 4900 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "too few nodes answer")] // Known bug: join-stale-routes
+fn a_wallet_whose_routes_are_three_departures_old_buys_a_seat() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    let alice = folder.create_wallet("alice", NETWORK);
+    folder.run(&format!("wallet --dir launch/treasury send {alice} 250"));
+    assert_eq!(folder.synced_balance("alice"), 250 * TOKEN);
+    let join = |node: &str, wallet| {
+        folder.run(&format!("node join --dir {node} --wallet {wallet} --listen {}", free_address()))
+    };
+    for heir in ["heir0", "heir1", "heir2"] {
+        join(heir, "launch/treasury");
+        nodes.push(start(&folder, heir));
+        folder.wait_until_sealed(heir);
+    }
+    for index in 0..3 {
+        folder.run(&format!("node retire --yes --dir n{index}"));
+    }
+    join("new", "alice");
+    assert_eq!(folder.synced_balance("alice"), 150 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "there is a network without money")] // Known bug: genesis-without-treasury
+fn a_genesis_that_stops_before_its_treasury_leaves_no_network_file() {
+    let folder = Folder::new();
+    let init = |index| folder.run(&format!("node init --dir n{index} --listen {}", free_address()));
+    folder.write("all.toml", &(0..7).map(init).collect::<String>());
+    fs::create_dir(folder.path("launch")).unwrap();
+    std::os::unix::fs::symlink("unmounted/treasury", folder.path("launch/treasury")).unwrap();
+    let genesis = "genesis --founders all.toml --dir launch";
+    assert!(!folder.output(genesis).status.success());
+    assert!(!folder.path(NETWORK).exists(), "there is a network without money");
+    fs::remove_file(folder.path("launch/treasury")).unwrap();
+    folder.run(genesis);
+}
+
 /// Seven newcomers take over from the founders. Gives them, and writes them to `fresh.toml` as seeds.
 fn replace_founders(folder: &Folder) -> Vec<Process> {
     let (mut network, mut heirs) = (read_network(&folder.path(NETWORK)).unwrap(), Vec::new());
