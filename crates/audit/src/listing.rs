@@ -10,6 +10,7 @@ use std::{
 
 use futures_util::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
 use thistle_client::Client;
+use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_overlay::{Cell, Peer, Position, Prefix, Zone, cells};
 use thistle_protocol::{Reply, Request, Scanned};
@@ -42,6 +43,8 @@ type Page = Option<(Vec<Scanned>, Reach)>;
 
 pub(crate) struct Listing<'a> {
     client: &'a Client,
+    /// The digest of the zone, in which a member must be sealed for its page to count.
+    zone: Hash,
     prefix: Prefix,
     is_brief: bool,
     members: Vec<Member>,
@@ -69,6 +72,7 @@ impl<'a> Listing<'a> {
         let groups = cells(&positions, client.network().quorum().size(), prefix.cell());
         Listing {
             client,
+            zone: zone.digest(),
             prefix,
             is_brief,
             members: seats
@@ -119,20 +123,20 @@ impl<'a> Listing<'a> {
             } else {
                 None
             };
-            let (client, peer) = (self.client, member.peer);
+            let (client, peer, zone) = (self.client, member.peer, self.zone);
             let request = Request::Scan { prefix: self.prefix, after, is_brief: self.is_brief };
             let page = async move {
                 if failed == Some(index) {
                     client.sleep(RETRY_PAUSE).await;
                 }
-                let Ok(Reply::Scanned { records, resume_after, is_sealed: true }) =
+                let Ok(Reply::Scanned { records, resume_after, sealed_in }) =
                     client.call(peer, request).await
                 else {
                     return (index, None);
                 };
                 (
                     index,
-                    (resume_after.is_none() || resume_after > after)
+                    (sealed_in == Some(zone) && (resume_after.is_none() || resume_after > after))
                         .then(|| (records, resume_after.map_or(Reach::End, Reach::Through))),
                 )
             };

@@ -31,6 +31,7 @@ use crate::files::{self, Version};
 use crate::{Config, DaemonError};
 
 const STORE_FOLDER: &str = "store";
+const TICKET_FOLDER: &str = "ticket";
 const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
 const ADMISSION_FILE: &str = "admission";
@@ -172,6 +173,16 @@ impl NodeDirectory {
         Ok(false)
     }
 
+    /// The store in which a join keeps its progress.
+    pub fn ticket_path(&self) -> PathBuf {
+        self.path.join(TICKET_FOLDER)
+    }
+
+    /// Whether a join has begun here and has not left its admission, whatever else has been put here.
+    pub fn is_joining(&self) -> Result<bool, DaemonError> {
+        Ok(files::exists(&self.ticket_path())? && !files::exists(&self.path.join(ADMISSION_FILE))?)
+    }
+
     /// Whether the node gave up its seat, and others hold all its records.
     pub fn has_retired(&self) -> Result<bool, DaemonError> {
         files::exists(&self.path.join(RETIRED_FILE))
@@ -238,7 +249,9 @@ impl NodeDirectory {
 
     /// Takes the seat that a ticket bought.
     pub fn admit(&self, network: &Network, admission: &Admission) -> Result<(), DaemonError> {
-        self.refuse_second_seat()?;
+        if !self.is_joining()? {
+            self.refuse_second_seat()?;
+        }
         self.bind(network)?;
         let path = self.path.join(ADMISSION_FILE);
         let bytes = borsh::to_vec(admission).map_err(DaemonError::file(&path))?;

@@ -5,7 +5,7 @@ use thistle_store::StoreError;
 use thistle_ticket::AdmissionError;
 use thistle_wallet::SendError;
 
-/// A failure that waiting will not cure.
+/// A failure that waiting is unlikely to cure.
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
     /// The wallet did not pay the price.
@@ -17,6 +17,13 @@ pub enum JoinError {
          again with that wallet, or one restored from its seed words"
     )]
     OtherWallet,
+    /// An address that follows from the node key is in a cell that is listed as stalled.
+    #[error(
+        "this node key needs a cell of the network that is stalled, so the join has stopped, and \
+         pays nothing more. Run it again if that cell reopens. A join in an empty directory takes \
+         a key that avoids the cell, and pays for a ticket of its own"
+    )]
+    Stalled,
     /// Progress could not be read or recorded.
     #[error("{0}. Repair that and join again: what was paid is not paid twice")]
     Store(#[from] StoreError),

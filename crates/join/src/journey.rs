@@ -6,7 +6,7 @@ use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
 use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Transaction, TxId};
 use thistle_protocol::{Refusal, Time};
-use thistle_store::Store;
+use thistle_store::{Store, StoreError};
 use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin, draw_secret, payment};
 use thistle_wallet::Wallet;
 
@@ -17,6 +17,7 @@ use crate::{
     paying::pay,
     progress::{Funds, Order, Progress},
     rounds,
+    stalls::{avoids_stalls, can_draw, while_clear},
 };
 
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
@@ -54,7 +55,8 @@ impl fmt::Display for Step {
 
 /// Buys a seat for the node key `secret` with money from `wallet`, or resumes doing so.
 ///
-/// It waits for as long as the network is unavailable. Progress is kept in table 63 of `store`.
+/// It waits for as long as the network is unavailable, but not for a cell that is listed as stalled.
+/// Progress is kept in table 63 of `store`.
 pub async fn join(
     client: &Client,
     wallet: &Wallet,
@@ -63,10 +65,15 @@ pub async fn join(
     mut report: impl FnMut(Step),
 ) -> Result<Admission, JoinError> {
     let journey = Journey::new(client, secret, store, &mut report);
-    journey.run(async || pay(client, wallet, secret).await).await
+    if let Some(Progress::Admitted(admission)) = journey.progress()? {
+        return Ok(admission);
+    }
+    let may_pay = || avoids_stalls(client, wallet, secret);
+    let fund = async || while_clear(client, may_pay, pay(client, wallet, secret)).await;
+    while_clear(client, || can_draw(client, secret), journey.run(fund)).await
 }
 
-/// [`join`], for a `coin` that has already been paid to the node key.
+/// [`join`], for a `coin` that has already been paid to the node key. It waits for a stalled cell too.
 pub async fn redeem(
     client: &Client,
     (coin, origin): (Input, Origin),
@@ -114,7 +121,7 @@ impl<'a> Journey<'a> {
         fund: impl AsyncFnOnce() -> Result<Funds, JoinError>,
     ) -> Result<Admission, JoinError> {
         let (network, node) = (self.client.network().id(), self.secret.public());
-        let funds = match Progress::load(self.store, network, &node)? {
+        let funds = match self.progress()? {
             Some(Progress::Admitted(admission)) => return Ok(admission),
             Some(
                 Progress::Funded(funds)
@@ -135,6 +142,10 @@ impl<'a> Journey<'a> {
         let admission = self.buy(&funds).await?;
         Progress::Admitted(admission.clone()).save(self.store, network, &node)?;
         Ok(admission)
+    }
+
+    fn progress(&self) -> Result<Option<Progress>, StoreError> {
+        Progress::load(self.store, self.client.network().id(), &self.secret.public())
     }
 
     fn key(&self) -> OneTimeKey {

@@ -10,6 +10,8 @@ mod orders;
 mod paying;
 mod progress;
 mod rounds;
+mod stalls;
 
 pub use error::JoinError;
 pub use journey::{Step, join, redeem};
+pub use stalls::avoids_stalls;

@@ -9,6 +9,16 @@ use thistle_money::TxId;
 
 use crate::{JoinError, error::unless_final, progress::Order};
 
+/// The owner of the slot of the order with this `number`.
+pub(crate) fn owner(client: &Client, secret: &SecretKey, number: u64) -> SecretKey {
+    let network = client.network().id();
+    let seed = match number {
+        0 => secret.derive("thistle/ticket-order", &network),
+        number => secret.derive("thistle/ticket-order", &(network, number)),
+    };
+    SecretKey::from_seed(&seed.0)
+}
+
 pub(crate) struct Orders<'a> {
     client: &'a Client,
     secret: &'a SecretKey,
@@ -33,12 +43,7 @@ impl<'a> Orders<'a> {
     /// The owner of the first slot that is not known to be decided. The coin's own slot would not
     /// do, as it is dropped once the ticket is saved.
     fn next_owner(&self) -> SecretKey {
-        let network = self.client.network().id();
-        let seed = match self.decided.len() as u64 {
-            0 => self.secret.derive("thistle/ticket-order", &network),
-            number => self.secret.derive("thistle/ticket-order", &(network, number)),
-        };
-        SecretKey::from_seed(&seed.0)
+        owner(self.client, self.secret, self.decided.len() as u64)
     }
 
     /// Learns what other runs have proposed. Returns whether every slot gave a quorum.

@@ -10,20 +10,30 @@ use thistle_wallet::{Payee, Payment, Recipient, SendError, Wallet};
 
 use crate::{JoinError, error::unless_final, progress::Funds};
 
+/// The owner of the slot that names the payer.
+pub(crate) fn owner(client: &Client, secret: &SecretKey) -> SecretKey {
+    SecretKey::from_seed(&secret.derive("thistle/ticket-payer", &client.network().id()).0)
+}
+
+/// The payment's idempotency key.
+pub(crate) fn id(secret: &SecretKey) -> String {
+    format!("ticket:{}", secret.public())
+}
+
 pub(crate) async fn pay(
     client: &Client,
     wallet: &Wallet,
     secret: &SecretKey,
 ) -> Result<Funds, JoinError> {
     let (network, node) = (client.network(), secret.public());
-    let owner = SecretKey::from_seed(&secret.derive("thistle/ticket-payer", &network.id()).0);
+    let owner = owner(client, secret);
     // Keyed, so that the slot's group cannot tell whose wallet it is.
     let name = secret.derive("thistle/ticket-payer-name", &wallet.address().to_string());
     let generation = appoint(client, &owner, &name.0).await?;
 
     let (payee, amount) = (Payee::Key(OneTimeKey(node)), network.rules().ticket_price);
     let recipients = vec![Recipient { payee, amount, memo: "node ticket".into() }];
-    match wallet.send(Payment { id: Some(format!("ticket:{node}")), recipients }).await {
+    match wallet.send(Payment { id: Some(id(secret)), recipients }).await {
         Ok(mut receipt) => {
             Ok(Funds { coin: receipt.outputs.remove(0), origin: receipt.origins.remove(0) })
         }

@@ -175,7 +175,7 @@ impl fmt::Display for Wait {
                 "fetching the roster; if this lasts, check the connection, or put a current \
                  network.toml in this node's directory, since its seeds may all have left"
             }
-            Self::Ticket => "this node has no seat; buy it a ticket",
+            Self::Ticket => "this node has no seat; `thistle node join` buys its ticket, or resumes that",
             Self::ValidTicket => "the ticket is not for this node and network; buy it one that is",
             Self::Seat => {
                 "waiting for the ticket to be accepted; if this lasts, check that other nodes can \

@@ -1,5 +1,6 @@
 //! Lists marked and burnt spends for an auditor.
 
+use thistle_crypto::Hash;
 use thistle_money::Address;
 use thistle_overlay::Prefix;
 use thistle_protocol::replication::{Item, Key, Kind};
@@ -37,7 +38,21 @@ pub(crate) fn page(
         }
         bytes < PAGE_BYTES
     })?;
-    let handover = shared.handover.as_ref();
-    let is_sealed = handover.is_some_and(|handover| handover.is_sealed_throughout(prefix.cell()));
-    Ok((Reply::Scanned { records, resume_after: through.map(|key| key.address), is_sealed }, read))
+    let (resume_after, sealed_in) = (through.map(|key| key.address), sealed_in(shared, prefix));
+    Ok((Reply::Scanned { records, resume_after, sealed_in }, read))
+}
+
+/// The roster may name a node that is no member, such as one on an empty store.
+fn sealed_in(shared: &Shared, prefix: Prefix) -> Option<Hash> {
+    let (handover, roster) = (shared.handover.as_ref()?, shared.roster());
+    let zone = roster.zone(prefix.first());
+    if !zone.prefix.cell().covers(prefix.cell()) || !handover.is_sealed_throughout(prefix.cell()) {
+        return None;
+    }
+    let own = roster.get(&shared.key)?.position;
+    let cells = roster.view(prefix.first()).cells(roster.quorum(), prefix.cell());
+    let mut named = cells.iter().filter(|(_, group)| group.contains(&own)).peekable();
+    let is_member =
+        named.peek().is_some() && named.all(|(cell, _)| handover.is_member(cell.first()));
+    is_member.then(|| zone.digest())
 }

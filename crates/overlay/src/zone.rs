@@ -1,6 +1,7 @@
 //! What a lookup returns.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::{Hash, hash};
 
 use crate::{Group, Position, Prefix, Quorum, Seat};
 
@@ -15,6 +16,12 @@ pub struct Zone {
 }
 
 impl Zone {
+    /// Equal for zones that have the same groups, wherever their members are reached.
+    pub fn digest(&self) -> Hash {
+        let members = Vec::from_iter(self.seats.iter().map(|seat| (seat.key, seat.stage)));
+        hash("thistle/zone", &(self.prefix, members))
+    }
+
     /// The group of `position`, which must lie in the zone.
     pub fn group(&self, position: Position, quorum: Quorum) -> Group {
         Group::nearest(self.seats.clone(), position, quorum)

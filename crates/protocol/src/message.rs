@@ -256,8 +256,9 @@ pub enum Reply {
         records: Vec<Scanned>,
         /// Where the next page starts, unless this is the last.
         resume_after: Option<Address>,
-        /// The sender is sealed in all of its cells under the prefix.
-        is_sealed: bool,
+        /// The [digest](Zone::digest) of the sender's zone, if that makes it a member under the prefix, and it is
+        /// sealed wherever it does. Otherwise the page may lack saved spends.
+        sealed_in: Option<Hash>,
     },
     /// Whom the sender stands for.
     Introduced {

@@ -141,7 +141,7 @@ impl Samples {
             Reply::Scanned {
                 records: vec![scanned],
                 resume_after: Some(spend.address()),
-                is_sealed: true,
+                sealed_in: Some(Hash([7; 32])),
             },
         ];
         others

@@ -135,8 +135,10 @@ pub fn create(
     let (_, origin) = founding.tree.output(0).context("genesis has no output")?;
     let note = delivery.note(origin, "genesis")?;
     let passphrase = passphrase()?;
+    // The treasury comes first: a network file would be taken for a network, and launched without money.
+    let (wallet, draft) = (folder.join(TREASURY_FOLDER), tempfile::NamedTempFile::new()?);
+    std::fs::write(&draft, founding.network.to_toml())?;
+    thistle_wallet_cli::create_funded(&wallet, draft.path(), &seed, &[note], passphrase)?;
     founding.write(folder)?;
-    let (wallet, network) = (folder.join(TREASURY_FOLDER), folder.join(NETWORK_FILE));
-    thistle_wallet_cli::create_funded(&wallet, &network, &seed, &[note], passphrase)?;
     Ok((founding, seed))
 }

@@ -29,6 +29,11 @@ impl Wallet {
         !self.client().holes().is_empty() && self.is_stalled(&self.address_of(slot))
     }
 
+    /// Whether a payment under `id` would be recorded in a cell that is known to be stalled.
+    pub fn is_id_stalled(&self, id: &str) -> bool {
+        self.is_slot_stalled(&Lasting::Id(id))
+    }
+
     /// Waits until an address is listed. It is derived only if some cell is.
     pub(crate) async fn until_stalled(&self, address: impl Fn() -> Address) {
         let client = self.client();

@@ -76,8 +76,9 @@ impl Scene<'_> {
                 Reply::NoteIds { ids: Vec::new(), more: false, notes: Vec::new() }
             }
             Request::Take { .. } => Reply::Notes(Vec::new()),
-            Request::Scan { .. } => {
-                Reply::Scanned { records: Vec::new(), resume_after: None, is_sealed: true }
+            Request::Scan { prefix, .. } => {
+                let sealed_in = Some(self.roster.zone(prefix.first()).digest());
+                Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
             }
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
             Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {

@@ -259,6 +259,18 @@ fn without_a_quorum_the_audit_names_what_it_could_not_verify_and_later_resumes()
 }
 
 #[test]
+fn pages_of_nodes_that_are_sealed_in_other_groups_count_for_nothing() {
+    let mut script = Script::new(1);
+    script.chain(&script.coins[0], 1);
+    script.lie = Box::new(|_, _, reply| {
+        let sealed_in = Some(hash("another zone", &()));
+        let empty = Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in };
+        Some(if matches!(reply, Reply::Scanned { .. }) { empty } else { reply })
+    });
+    assert!(!script.audit().is_sound());
+}
+
+#[test]
 fn the_picture_shows_the_generations_around_a_payment() {
     let mut script = Script::new(3);
     let merged = script.pay(&[script.chain(&script.coins[0], 1), script.coins[1].clone()], 20);

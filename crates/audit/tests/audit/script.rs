@@ -210,7 +210,8 @@ impl Script {
                     .collect();
                 self.spends_sent += records.iter().filter(|record| record.spend.is_some()).count();
                 let resume_after = records.get(PAGE_RECORDS - 1).map(|last| last.key.address());
-                (GroupId::NONE, Reply::Scanned { records, resume_after, is_sealed: true })
+                let sealed_in = Some(self.roster.zone(prefix.first()).digest());
+                (GroupId::NONE, Reply::Scanned { records, resume_after, sealed_in })
             }
             _ => panic!("a walk sent {request:?}"),
         };

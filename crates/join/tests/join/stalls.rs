@@ -10,7 +10,6 @@ use thistle_world::Plan;
 use crate::operator::{FUNDS, Operator, PRICE};
 
 #[test]
-#[should_panic(expected = "the join waits for a listed cell")] // Known bug: join-pays-into-listed-cell
 fn a_join_beside_a_listed_cell_gets_its_seat_or_ends_unpaid() {
     let mut operator = Operator::new(Plan { seed: 1, nodes: 30, ..Plan::default() });
     operator.group()[..3].iter().for_each(|member| operator.world.crash(*member));

@@ -5,21 +5,27 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::select_ok;
 use serde_json::json;
-use thistle_crypto::Hash;
+use thistle_client::Client;
+use thistle_crypto::SecretKey;
 use thistle_daemon::{Config, DaemonError, Hooks, NodeDirectory, control};
-use thistle_money::Address;
+use thistle_money::OneTimeKey;
 use thistle_node::{Node, Status};
-use thistle_program::files::read_network;
+use thistle_overlay::Peer;
+use thistle_program::files::{NETWORK_FILE, read_network};
 use thistle_program::output::{Format, notice};
-use thistle_runtime::{Driver, names};
+use thistle_runtime::{Driver, names, random_seed};
 use thistle_store::DiskStore;
+use thistle_wallet::Wallet;
 use thistle_wallet_cli::Session;
 
 use super::setup::Settings;
 
-/// The store in which a join keeps its progress.
-const TICKET_FOLDER: &str = "ticket";
+/// The groups that are asked at once, of which one must answer. Some may be stalled.
+const GROUPS_TRIED: usize = 8;
+/// Enough to find a key that avoids every stalled cell, even if they hold half of all addresses.
+const KEYS_TRIED: usize = 4096;
 /// How long the neighbours get to accept the ticket, before the operator is told what is wrong.
 const MOST_SEATING: Duration = Duration::from_secs(60);
 
@@ -50,7 +56,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         Some(node) if *node.config() != config => {
             bail!("{} has other settings; repeat them, or edit its node.toml", directory.display())
         }
-        Some(node) if node.has_seat()? => {
+        Some(node) if node.has_seat()? && !node.is_joining()? => {
             // After a long pause, the seeds that the join began with may all have gone.
             if let Some(file) = &args.network {
                 node.renew_seeds(&read_network(file)?)?;
@@ -66,8 +72,9 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let position = status.position.with_context(|| {
         let reason = status.waiting_for.unwrap_or_default();
         format!(
-            "the ticket is bought but has no seat yet ({reason}). Run this again, or start the \
-             node"
+            "the node has no seat yet ({reason}). Run this again, or start the node. If it is no \
+             founder and has never joined, first remove {} and its store",
+            directory.join(NETWORK_FILE).display()
         )
     })?;
     format.print(
@@ -88,7 +95,11 @@ fn buy_ticket(
     let mut session = Session::open(&args.wallet)?;
     session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
-    let network = args.network.as_deref().map(read_network).transpose()?;
+    let given = node.as_ref().filter(|node| node.has_seat().is_ok_and(|it| it));
+    let network = match (&args.network, given) {
+        (Some(file), _) => Some(read_network(file)?),
+        (None, given) => given.map(NodeDirectory::network).transpose()?,
+    };
     let network = network.unwrap_or_else(|| client.network().clone());
     ensure!(network.id() == client.network().id(), "the wallet is for another network");
     if network != *client.network() {
@@ -99,11 +110,14 @@ fn buy_ticket(
 
     // Mistakes are cheapest before the price is paid.
     config.check_payout(network.id())?;
-    let group = session.block_on(client.locate(Address(Hash(client.random_bytes()))))??;
-    thistle_daemon::test_address(config, &network, &group.peers)?;
-    let node = node.map_or_else(|| NodeDirectory::create(directory, config), Ok)?;
+    let group = session.block_on(working_group(&client))??;
+    thistle_daemon::test_address(config, &network, &group)?;
+    let create = || -> Result<_> {
+        Ok(NodeDirectory::create_with_seed(directory, config, &clear_seed(&client, &wallet)?)?)
+    };
+    let node = node.map_or_else(create, Ok)?;
     node.bind(&network)?;
-    let mut progress = DiskStore::open(directory.join(TICKET_FOLDER))?;
+    let mut progress = DiskStore::open(node.ticket_path())?;
     session.sync(None)?;
 
     notice!("a ticket costs {} tokens", network.rules().ticket_price);
@@ -122,6 +136,28 @@ fn buy_ticket(
     };
     node.admit(&renewed.unwrap_or(network), &admission)?;
     Ok(node)
+}
+
+/// A group that has just answered. Saved routes may name members that have left since.
+async fn working_group(client: &Client) -> Result<Vec<Peer>> {
+    let ask = async || {
+        let key = OneTimeKey(SecretKey::from_seed(&client.random_bytes()).public());
+        client.read(key).await?;
+        client.locate(key.address()).await
+    };
+    let (group, _) = select_ok((0..GROUPS_TRIED).map(|_| Box::pin(ask()))).await?;
+    Ok(group.peers)
+}
+
+/// The seed of a node key whose join needs no stalled cell.
+fn clear_seed(client: &Client, wallet: &Wallet) -> Result<[u8; 32]> {
+    for _ in 0..KEYS_TRIED {
+        let seed = random_seed()?;
+        if thistle_join::avoids_stalls(client, wallet, &SecretKey::from_seed(&seed)) {
+            return Ok(seed);
+        }
+    }
+    bail!("most of the network is stalled, so nothing was paid. Join once it has reopened")
 }
 
 /// Runs the node until its neighbours have seated it.

@@ -67,7 +67,6 @@ fn a_folder_with_a_network_file_or_a_store_is_refused_before_the_price_is_paid()
 }
 
 #[test]
-#[should_panic(expected = "has no seat yet")] // Known bug: join-after-network-file
 fn a_paid_join_resumes_although_a_network_file_was_put_in_its_directory() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -84,7 +83,6 @@ fn a_paid_join_resumes_although_a_network_file_was_put_in_its_directory() {
 }
 
 #[test]
-#[should_panic(expected = "too few nodes answer")] // Known bug: join-stale-routes
 fn a_wallet_whose_routes_are_three_departures_old_buys_a_seat() {
     let folder = Folder::new();
     found(&folder, 7);
@@ -108,7 +106,6 @@ fn a_wallet_whose_routes_are_three_departures_old_buys_a_seat() {
 }
 
 #[test]
-#[should_panic(expected = "there is a network without money")] // Known bug: genesis-without-treasury
 fn a_genesis_that_stops_before_its_treasury_leaves_no_network_file() {
     let folder = Folder::new();
     let init = |index| folder.run(&format!("node init --dir n{index} --listen {}", free_address()));
