@@ -168,6 +168,9 @@ impl Watch {
         self.follow_roster(context);
         self.watched.retain(|watched| watched.is_ward || watched.first_unanswered_ping.is_some());
         let census = self.census.take();
+        // A large loss is evicted within one tick, before any juror has seen its facts crowd.
+        let is_crowded = is_crowded
+            || !context.is_small_fleet() && census.as_ref().is_some_and(|it| it.missing() > 0);
         let mut suspect = None;
         for watched in &mut self.watched {
             watched.ticks = watched.ticks.saturating_add(1);
