@@ -21,7 +21,7 @@ fn checked(town: &mut Town, holder: &Holder) -> Balance {
 }
 
 /// Pays the holder `count` coins of `units`.
-fn shower(town: &mut Town, payer: &Holder, to: &Holder, count: usize, units: u64) {
+pub fn shower(town: &mut Town, payer: &Holder, to: &Holder, count: usize, units: u64) {
     for batch in vec![recipient(to.wallet.address(), units, ""); count].chunks(1000) {
         town.send(payer, Payment { id: None, recipients: batch.to_vec() }).unwrap();
     }

@@ -23,7 +23,7 @@ struct Scene {
     place: Address,
 }
 
-fn page(town: &Town, name: u32, number: u64) -> Address {
+pub fn page(town: &Town, name: u32, number: u64) -> Address {
     lasting(town, name, (1u8, number))
 }
 
@@ -90,7 +90,7 @@ fn owned(balance: Balance) -> (u64, bool, bool) {
 }
 
 /// Drops what `copy` asks about these addresses.
-fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filter {
+pub fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filter {
     let id = copy.id;
     town.world.filter(move |envelope| {
         let is_lost = envelope.from == id
@@ -99,7 +99,7 @@ fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filter {
     })
 }
 
-fn value(copy: &Holder, name: &str) -> Option<u8> {
+pub fn value(copy: &Holder, name: &str) -> Option<u8> {
     copy.wallet.attachment(name).unwrap().map(|it| it.value[0])
 }
 

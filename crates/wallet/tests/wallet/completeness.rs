@@ -1,0 +1,257 @@
+//! One fresh look decides `complete`, and nothing that is remembered counts.
+
+use std::time::Duration;
+
+use thistle_client::spare_inbox;
+use thistle_money::{Address, Amount, WalletAddress, WalletKeys};
+use thistle_protocol::{Message, Reply, Request};
+use thistle_wallet::{Balance, Payment};
+use thistle_world::Verdict;
+
+use crate::ending_notes::fresh_address;
+use crate::freshness::{drop_requests, shower};
+use crate::holes::lasting;
+use crate::hostile::{loosen, post, write};
+use crate::junk::{open_on, visit};
+use crate::restoring::{inbox, watch_only};
+use crate::town::{Holder, Town, plain, seed, settled};
+
+const LOOK: Duration = Duration::from_secs(5);
+
+pub fn look(town: &mut Town, holder: &Holder) -> Balance {
+    let wallet = holder.wallet.clone();
+    town.world.block_on(holder.id, async move { wallet.checked_balance(LOOK).await })
+}
+
+fn has_all_receipts(town: &mut Town, holder: &Holder) -> bool {
+    let wallet = holder.wallet.clone();
+    town.world.block_on(holder.id, async move { wallet.has_all_receipts(LOOK).await })
+}
+
+/// Whether each of `holes` can be made without stalling another of them, or any of `others`.
+pub fn are_apart(town: &Town, holes: &[Address], others: &[Address]) -> bool {
+    let lost = Vec::from_iter(holes.iter().flat_map(|it| town.world.group(*it)[..3].to_vec()));
+    let hits = |it: &Address| lost.iter().filter(|id| town.world.group(*it).contains(id)).count();
+    holes.iter().all(|it| hits(it) == 3) && others.iter().all(|it| hits(it) == 0)
+}
+
+/// The first inbox and the spare of one of a wallet's addresses.
+pub fn inboxes(town: &Town, name: u32, number: u32) -> [Address; 2] {
+    let receiver = WalletKeys::from_seed(&seed(name).0).view().receiver(number);
+    let key = receiver.address(town.world.network().id()).inbox_key();
+    [key, spare_inbox(&key).1].map(|key| Address::of(&key))
+}
+
+/// The main inboxes, the first pages and the flags.
+fn records(town: &Town, name: u32) -> Vec<Address> {
+    let pages = (0..3u64).map(|it| lasting(town, name, (1u8, it)));
+    let flags = (0..3u32).map(|it| lasting(town, name, (2u8, it)));
+    pages.chain(flags).chain(inboxes(town, name, 0)).collect()
+}
+
+#[test]
+#[should_panic(expected = "a paid note waits")] // Known bug: balance-complete-with-parked-note
+fn a_look_asks_after_parked_and_dormant_notes() {
+    for days in [&[0][..], &[0, 1, 40]] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, mut shop) = (town.create(1), town.create(2));
+        let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+        post(&mut town, &shop, vec![note]);
+        for day in days {
+            shop = visit(&mut town, &shop, *day);
+        }
+        let shop = open_on(&mut town, 40, shop.disk.snapshot());
+        assert_eq!(look(&mut town, &shop), settled(0));
+        assert!(write(&mut town, spend));
+        assert!(!look(&mut town, &shop).complete, "a paid note waits");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a paid note waits")] // Known bug: balance-complete-with-unknown-note
+fn a_note_that_had_no_answer_in_an_earlier_run_is_asked_after() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, plain(&shop, 70)).unwrap();
+    drop_requests(&mut town, &shop, |it| matches!(it, Request::Write { .. }));
+    assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
+    let shop = town.run_again(&shop);
+    assert!(!look(&mut town, &shop).complete, "a paid note waits");
+}
+
+#[test]
+#[should_panic(expected = "it is only junk")] // Known bug: junk-of-one-base-unit-stays-for-ever
+fn an_empty_promise_leaves_a_balance_complete() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let (_, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+    post(&mut town, &shop, vec![note]);
+    assert_eq!(look(&mut town, &shop), settled(0), "it is only junk");
+}
+
+#[test]
+#[should_panic(expected = "a final payment is missing")] // Known bug: complete-misses-new-address
+fn a_look_lists_an_address_that_it_learns_of_on_its_way() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, first, second) = (town.create(1), town.create(2), town.restore(2));
+    [&first, &second].into_iter().for_each(|copy| town.go_online(copy));
+    town.world.run_for(Duration::from_secs(2));
+    let address = fresh_address(&mut town, &second);
+    town.send(&payer, Payment::to(address, Amount(5))).unwrap();
+    town.wait_for(&second, 5);
+    assert!(has_all_receipts(&mut town, &first));
+    assert_eq!(first.received().len(), 1, "a final payment is missing");
+}
+
+/// A copy from before a second address, and that address, whose inbox or spare is then in a hole.
+fn stall_an_inbox_of_a_later_address(which: usize) -> (Town, Holder, WalletAddress) {
+    let mut town = Town::new(1, 100, &[]);
+    let hole = |town: &Town, name| inboxes(town, name, 1)[which];
+    let name =
+        (2..).find(|it| are_apart(&town, &[hole(&town, *it)], &records(&town, *it))).unwrap();
+    let (first, stale) = (town.create(name), town.restore(name));
+    let address = fresh_address(&mut town, &first);
+    town.make_hole(hole(&town, name));
+    (town, stale, address)
+}
+
+#[test]
+#[should_panic(expected = "an inbox is unread")] // Known bug: stalled-inbox-of-later-address
+fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_hole() {
+    let (mut town, stale, _) = stall_an_inbox_of_a_later_address(0);
+    assert!(!look(&mut town, &stale).complete);
+    town.sync(&stale);
+    let balance = stale.wallet.balance();
+    assert!(balance.has_stalled_records && !balance.complete, "an inbox is unread");
+}
+
+#[test]
+#[should_panic(expected = "a spare is unread")] // Known bug: stalled-spare-inbox
+fn so_does_a_stalled_spare() {
+    let (mut town, stale, _) = stall_an_inbox_of_a_later_address(1);
+    town.sync(&stale);
+    let command = town.run_again(&stale);
+    let balance = look(&mut town, &command);
+    assert!(balance.has_stalled_records && !balance.complete, "a spare is unread");
+    town.go_online(&command);
+    assert!(!has_all_receipts(&mut town, &command));
+}
+
+/// A copy settles a payment and is lost before it archives. Then the cell of one of the payment's keys
+/// stalls: 0 is the parent, 1 the paid key, and 2 the settle's. Returns a copy that has not met the note.
+fn stall_a_final_payment(which: usize) -> (Town, Holder) {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let payer = town.create(1);
+    let loose = loosen(&mut town, &payer, 100);
+    let (lost, standby) = (town.create(2), town.restore(2));
+    let (network, view) = (town.world.network().clone(), lost.wallet.view_keys());
+    let aim = |variant| {
+        let (spend, note) = loose.promise(&town, &lost, variant);
+        let received = view.open(&note, network.genesis()).unwrap();
+        let settle = view.settle(network.id(), &received.coin, received.version).unwrap();
+        let keys = [&loose.coin, &received.coin, &settle.coin].map(|it| it.input.key.address());
+        let others = Vec::from_iter((0..3).filter(|it| *it != which).map(|it| keys[it]));
+        let is_spared = |it: &Address| town.world.group(*it) != town.world.group(keys[which]);
+        let is_apart = are_apart(&town, &[keys[which]], &others);
+        (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, keys[which]))
+    };
+    let (spend, note, hole) = (0..1000).find_map(aim).unwrap();
+    town.go_online(&lost);
+    post(&mut town, &lost, vec![note]);
+    assert!(write(&mut town, spend));
+    town.wait_for(&lost, 100);
+    town.crash(&lost);
+    town.make_hole(hole);
+    (town, standby)
+}
+
+#[test]
+#[should_panic(expected = "a final payment is missing")] // Known bug: stalled-note-hides-final-payment
+fn a_payment_that_was_final_before_a_stall_is_credited() {
+    for which in [0, 2] {
+        let (mut town, standby) = stall_a_final_payment(which);
+        assert!(!look(&mut town, &standby).complete);
+        town.sync(&standby);
+        assert_eq!(standby.received(), ["cheat"], "a final payment is missing");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it may be final")] // Known bug: stalled-note-hides-final-payment
+fn a_payment_whose_own_key_is_stalled_may_be_final() {
+    let (mut town, standby) = stall_a_final_payment(1);
+    town.sync(&standby);
+    let command = town.run_again(&standby);
+    let balance = look(&mut town, &command);
+    assert!(balance.has_stalled_records && !balance.complete, "it may be final");
+    town.go_online(&command);
+    assert!(!has_all_receipts(&mut town, &command));
+}
+
+#[test]
+#[should_panic(expected = "its coin is spent")] // Known bug: liar-pushes-an-old-note
+fn an_old_note_that_a_member_pushes_brings_no_coin_unasked() {
+    let mut town = Town::new(1, 7, &[(1, 1000), (2, 8000)]);
+    let (payer, other) = (town.create(1), town.restore(2));
+    // With a large coin ready, which the other copy has not heard of, it prepares no small one.
+    let (served, (input, origin)) = (town.restore(2), town.world.genesis().output(1).unwrap());
+    served.wallet.import_coin(served.wallet.view_keys().own_coin(input, origin).unwrap()).unwrap();
+    town.go_online(&served);
+    town.world.run_for(Duration::from_secs(2));
+    let id = served.id;
+    // Members show the note late, which is all that a liar needs to do. It comes in the middle of a look.
+    town.world.filter(move |envelope| match &envelope.message {
+        Message::Reply { body, .. } if envelope.to == id => match body {
+            Reply::Notes(_) => Verdict::Delay(Duration::from_secs(8)),
+            Reply::NoteIds { notes, .. } if !notes.is_empty() => Verdict::Drop,
+            Reply::NoteIds { .. } => Verdict::Delay(Duration::from_secs(3)),
+            _ => Verdict::Pass,
+        },
+        _ => Verdict::Pass,
+    });
+    let start = town.world.now();
+    town.send(&payer, plain(&served, 70)).unwrap();
+    town.go_online(&other);
+    town.wait_for(&other, 70);
+    town.send(&other, plain(&payer, 70)).unwrap();
+    town.world.run_for(Duration::from_secs(7) - (town.world.now() - start));
+    let before = served.received().len();
+    let balance = look(&mut town, &served);
+    assert!(!balance.complete || balance == settled(8000), "its coin is spent");
+    assert_eq!((before, served.received().len()), (1, 2));
+}
+
+#[test]
+#[should_panic(expected = "it is paid")] // Known bug: watch-only-calls-paid-notes-unpaid
+fn a_watch_only_copy_counts_a_paid_note_as_pending_and_not_as_waiting() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 2));
+    town.send(&payer, plain(&shop, 5)).unwrap();
+    assert_eq!(town.sync(&watcher).waiting_notes, 0, "it is paid");
+    assert_eq!(look(&mut town, &watcher), Balance { pending: Amount(5), ..settled(0) });
+    let no_page = drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
+    town.try_sync(&shop).unwrap_err();
+    town.world.lift(no_page);
+    assert_eq!(inbox(&mut town, &shop).len(), 1);
+    assert!(!look(&mut town, &watcher).complete);
+}
+
+#[test]
+#[should_panic(expected = "the sync took")] // Known bug: sync-outlasts-a-minute
+fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    shower(&mut town, &payer, &shop, 6000, 1);
+    let notes = (0..2000).map(|variant| loose.promise(&town, &shop, variant).1).collect();
+    post(&mut town, &shop, notes);
+    town.try_sync(&shop).unwrap();
+    let shop = town.run_again(&shop);
+    let (filter, start) = (drop_requests(&mut town, &shop, |_| true), town.world.now());
+    town.try_sync(&shop).unwrap_err();
+    let took = town.world.now() - start;
+    assert!(took <= Duration::from_secs(60), "the sync took {took:?}");
+    town.world.lift(filter);
+    town.sync(&shop);
+    assert_eq!(shop.wallet.balance(), settled(6000));
+}
