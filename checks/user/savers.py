@@ -11,7 +11,7 @@ TIMEOUT_S = 5
 """They wait for no stalled cell. An order that is left open is finished in the end."""
 TIMEOUT = f"--timeout={TIMEOUT_S}"
 PAGES_ALONE = 17
-"""A copy guards its coins only once it has written this many pages in a row."""
+"""So many pages in a row come from one copy, as if it were the only one in use."""
 
 Order = tuple[Owner, list[str], list[Row]]
 """Its payer, its command and its rows."""
@@ -58,7 +58,7 @@ class Savers:
         self._spend(spender, other, self._order(payer, payee))
 
     def _ambush(self) -> None:
-        """One copy guards its coins and gets a larger one. The other knows only the guarded, and pays."""
+        """One copy syncs alone and gets a larger coin. The other knows only the older coins, and pays."""
         giver, payer = self._sides()
         spender, keeper = self._draw.sample(self._copies(payer), 2)
         spender.wallet("sync", TIMEOUT)

@@ -69,8 +69,6 @@ pub enum Peeked {
     Empty {
         /// That generation.
         generation: u32,
-        /// A majority has promised at least this round, so no lower one will be decided either.
-        round: u32,
     },
     /// The highest proposal of the latest generation.
     Value {
@@ -145,25 +143,12 @@ impl Client {
         ballot: Option<Ballot>,
         value: &[u8],
     ) -> Result<Decision, Error> {
-        self.decide_gated(owner, generation, ballot, value, async |_| Ok(())).await
-    }
-
-    /// The same, but nothing is proposed at a ballot until `gate` has returned for it.
-    pub async fn decide_gated<E: From<Error>>(
-        &self,
-        owner: &SecretKey,
-        generation: u32,
-        ballot: Option<Ballot>,
-        value: &[u8],
-        gate: impl AsyncFn(Ballot) -> Result<(), E>,
-    ) -> Result<Decision, E> {
         let mut next = ballot
             .filter(|ballot| ballot.generation == generation)
             .map(|ballot| (ballot, value.to_vec()));
         let (mut backoff, mut rival_round, mut has_prepared) = (self.backoff(), 0, false);
         loop {
             if let Some((ballot, value)) = next {
-                gate(ballot).await?;
                 match self.accept(owner, ballot, &value).await? {
                     Accepted::Decided => return Ok(Decision::Decided(value)),
                     Accepted::Spent(signed) => return Ok(Decision::Spent(signed)),
@@ -313,9 +298,7 @@ fn peeked<'a>(slots: impl Iterator<Item = &'a Slot> + Clone, majority: usize) ->
     let generation =
         slots.clone().filter_map(Slot::highest).max().map_or(0, |ballot| ballot.generation);
     let Some(proposal) = highest_proposal(slots.clone(), generation) else {
-        let lowest = slots.map(Slot::highest).min().flatten();
-        let round = lowest.filter(|it| it.generation == generation).map_or(0, |it| it.round);
-        return Peeked::Empty { generation, round };
+        return Peeked::Empty { generation };
     };
     let votes = slots
         .filter(|slot| slot.promised.is_none() && slot.accepted_ballot() == Some(proposal.ballot));

@@ -56,8 +56,7 @@ pub struct Watch {
 
 #[derive(Default)]
 struct State {
-    /// Each with the time of its push, if it came by one.
-    unread: VecDeque<(Note, Option<Time>)>,
+    unread: VecDeque<Note>,
     seen: BTreeMap<NoteId, Time>,
     is_ready: bool,
     /// A member has listed notes that are not here.
@@ -133,14 +132,9 @@ impl Client {
 impl Watch {
     /// The next note. Dropping the future loses none.
     pub async fn next(&mut self) -> Note {
-        self.next_dated().await.0
-    }
-
-    /// The same, and when it was pushed. A note that was listed instead may be of any age.
-    pub async fn next_dated(&mut self) -> (Note, Option<Time>) {
         loop {
-            if let Some(dated) = self.feed.state.borrow_mut().unread.pop_front() {
-                return dated;
+            if let Some(note) = self.feed.state.borrow_mut().unread.pop_front() {
+                return note;
             }
             self.feed.changed.notified().await;
         }
@@ -148,7 +142,7 @@ impl Watch {
 
     /// The next note, if one is here.
     pub fn try_next(&mut self) -> Option<Note> {
-        self.feed.state.borrow_mut().unread.pop_front().map(|(note, _)| note)
+        self.feed.state.borrow_mut().unread.pop_front()
     }
 
     /// Returns once a majority has agreed to push notes.
@@ -175,15 +169,15 @@ impl Sink for Feed {
     }
 
     fn put(&mut self, id: NoteId, note: Note) {
-        self.add(id, note, None);
+        self.add(id, note);
     }
 }
 
 impl Feed {
-    fn add(&self, id: NoteId, note: Note, pushed_at: Option<Time>) {
+    fn add(&self, id: NoteId, note: Note) {
         let mut state = self.state.borrow_mut();
         state.seen.insert(id, self.client.now());
-        state.unread.push_back((note, pushed_at));
+        state.unread.push_back(note);
         self.changed.notify_all();
     }
 
@@ -213,7 +207,7 @@ impl Feed {
             match exchange.next().await? {
                 Some(Answer { from, group, reply: Reply::NoteIds { ids, more, notes } }) => {
                     standing.insert(from.key, group, ());
-                    self.hear_notes(notes, None);
+                    self.hear_notes(notes);
                     // Each id is looked at, since that keeps it remembered.
                     if ids.into_iter().filter(|id| self.wants(*id)).count() > 0 || more {
                         self.state.borrow_mut().is_behind = true;
@@ -225,7 +219,7 @@ impl Feed {
                         exchange.reject(&from.key);
                     }
                     if let Reply::Notes(notes) = reply {
-                        renewals.notes[0] += self.hear_notes(notes, Some(self.client.now()));
+                        renewals.notes[0] += self.hear_notes(notes);
                     }
                 }
                 None => {}
@@ -254,12 +248,12 @@ impl Feed {
     }
 
     /// Returns how many of the notes were new.
-    fn hear_notes(&mut self, notes: Vec<Note>, pushed_at: Option<Time>) -> u32 {
+    fn hear_notes(&mut self, notes: Vec<Note>) -> u32 {
         let mut new = 0;
         for note in notes {
             let id = NoteId::of(&note);
             if self.wants(id) {
-                self.add(id, note, pushed_at);
+                self.add(id, note);
                 new += 1;
             }
         }

@@ -226,7 +226,7 @@ pub(crate) async fn create(
         })
     };
     // Writing the page is no look: another copy may have settled an early payment, and not archived it yet.
-    let ((), has_all_payments) = try_join(agreement, shop.has_all_payments()).await?;
+    let ((), has_all_payments) = try_join(agreement, shop.has_payments(Some(&reference))).await?;
     let found = look_up(&shop, &reference, left().max(NETWORK_PATIENCE)).await?;
     let found = found.ok_or_else(Failure::busy)?;
     let terms = found.invoice.terms;
@@ -266,7 +266,7 @@ pub(crate) async fn find(
             look_up().await?.ok_or_else(|| missing(&archive))?;
         }
     }
-    let has_all_payments = shop.has_all_payments().await?;
+    let has_all_payments = shop.has_payments(Some(&reference)).await?;
     let found = look_up().await?.ok_or_else(Failure::busy)?;
     Ok(Json(found.bill(Moment::new(&shop, has_all_payments), false)))
 }

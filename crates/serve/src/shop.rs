@@ -40,8 +40,17 @@ pub(crate) struct Shop {
 impl Shop {
     /// Whether the books have every incoming payment that was final at the call, at any copy.
     pub async fn has_all_payments(&self) -> Result<bool, Failure> {
+        self.has_payments(None).await
+    }
+
+    /// The same for the payments to one invoice, or for all.
+    pub async fn has_payments(&self, reference: Option<&str>) -> Result<bool, Failure> {
+        let memo = reference.map(crate::invoice::memo_of);
         let last_entry = self.wallet.run(async |wallet, _| {
-            let has_all = wallet.has_all_receipts(NETWORK_PATIENCE).await;
+            let has_all = match memo {
+                Some(memo) => wallet.has_receipts_with(&memo, NETWORK_PATIENCE).await,
+                None => wallet.has_all_receipts(NETWORK_PATIENCE).await,
+            };
             has_all.then(|| wallet.entries_made())
         });
         let Some(last_entry) = last_entry.await? else { return Ok(false) };

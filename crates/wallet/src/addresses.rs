@@ -23,7 +23,7 @@ fn number_of(place: u64) -> Result<u32, WalletError> {
 }
 
 impl Books {
-    fn address_numbers(&self) -> Result<Vec<u32>, StoreError> {
+    pub fn address_numbers(&self) -> Result<Vec<u32>, StoreError> {
         let placed = self.range::<u32>(PLACED_ADDRESSES, &[], usize::MAX)?;
         Ok((0..=self.totals.fresh_addresses).chain(placed.into_iter().map(|it| it.1)).collect())
     }

@@ -80,7 +80,7 @@ pub(crate) enum Record {
     PlacedAddress,
     /// A page of the register of payouts.
     Register(Vec<u8>),
-    /// From here on the coin may be spent, although this generation of its slot has a guard.
+    /// Only release 0.3.0 wrote or heeded it, before it spent a coin whose slot had a very high promise.
     Lifted {
         key: OneTimeKey,
         generation: u32,
@@ -127,7 +127,6 @@ impl Record {
                 | Self::Leased(_)
                 | Self::PlacedAddress
                 | Self::Register(_)
-                | Self::Lifted { .. }
         )
     }
 
@@ -398,7 +397,7 @@ impl Wallet {
         self.read_pages(until).await
     }
 
-    /// Asks the flags during a `reading` to the first empty place, and reads on if they say so.
+    /// Asks the flags during a `reading` to the first empty place, and reads on if they say so or a place has reopened.
     /// Returns what they said, unless it has read on.
     pub(crate) async fn catch_up_after(
         &self,
@@ -406,7 +405,7 @@ impl Wallet {
     ) -> Result<Option<Gaps>, WalletError> {
         let (read, gaps) = join(reading, self.read_gaps()).await;
         read?;
-        if gaps.end <= self.next_page()? {
+        if gaps.end <= self.next_page()? && self.reopened_places()?.is_empty() {
             return Ok(Some(gaps));
         }
         self.catch_up(Until::NoPageCanFollow(gaps)).await.map(|()| None)
@@ -446,7 +445,6 @@ impl Wallet {
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
         self.index_page(number, &records)?;
         records.into_iter().try_for_each(|record| self.take_in_record(number, record))?;
-        self.change(|books| books.note_company(number))?;
         self.coins_changed();
         Ok(())
     }
@@ -491,9 +489,7 @@ impl Wallet {
             }
             // An attachment counts only when its page is indexed.
             Record::Nonce(_) | Record::ShortNonce(_) | Record::Attachment(..) => Ok(()),
-            Record::Lifted { key, generation } => {
-                self.write(|books| books.record_lift(&key, generation))
-            }
+            Record::Lifted { .. } => Ok(()),
             Record::Closed(number) => self.change(|books| books.close_place(number)),
             Record::Leased(number) => self.change(|books| books.lease_place(number)),
             Record::Register(page) => self.change(|books| books.record_register_page(place, &page)),

@@ -5,13 +5,14 @@
 //! 1. it knows the past: its keys were made in this run, or in this run it has read every inbox and
 //!    the archive, and has looked at every coin since it last learnt of one that it had missed;
 //! 2. no coin is in doubt, unless it is shown as frozen;
-//! 3. every note has had an answer, or is known to wait for a stalled cell; and
-//! 4. no stalled cell may hide a note or a page from it.
+//! 3. every note has had an answer; and
+//! 4. no stalled cell may hide a note, a page, or that a note's payment is final.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
@@ -31,7 +32,9 @@ pub(crate) struct Freshness {
     is_newborn: Cell<bool>,
     /// How often this run has had cause to think that it missed something.
     doubts: Cell<u64>,
-    /// That count when the last whole search began.
+    /// How many of those were not met on a walk: a look failed, or a cell reopened.
+    lapses: Cell<u64>,
+    /// The doubts when the last whole search began.
     searched: Cell<Option<u64>>,
     /// [`Books::strays`] when the last survey of all coins began.
     pub surveyed: Cell<u64>,
@@ -39,6 +42,8 @@ pub(crate) struct Freshness {
     pub surveyed_at: Cell<Option<Time>>,
     /// A sync is running for orders that the balance does not cover.
     pub is_sought: Cell<bool>,
+    /// Each caller who waits to learn whether the balance is complete holds a clone.
+    askers: Rc<()>,
     receipts: Looks,
     coins: Looks,
 }
@@ -60,17 +65,32 @@ enum Scope {
 
 /// The beginning of a search.
 #[derive(Clone, Copy)]
-pub(crate) struct Start(u64);
+pub(crate) struct Start {
+    doubts: u64,
+    lapses: u64,
+}
+
+/// What a look has shown, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Outlook {
+    Complete,
+    /// A sync would find something, or some group did not answer.
+    Behind,
+    /// A stalled cell keeps it from telling whether a payment is final.
+    Hidden,
+}
 
 impl Freshness {
     pub fn new(books: &Books) -> Self {
         Self {
             is_newborn: Cell::new(books.is_new && !books.totals.restoring),
             doubts: Cell::new(0),
+            lapses: Cell::new(0),
             searched: Cell::new(None),
             surveyed: Cell::new(0),
             surveyed_at: Cell::new(None),
             is_sought: Cell::new(false),
+            askers: Rc::default(),
             receipts: Looks::default(),
             coins: Looks::default(),
         }
@@ -89,26 +109,44 @@ impl Freshness {
         self.is_newborn() || self.has_searched()
     }
 
-    /// Whether the coin that a watched note brings needs no peek. A note is pushed when it is first
-    /// posted, so if that was after the last survey began, no copy had spent its coin by then.
-    pub fn is_unspent(&self, pushed_at: Option<Time>) -> bool {
-        match self.surveyed_at.get() {
-            None => self.is_newborn(),
-            surveyed_at => pushed_at >= surveyed_at,
-        }
+    /// Until the result is dropped, an answer rests on a survey that may have missed the newest coins.
+    pub fn ask(&self) -> Rc<()> {
+        Rc::clone(&self.askers)
     }
 
-    /// Something may have been missed that only a whole search would find.
+    pub fn is_asked(&self) -> bool {
+        Rc::strong_count(&self.askers) > 1
+    }
+
+    /// Whether no survey has begun after `time`.
+    pub fn is_since_survey(&self, time: Time) -> bool {
+        Some(time) >= self.surveyed_at.get()
+    }
+
+    /// Something may have been missed that only a whole search, begun from now on, would find.
     pub fn doubt(&self) {
+        self.lapses.update(|count| count + 1);
+        self.meet_stray();
+    }
+
+    /// A coin has turned up that this copy had missed.
+    pub fn meet_stray(&self) {
         self.is_newborn.set(false);
         self.doubts.update(|count| count + 1);
     }
 
     pub fn start(&self) -> Start {
-        Start(self.doubts.get())
+        Start { doubts: self.doubts.get(), lapses: self.lapses.get() }
     }
 
-    pub fn searched_from(&self, Start(doubts): Start) {
+    pub fn has_lapsed_since(&self, start: Start) -> bool {
+        self.lapses.get() != start.lapses
+    }
+
+    /// A search has ended. The doubts that its walk raised are over if that has reached its end.
+    pub fn searched_from(&self, start: Start, has_walked: bool) {
+        let is_forgiven = has_walked && !self.has_lapsed_since(start);
+        let doubts = if is_forgiven { self.doubts.get() } else { start.doubts };
         self.searched.set(self.searched.get().max(Some(doubts)));
     }
 
@@ -131,13 +169,12 @@ impl Wallet {
     }
 
     pub(crate) fn is_up_to_date(&self) -> bool {
-        self.knows(Scope::Coins, self.0.freshness.knows_the_past())
+        self.knows(Scope::Coins, self.0.freshness.knows_the_past()) && !self.hides_records()
     }
 
     fn knows(&self, scope: Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
-            && !self.0.books.borrow().hides_records()
             && self.0.claims.are_all_answered()
             && (scope == Scope::Receipts || are_coins_checked() == Ok(true))
     }
@@ -146,22 +183,55 @@ impl Wallet {
     ///
     /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
-        let complete = self.confirm(Scope::Coins, patience).await;
-        Balance { complete, ..self.balance() }
+        let _asking = self.0.freshness.ask();
+        let outlook = self.confirm(Scope::Coins, None, patience).await;
+        let mut balance = self.balance();
+        balance.complete = outlook == Outlook::Complete;
+        balance.has_stalled_records |= outlook == Outlook::Hidden;
+        balance
     }
 
     /// Whether the history holds every incoming payment, and the network can be reached now. For an online
     /// wallet, the cost does not depend on how many coins it has.
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
-        self.confirm(Scope::Receipts, patience).await
+        self.confirm(Scope::Receipts, None, patience).await == Outlook::Complete
     }
 
-    async fn confirm(&self, scope: Scope, patience: Duration) -> bool {
-        let (client, freshness) = (self.client(), &self.0.freshness);
-        if !self.is_online() {
-            let is_unchanged = client.timeout(patience, Search::new(self).glance()).await;
-            return self.knows(scope, is_unchanged == Some(Ok(true)));
+    /// The same for the payments with one memo. A note with another, which a stalled cell keeps an online
+    /// wallet from checking, does not count.
+    pub async fn has_receipts_with(&self, memo: &str, patience: Duration) -> bool {
+        self.confirm(Scope::Receipts, Some(memo), patience).await == Outlook::Complete
+    }
+
+    async fn confirm(&self, scope: Scope, memo: Option<&str>, patience: Duration) -> Outlook {
+        let is_confirmed = if self.is_online() {
+            self.await_look(scope, memo, patience).await
+        } else {
+            let Some(Ok(outlook)) = self.client().timeout(patience, self.glance()).await else {
+                return Outlook::Behind;
+            };
+            if outlook == Outlook::Hidden {
+                return outlook;
+            }
+            self.knows(scope, outlook == Outlook::Complete) && !self.hides_records()
+        };
+        if is_confirmed { Outlook::Complete } else { Outlook::Behind }
+    }
+
+    /// A glance passes over stalled cells, so it is repeated if one reopens meanwhile.
+    async fn glance(&self) -> Result<Outlook, WalletError> {
+        loop {
+            let start = self.0.freshness.start();
+            let outlook = Search::new(self).glance().await?;
+            if !self.0.freshness.has_lapsed_since(start) {
+                return Ok(outlook);
+            }
         }
+    }
+
+    /// A look that fails raises a doubt, which only a search that begins later can end.
+    async fn await_look(&self, scope: Scope, memo: Option<&str>, patience: Duration) -> bool {
+        let (client, freshness) = (self.client(), &self.0.freshness);
         let looks = freshness.looks(scope);
         if looks.rest_until.get().is_some_and(|time| time > self.now() + patience) {
             return false;
@@ -170,9 +240,12 @@ impl Wallet {
         if looks.wanted.replace(number) == looks.ended.get() {
             self.spawn(async move |wallet| wallet.keep_looking(scope).await);
         }
-        let is_confirmed =
-            || looks.ended.get() >= number && self.knows(scope, freshness.knows_the_past());
-        let is_hopeless = || looks.ended.get() >= number && self.0.books.borrow().hides_records();
+        let is_hopeless = || looks.ended.get() >= number && self.may_hide_payments(memo);
+        let is_confirmed = || {
+            looks.ended.get() >= number
+                && self.knows(scope, freshness.knows_the_past())
+                && !is_hopeless()
+        };
         let has_ended = self.until(|| Ok(is_confirmed() || is_hopeless()));
         client.timeout(patience, has_ended).await == Some(Ok(())) && is_confirmed()
     }

@@ -61,7 +61,7 @@ impl Wallet {
                 }
             };
             match self.unless_stalled(|| self.address_of(&flag), peek).await {
-                Some(Ok(Peeked::Empty { generation, .. })) if generation < u32::MAX => {
+                Some(Ok(Peeked::Empty { generation })) if generation < u32::MAX => {
                     Some(u64::from(generation))
                 }
                 _ => None,

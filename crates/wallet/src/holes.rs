@@ -57,16 +57,13 @@ impl Wallet {
     /// Freezes and thaws coins by the client's list. Until the client has heard any group, the list of
     /// the last run stands.
     pub(crate) fn heed_holes(&self) -> Result<(), WalletError> {
-        let (client, keys) = (self.client(), &self.0.keys);
+        let client = self.client();
         let holes = client.holes();
         let is_known = self.read(|books| Ok(books.frost.holes == *holes))?;
         if is_known || (holes.is_empty() && !client.has_had_quorum()) {
             return Ok(());
         }
-        let inbox = |number| keys.view.receiver(number).address(keys.network).inbox_key();
-        let hides_inbox =
-            self.address_numbers()?.any(|it| holes.contains(&Address::of(&inbox(it))));
-        let before = self.write(|books| books.set_holes(Holes::clone(&holes), hides_inbox))?;
+        let before = self.write(|books| books.set_holes(Holes::clone(&holes)))?;
         if before.cells().iter().any(|cell| !holes.lists(cell)) {
             // What was out of reach may hold notes and pages.
             self.0.freshness.doubt();
@@ -78,6 +75,23 @@ impl Wallet {
         drop(books);
         self.coins_changed();
         Ok(())
+    }
+
+    /// Whether a stalled cell may hold payments that this copy has not counted.
+    pub(crate) fn hides_records(&self) -> bool {
+        self.may_hide_payments(None)
+    }
+
+    /// The same for those with one memo, or with any.
+    pub(crate) fn may_hide_payments(&self, memo: Option<&str>) -> bool {
+        let books = self.0.books.borrow();
+        let holes = &books.frost.holes;
+        let is_hidden = |number| self.inboxes(number).places.iter().any(|it| holes.contains(it));
+        // A store that fails here stops the wallet at its next use.
+        let hides_inbox =
+            || books.address_numbers().ok().is_none_or(|it| it.into_iter().any(is_hidden));
+        !books.places.unread.is_empty()
+            || (!holes.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
     }
 
     /// Keeps an online wallet's balance in step with the list.

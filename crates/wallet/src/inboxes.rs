@@ -26,6 +26,8 @@ pub(crate) struct Inboxes {
     first: SecretKey,
     spare: SecretKey,
     keeper: Keeper,
+    /// Where the first and the spare lie.
+    pub places: [Address; 2],
 }
 
 impl Inboxes {
@@ -36,10 +38,6 @@ impl Inboxes {
     pub fn spare(&self) -> Access<'_> {
         Access { secret: &self.spare, keeper: self.keeper }
     }
-}
-
-pub(crate) fn place_of(inbox: Access<'_>) -> Address {
-    Address::of(&inbox.secret.public())
 }
 
 /// By address number. Each takes several curve multiplications, and every look needs them all.
@@ -54,35 +52,48 @@ impl Wallet {
             let first = receiver.inbox_secret(keys.network);
             let spare = first.tweaked(&spare_inbox(&first.public()).0);
             let keeper = Inbox::of(&receiver.address(keys.network)).keeper;
-            Rc::new(Inboxes { first, spare, keeper })
+            let places = [&first, &spare].map(|key| Address::of(&key.public()));
+            Rc::new(Inboxes { first, spare, keeper, places })
         };
         Rc::clone(self.0.inbox_keys.0.borrow_mut().entry(address_number).or_insert_with(derive))
     }
 
-    /// The notes in both of an address's inboxes, but for one in a stalled cell. The error says
-    /// that some other did not answer.
+    /// The notes in both of an address's inboxes, but for one in a stalled cell, and for the known notes.
+    /// The error says that some other inbox did not answer.
     pub(crate) async fn list_notes(
         &self,
         address_number: u32,
+        is_known: impl Fn(NoteId) -> bool,
     ) -> (Vec<Note>, Result<(), WalletError>) {
         let inboxes = self.inboxes(address_number);
-        let (first, spare) =
-            join(self.list_inbox(inboxes.first()), self.list_spare(address_number)).await;
+        let first = self.list_inbox(inboxes.first(), inboxes.places[0], &is_known);
+        let (first, spare) = join(first, self.list_spare(address_number, &is_known)).await;
         let result = first.as_ref().and(spare.as_ref()).map(drop).map_err(Clone::clone);
         (first.into_iter().chain(spare).flatten().collect(), result)
     }
 
-    pub(crate) async fn list_spare(&self, address_number: u32) -> Result<Vec<Note>, WalletError> {
-        let notes = self.list_inbox(self.inboxes(address_number).spare()).await?;
+    pub(crate) async fn list_spare(
+        &self,
+        address_number: u32,
+        is_known: impl Fn(NoteId) -> bool,
+    ) -> Result<Vec<Note>, WalletError> {
+        let inboxes = self.inboxes(address_number);
+        let notes = self.list_inbox(inboxes.spare(), inboxes.places[1], is_known).await?;
         notes.iter().for_each(|note| self.0.spare_notes.add(address_number, note));
         Ok(notes)
     }
 
-    async fn list_inbox(&self, inbox: Access<'_>) -> Result<Vec<Note>, WalletError> {
-        let (client, address) = (self.client(), place_of(inbox));
-        match self.unless_stalled(|| address, client.list(inbox)).await {
-            Some(listed) if !self.is_stalled(&address) => Ok(listed?),
-            _ => Ok(Vec::new()),
+    async fn list_inbox(
+        &self,
+        inbox: Access<'_>,
+        place: Address,
+        is_known: impl Fn(NoteId) -> bool,
+    ) -> Result<Vec<Note>, WalletError> {
+        let client = self.client();
+        match self.unless_stalled(|| place, client.list_except(inbox, is_known)).await {
+            Some(listed) if !self.is_stalled(&place) => Ok(listed?),
+            // The books must know of the hole, or its end would raise no doubt.
+            _ => self.heed_holes().map(|()| Vec::new()),
         }
     }
 

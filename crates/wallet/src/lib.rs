@@ -32,7 +32,6 @@ mod finality;
 mod formats;
 mod freshness;
 mod gaps;
-mod guards;
 mod history;
 mod holes;
 mod inboxes;

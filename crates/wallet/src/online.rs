@@ -12,7 +12,6 @@ use thistle_protocol::Time;
 
 use crate::books::{Books, Totals};
 use crate::claim::{Claim, Collector, Cue};
-use crate::inboxes::place_of;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
@@ -69,9 +68,6 @@ impl Wallet {
     fn begin_online(&self) -> Result<(), WalletError> {
         if !self.write(|books| Ok(std::mem::replace(&mut books.totals.was_online, true)))? {
             self.flush()?;
-        }
-        if !self.is_watch_only() {
-            self.write(Books::lift_all)?;
         }
         self.watch_inboxes()?;
         Collector(self).resume()?;
@@ -152,7 +148,7 @@ impl Wallet {
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         search.look().await.inspect_err(|_| self.0.freshness.doubt())?;
         // A payer may have taken an inbox for stalled while this wallet did not.
-        let list = async |number| self.list_spare(number).await;
+        let list = async |number| self.list_spare(number, |_| false).await;
         let spares = try_join_all(self.address_numbers()?.map(list)).await;
         if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
             self.0.freshness.doubt();
@@ -177,7 +173,7 @@ impl Wallet {
 
     async fn watch_inbox(&self, number: u32) -> Result<(), WalletError> {
         let inboxes = self.inboxes(number);
-        let (watch, address) = (self.client().watch(inboxes.first()), place_of(inboxes.first()));
+        let (watch, address) = (self.client().watch(inboxes.first()), inboxes.places[0]);
         let spare = async {
             self.until_stalled(|| address).await;
             let watch = self.client().watch(inboxes.spare());
@@ -200,13 +196,13 @@ impl Wallet {
     ) -> Result<(), WalletError> {
         let receiver = Rc::new(self.0.keys.view.receiver(number));
         loop {
-            let (note, pushed_at) = watch.next_dated().await;
+            let note = watch.next().await;
             seen(&note);
             let claim = Claim::new(number, note);
             let (permit, receiver) = (Collector(self).permit().await, Rc::clone(&receiver));
             self.spawn(async move |wallet| {
                 let _permit = permit;
-                Collector(&wallet).take(&receiver, claim, Cue::Watch { pushed_at }).await
+                Collector(&wallet).take(&receiver, claim, Cue::Watch).await
             });
         }
     }

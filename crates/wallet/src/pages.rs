@@ -55,6 +55,12 @@ impl Wallet {
         self.read(|Books { places, .. }| Ok(!places.unread.is_empty() || !places.closed.is_empty()))
     }
 
+    /// The closed places that can be read again. A copy that is far behind may write there.
+    pub(crate) fn reopened_places(&self) -> Result<Vec<u64>, WalletError> {
+        let is_open = |it: &u64| !self.is_slot_stalled(&Lasting::Page(*it));
+        self.read(|books| Ok(books.places.closed.iter().copied().filter(is_open).collect()))
+    }
+
     fn is_closed(&self, number: u64) -> Result<bool, WalletError> {
         self.read(|books| Ok(books.places.closed.contains(&number)))
     }
@@ -140,7 +146,8 @@ impl Wallet {
         let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
         records.extend((number + 1..=number + closing).map(Record::Closed));
         // The holder of this place's lease may never read this page, so it must not grant another.
-        let lease = (self.is_online() && !is_anothers).then_some(number + closing + 1);
+        // A copy that cannot read this page leaves only the very next place empty.
+        let lease = (self.is_online() && !is_anothers && closing == 0).then_some(number + 1);
         records.extend(lease.map(Record::Leased));
         self.look_at_hands();
         let offered = self.offer_page(number, records).await?;
@@ -177,6 +184,14 @@ impl Wallet {
 
     /// Whether a reading would find a page. It notes the places that it cannot read.
     pub(crate) async fn has_new_pages(&self) -> Result<bool, WalletError> {
+        let peek = |number| self.peek_place(self.client(), number);
+        for place in join_all(self.reopened_places()?.into_iter().map(peek)).await {
+            match place {
+                Place::Page { .. } => return Ok(true),
+                Place::Silent => return Err(WalletError::Unavailable),
+                Place::Empty | Place::Stalled => {}
+            }
+        }
         let first = self.first_unseen_place().await?;
         let (mut places, gaps) = join(self.peek_places(first, 1), self.read_gaps()).await;
         if gaps.end > first || self.has_passed_places()? || matches!(places[0], Place::Stalled) {
@@ -209,8 +224,8 @@ impl Wallet {
         match place {
             _ if self.is_closed(number)? => {}
             Place::Empty => *first_empty = first_empty.or(Some(number)),
-            // An empty place before it proves nothing, since some writer has passed over that.
-            Place::Stalled if number <= gaps.flagged => self.pass_over(number..number + 1)?,
+            // An empty place before it proves nothing, since some writer may have passed over that.
+            Place::Stalled if number <= gaps.end => self.pass_over(number..number + 1)?,
             Place::Silent => return Ok(first_empty.is_some() && number > gaps.end),
             Place::Stalled | Place::Page { .. } => {}
         }

@@ -189,6 +189,10 @@ impl Pool {
         }
     }
 
+    pub fn has_early(&self, key: &OneTimeKey) -> bool {
+        matches!(self.early.get(key), Some(Some(_)))
+    }
+
     pub fn take_early(&mut self, key: &OneTimeKey) -> Option<Opening> {
         self.early.remove(key).flatten()
     }

@@ -10,16 +10,15 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_channel::oneshot;
 use futures_util::future::{join, join_all, join3, try_join, try_join_all};
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
 use crate::books::End;
 use crate::claim::{Claim, Collector, Cue};
-use crate::inboxes::place_of;
+use crate::freshness::Outlook;
 use crate::pages::Until;
-use crate::survey::{Survey, Thrift};
+use crate::survey::Survey;
 use crate::{Wallet, WalletError};
 
 /// A fence costs two writes for each coin, and payments use the largest.
@@ -57,19 +56,8 @@ impl<'a> Search<'a> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.wake();
         let start = freshness.start();
-        let (is_online, (has_notes, listed)) = (wallet.is_online(), oneshot::channel());
-        let strays = self.coins.begin()?;
-        let early_survey = async {
-            if is_online {
-                return self.coins.look_at_all().await;
-            }
-            // Notes bring coins, which may change which one is left without a guard.
-            match wallet.client().timeout(LISTING_PATIENCE, listed).await {
-                Some(Ok(true)) => Ok(()),
-                _ => self.coins.look_at_rest(Thrift::SetGuards).await,
-            }
-        };
-        let (found, surveyed) = join(self.collect(has_notes), early_survey).await;
+        let (is_online, strays) = (wallet.is_online(), self.coins.begin()?);
+        let (found, surveyed) = join(self.collect(), self.coins.look_at_rest()).await;
         surveyed?;
         wallet.heed_holes()?;
         if found.is_ok() {
@@ -81,11 +69,10 @@ impl<'a> Search<'a> {
         wallet.keep_posting();
         let check = async {
             if !is_online {
-                // The archive may have lifted guards, and brought coins.
-                let thrift = if found.is_ok() { Thrift::SetGuards } else { Thrift::None };
-                self.coins.look_at_rest(thrift).await?;
-                self.coins.end(strays);
+                // Notes and the archive may have brought coins.
+                self.coins.look_at_rest().await?;
             }
+            self.coins.end(strays);
             let lost_intents = &wallet.0.online.may_have_lost_intents;
             let fence = lost_intents.get() && !wallet.is_watch_only();
             if fence {
@@ -108,8 +95,7 @@ impl<'a> Search<'a> {
                 Ok((is_checked, !books.totals.restoring))
             })?;
             if found.is_ok() && is_restored {
-                // A walk raises doubts on its way, which are over once it has reached its end.
-                freshness.searched_from(if is_checked { freshness.start() } else { start });
+                freshness.searched_from(start, is_checked);
                 wallet.0.progress.notify_all();
             }
             Ok(())
@@ -131,67 +117,69 @@ impl<'a> Search<'a> {
     /// Another copy may have settled a note whose push was lost, whose attempt here is still under way,
     /// or that was unpaid when last tried.
     pub async fn find_receipts(&self) -> Result<(), WalletError> {
-        let (wallet, collector, client) =
-            (self.wallet, Collector(self.wallet), self.wallet.client());
+        let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let open = collector.open_claims()?;
-        let list = async |number| {
-            let inboxes = wallet.inboxes(number);
-            let notes = if client.holes().contains(&place_of(inboxes.first())) {
-                let (notes, listed) = wallet.list_notes(number).await;
-                listed.map(|()| notes)?
-            } else {
-                // A payer may have seen a hole that this wallet never did.
-                let first = client
-                    .list_except(inboxes.first(), |note| wallet.0.claims.has_met(number, note));
-                let (first, spare) = join(first, wallet.list_spare(number)).await;
-                [first?, spare?].concat()
-            };
-            Ok::<_, WalletError>((number, notes))
-        };
         let listed = async {
-            let listings = try_join_all(wallet.address_numbers()?.map(list)).await?;
-            // A note that the watch met during the listing was left out of it.
-            let mut met = collector.open_claims()?;
-            met.retain(|id| open.binary_search(id).is_err());
-            let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
-                |(number, notes)| {
-                    let receiver = Rc::new(wallet.0.keys.view.receiver(number));
-                    notes.into_iter().map(move |note| {
-                        take_listed(wallet, Rc::clone(&receiver), Claim::new(number, note))
-                    })
-                },
-            );
-            let (claimed, retried, caught_up) =
-                join3(try_join_all(claims), collector.retry(met), wallet.catch_up_wholly()).await;
-            claimed.and(retried).and(caught_up)
+            let mut done = BTreeSet::new();
+            // The archive may tell of more addresses.
+            while let numbers @ [_, ..] =
+                &Vec::from_iter(wallet.address_numbers()?.filter(|it| done.insert(*it)))[..]
+            {
+                self.find_new_notes(numbers, &open).await?;
+            }
+            Ok(())
         };
         let (listed, retried) = join(listed, collector.retry(open.clone())).await;
         // The history shows an entry only once it is on disk.
         listed.and(retried).and(wallet.durable().await)
     }
 
-    /// Whether a search would find nothing new. It changes nothing on the network.
-    pub async fn glance(&self) -> Result<bool, WalletError> {
+    /// Tries the notes to these addresses, but for the `open` claims, and then reads the archive.
+    async fn find_new_notes(&self, numbers: &[u32], open: &[Hash]) -> Result<(), WalletError> {
+        let (wallet, collector) = (self.wallet, Collector(self.wallet));
+        let list = async |&number| {
+            let has_met = |note| wallet.0.claims.has_met(number, note);
+            let (notes, listed) = wallet.list_notes(number, has_met).await;
+            listed.map(|()| (number, notes))
+        };
+        let listings = try_join_all(numbers.iter().map(list)).await?;
+        // A note that the watch met during the listing was left out of it.
+        let mut met = collector.open_claims()?;
+        met.retain(|id| open.binary_search(id).is_err());
+        let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
+            |(number, notes)| {
+                let receiver = Rc::new(wallet.0.keys.view.receiver(number));
+                notes.into_iter().map(move |note| {
+                    take_listed(wallet, Rc::clone(&receiver), Claim::new(number, note))
+                })
+            },
+        );
+        let (claimed, retried, caught_up) =
+            join3(try_join_all(claims), collector.retry(met), wallet.catch_up_wholly()).await;
+        claimed.and(retried).and(caught_up)
+    }
+
+    /// What a search would find. It changes nothing on the network.
+    pub async fn glance(&self) -> Result<Outlook, WalletError> {
         let wallet = self.wallet;
-        let strays = self.coins.begin()?;
-        let survey = || self.coins.look_at_rest(Thrift::TrustGuards);
-        // The archive comes second, since another copy may be moving a note there.
-        let news = async { (self.list(&BTreeSet::new()).await, wallet.has_new_pages().await) };
-        let ((listings, has_pages), surveyed) = join(news, survey()).await;
-        surveyed?;
-        wallet.heed_holes()?;
-        // A cell that has turned out stalled may hide a lift.
-        survey().await?;
-        self.coins.end(strays);
-        for (number, receiver, (notes, listed)) in listings? {
-            listed?;
-            for note in notes {
-                if Collector(wallet).is_news(&receiver, &Claim::new(number, note))? {
-                    return Ok(false);
-                }
+        let news = async {
+            let mut listed = Vec::new();
+            for (number, _, (notes, result)) in self.list(&BTreeSet::new()).await? {
+                result?;
+                listed.extend(notes.into_iter().map(|note| Claim::new(number, note)));
             }
-        }
-        Ok(!has_pages? && !wallet.is_restoring())
+            // The archive comes second, since another copy may be moving a note there.
+            let (claims, has_pages) =
+                join(Collector(wallet).glance(listed), wallet.has_new_pages()).await;
+            let is_behind = has_pages? || wallet.is_restoring();
+            Ok::<_, WalletError>(claims?.max(if is_behind {
+                Outlook::Behind
+            } else {
+                Outlook::Complete
+            }))
+        };
+        let (outlook, surveyed) = join(news, self.coins.look_at_all()).await;
+        surveyed.and(wallet.heed_holes()).and(outlook)
     }
 
     /// Lists the inboxes of the addresses whose numbers are not in `done`.
@@ -199,13 +187,13 @@ impl<'a> Search<'a> {
         let keys = &self.wallet.0.keys;
         let list = async |number| {
             let receiver = Rc::new(keys.view.receiver(number));
-            (number, receiver, self.wallet.list_notes(number).await)
+            (number, receiver, self.wallet.list_notes(number, |_| false).await)
         };
         Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the archive or parked.
-    async fn collect(&self, has_notes: oneshot::Sender<bool>) -> Result<(), WalletError> {
+    async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
         let mut listing = pin!(self.list(&none));
@@ -215,7 +203,6 @@ impl<'a> Search<'a> {
             Some(listings) => (listings, Ok(())),
             None => join(listing, wallet.catch_up(Until::FirstEmptyPlace)).await,
         };
-        let _ = has_notes.send(listings.iter().flatten().any(|(.., (notes, _))| !notes.is_empty()));
         let mut result = Ok(());
         let mut tried = BTreeSet::new();
         // The archive may tell of more addresses.
@@ -242,6 +229,10 @@ impl<'a> Search<'a> {
         }
         if read.is_ok() {
             collector.find_treasury()?;
+        }
+        if read.is_err() && result.is_err() {
+            // The parked claims may be thousands, and each would wait out its own time-out.
+            return read;
         }
         let result = read.and(result);
         let mut parked: Vec<Hash> = wallet.read(|books| books.parked_ids())?;

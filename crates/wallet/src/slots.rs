@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::StreamExt;
-use futures_util::future::{Either, select, try_join};
+use futures_util::future::{Either, select};
 use futures_util::stream::FuturesUnordered;
 use thistle_client::{Ballot, Client, Decision, Prepared};
 use thistle_crypto::SecretKey;
@@ -57,11 +57,8 @@ impl Wallet {
         owner: &SecretKey,
         mut generation: u32,
     ) -> Result<Found, WalletError> {
-        let key = OneTimeKey(owner.public());
         loop {
-            let round = self.read(|books| books.round_to_outbid(&key, generation))?;
-            let prepare =
-                async |client: Client| Ok(client.prepare_above(owner, generation, round).await?);
+            let prepare = async |client: Client| Ok(client.prepare(owner, generation).await?);
             let decision = match self.persist(prepare).await? {
                 Prepared::Free(ballot) => return Ok(Found::Free(Opening { generation, ballot })),
                 Prepared::Taken { ballot, value } => {
@@ -99,9 +96,8 @@ impl Wallet {
     ) -> Result<Decision, WalletError> {
         // An attempt that fails may have used the ballot for a rival's value.
         let ballot = std::cell::Cell::new(ballot);
-        let gate = async |ballot| self.pass_guard(OneTimeKey(owner.public()), ballot).await;
         self.persist(async |client| {
-            client.decide_gated(owner, generation, ballot.take(), value, &gate).await
+            Ok(client.decide(owner, generation, ballot.take(), value).await?)
         })
         .await
     }
@@ -291,26 +287,6 @@ impl Wallet {
     /// An intent that only a few members accepted can stay unseen, and be found and paid much later.
     /// To `fence` the slot is to rule that out, by closing the generation.
     pub(crate) async fn open_coin(
-        &self,
-        coin: &Coin,
-        fence: bool,
-    ) -> Result<Option<Opening>, WalletError> {
-        let key = coin.input.key;
-        let lift = async {
-            match self.read(|books| books.guarded_in(&key))? {
-                Some(generation) => self.lift(key, generation).await,
-                None => Ok(()),
-            }
-        };
-        let (opening, ()) = try_join(self.open_coin_slot(coin, fence), lift).await?;
-        // A coin that is ready must not keep its transaction waiting for a page.
-        if let Some(Opening { ballot, .. }) = opening {
-            self.pass_guard(key, ballot).await?;
-        }
-        Ok(opening)
-    }
-
-    async fn open_coin_slot(
         &self,
         coin: &Coin,
         fence: bool,

@@ -1,6 +1,6 @@
 //! Finding out which of the wallet's coins another copy has used, and what became of them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
@@ -8,26 +8,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::Peeked;
 use thistle_money::OneTimeKey;
 
-use crate::books::{Books, End, UNCHECKED};
-use crate::keyring::Lasting;
-use crate::pages::MAX_SKIPPED;
+use crate::books::{End, UNCHECKED};
 use crate::sync::STALL;
-use crate::tending::MAX_COINS_AT_REST;
 use crate::{Wallet, WalletError};
 
 /// Coins that are looked at together.
 const MAX_CHECKS: usize = 1024;
 /// Another copy that never stops paying can outrun any number of surveys.
 const MAX_SURVEYS: usize = 4;
-
-/// What a survey makes of `guards`. To trust them, its caller must read the archive to its end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Thrift {
-    None,
-    TrustGuards,
-    /// It also guards coins, in place of peeking at them.
-    SetGuards,
-}
 
 pub(crate) struct Survey<'a> {
     wallet: &'a Wallet,
@@ -60,71 +48,40 @@ impl<'a> Survey<'a> {
     /// Peeks at every unspent coin, and leaves in doubt just those that may have been used.
     pub async fn look_at_all(&self) -> Result<(), WalletError> {
         let strays = self.begin()?;
-        self.look_at_rest(Thrift::None).await.map(|()| self.end(strays))
+        self.look_at_rest().await.map(|()| self.end(strays))
     }
 
-    /// The same for the coins that have had no look, and that no guard answers for.
-    pub async fn look_at_rest(&self, thrift: Thrift) -> Result<(), WalletError> {
+    /// The same for the coins that have had no look. If no group answers for as long as one peek lasts,
+    /// the rest are left in doubt unasked.
+    pub async fn look_at_rest(&self) -> Result<(), WalletError> {
         let wallet = self.wallet;
-        // A page that cannot be read may hold any lift.
-        let next = wallet.next_page()?;
-        let is_stalled = |number| wallet.is_slot_stalled(&Lasting::Page(number));
-        let has_gap = wallet.has_passed_places()? || (next..=next + MAX_SKIPPED).any(is_stalled);
-        let thrift = if has_gap { Thrift::None } else { thrift };
-        let to_guard =
-            if thrift == Thrift::SetGuards { self.coins_to_guard()? } else { BTreeSet::new() };
+        let (answers, is_hopeless) = (Cell::new(0_u64), Cell::new(false));
         let look = async |(_, key): (u64, OneTimeKey)| {
-            let is_guarded =
-                thrift != Thrift::None && wallet.read(|books| books.guarded_in(&key))?.is_some();
-            if is_guarded
-                || self.silent.borrow().contains(&key)
-                || !self.seen.borrow_mut().insert(key)
-            {
+            if self.silent.borrow().contains(&key) || !self.seen.borrow_mut().insert(key) {
                 return Ok(());
             }
-            self.look_at(key, to_guard.contains(&key)).await
+            if is_hopeless.get() {
+                return self.take_in(key, None);
+            }
+            let (client, before) = (wallet.client(), answers.get());
+            let peeked = wallet.unless_stalled(|| key.address(), client.peek(key.0)).await;
+            match peeked {
+                Some(Ok(_)) => answers.update(|count| count + 1),
+                Some(Err(_)) if answers.get() == before => is_hopeless.set(true),
+                _ => {}
+            }
+            self.take_in(key, peeked.and_then(Result::ok))
         };
         let coins = wallet.read(|books| books.coins_from(End::Largest, usize::MAX, |_| true))?;
         stream::iter(coins).map(Ok).try_for_each_concurrent(MAX_CHECKS, look).await
     }
 
-    /// A guard must be lifted before its coin is used. So these are the coins that will rest: not the
-    /// largest, which the next payment takes, and none while they are being merged, or another copy is in use.
-    fn coins_to_guard(&self) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+    fn take_in(&self, key: OneTimeKey, peeked: Option<Peeked>) -> Result<(), WalletError> {
         let wallet = self.wallet;
-        let will_fence = wallet.0.online.may_have_lost_intents.get();
-        let is_busy =
-            |books: &Books| Ok(books.usable_coins() > MAX_COINS_AT_REST || books.has_company()?);
-        if will_fence || wallet.read(is_busy)? || wallet.is_watch_only() {
-            return Ok(BTreeSet::new());
-        }
-        let coins =
-            wallet.read(|books| books.usable_coins_from(End::Largest, usize::MAX, |_| true))?;
-        let pool = wallet.0.pool.borrow();
-        let is_idle = |key: &_| !pool.is_ready(key) && !pool.is_taken(key) && pool.is_saved(key);
-        Ok(coins.into_iter().skip(1).map(|(_, key)| key).filter(is_idle).collect())
-    }
-
-    async fn look_at(&self, key: OneTimeKey, is_to_rest: bool) -> Result<(), WalletError> {
-        let wallet = self.wallet;
-        let ask = async {
-            if is_to_rest
-                && wallet.read(|books| books.may_guard(&key))?
-                && let Some(coin) = wallet.read(|books| books.unspent(&key))?
-            {
-                return wallet.guard(&coin).await;
-            }
-            let peeked = wallet.client().peek(key.0).await.ok();
-            if let Some(Peeked::Empty { generation, round }) = peeked {
-                wallet.learn_guard(&key, generation, round)?;
-            }
-            Ok(peeked.map(|peeked| self.shows_unused(&peeked)))
-        };
-        let answer = wallet.unless_stalled(|| key.address(), ask).await.transpose()?.flatten();
-        if answer.is_none() {
+        if peeked.is_none() {
             self.silent.borrow_mut().insert(key);
         }
-        let is_unused = answer == Some(true);
+        let is_unused = peeked.is_some_and(|peeked| self.shows_unused(&peeked));
         if wallet.read(|books| {
             Ok(books.is_doubted(&key)? == is_unused && books.unspent(&key)?.is_some())
         })? {
@@ -162,6 +119,10 @@ impl<'a> Survey<'a> {
                 self.look_at_all().await?;
             }
             let checks = join_all(keys.iter().map(|key| self.check_coin(*key, fence))).await;
+            let is_silent = |check: &Result<_, _>| *check == Err(WalletError::Unavailable);
+            if checks.len() >= MAX_CHECKS && checks.iter().all(is_silent) {
+                return Ok(());
+            }
             for (key, check) in keys.into_iter().zip(checks) {
                 match check {
                     Err(WalletError::Unavailable) => drop(self.silent.borrow_mut().insert(key)),

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use crate::books::OUTBOX;
-use crate::claim::Collector;
 use crate::search::Search;
 use crate::tending::MAX_MERGES;
 use crate::{Kind, Wallet, WalletError};
@@ -33,6 +32,7 @@ impl Wallet {
     /// done, merges some dust, and archives. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
+            let _asking = wallet.0.freshness.ask();
             let mut report = wallet.sync_now().await?;
             if wallet.count_orders() > 0 {
                 wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
@@ -46,8 +46,12 @@ impl Wallet {
 
     pub(crate) async fn sync_now(&self) -> Result<SyncReport, WalletError> {
         let first_sequence = self.read(|books| Ok(books.totals.last_sequence))?;
-        let search = Search::new(self);
+        let (mut search, start) = (Search::new(self), self.0.freshness.start());
         let mut result = search.run().await;
+        if result.is_ok() && self.0.freshness.has_lapsed_since(start) {
+            search = Search::new(self);
+            result = search.run().await;
+        }
         let letters = || self.read(|books| books.count(OUTBOX, MAX_COUNTED));
         self.merge_some_dust().await?;
         self.wait_while_progressing(letters).await?;
@@ -63,7 +67,7 @@ impl Wallet {
         Ok(SyncReport {
             received: self.received_since(first_sequence)?,
             unfinished: unknown + letters()? + self.transfers_in_flight() as u64,
-            waiting_notes: Collector(self).count_waiting()?,
+            waiting_notes: self.0.claims.count_waiting(),
             unknown_notes,
             stalled_notes: self.0.claims.count_stalled(),
         })

@@ -87,11 +87,11 @@ impl Wallet {
     }
 
     /// Prepares the coin that a settle will make, while the settle is on its way, so that the money
-    /// can move on the moment that it is final.
-    pub(crate) fn prepare_early(&self, coin: &Coin) {
+    /// can move on the moment that it is final. Returns whether it is worth that.
+    pub(crate) fn prepare_early(&self, coin: &Coin) -> bool {
         let key = coin.input.key;
         if !self.is_online() || !self.is_worth_preparing(coin.input.amount.0) {
-            return;
+            return false;
         }
         self.0.pool.borrow_mut().expect_early(key);
         let coin = coin.clone();
@@ -102,6 +102,7 @@ impl Wallet {
             }
             Ok(())
         });
+        true
     }
 
     /// The settle is committed, so what [`Wallet::prepare_early`] has got by now can be used.

@@ -279,10 +279,7 @@ impl Wallet {
     fn end_transfer(&self, built: &Built, saved: bool) -> Result<(), WalletError> {
         let unix_ms = self.unix_ms();
         self.write(|books| match saved {
-            true => {
-                books.record_sent(built, Source::Network, unix_ms)?;
-                books.lift_largest()
-            }
+            true => books.record_sent(built, Source::Network, unix_ms),
             false => books.record_burnt(built, unix_ms),
         })?;
         for coin in &built.change {
@@ -361,7 +358,7 @@ impl Wallet {
             Ok(())
         })?;
         if !is_known {
-            self.0.freshness.doubt();
+            self.0.freshness.meet_stray();
         }
         self.0.pool.borrow_mut().forget(&key);
         self.coins_changed();

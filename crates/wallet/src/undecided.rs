@@ -91,7 +91,7 @@ impl Wallet {
             match record {
                 Record::Attachment(..) | Record::Register(_) => holds_back = true,
                 Record::Closed(_) | Record::Leased(_) => {}
-                // An address or a lift too many only makes this copy look in more places.
+                // An address too many only makes this copy look in more places.
                 record => self.take_in_record(number, record)?,
             }
         }

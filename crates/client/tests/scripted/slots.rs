@@ -78,7 +78,7 @@ fn a_value_that_the_owner_did_not_sign_is_never_adopted() {
     }
     assert_eq!(
         stage.run(async move |client| client.peek(owner).await),
-        Ok(Peeked::Empty { generation: 0, round: 0 })
+        Ok(Peeked::Empty { generation: 0 })
     );
     let decision =
         stage.run(async |client| client.decide(&secret("slot", 0), 0, None, b"mine").await);
@@ -97,10 +97,7 @@ fn a_later_generation_voids_the_value_and_turns_older_copies_away() {
             client.decide(&owner, 0, None, b"late").await,
             Ok(Decision::Moved { generation: 1 })
         );
-        assert_eq!(
-            client.peek(owner.public()).await,
-            Ok(Peeked::Empty { generation: 1, round: 1 })
-        );
+        assert_eq!(client.peek(owner.public()).await, Ok(Peeked::Empty { generation: 1 }));
     });
 }
 

@@ -182,12 +182,16 @@ impl Books {
         Ok(())
     }
 
+    pub fn is_unsettled(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
+        Ok(self.store.get(UNSETTLED, &key.0.0)?.is_some())
+    }
+
     /// Counts a payment as pending, or stops doing so. The archive may have credited it while the
     /// network was being asked, and then it never counts.
     pub fn set_unsettled(&mut self, output: &Output, unsettled: bool) -> Result<(), StoreError> {
         let total = self.totals.unsettled_units;
         let unsettled = unsettled && !self.is_credited(&output.key)?;
-        match (self.store.get(UNSETTLED, &output.key.0.0)?.is_some(), unsettled) {
+        match (self.is_unsettled(&output.key)?, unsettled) {
             (false, true) => {
                 self.store.save(UNSETTLED, &output.key.0.0, &output.amount);
                 self.totals.unsettled_units = total.wrapping_add(output.amount.0);

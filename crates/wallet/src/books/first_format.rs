@@ -13,11 +13,16 @@ use crate::outbox::PlainLetter;
 
 /// Serial to name, for each time that a name got a value, and the last serial under `last`.
 const CHANGES: Table = Table(31);
+/// Key to what was known of a promise in that coin's slot.
+const GUARDS: Table = Table(45);
 const POSTINGS_AT_ONCE: usize = 4096;
 
 impl Books {
     pub(super) fn upgrade_first_format(&mut self, keys: &Keyring) -> Result<(), StoreError> {
         self.rename_claims()?;
+        for (key, _) in self.range::<(u32, u8)>(GUARDS, &[], usize::MAX)? {
+            self.store.delete(GUARDS, &key);
+        }
         for (_, letter) in self.range::<PlainLetter>(OUTBOX, &[], usize::MAX)? {
             self.keep_letter(&letter.into());
         }

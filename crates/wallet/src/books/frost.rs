@@ -14,8 +14,6 @@ pub(crate) struct Frost {
     pub holes: Holes,
     /// The unspent coins whose key or some parent is in one, with their amounts.
     pub coins: BTreeMap<OneTimeKey, u64>,
-    /// The first inbox of some address is in one.
-    pub(super) hides_inbox: bool,
 }
 
 impl Frost {
@@ -38,15 +36,15 @@ impl Frost {
 
 impl Books {
     pub(super) fn load_frost(&mut self) -> Result<(), StoreError> {
-        (self.frost.holes, self.frost.hides_inbox) =
-            self.store.load(HOLES, b"list")?.unwrap_or_default();
+        // The flag is unused, and kept for the encoding.
+        (self.frost.holes, _) =
+            self.store.load::<(Holes, bool)>(HOLES, b"list")?.unwrap_or_default();
         self.find_frozen_coins()
     }
 
     /// Returns the list that it replaces.
-    pub fn set_holes(&mut self, holes: Holes, hides_inbox: bool) -> Result<Holes, StoreError> {
-        self.store.save(HOLES, b"list", &(&holes, hides_inbox));
-        self.frost.hides_inbox = hides_inbox;
+    pub fn set_holes(&mut self, holes: Holes) -> Result<Holes, StoreError> {
+        self.store.save(HOLES, b"list", &(&holes, false));
         let before = std::mem::replace(&mut self.frost.holes, holes);
         self.find_frozen_coins()?;
         Ok(before)

@@ -25,7 +25,7 @@ use crate::keyring::Keyring;
 
 const FORMAT: u32 = 2;
 
-/// The format, the [`Totals`], and the place of the last page from another copy.
+/// The format, the [`Totals`], and other single values.
 pub(crate) const HEAD: Table = Table(0);
 /// Key to state, for every coin ever owned.
 const COINS: Table = Table(1);
@@ -71,12 +71,10 @@ const REFUSED_AT: Table = Table(52);
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.
 pub(crate) const WAITING_PAGES: Table = Table(21);
-/// The stalled cells as last heard and whether an inbox is in one, and the archive's leased place.
+/// The stalled cells as last heard, and the archive's leased place.
 const HOLES: Table = Table(25);
 /// Number to itself and whether it is closed, for places of the archive that were passed over.
 const PASSED_PLACES: Table = Table(26);
-/// Key to what is known of that coin's guard.
-pub(crate) const GUARDS: Table = Table(45);
 
 /// Running totals and cursors, which spare every scan of a whole table.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -59,9 +59,4 @@ impl Books {
             .find(|it| !self.places.closed.contains(it))
             .expect("few are closed")
     }
-
-    /// Whether a stalled cell may hold payments that this copy has never seen.
-    pub fn hides_records(&self) -> bool {
-        self.frost.hides_inbox || !self.places.unread.is_empty()
-    }
 }

@@ -1,15 +1,18 @@
 //! One attempt to make a note's payment final, and what it shows.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use thistle_client::{Error, Reading};
-use thistle_money::{NoteError, NoteVersion, Received, Settle};
+use futures_util::future::{join, join_all};
+use thistle_client::{Error, Peeked, Reading};
+use thistle_money::{NoteError, NoteVersion, OneTimeKey, Received, Settle, TxId};
 
 use super::Cue;
 use super::state::Finding;
 use crate::archive::{Arrival, Chore, Record};
 use crate::finality::{Finality, finality};
+use crate::freshness::Outlook;
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
@@ -20,6 +23,52 @@ struct Attempt<'a> {
     wallet: &'a Wallet,
     received: &'a Received,
     settle: Settle,
+    may_write: bool,
+}
+
+/// An attempt to make, or the finding that needs none.
+enum Begun<'a> {
+    Asking(Box<Attempt<'a>>),
+    Found(Finding),
+}
+
+fn begin<'a>(
+    wallet: &'a Wallet,
+    opened: &'a Result<Received, NoteError>,
+    may_write: bool,
+) -> Result<Begun<'a>, WalletError> {
+    let keys = &wallet.0.keys;
+    let received = match opened {
+        Ok(received) => received,
+        Err(NoteError::Version) => return Ok(Begun::Found(Finding::Unreadable)),
+        Err(_) => return Ok(Begun::Found(Finding::Dead)),
+    };
+    if wallet.read(|books| books.is_credited(&received.coin.input.key))? {
+        return Ok(Begun::Found(Finding::Credited));
+    }
+    Ok(match keys.view.settle(keys.network, &received.coin, received.version) {
+        Ok(settle) => Begun::Asking(Attempt { wallet, received, settle, may_write }.into()),
+        Err(_) => Begun::Found(Finding::Dead),
+    })
+}
+
+/// Whether the books have all that an attempt would bring. It changes nothing.
+pub(super) async fn glance(
+    wallet: &Wallet,
+    opened: Result<Received, NoteError>,
+) -> Result<Outlook, WalletError> {
+    let Begun::Asking(attempt) = begin(wallet, &opened, false)? else {
+        return Ok(Outlook::Complete);
+    };
+    let finding = attempt.find(async |_| attempt.investigate().await).await?;
+    let is_pending = wallet.read(|books| books.is_unsettled(&attempt.received.coin.input.key))?;
+    Ok(match finding {
+        Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
+        Finding::Credited | Finding::Unknown => Outlook::Behind,
+        Finding::Paid if !wallet.is_watch_only() => Outlook::Behind,
+        _ if finding != Finding::Unpaid && finding.is_pending() != is_pending => Outlook::Behind,
+        _ => Outlook::Complete,
+    })
 }
 
 /// Credits the payment if it is final or can be made so. `answers` is how many a parked claim has had.
@@ -29,39 +78,29 @@ pub(super) async fn attempt(
     opened: &Result<Received, NoteError>,
     cue: Cue,
 ) -> Result<Finding, WalletError> {
-    let keys = &wallet.0.keys;
-    let received = match opened {
-        Ok(received) => received,
-        Err(NoteError::Version) => return Ok(Finding::Unreadable),
-        Err(_) => return Ok(Finding::Dead),
+    let attempt = match begin(wallet, opened, !wallet.is_watch_only())? {
+        Begun::Asking(attempt) => attempt,
+        Begun::Found(finding) => return Ok(finding),
     };
-    let paid = &received.coin;
-    if wallet.read(|books| books.is_credited(&paid.input.key))? {
-        return Ok(Finding::Credited);
-    }
-    let Ok(settle) = keys.view.settle(keys.network, paid, received.version) else {
-        return Ok(Finding::Dead);
-    };
-    let attempt = Attempt { wallet, received, settle };
+    let (received, began, is_trusted) = (attempt.received, wallet.now(), Rc::default());
+    let (paid, client, waiting) = (&received.coin, wallet.client(), &wallet.0.claims.waiting);
+    let read = async || Box::pin(attempt.investigate()).await;
     // Most notes are honest, and reading a large payout's spend costs more than the settle. So a
-    // claim is written at once until it has had an answer.
-    let finding = match cue {
-        _ if received.parents.is_none() => Finding::Credited,
-        _ if attempt.is_stalled() => Finding::Unknown,
-        _ if answers > Some(0) || keys.is_watch_only() => attempt.investigate().await?,
-        _ if answers.is_some() => attempt.write_again().await?,
-        Cue::Watch { .. } => {
-            wallet.prepare_early(&attempt.settle.coin);
-            let (client, read) = (wallet.client(), async || Box::pin(attempt.investigate()).await);
-            wallet.0.claims.waiting.attempt(&client, attempt.write(true), read).await?
+    // claim is written at once until it has had an answer, unless there is a flood.
+    let ask = async |transaction| match (answers, cue) {
+        _ if answers > Some(0) || !attempt.may_write => read().await,
+        (Some(_), _) => {
+            waiting.attempt_listed(&client, transaction, attempt.write_again(), read()).await
         }
-        Cue::Listing | Cue::Turn => attempt.write(false).await?,
+        (None, Cue::Watch) => {
+            attempt.look_at_coin(Rc::clone(&is_trusted));
+            waiting.attempt(&client, attempt.write(true), &read).await
+        }
+        (None, Cue::Listing | Cue::Turn) => {
+            waiting.attempt_listed(&client, transaction, attempt.write(false), read()).await
+        }
     };
-    let finding = if finding == Finding::Unknown && attempt.is_stalled() {
-        attempt.hold().await?
-    } else {
-        finding
-    };
+    let finding = attempt.find(ask).await?;
     if cue == Cue::Listing {
         // The archive comes first, so that the history keeps its order and dates.
         wallet.until(|| Ok(wallet.0.claims.archive_readings.get() == 0)).await?;
@@ -69,24 +108,26 @@ pub(super) async fn attempt(
             return Ok(Finding::Credited);
         }
     }
-    if finding == Finding::Credited && has_loose_memo(received) {
-        return credit_by_archive(wallet, received).await;
-    }
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
-    if finding == Finding::Credited {
+    if finding == Finding::Credited && !has_loose_memo(received) {
         // A write succeeds just as well if another copy made it long ago, and has spent the coin.
-        let unchecked =
-            !matches!(cue, Cue::Watch { pushed_at } if wallet.0.freshness.is_unspent(pushed_at));
+        let is_trusted = is_trusted.get() || wallet.0.pool.borrow().has_early(&coin.input.key);
+        let unchecked = !(is_trusted && wallet.0.freshness.is_since_survey(began));
         let unix_ms = wallet.unix_ms();
         wallet.write(|books| books.credit(received, coin, unix_ms, unchecked))?;
         wallet.offer_early(coin)?;
         wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
         wallet.coins_changed();
-    } else {
-        wallet.0.pool.borrow_mut().take_early(&coin.input.key);
+        return Ok(finding);
     }
-    if finding == Finding::Dead {
-        wallet.write(|books| books.set_unsettled(&paid.input.output(), false))?;
+    wallet.0.pool.borrow_mut().take_early(&coin.input.key);
+    match finding {
+        Finding::Credited => return credit_by_archive(wallet, received).await,
+        // Another note may name the same key in a transaction that is paid.
+        Finding::Unknown | Finding::Unpaid => {}
+        _ => {
+            wallet.write(|books| books.set_unsettled(&paid.input.output(), finding.is_pending()))?
+        }
     }
     Ok(finding)
 }
@@ -117,19 +158,62 @@ impl Attempt<'_> {
         !holes.is_empty() && keys.any(|key| holes.contains(&key.address()))
     }
 
-    /// A payer can aim the settle at a stalled cell. That money could never be spent, so it is not
-    /// credited, and shows as pending if the payer has really paid.
-    async fn hold(&self) -> Result<Finding, WalletError> {
+    /// What `ask` finds, given the payer's transaction, unless genesis or a stalled cell decides.
+    async fn find(
+        &self,
+        ask: impl AsyncFnOnce(TxId) -> Result<Finding, WalletError>,
+    ) -> Result<Finding, WalletError> {
+        let Some((transaction, _)) = self.received.parents else { return Ok(Finding::Credited) };
+        let finding = if self.is_stalled() { Finding::Unknown } else { ask(transaction).await? };
+        Ok(if finding == Finding::Unknown && self.is_stalled() {
+            self.hold().await
+        } else {
+            finding
+        })
+    }
+
+    /// A pushed note may be an old one, whose coin is spent. The next survey would show that, but a caller
+    /// who is waiting may have had its survey already. So the coin is then asked after beside the settle.
+    fn look_at_coin(&self, is_trusted: Rc<Cell<bool>>) {
+        let key = self.settle.coin.input.key;
+        let is_prepared = self.wallet.prepare_early(&self.settle.coin);
+        if !self.wallet.0.freshness.is_asked() {
+            is_trusted.set(true);
+        } else if !is_prepared {
+            self.wallet.spawn(async move |wallet| {
+                is_trusted.set(matches!(wallet.client().peek(key.0).await?, Peeked::Empty { .. }));
+                Ok(())
+            });
+        }
+    }
+
+    /// A payer can aim the settle at a stalled cell. That money could never be spent, so it is not settled,
+    /// and shows as pending if the payer has really paid. Another copy may have settled it before the stall.
+    async fn hold(&self) -> Finding {
         let (client, network) = (self.wallet.client(), self.wallet.0.keys.network);
         let (transaction, parents) =
             self.received.parents.as_ref().expect("genesis needs no settle");
-        let readings = join_all(parents.iter().map(|key| client.read(*key))).await;
-        let is_paid = readings.iter().all(
-            |it| matches!(it, Ok(Reading::Valid(spend)) if spend.signed(network).tx == *transaction),
-        );
-        self.wallet
-            .write(|books| books.set_unsettled(&self.received.coin.input.output(), is_paid))?;
-        Ok(if readings[0] == Ok(Reading::Absent) { Finding::Unpaid } else { Finding::Stalled })
+        let paid = self.received.coin.input.key;
+        let read = async |key: &OneTimeKey| match self
+            .wallet
+            .unless_stalled(|| key.address(), client.read(*key))
+            .await?
+        {
+            Ok(Reading::Valid(spend)) => Some(spend.signed(network).tx == *transaction),
+            Ok(Reading::Absent | Reading::Unsaved(_)) => Some(false),
+            _ => None,
+        };
+        let settled = self.wallet.unless_stalled(|| paid.address(), finality(&client, paid));
+        let (pays, settled) = join(join_all(parents.iter().map(read)), settled).await;
+        let is_paid = pays.iter().all(|it| *it == Some(true));
+        match settled {
+            Some(Finality::Final(id)) if id == self.settle.assembled.id() => Finding::Credited,
+            Some(Finality::Final(_) | Finality::Forfeited) => Finding::Dead,
+            _ if pays.contains(&Some(false)) => Finding::Unpaid,
+            Some(Finality::Unknown) => Finding::Unknown,
+            Some(Finality::NotYet) => Finding::Stalled { is_paid, may_be_final: false },
+            None => Finding::Stalled { is_paid, may_be_final: true },
+        }
     }
 
     async fn write(&self, payer_may_be_writing: bool) -> Result<Finding, WalletError> {
@@ -174,25 +258,24 @@ impl Attempt<'_> {
         };
         let is_paid = readings.iter().all(|reading| pays(reading) == Some(true));
         let renegade = readings.iter().position(|reading| pays(reading) == Some(false));
-        if is_paid && !keys.is_watch_only() {
-            let finding = self.write(false).await?;
-            return Ok(if finding == Finding::Unpaid { Finding::Begun } else { finding });
+        if is_paid && self.may_write {
+            return self.write(false).await;
         }
         if !is_paid && renegade.is_none() {
             let is_decided = |it: &Result<_, _>| !matches!(it, Ok(Reading::Undecided(_)) | Err(_));
-            return Ok(match (readings.iter().all(is_decided), pays(&readings[0])) {
-                (false, _) => Finding::Unknown,
-                (true, Some(_)) => Finding::Begun,
-                (true, None) => Finding::Unpaid,
+            return Ok(if readings.iter().all(is_decided) {
+                Finding::Unpaid
+            } else {
+                Finding::Unknown
             });
         }
         // A burn does not undo a settle that was final before it.
         let paid = &self.received.coin.input;
-        let finding = match (finality(&client, paid.key).await, renegade) {
+        Ok(match (finality(&client, paid.key).await, renegade) {
             (Finality::Final(id), _) if id == self.settle.assembled.id() => Finding::Credited,
             (Finality::Final(_) | Finality::Forfeited, _) => Finding::Dead,
-            (Finality::Unknown, _) => return Ok(Finding::Unknown),
-            (Finality::NotYet, None) => Finding::Begun,
+            (Finality::Unknown, _) => Finding::Unknown,
+            (Finality::NotYet, None) => Finding::Paid,
             // No member can ever have passed a parent that a majority marks for something else.
             (Finality::NotYet, Some(position)) => {
                 match finality(&client, parents[position]).await {
@@ -200,9 +283,6 @@ impl Attempt<'_> {
                     _ => Finding::Burnt,
                 }
             }
-        };
-        self.wallet
-            .write(|books| books.set_unsettled(&paid.output(), finding == Finding::Begun))?;
-        Ok(finding)
+        })
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use thistle_crypto::Hash;
 use thistle_store::{StoreError, StoreExt};
 
@@ -14,6 +14,7 @@ use super::{Claim, Collector};
 use crate::WalletError;
 use crate::archive::Record;
 use crate::books::{Books, PARKED_SINCE, WAITING_PAGES};
+use crate::keyring::Lasting;
 
 /// Dormant notes cost a search this many pages, and one read for each note on them.
 const PAGES_PER_WAKING: usize = 16;
@@ -67,9 +68,17 @@ impl Collector<'_> {
         try_join_all(pages.into_iter().map(wake)).await.map(drop)
     }
 
+    /// The notes on the pages that the next waking will read.
+    pub(super) async fn next_dormant(self) -> Result<Vec<Claim>, WalletError> {
+        let (pages, _) = self.0.read(Books::pages_to_wake)?;
+        let pages = join_all(pages.into_iter().map(|number| self.claims_on_page(number))).await;
+        Ok(pages.into_iter().flatten().flatten().map(|(claim, _)| claim).collect())
+    }
+
     /// Each with its date. A page that is out of reach has another turn.
     async fn claims_on_page(self, number: u64) -> Option<Vec<(Claim, u64)>> {
-        let records = self.0.reread_page(number).await.ok()?;
+        let address = || self.0.address_of(&Lasting::Page(number));
+        let records = self.0.unless_stalled(address, self.0.reread_page(number)).await?.ok()?;
         Some(records.iter().filter_map(|record| record.claim(0)).collect())
     }
 }

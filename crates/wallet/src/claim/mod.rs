@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join, try_join_all};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_client::NoteId;
 use thistle_client::sync::{Notify, Permit, Semaphore};
 use thistle_crypto::Hash;
@@ -26,13 +27,17 @@ pub(crate) use state::Claim;
 use state::Finding;
 use waiting::Waiting;
 
+use crate::books::PARKED;
+use crate::freshness::Outlook;
 use crate::{Wallet, WalletError};
 
 /// Attempts at once on notes that may well be paid: several seconds of the busiest shop's payments.
 const MAX_ATTEMPTS: usize = 4096;
 /// And on notes that were not payable when last tried, which may be junk.
 const MAX_RETRIES: usize = 256;
-/// Each keeps its place this long, which bounds an online wallet's retries at 640 a second.
+/// And notes that a look reads at once.
+const MAX_GLANCES: usize = 1024;
+/// Each retry keeps its place this long, which bounds an online wallet's retries at 640 a second.
 const RETRY_PLACE_TIME: Duration = Duration::from_millis(400);
 /// An online wallet tries a claim again after a sixteenth of its age, within these bounds.
 const MIN_RETRY_GAP: Duration = Duration::from_millis(100);
@@ -50,7 +55,7 @@ type Filter = Box<dyn Fn(&str) -> bool>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cue {
     /// A watch has just brought its note, and the payer may still be writing.
-    Watch { pushed_at: Option<Time> },
+    Watch,
     /// A sync found its note in an inbox.
     Listing,
     /// It is parked.
@@ -66,8 +71,10 @@ pub(crate) struct Claims {
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
     unanswered: RefCell<BTreeMap<Hash, Time>>,
-    /// Parked claims that wait for a stalled cell.
-    stalled: RefCell<BTreeSet<Hash>>,
+    /// The last finding of each other parked claim that this run has tried.
+    answered: RefCell<BTreeMap<Hash, Finding>>,
+    /// The memos of those that may have been final before a cell stalled.
+    hidden: RefCell<BTreeMap<Hash, String>>,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
@@ -86,7 +93,8 @@ impl Claims {
             waiting: Waiting::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
-            stalled: RefCell::default(),
+            answered: RefCell::default(),
+            hidden: RefCell::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
             archive_readings: Cell::new(0),
@@ -99,8 +107,22 @@ impl Claims {
         self.unanswered.borrow().keys().copied().collect()
     }
 
+    fn count(&self, is_counted: fn(&Finding) -> bool) -> u64 {
+        self.answered.borrow().values().filter(|it| is_counted(it)).count() as u64
+    }
+
     pub fn count_stalled(&self) -> u64 {
-        self.stalled.borrow().len() as u64
+        self.count(|it| matches!(it, Finding::Stalled { .. }))
+    }
+
+    /// How many parked notes are not paid, and may yet be.
+    pub fn count_waiting(&self) -> u64 {
+        self.count(|it| matches!(it, Finding::Unpaid | Finding::Unreadable))
+    }
+
+    /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
+    pub fn may_be_final(&self, memo: Option<&str>) -> bool {
+        self.hidden.borrow().values().any(|it| memo.is_none_or(|memo| memo == it))
     }
 
     /// Whether the note's claim is sure to be active, parked or over.
@@ -168,15 +190,28 @@ impl Collector<'_> {
         Ok(ids.into_iter().collect())
     }
 
-    /// Whether a sync would do anything about this note.
-    pub fn is_news(self, receiver: &Receiver, claim: &Claim) -> Result<bool, WalletError> {
-        let Ok(received) = self.open(claim, Some(receiver)) else {
-            return Ok(false);
+    /// What a sync would make of the `listed` notes, the parked ones, and the dormant whose turn is next.
+    pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
+        let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
+        let parked = parked.into_iter().map(|(_, claim)| claim);
+        let dormant = self.next_dormant().await?.into_iter().map(|claim| (claim, false));
+        let claims = dormant.chain(parked.chain(listed).map(|claim| (claim, true)));
+        let claims = BTreeMap::from_iter(claims.map(|it| (it.0.id(), it)));
+        let glance = async |(claim, is_awake): (Claim, bool)| {
+            match attempt::glance(self.0, self.open(&claim, None)).await {
+                // Junk can be aimed at a cell that never reopens.
+                Ok(Outlook::Hidden) if !is_awake => Ok(Outlook::Complete),
+                outlook => outlook,
+            }
         };
-        self.0.read(|books| {
-            Ok(books.parked(&claim.id())?.is_none()
-                && !books.is_credited(&received.coin.input.key)?)
-        })
+        let mut outlooks =
+            stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
+        while let Some(outlook) = outlooks.try_next().await? {
+            if outlook != Outlook::Complete {
+                return Ok(outlook);
+            }
+        }
+        Ok(Outlook::Complete)
     }
 
     /// Takes in a note that the archive has.
@@ -187,20 +222,6 @@ impl Collector<'_> {
             self.set_alarm(id, Duration::ZERO);
         }
         Ok(())
-    }
-
-    /// How many parked notes were answered, and may yet be paid.
-    pub fn count_waiting(self) -> Result<u64, WalletError> {
-        let unanswered = self.claims().unanswered.borrow();
-        self.0.read(|books| {
-            let mut count = 0;
-            for id in books.parked_ids()?.iter().filter(|id| {
-                !unanswered.contains_key(id) && !self.claims().stalled.borrow().contains(id)
-            }) {
-                count += u64::from(books.parked(id)?.is_some_and(|claim| !claim.is_burnt));
-            }
-            Ok(count)
-        })
     }
 
     /// Sees that every parked claim will have a turn, in a wallet that has just gone online.
@@ -272,8 +293,16 @@ impl Collector<'_> {
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
         let silent_since = claims.unanswered.borrow_mut().remove(&id).unwrap_or(wallet.now());
-        claims.stalled.borrow_mut().remove(&id);
-        claims.stalled.borrow_mut().extend(age.filter(|_| finding == Finding::Stalled).map(|_| id));
+        claims.answered.borrow_mut().remove(&id);
+        if age.is_some() && finding != Finding::Unknown {
+            claims.answered.borrow_mut().insert(id, finding);
+        }
+        claims.hidden.borrow_mut().remove(&id);
+        if let (Finding::Stalled { may_be_final: true, .. }, Some(_), Ok(received)) =
+            (finding, age, opened)
+        {
+            claims.hidden.borrow_mut().insert(id, received.memo);
+        }
         match (finding, age) {
             (_, None) => {
                 claims.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| wallet.abort(it))

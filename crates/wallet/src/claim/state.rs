@@ -50,17 +50,29 @@ pub(crate) enum Finding {
     Dead,
     /// Some group did not answer.
     Unknown,
-    /// The payer's spends are not saved.
+    /// Not all of the payer's spends are saved.
     Unpaid,
-    /// The payer's first spend is saved. The rest are not, or the wallet with the seed has to settle.
-    Begun,
+    /// The payer's spends are saved, and only a settle is lacking, which this attempt could not write.
+    Paid,
     /// A parent has signed something else, and the settle is not final. It still may become so: one
     /// honest mark, which no reading need show, and `f` liars can spread it to the others.
     Burnt,
     /// The paid key, a parent or the key that the settle would pay is in a stalled cell.
-    Stalled,
+    Stalled {
+        /// The payer's spends are known to be saved.
+        is_paid: bool,
+        /// Nothing that can be read rules out that another copy settled it before the stall.
+        may_be_final: bool,
+    },
     /// A later release may find money in it.
     Unreadable,
+}
+
+impl Finding {
+    /// Whether the payment is shown as pending.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Paid | Self::Stalled { is_paid: true, .. })
+    }
 }
 
 /// Where a claim goes after an attempt.
@@ -91,14 +103,14 @@ impl Claim {
         let is_worth_waiting_for = match finding {
             Finding::Credited | Finding::Dead => return Next::End,
             Finding::Unknown => return Next::Wait,
-            Finding::Unpaid | Finding::Begun | Finding::Stalled => true,
+            Finding::Unpaid | Finding::Paid | Finding::Stalled { .. } => true,
             Finding::Burnt | Finding::Unreadable => false,
         };
         self.answers = self.answers.saturating_add(1);
         self.is_burnt = finding == Finding::Burnt;
         if self.archived {
-            // Junk that has begun costs its maker a real coin, and honest money is one step away.
-            return if age >= TIME_AWAKE && finding != Finding::Begun {
+            // It is no junk, and ends when a copy with the seed has synced.
+            return if age >= TIME_AWAKE && finding != Finding::Paid {
                 Next::Sleep
             } else {
                 Next::Wait

@@ -4,14 +4,20 @@
 //! the whole of [`HOLD`]. A few hundred such notes would keep honest ones out for minutes. So one
 //! refusal sends all that have waited as long to read instead, and after many of those a wallet reads
 //! first for a while, which costs an honest payment about two round trips.
+//!
+//! Nodes also ration a client whose settles they refuse. So only a few listed notes are settled unread.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
+use futures_channel::oneshot;
+use futures_util::FutureExt;
+use futures_util::future::{Either, Shared, select};
 use thistle_client::Client;
 use thistle_client::sync::Notify;
+use thistle_money::TxId;
 use thistle_protocol::Time;
 use thistle_protocol::limits::HOLD;
 
@@ -30,9 +36,54 @@ pub(super) struct Waiting {
     refused: Notify,
     unpaid: Cell<u32>,
     forget_at: Cell<Option<Time>>,
+    /// Listed notes whose settles are being written unread.
+    unread: Cell<u32>,
+    /// Transactions that are being read for one of their notes, and whether that was credited.
+    readings: RefCell<BTreeMap<TxId, Shared<oneshot::Receiver<bool>>>>,
 }
 
 impl Waiting {
+    fn count_unpaid(&self, client: &Client) -> u32 {
+        if self.forget_at.get().is_some_and(|time| time <= client.now()) {
+            self.unpaid.set(0);
+        }
+        self.unpaid.get()
+    }
+
+    fn note_unpaid(&self, client: &Client) {
+        self.unpaid.update(|count| count.saturating_add(1));
+        self.forget_at.set(Some(client.now() + FLOOD_MEMORY));
+    }
+
+    /// For a note whose payer has had time to pay: the finding of `write`, or of `read` if that could make a flood.
+    pub async fn attempt_listed(
+        &self,
+        client: &Client,
+        transaction: TxId,
+        write: impl Future<Output = Result<Finding, WalletError>>,
+        read: impl Future<Output = Result<Finding, WalletError>>,
+    ) -> Result<Finding, WalletError> {
+        if self.count_unpaid(client).saturating_add(self.unread.get()) < FLOOD_NOTES {
+            self.unread.update(|count| count + 1);
+            let finding = write.await;
+            self.unread.update(|count| count - 1);
+            if finding == Ok(Finding::Unpaid) {
+                self.note_unpaid(client);
+            }
+            return finding;
+        }
+        // A payout's spend is large, and one reading speaks for all its notes.
+        if let Some(reading) = { self.readings.borrow().get(&transaction).cloned() } {
+            return if reading.await == Ok(true) { write.await } else { read.await };
+        }
+        let (sender, reading) = oneshot::channel();
+        self.readings.borrow_mut().insert(transaction, reading.shared());
+        let finding = read.await;
+        self.readings.borrow_mut().remove(&transaction);
+        let _ = sender.send(finding == Ok(Finding::Credited));
+        finding
+    }
+
     /// The finding of `write`, which waits at the nodes, or of `read` if junk has the places.
     pub async fn attempt(
         &self,
@@ -40,13 +91,10 @@ impl Waiting {
         write: impl Future<Output = Result<Finding, WalletError>>,
         read: impl AsyncFn() -> Result<Finding, WalletError>,
     ) -> Result<Finding, WalletError> {
-        if self.forget_at.get().is_some_and(|time| time <= client.now()) {
-            self.unpaid.set(0);
-        }
-        if self.unpaid.get() >= FLOOD_NOTES {
+        if self.count_unpaid(client) >= FLOOD_NOTES {
             for _ in 1..READS_IN_FLOOD {
                 match read().await? {
-                    Finding::Unpaid | Finding::Begun => client.sleep(READ_GAP).await,
+                    Finding::Unpaid => client.sleep(READ_GAP).await,
                     finding => return Ok(finding),
                 }
             }
@@ -66,8 +114,7 @@ impl Waiting {
         };
         // Busy nodes are no excuse: they ration a wallet for this very junk.
         if finding == Finding::Unpaid {
-            self.unpaid.update(|count| count.saturating_add(1));
-            self.forget_at.set(Some(client.now() + FLOOD_MEMORY));
+            self.note_unpaid(client);
             if written.is_some() {
                 self.refused.notify_all();
             }

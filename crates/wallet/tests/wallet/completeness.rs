@@ -50,7 +50,6 @@ fn records(town: &Town, name: u32) -> Vec<Address> {
 }
 
 #[test]
-#[should_panic(expected = "a paid note waits")] // Known bug: balance-complete-with-parked-note
 fn a_look_asks_after_parked_and_dormant_notes() {
     for days in [&[0][..], &[0, 1, 40]] {
         let mut town = Town::new(1, 7, &[(1, 1000)]);
@@ -68,7 +67,6 @@ fn a_look_asks_after_parked_and_dormant_notes() {
 }
 
 #[test]
-#[should_panic(expected = "a paid note waits")] // Known bug: balance-complete-with-unknown-note
 fn a_note_that_had_no_answer_in_an_earlier_run_is_asked_after() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -80,7 +78,6 @@ fn a_note_that_had_no_answer_in_an_earlier_run_is_asked_after() {
 }
 
 #[test]
-#[should_panic(expected = "it is only junk")] // Known bug: junk-of-one-base-unit-stays-for-ever
 fn an_empty_promise_leaves_a_balance_complete() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -90,7 +87,6 @@ fn an_empty_promise_leaves_a_balance_complete() {
 }
 
 #[test]
-#[should_panic(expected = "a final payment is missing")] // Known bug: complete-misses-new-address
 fn a_look_lists_an_address_that_it_learns_of_on_its_way() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, first, second) = (town.create(1), town.create(2), town.restore(2));
@@ -116,7 +112,6 @@ fn stall_an_inbox_of_a_later_address(which: usize) -> (Town, Holder, WalletAddre
 }
 
 #[test]
-#[should_panic(expected = "an inbox is unread")] // Known bug: stalled-inbox-of-later-address
 fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_hole() {
     let (mut town, stale, _) = stall_an_inbox_of_a_later_address(0);
     assert!(!look(&mut town, &stale).complete);
@@ -126,7 +121,6 @@ fn a_stalled_inbox_counts_although_its_address_is_learnt_after_the_hole() {
 }
 
 #[test]
-#[should_panic(expected = "a spare is unread")] // Known bug: stalled-spare-inbox
 fn so_does_a_stalled_spare() {
     let (mut town, stale, _) = stall_an_inbox_of_a_later_address(1);
     town.sync(&stale);
@@ -166,7 +160,6 @@ fn stall_a_final_payment(which: usize) -> (Town, Holder) {
 }
 
 #[test]
-#[should_panic(expected = "a final payment is missing")] // Known bug: stalled-note-hides-final-payment
 fn a_payment_that_was_final_before_a_stall_is_credited() {
     for which in [0, 2] {
         let (mut town, standby) = stall_a_final_payment(which);
@@ -177,7 +170,6 @@ fn a_payment_that_was_final_before_a_stall_is_credited() {
 }
 
 #[test]
-#[should_panic(expected = "it may be final")] // Known bug: stalled-note-hides-final-payment
 fn a_payment_whose_own_key_is_stalled_may_be_final() {
     let (mut town, standby) = stall_a_final_payment(1);
     town.sync(&standby);
@@ -186,10 +178,14 @@ fn a_payment_whose_own_key_is_stalled_may_be_final() {
     assert!(balance.has_stalled_records && !balance.complete, "it may be final");
     town.go_online(&command);
     assert!(!has_all_receipts(&mut town, &command));
+    for (memo, is_known) in [("cheat", false), ("another", true)] {
+        let wallet = command.wallet.clone();
+        let has_all = async move { wallet.has_receipts_with(memo, LOOK).await };
+        assert_eq!(town.world.block_on(command.id, has_all), is_known);
+    }
 }
 
 #[test]
-#[should_panic(expected = "its coin is spent")] // Known bug: liar-pushes-an-old-note
 fn an_old_note_that_a_member_pushes_brings_no_coin_unasked() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 8000)]);
     let (payer, other) = (town.create(1), town.restore(2));
@@ -222,7 +218,6 @@ fn an_old_note_that_a_member_pushes_brings_no_coin_unasked() {
 }
 
 #[test]
-#[should_panic(expected = "it is paid")] // Known bug: watch-only-calls-paid-notes-unpaid
 fn a_watch_only_copy_counts_a_paid_note_as_pending_and_not_as_waiting() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 2));
@@ -237,7 +232,6 @@ fn a_watch_only_copy_counts_a_paid_note_as_pending_and_not_as_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "the sync took")] // Known bug: sync-outlasts-a-minute
 fn a_sync_that_nobody_answers_ends_within_a_minute_however_much_it_has_to_ask() {
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));

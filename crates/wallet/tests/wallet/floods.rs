@@ -35,7 +35,6 @@ fn written_by(town: &mut Town, holder: &Holder) -> Rc<RefCell<BTreeSet<OneTimeKe
 }
 
 #[test]
-#[should_panic(expected = "settles were written")] // Known bug: junk-notes-hold-up-a-payment-for-minutes
 fn a_sync_writes_few_settles_for_empty_promises() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -50,7 +49,6 @@ fn a_sync_writes_few_settles_for_empty_promises() {
 }
 
 #[test]
-#[should_panic(expected = "settles were written")] // Known bug: junk-in-spare-inbox-stops-a-shop
 fn nor_does_a_server_that_finds_them_in_its_spare() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 50)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -72,7 +70,6 @@ fn nor_does_a_server_that_finds_them_in_its_spare() {
 }
 
 #[test]
-#[should_panic(expected = "junk stays")] // Known bug: junk-of-one-base-unit-stays-for-ever
 fn notes_of_a_transaction_that_is_half_saved_leave_the_store_too() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));

@@ -249,7 +249,7 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
 }
 
 #[test]
-fn an_idle_sync_takes_two_round_trips_and_asks_after_one_of_twenty_coins() {
+fn an_idle_sync_takes_two_round_trips_and_asks_once_after_each_coin() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 20, 1);
@@ -261,8 +261,8 @@ fn an_idle_sync_takes_two_round_trips_and_asks_after_one_of_twenty_coins() {
         Verdict::Pass
     });
     town.sync(&shop);
-    // Two inboxes, the archive's next place and its two flags, and the largest coin.
-    assert_eq!(requests.get(), 7 * (2 + 3 + 1));
+    // Two inboxes, the archive's next place and its two flags, and the coins.
+    assert_eq!(requests.get(), 7 * (2 + 3 + 20));
     assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
     town.send(&payer, plain(&shop, 1)).unwrap();
     let start = town.world.now();

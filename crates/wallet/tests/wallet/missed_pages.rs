@@ -44,7 +44,6 @@ fn town_and_name() -> (Town, u32) {
 }
 
 #[test]
-#[should_panic(expected = "a page is missed")] // Known bug: archive-page-missed-without-notice
 fn a_stalled_place_may_hold_a_page_while_a_flag_is_stalled_too() {
     let (mut town, name) = town_and_name();
     let (writer, stale, [raised, other]) =
@@ -63,7 +62,6 @@ fn a_stalled_place_may_hold_a_page_while_a_flag_is_stalled_too() {
 }
 
 #[test]
-#[should_panic(expected = "a page is missed")] // Known bug: archive-page-missed-without-notice
 fn a_server_passes_over_no_place_that_another_copy_may_have_written() {
     let (mut town, name) = town_and_name();
     let (server, stale) = (town.create(name), town.restore(name));
@@ -81,7 +79,6 @@ fn a_server_passes_over_no_place_that_another_copy_may_have_written() {
 }
 
 #[test]
-#[should_panic(expected = "a page is missed")] // Known bug: archive-page-missed-without-notice
 fn a_watch_only_copy_looks_again_at_a_place_that_reopened_empty() {
     let (mut town, name) = town_and_name();
     let (writer, stale, watcher) =

@@ -261,18 +261,18 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 6.0);
-        // The page, and a guard for the coin that is no longer the largest.
-        let prepares = if coins == 1 { 7 } else { 14 };
+        // The archive's two flags, and each coin.
+        let peeks = 7 * (2 + coins);
         assert_eq!(
             shown(&requests),
-            format!("Accept 7, Clear 7, List 14, Peek 21, Prepare {prepares}, Take 1, Write 7")
+            format!("Accept 7, Clear 7, List 14, Peek {peeks}, Prepare 7, Take 1, Write 7")
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
 }
 
-/// A wallet whose coins but the largest have guards, and a served shop.
-fn guarded_pair() -> (Town, Holder, Holder) {
+/// A wallet with seven coins, and a served shop.
+fn synced_pair() -> (Town, Holder, Holder) {
     let mut town = Town::new(1, NODES, &[100, 90, 80, 70, 60, 50, 40].map(|units| (1, units)));
     let (payer, shop) = (town.create(1), town.create(2));
     town.go_online(&shop);
@@ -285,8 +285,8 @@ fn pay_units(town: &mut Town, payer: &Holder, shop: &Holder, units: u64) -> f64 
 }
 
 #[test]
-fn guards_cost_a_command_no_round_trip() {
-    let (mut town, mut payer, shop) = guarded_pair();
+fn a_sync_slows_no_later_command() {
+    let (mut town, mut payer, shop) = synced_pair();
     // The last two need two coins and three, all but one of which are prepared late.
     let times = [99, 89, 140, 145].map(|units| {
         payer = next_command(&mut town, &payer, true);
@@ -300,7 +300,7 @@ fn guards_cost_a_command_no_round_trip() {
 
 /// The second copy pays by a command, and is then served.
 fn served_second_copy() -> (Town, Holder, Holder) {
-    let (mut town, first, shop) = guarded_pair();
+    let (mut town, first, shop) = synced_pair();
     let second = town.open(1, first.disk.snapshot());
     town.sync(&second);
     let second = next_command(&mut town, &second, true);
@@ -324,10 +324,8 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
 }
 
 #[test]
-fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
-    // Whether one of its Prepares is outbid goes by random nonces.
-    let cases = (1..=6).flat_map(|seed| [(seed, true, 4.5..=4.5), (seed, false, 8.5..=9.5)]);
-    for (seed, has_paid, round_trips) in cases {
+fn nor_one_that_has_been_silent() {
+    for (seed, has_paid) in (1..=6).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut town = Town::new(seed, NODES, &[(1, 100), (3, 1000)]);
         let (first, shop, bank) = (town.create(1), town.create(2), town.create(3));
         let second = town.open(1, first.disk.snapshot());
@@ -342,6 +340,6 @@ fn a_copy_meets_a_guard_that_it_does_not_know_only_if_it_has_been_silent() {
         town.world.run_for(Duration::from_secs(5));
         second.wallet.prepare_archive();
         let taken = pay_units(&mut town, &second, &shop, 10);
-        assert!(round_trips.contains(&taken), "seed {seed}: {taken}");
+        assert!(taken <= 4.5, "seed {seed}: {taken}");
     }
 }

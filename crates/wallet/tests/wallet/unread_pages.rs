@@ -326,13 +326,13 @@ fn pages_beyond_a_place_that_reopened_empty_are_found_although_their_writer_is_g
 }
 
 #[test]
-fn a_guard_counts_for_nothing_while_a_hole_may_hide_its_lift() {
+fn a_spent_coin_is_not_counted_while_a_hole_hides_the_next_page() {
     let mut scene = Scene::new(1);
     let (address, name) = (scene.shop.wallet.address(), scene.shop.name);
     [60, 40].into_iter().for_each(|units| scene.pay(address, units));
     scene.town.sync(&scene.shop);
     let spender = scene.town.open(name, scene.shop.disk.snapshot());
-    // Only the guarded coin is used, so nothing else leads to the payment.
+    // Only the smaller coin is used, so nothing else leads to the payment.
     let largest = spender.wallet.coins().unwrap()[0].key.address();
     let silence = silence(&mut scene.town, &spender, vec![largest]);
     scene.town.send(&spender, plain(&scene.payer, 40)).unwrap();
@@ -344,7 +344,7 @@ fn a_guard_counts_for_nothing_while_a_hole_may_hide_its_lift() {
 }
 
 #[test]
-fn a_guarded_coin_is_spent_although_the_next_place_is_in_a_hole() {
+fn all_coins_are_spent_although_the_next_place_is_in_a_hole() {
     let mut scene = Scene::new(1);
     let address = scene.shop.wallet.address();
     [60, 50, 40, 30, 20].into_iter().for_each(|units| scene.pay(address, units));
@@ -353,7 +353,7 @@ fn a_guarded_coin_is_spent_although_the_next_place_is_in_a_hole() {
     let command = scene.town.run_again(&scene.shop);
     // Coins fall into the hole at random.
     let units = scene.look(&command).spendable.0;
-    assert!(units > 60, "the test needs a guarded coin");
+    assert!(units > 60, "the test needs several coins");
     command.wallet.prepare_archive();
     let start = scene.town.world.now();
     scene.town.send(&command, plain(&scene.payer, units)).unwrap();
@@ -396,36 +396,19 @@ fn a_server_that_slept_through_a_hole_finds_the_pages_beyond_it() {
     assert_eq!(scene.look(&server), settled(30));
 }
 
-/// The shop has guarded a coin. Another copy spends it, with its lift in the place after a stalled one,
-/// which then reopens empty. Returns the address of that page.
-fn lift_beyond_a_gap(scene: &mut Scene) -> Address {
-    let (address, name) = (scene.shop.wallet.address(), scene.shop.name);
-    [60, 40].into_iter().for_each(|units| scene.pay(address, units));
-    scene.town.sync(&scene.shop);
-    let spender = scene.town.open(name, scene.shop.disk.snapshot());
-    let lost = scene.stall();
-    let largest = spender.wallet.coins().unwrap()[0].key.address();
-    let silence = silence(&mut scene.town, &spender, vec![largest]);
-    scene.town.send(&spender, plain(&scene.payer, 40)).unwrap();
-    scene.town.crash(&spender);
-    scene.town.world.lift(silence);
-    scene.town.reopen(&lost);
-    // The place after an unread one gets an empty page.
-    page(&scene.town, name, 3)
-}
-
 #[test]
-fn a_flagged_page_that_does_not_answer_may_hide_a_lift() {
-    let mut scene = Scene::new(1);
-    let lift = lift_beyond_a_gap(&mut scene);
+fn a_flagged_page_that_does_not_answer_may_hide_a_payment() {
+    let mut scene = Scene::new(0);
+    write_beyond_a_gap(&mut scene);
     let shop = scene.town.run_again(&scene.shop);
-    let pages = vec![page(&scene.town, shop.name, 2), lift];
+    // The place after an unread one gets an empty page.
+    let pages = (1..=3).map(|number| page(&scene.town, shop.name, number)).collect();
     let silence = silence(&mut scene.town, &shop, pages);
     assert!(!scene.look(&shop).complete);
     assert!(scene.town.try_sync(&shop).is_err() && !shop.wallet.balance().complete);
     scene.town.world.lift(silence);
     scene.town.sync(&shop);
-    assert_eq!(shop.wallet.balance(), settled(60));
+    assert_eq!(shop.wallet.balance(), settled(30));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A sync does not ask after guarded coins, and yet counts none that another copy has used.
+//! A sync counts no coin that another copy has used.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,16 +7,14 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_liar::Plot;
-use thistle_money::OneTimeKey;
-use thistle_protocol::{Peer, Reply, Request};
+use thistle_money::{OneTimeKey, WalletKeys};
+use thistle_protocol::Request;
 use thistle_store::MemoryStore;
-use thistle_wallet::{Config, Wallet};
 use thistle_world::{Links, Verdict};
 
 use crate::copies::kill_after;
 use crate::freshness::drop_requests;
-use crate::holes::lasting;
-use crate::town::{Holder, Town, named, plain, request, seeds, settled};
+use crate::town::{Holder, Town, named, plain, request, seed, seeds, settled};
 
 type Keys = Rc<RefCell<BTreeSet<OneTimeKey>>>;
 
@@ -30,11 +28,7 @@ fn counted(holder: &Holder) -> BTreeSet<OneTimeKey> {
     holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
 }
 
-fn is_guarded(_: &Peer, reply: Reply) -> Option<()> {
-    matches!(reply, Reply::Slot { slot, .. } if slot.highest().is_some_and(|it| it.round >= 1 << 30)).then_some(())
-}
-
-/// The other copy knows only the smaller coins, so nothing but the archive leads to its payment.
+/// The other copy knows only the smaller coins, so nothing but their slots leads to its payment.
 fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &Holder) -> Holder) {
     const MAX_MESSAGES: u32 = 240;
     let mut grants = vec![(0, 1_000_000)];
@@ -53,11 +47,6 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
         let no_page = drop_requests(&mut town, &keeper, |it| matches!(it, Request::Accept { .. }));
         town.try_sync(&keeper).unwrap_err();
         town.world.lift(no_page);
-        let (client, lead) = (town.world.client(bank.id), keeper.wallet.coins().unwrap()[1].key);
-        let slot = town.world.block_on(bank.id, async move {
-            client.ask_group(Request::Peek(lead.0), is_guarded).await
-        });
-        assert_eq!(slot, Ok(()), "the test needs a guard");
         let was_cut = kill_after(&mut town, &spender, messages, |town| {
             town.start(&spender, named("a", &shop, 70))
         });
@@ -92,7 +81,7 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
         town.send(&keeper, named("a", &shop, 70)).unwrap();
         town.drain(&keeper, 1030);
         if !was_cut {
-            assert_eq!(used, smaller, "the test needs guarded coins");
+            assert_eq!(used, smaller, "the test needs the smaller coins");
             return assert_eq!(paid, 70);
         }
     }
@@ -100,7 +89,7 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
 }
 
 #[test]
-fn a_copy_that_meets_a_guard_is_found_out_wherever_it_is_killed() {
+fn a_copy_that_pays_is_found_out_wherever_it_is_killed() {
     kill_a_spender_at_every_message(&[60, 40], |town, keeper| {
         town.open(keeper.name, keeper.disk.snapshot())
     });
@@ -115,20 +104,32 @@ fn copy_with_prepared_coins(town: &mut Town, keeper: &Holder) -> Holder {
 }
 
 #[test]
-fn so_is_one_whose_coin_was_prepared_before_its_guard_was_set() {
+fn so_is_one_whose_coin_was_prepared_long_before() {
     kill_a_spender_at_every_message(&[100], copy_with_prepared_coins);
 }
 
 #[test]
-fn and_one_that_pays_with_such_a_coin_and_a_lifted_one() {
-    kill_a_spender_at_every_message(&[60, 40], |town, keeper| {
-        // The keeper lifts the smaller coin's guard itself, since the copy's page would keep it from setting any.
-        town.go_online(keeper);
-        town.world.run_for(Duration::from_secs(2));
-        keeper.wallet.go_offline();
-        town.sync(keeper);
-        copy_with_prepared_coins(town, keeper)
-    });
+fn and_one_that_pays_with_two_such_coins() {
+    kill_a_spender_at_every_message(&[60, 40], copy_with_prepared_coins);
+}
+
+/// Release 0.3.0 left such a promise in the slot of each resting coin, and then no longer asked after it.
+#[test]
+fn a_coin_under_a_very_high_promise_is_asked_after_and_is_spent_without_a_page() {
+    let mut town = Town::new(1, 7, &[(1, 500), (1, 40)]);
+    let (holder, shop, keys) = (town.create(1), town.create(2), WalletKeys::from_seed(&seed(1).0));
+    for index in 0..2 {
+        let (input, origin) = town.world.genesis().output(index).unwrap();
+        let owner = keys.secret(&keys.view().own_coin(input, origin).unwrap());
+        let client = town.world.client(shop.id);
+        let promise = async move { client.prepare_above(&owner, 0, (1 << 30) - 1).await };
+        town.world.block_on(shop.id, promise).unwrap();
+    }
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &holder), 2);
+    let pages = (0..9).map(|number| crate::unread_pages::page(&town, 1, number)).collect();
+    crate::unread_pages::silence(&mut town, &holder, pages);
+    town.send(&holder, plain(&shop, 540)).unwrap();
+    town.drain(&shop, 540);
 }
 
 fn coins_asked_after_by_a_sync(town: &mut Town, holder: &Holder) -> usize {
@@ -148,7 +149,7 @@ fn coins_asked_after_by_a_sync(town: &mut Town, holder: &Holder) -> usize {
     asked.take().len()
 }
 
-/// Has the holder write enough pages to take itself for the only copy.
+/// Has the holder write many pages in a row.
 fn keep_house_alone(town: &mut Town, payer: &Holder, holder: &Holder) {
     for _ in 0..18 {
         town.send(payer, plain(holder, 1)).unwrap();
@@ -157,28 +158,12 @@ fn keep_house_alone(town: &mut Town, payer: &Holder, holder: &Holder) {
 }
 
 #[test]
-fn coins_are_guarded_again_once_the_copy_that_fenced_them_has_gone_quiet() {
-    let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20), (2, 100)]);
-    let (first, payer) = (town.create(1), town.create(2));
-    town.restore(1);
-    (0..2).for_each(|_| _ = town.sync(&first));
-    assert_eq!(coins_asked_after_by_a_sync(&mut town, &first), 4);
-    keep_house_alone(&mut town, &payer, &first);
-    assert_eq!(coins_asked_after_by_a_sync(&mut town, &first), 1);
-    town.drain(&first, 608);
-}
-
-#[test]
-fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
+fn a_watch_only_copy_asks_after_every_coin_and_follows_each_payment() {
     let mut town = Town::new(1, 7, &[(1, 500), (1, 40), (1, 30), (1, 20)]);
     let (owner, shop) = (town.create(1), town.create(2));
-    let (id, disk) = (town.world.add_client(), MemoryStore::new());
-    let (client, view) = (town.world.client(id), owner.wallet.view_keys().clone());
-    let config = Config { restoring: true, ..Config::default() };
-    let wallet = Wallet::open_watch_only(client, Box::new(disk.clone()), view, config).unwrap();
-    let watcher = Holder { id, name: 1, wallet, disk };
+    let watcher = crate::restoring::watch_only(&mut town, 1);
     town.sync(&watcher);
-    assert_eq!(coins_asked_after_by_a_sync(&mut town, &watcher), 1);
+    assert_eq!(coins_asked_after_by_a_sync(&mut town, &watcher), 4);
     for (units, left) in [(500, 90), (40, 50), (45, 5)] {
         town.send(&owner, plain(&shop, units)).unwrap();
         town.sync(&watcher);
@@ -186,27 +171,12 @@ fn a_watch_only_copy_learns_of_guards_and_of_their_lifts() {
     }
 }
 
-/// A page may lie there although the next place is empty, and its flag may have stalled too.
-#[test]
-fn no_guard_is_trusted_while_a_place_just_ahead_is_in_a_hole() {
-    let mut town = Town::new(1, 100, &[500, 60, 50, 40, 30, 20].map(|units| (1, units)));
-    let holder = town.create(1);
-    assert_eq!(coins_asked_after_by_a_sync(&mut town, &holder), 1);
-    let page = |number: u64| lasting(&town, 1, (1u8, number));
-    let next = town.world.group(page(1));
-    let ahead = (2..=8).map(page).find(|it| !next.contains(&town.world.group(*it)[0])).unwrap();
-    let (_, holes) = town.make_hole(ahead);
-    let in_reach = counted(&holder).iter().filter(|key| !holes.contains(&key.address())).count();
-    town.sync(&holder);
-    assert!(in_reach > 1 && coins_asked_after_by_a_sync(&mut town, &holder) >= in_reach);
-}
-
 /// Three copies of one wallet run commands side by side, are killed, and come back from backups.
-/// `GUARD_SEEDS=0..5000` searches further.
+/// `SPENDER_SEEDS=0..5000` searches further.
 #[test]
 fn no_complete_sync_counts_a_coin_that_had_signed_when_it_began() {
     let mut complete_syncs = 0;
-    for seed in seeds("GUARD_SEEDS", 0..12) {
+    for seed in seeds("SPENDER_SEEDS", 0..12) {
         let mut town = Town::new(seed, 10, &[(1, 1_000_000), (2, 50), (2, 40), (2, 30)]);
         let (bank, first) = (town.create(1), town.create(2));
         let mut backups = vec![first.disk.snapshot()];
