@@ -1,0 +1,13 @@
+# half-done-old-payout-skips-rows
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** 0.2.0 was killed in April's payroll. After the upgrade the same command called all rows paid, since March had had the same `--id`, or none.
+
+**Cause.** To 0.2.0 each file was a payout of its own, but April was taken to continue March.
+
+**Fix.** A file that is begun, by the marker or by any batch, continues no other file of 0.2.0, and is compared only with those that came after it. The marker stays until the payout ends. If a stalled cell hides a page, the two cannot be told apart, and the run is refused.
+
+**Test.** `a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it`, `the_marker_alone_shows_that_0_2_0_began_a_file` and `what_0_2_0_paid_after_it_began_a_file_is_not_paid_again` in `crates/wallet-cli/src/payout/tests.rs`.
+
+**Cost.** The marker has no date. A file that it marks, and that has paid nothing, counts as younger than all of 0.2.0's payouts.
