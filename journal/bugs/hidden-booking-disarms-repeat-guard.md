@@ -8,6 +8,8 @@
 
 **Fix.** Such a booking is older than last month's only if no unread place follows that month's first page (`Past::is_before`).
 
-**Test.** `a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one` and `a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap` in `crates/wallet-cli/src/payout/tests.rs`.
+The script then failed once more. A stall can hide both the booking and the page that says whom it paid, and freeze the coin that paid, so that a restored copy sees no trace of March. If two unread places follow the last readable booking, a new payout now needs `--again`.
 
-**Cost.** The first monthly payout after a page is hidden may need `--again`.
+**Test.** `a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one`, `an_archive_that_may_hide_a_whole_payout_books_nothing_without_again` and `a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap` in `crates/wallet-cli/src/payout/tests.rs`.
+
+**Cost.** The first monthly payout after a page is hidden may need `--again`, and so does the first of any kind behind two hidden places. Once a later booking can be read, payouts go on with no flag, and cannot be compared with one that is wholly hidden. Otherwise a cell that never reopens would make `--again` a habit.

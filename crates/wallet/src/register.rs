@@ -27,6 +27,8 @@ pub struct RegisterEnd {
     pages: u64,
     /// A stalled cell holds a later place of the archive than these pages', and so may hide another.
     pub may_be_hidden: bool,
+    /// It holds two such places, and so may also hide the record of what that page's payout paid.
+    pub may_hide_payments: bool,
 }
 
 impl Books {
@@ -42,11 +44,17 @@ impl Books {
     }
 
     fn register_end(&self) -> Result<RegisterEnd, StoreError> {
-        let may_be_hidden = match self.places.unread.last() {
-            Some(place) => self.range::<Vec<u8>>(REGISTER, &place.to_be_bytes(), 1)?.is_empty(),
-            None => false,
+        let is_after_pages = |from_last| match self.places.unread.iter().nth_back(from_last) {
+            Some(place) => {
+                self.range::<Vec<u8>>(REGISTER, &place.to_be_bytes(), 1).map(|it| it.is_empty())
+            }
+            None => Ok(false),
         };
-        Ok(RegisterEnd { pages: self.count(REGISTER, u64::MAX)?, may_be_hidden })
+        Ok(RegisterEnd {
+            pages: self.count(REGISTER, u64::MAX)?,
+            may_be_hidden: is_after_pages(0)?,
+            may_hide_payments: is_after_pages(1)?,
+        })
     }
 }
 

@@ -77,6 +77,12 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     if !leave.again && !is_begun {
         ensure_none_untold(plan, past)?;
     }
+    ensure!(
+        leave.again || !past.end.may_hide_payments || plan.to_register(past).is_empty(),
+        "a stalled cell holds so much of this wallet's archive that a whole payout may be hidden, \
+         and may have paid these rows. Wait for it to reopen. Or, if you know that they are unpaid, \
+         give an --id and add --again. Later payouts will not need it"
+    );
     Ok(rivals)
 }
 

@@ -168,6 +168,16 @@ fn a_register_that_may_lack_its_last_page_books_nothing_without_leave() {
 }
 
 #[test]
+fn an_archive_that_may_hide_a_whole_payout_books_nothing_without_again() {
+    let mut treasury = Treasury::default();
+    treasury.pay("march", &[(1, 10)]);
+    (treasury.past.end.may_be_hidden, treasury.past.end.may_hide_payments) = (true, true);
+    assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
+    assert!(treasury.try_refusal("slip", &[(1, 11)], IGNORE).contains("may be hidden"));
+    assert_eq!(treasury.run("april", &[(1, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
+}
+
+#[test]
 fn an_unfinished_payout_is_finished_or_taken_over_but_never_both() {
     let (mut treasury, all) = (Treasury::default(), many(1200));
     assert_eq!(treasury.run("march", &all, Leave::default(), 1).unwrap(), 500);
