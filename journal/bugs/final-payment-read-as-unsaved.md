@@ -1,0 +1,13 @@
+# A read that gave up counted as "not saved"
+
+**Found by** an independent tester (a model) who recorded clients' requests and checked them against the promises.
+
+**How it showed.** With one member cut off from its group and two crashed, `check-proof` denied a final payment, a watch-only wallet was
+complete without it, `verify` called its coin unpaid, and `audit` said sound over a third of the graph.
+
+**Cause.** When time ran out, the read judged the answers that it had, and ignored its own note that they were not enough.
+
+**Fix.** Such a read is `Undecided`, which every caller takes as unknown. The audit leaves that zone unverified, and `verify` gives no verdict.
+See [the other cause](final-proof-denied-beside-liars.md) for the type and the cost.
+
+**Tests.** `five_denials_do_and_silence_is_no_denial`, `a_read_waits_for_a_mark_to_spread`, and the mutant `unsaved-on-time-out`.
