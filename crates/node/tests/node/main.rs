@@ -21,6 +21,7 @@ mod outages;
 mod overload;
 mod resuming;
 mod scans;
+mod shares;
 mod slots;
 mod spends;
 mod standbys;
