@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use thistle_crypto::PublicKey;
+use thistle_money::{MAX_INPUTS, Spend};
 use thistle_protocol::{Request, Subnet, Time};
 
 use crate::outbox::Asker;
@@ -31,7 +32,7 @@ const EQUAL_COST: u32 = 4 * SIGNED_COST;
 /// while half the room for writes is taken.
 const RATIONED_COST: u32 = 32 * SIGNED_COST;
 /// A write whose parents fail has cost another group its reads for nothing. It takes this many
-/// other writes to make up for that. Blame halves each period.
+/// other writes to make up for each parent. Blame halves each period.
 const BLAME_PER_JUNK: u32 = 8;
 const TOLERATED_BLAME: u32 = 32 * BLAME_PER_JUNK;
 /// A request that has not been reached by then is refused.
@@ -103,10 +104,10 @@ impl Backlog {
         true
     }
 
-    /// Notes that the parents of a write from `subnet` have failed.
-    pub fn blame(&mut self, subnet: Subnet) {
+    /// Notes that a write from `subnet` has failed the check of its `parents`.
+    pub fn blame(&mut self, subnet: Subnet, parents: u32) {
         let blame = self.blame.entry(subnet).or_default();
-        *blame = blame.saturating_add(BLAME_PER_JUNK);
+        *blame = blame.saturating_add(BLAME_PER_JUNK * parents);
     }
 
     /// Passes one turn's requests to `serve`, and returns the askers who are to be refused.
@@ -209,9 +210,15 @@ fn begins_work(request: &Request) -> bool {
     )
 }
 
+/// How many groups its check reads. The spend has not been inspected yet.
+pub(crate) fn parent_count(spend: &Spend) -> u32 {
+    spend.origin.summary.as_ref().map_or(0, |summary| summary.keys.len().min(MAX_INPUTS) as u32)
+}
+
 fn cost_of(request: &Request) -> u32 {
     match request {
         Request::Read(_) | Request::Check { .. } | Request::Peek(_) | Request::Payout => 1,
+        Request::Write { spend, .. } => SIGNED_COST * parent_count(spend).max(1),
         Request::Burn(_) => 3 * SIGNED_COST,
         Request::Take { ids, .. } => SIGNED_COST + ids.len() as u32,
         _ => SIGNED_COST,

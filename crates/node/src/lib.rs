@@ -27,6 +27,7 @@ mod pacer;
 mod past_views;
 mod records;
 mod replication;
+mod reply_shares;
 mod requests;
 mod scan;
 mod shared;

@@ -97,6 +97,7 @@ impl Node {
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,
+            reply_shares: Default::default(),
             network,
             secret,
             payout,
@@ -297,7 +298,7 @@ impl Node {
         }
         self.holes.advance(&mut self.shared);
         self.shared.writes_in_flight = self.spends.in_flight();
-        self.requests.begin_turn(&mut self.shared);
+        self.requests.begin_turn(&mut self.shared, self.spends.parents.under_way());
         // A step can feed an earlier one: a parent's group may include this very node.
         loop {
             while let Some((from, message)) = self.shared.outbox.poll_looped() {

@@ -75,9 +75,9 @@ impl Requests {
         }
     }
 
-    /// Takes from the backlog what this turn will serve.
-    pub fn begin_turn(&mut self, shared: &mut Shared) {
-        let is_crowded = shared.writes_in_flight >= CROWDED_WRITES;
+    /// Takes from the backlog what this turn will serve, while so many `parents` are being read.
+    pub fn begin_turn(&mut self, shared: &mut Shared, parents: usize) {
+        let is_crowded = shared.writes_in_flight.max(parents) >= CROWDED_WRITES;
         let serve = |asker, request: Request| {
             self.arrived.push(Arrival { asker, address: request.address(), request });
         };
@@ -110,7 +110,10 @@ impl Requests {
         spends: &mut Spends,
         inboxes: &mut Inboxes,
     ) -> Result {
-        spends.take_junk_senders().into_iter().for_each(|subnet| self.backlog.blame(subnet));
+        spends
+            .take_junk_senders()
+            .into_iter()
+            .for_each(|(subnet, parents)| self.backlog.blame(subnet, parents));
         while let Some((_, bytes, mut arrival)) =
             self.held.pop_front_if(|held| held.0 <= shared.now)
         {
@@ -183,7 +186,7 @@ impl Requests {
             Request::Scan { prefix, after, is_brief } => {
                 let (reply, read) = scan::page(shared, *prefix, *after, *is_brief)?;
                 self.strangers.charge(shared.now, read);
-                reply
+                shared.within_share(asker, reply)
             }
             Request::Accuse(pair) => {
                 self.strangers.charge(shared.now, DRAW_COST_ITEMS);
@@ -308,7 +311,7 @@ fn serve_sealed(
         (Request::Clear(plain, keeper), _) => inboxes::clear(shared, *plain, keeper.as_deref())?,
         _ => unreachable!("it needs no seal, or is a write that inspection checked"),
     };
-    match reply {
+    match shared.within_share(&asker, reply) {
         Reply::Refused(refusal) => shared.refuse(&asker, group, refusal),
         reply if is_read => shared.answer(&asker, &address, group, reply),
         reply => shared.reply(&asker, group, reply),

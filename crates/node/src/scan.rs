@@ -11,6 +11,8 @@ use crate::shared::Shared;
 
 /// A page ends with the record that passes this size.
 const PAGE_BYTES: usize = 32 * 1024;
+/// A large item counts as one more for each so many bytes.
+const BYTES_PER_ITEM: usize = 1024;
 
 /// The page above `after`, and how many items were read for it.
 pub(crate) fn page(
@@ -23,7 +25,7 @@ pub(crate) fn page(
     // A spend is the first item at its address, so going on above all the rest misses none.
     let after = after.map(|address| Key { address, kind: Kind::LAST });
     let through = shared.records.walk(prefix.cell(), after, |key, item| {
-        read += 1;
+        read += 1 + borsh::object_length(&item).unwrap_or(0) / BYTES_PER_ITEM;
         if let (Kind::Spend, Item::Spend(record)) = (key.kind, item)
             && (record.is_marked() || record.rival.is_some())
         {

@@ -9,11 +9,12 @@ use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
-use thistle_protocol::{Message, Network, Refusal, Reply, Request, Time, position_of};
+use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
+use crate::reply_shares::ReplyShares;
 use crate::strain::Strain;
 use crate::{Config, Counters};
 
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     /// Present while the node has a seat and can trust its disk.
     pub handover: Option<Handover>,
     pub outbox: Outbox,
+    pub reply_shares: ReplyShares,
     /// For repair.
     pub pacer: Pacer,
     /// Where a long copy is under way, so that no seal is to be expected soon.
@@ -83,6 +85,14 @@ impl Shared {
         } else {
             self.outbox.send_now(asker.peer, asker.reply(group, body));
         }
+    }
+
+    /// `reply`, or `Busy` if the asker is a client whose subnet has had its share of bytes.
+    pub fn within_share(&mut self, asker: &Asker, reply: Reply) -> Reply {
+        if self.is_node(&asker.peer) {
+            return reply;
+        }
+        self.reply_shares.charge(self.now, Subnet::of(&asker.peer), reply)
     }
 
     pub fn refuse(&mut self, asker: &Asker, group: GroupId, refusal: Refusal) {

@@ -30,6 +30,7 @@ use self::kept::Kept;
 use self::parents::Verdict;
 pub(crate) use self::parents::{ParentChecks, Purpose};
 use crate::Result;
+use crate::backlog::parent_count;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
@@ -48,9 +49,9 @@ pub(crate) struct Spends {
     forwards: Recent<u64, Address>,
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
-    /// Who last sent each write, and the senders of those whose parents have just failed.
-    senders: Recent<Address, Subnet>,
-    junk_senders: Vec<Subnet>,
+    /// Who last sent each write, with how many parents, and the same for those that have just failed.
+    senders: Recent<Address, (Subnet, u32)>,
+    junk_senders: Vec<(Subnet, u32)>,
     herald: Herald,
     pub parents: ParentChecks,
 }
@@ -93,8 +94,9 @@ impl Spends {
         self.flights.len()
     }
 
-    /// The sender of each write that its parents have failed since this was last asked.
-    pub fn take_junk_senders(&mut self) -> Vec<Subnet> {
+    /// The sender of each write that its parents have failed since this was last asked, and
+    /// how many they were.
+    pub fn take_junk_senders(&mut self) -> Vec<(Subnet, u32)> {
         std::mem::take(&mut self.junk_senders)
     }
 
@@ -117,7 +119,7 @@ impl Spends {
             shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
             return Ok(());
         }
-        self.senders.insert(address, Subnet::of(&asker.peer));
+        self.senders.insert(address, (Subnet::of(&asker.peer), parent_count(&spend)));
         let mut flight = self.take_flight(&address);
         flight.join(shared, Some(asker), spend, checked, wait);
         self.fly(shared, address, flight)

@@ -191,6 +191,11 @@ impl ParentChecks {
         self.verdicts.pop_front()
     }
 
+    /// How many parents are being read.
+    pub fn under_way(&self) -> usize {
+        self.running.len()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.unstarted.is_empty() || !self.verdicts.is_empty() || self.repeats.is_ready()
     }

@@ -32,7 +32,6 @@ fn flood(scene: &mut Scene, flooder: Id, node: Id, requests: impl Iterator<Item 
 }
 
 #[test]
-#[should_panic(expected = "bytes in two seconds")] // Known bug: peeks-stop-payments
 fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
     let mut scene = Scene::new(7);
     let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
@@ -57,7 +56,6 @@ fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "checks for junk")] // Known bug: junk-with-16-parents
 fn junk_with_sixteen_parents_starts_no_more_checks_than_the_room_for_writes_allows() {
     let mut scene = Scene::new(7);
     let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
