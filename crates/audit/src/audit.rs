@@ -4,7 +4,7 @@ use std::fmt;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use thistle_money::Amount;
+use thistle_money::{Amount, OneTimeKey};
 
 use crate::{
     Error, Fault, Progress, Walker,
@@ -57,6 +57,8 @@ pub struct Audit {
     pub unverified: Vec<String>,
     /// The money that went into those cells, or may have. It is in neither `unspent` nor `destroyed`.
     pub unverified_value: Amount,
+    /// Keys with a spend that `f+1` members deny, but no majority. It may be saved, and is not counted.
+    pub disputed: Vec<OneTimeKey>,
     /// What this run added to the cache.
     pub this_run: Progress,
 }
@@ -101,6 +103,12 @@ impl fmt::Display for Audit {
         writeln!(formatter, "Unspent         {unspent} ({unfinished} in unfinished transactions)")?;
         writeln!(formatter, "Destroyed       {destroyed} ({tickets} for tickets, {burnt} burnt)")?;
         self.faults.iter().try_for_each(|fault| writeln!(formatter, "FAULT: {fault}"))?;
+        for key in &self.disputed {
+            writeln!(
+                formatter,
+                "Disputed        the spend of {key}, which is not counted, and may be saved"
+            )?;
+        }
         if !self.unverified.is_empty() {
             let (value, cells) = (self.unverified_value, self.unverified.join(" "));
             writeln!(
@@ -136,6 +144,11 @@ impl Walker {
                 this_run: self.progress(),
                 ..Audit::default()
             };
+            for key in self.disputed.take() {
+                if !self.cache().has_saved(key)? {
+                    audit.disputed.push(key);
+                }
+            }
             self.tally(&mut audit)?;
             Ok(Audit { verdict: audit.judge(), ..audit })
         })

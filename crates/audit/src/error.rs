@@ -7,11 +7,12 @@ use thistle_store::StoreError;
 /// Says nothing about the money. What was checked so far stays in the cache.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// A group gave no majority either way.
-    #[error(
-        "too few of the nodes near {0} answered alike; run this again later, and it will resume"
-    )]
+    /// A group did not answer.
+    #[error("too few of the nodes near {0} answered; run this again later, and it will resume")]
     Unavailable(Position),
+    /// A group has no majority for a spend, and none against it.
+    #[error("the nodes near {0} disagree on a spend; run this again later, and it will resume")]
+    Undecided(Position),
     /// The cache cannot be read or written.
     #[error(
         "the cache is unusable ({0}); if that folder is only a cache, delete it and start again"

@@ -71,7 +71,7 @@ impl Walker {
         let saved = match reading.map_err(|_| Error::Unavailable(position))? {
             Reading::Absent => return Ok(false),
             Reading::Unsaved(_) => None,
-            Reading::Undecided(_) => return Err(Error::Unavailable(position)),
+            Reading::Undecided(_) => return Err(Error::Undecided(position)),
             Reading::Valid(spend) => Some(spend),
             Reading::Burnt { saved, .. } => {
                 self.cache_mut().put_burnt(key)?;

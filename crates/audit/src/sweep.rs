@@ -159,8 +159,21 @@ impl Walker {
             self.admit(unverified.take())?;
         }
         let reads =
-            stream::iter(doubtful).map(async |key| self.unless_unverified(self.refresh(key).await));
+            stream::iter(doubtful).map(async |key| self.unless_unverified(self.settle(key).await));
         reads.buffer_unordered(READ_WINDOW >> LEAST_SLICE_BITS).try_for_each(async |_| Ok(())).await
+    }
+
+    /// A spend that few have marked stays undecided for as long as two members are silent. It is named
+    /// and left out, which cannot change the verdict: if it is saved, then either its group has checked
+    /// it, or has liars enough to hide it altogether. A child of it would still have it read.
+    async fn settle(&self, key: OneTimeKey) -> Result<(), Error> {
+        match self.refresh(key).await {
+            Err(Error::Undecided(_)) if self.client.is_disputed(key).await == Ok(true) => {
+                self.disputed.borrow_mut().insert(key);
+                Ok(())
+            }
+            result => result.map(drop),
+        }
     }
 }
 

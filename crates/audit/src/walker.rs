@@ -43,6 +43,8 @@ pub struct Walker {
     pub(crate) rest: Rest,
     /// The parts of the address space that an audit has given up on. `None` in a walk that may not.
     pub(crate) unverified: RefCell<Option<BTreeSet<Prefix>>>,
+    /// Keys whose spends an audit has left out, since their groups dispute them.
+    pub(crate) disputed: RefCell<BTreeSet<OneTimeKey>>,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -67,6 +69,7 @@ impl Walker {
             reads_ahead: Cell::new(false),
             rest: Rest::default(),
             unverified: RefCell::default(),
+            disputed: RefCell::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),
@@ -90,6 +93,7 @@ impl Walker {
         self.reading.take();
         self.rest.end();
         self.unverified.take();
+        self.disputed.take();
         self.faults.take();
         self.progress.take();
         let syncing = async {
@@ -132,7 +136,9 @@ impl Walker {
         result: Result<T, Error>,
     ) -> Result<Option<T>, Error> {
         match result {
-            Err(Error::Unavailable(position)) if self.unverified.borrow().is_some() => {
+            Err(Error::Unavailable(position) | Error::Undecided(position))
+                if self.unverified.borrow().is_some() =>
+            {
                 self.give_up_on(self.client.likely_zone(position));
                 Ok(None)
             }

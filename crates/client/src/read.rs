@@ -85,6 +85,17 @@ impl Client {
         result
     }
 
+    /// Whether `f+1` members lack a mark at `key`. One of them is honest, but that does not show
+    /// the key unspent: it may only lag.
+    pub async fn is_disputed(&self, key: OneTimeKey) -> Result<bool, Error> {
+        let (witnesses, majority) = (self.quorum().witnesses(), self.quorum().majority());
+        let marks = |held: &[&Record]| held.iter().filter(|record| record.is_marked()).count();
+        let is_enough =
+            |held: &[&Record], heard| heard - marks(held) >= witnesses || marks(held) >= majority;
+        let records = self.gather(key, Request::Read(key.address()), is_enough).await?;
+        Ok(records.is_enough && marks(&Vec::from_iter(&records.held)) < majority)
+    }
+
     /// The transaction that paid `key`, if `f+1` members' marks name it. That shows it saved.
     /// `None` shows that no saved spend of `key` names one.
     pub async fn parent_of(&self, key: OneTimeKey) -> Result<Option<ShortId>, Error> {

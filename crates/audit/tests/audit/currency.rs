@@ -258,6 +258,32 @@ fn without_a_quorum_the_audit_names_what_it_could_not_verify_and_later_resumes()
     assert!(audit.spends == 1641 && audit.this_run.spends_read < 1641, "{audit:?}");
 }
 
+/// The audit of one spend, whose group has two silent members, and so many `deniers` among the rest.
+fn audit_with_deniers(deniers: usize, has_child: bool) -> (Audit, OneTimeKey) {
+    let mut script = Script::new(2);
+    let (key, paid) = (script.coins[0].input.key, script.pay(&script.coins[..1], 1));
+    script.chain(&paid[0], usize::from(has_child));
+    let group = script.roster.group(Position::of(&key.address().0));
+    script.lie = Box::new(move |seat, request, reply| match group.index_of(&seat.key) {
+        _ if !matches!(request, Request::Read(address) if *address == key.address()) => Some(reply),
+        Some(0 | 1) => None,
+        Some(index) if index < 2 + deniers => Some(Reply::Record(None)),
+        _ => Some(reply),
+    });
+    (script.audit(), key)
+}
+
+#[test]
+fn an_undecided_spend_is_never_left_out_in_silence() {
+    for (deniers, has_child) in [(1, false), (4, true)] {
+        let (audit, _) = audit_with_deniers(deniers, has_child);
+        assert_eq!(audit.verdict, thistle_audit::AuditVerdict::Incomplete, "{audit:?}");
+    }
+    let (audit, key) = audit_with_deniers(4, false);
+    assert_sound(&audit, 2 * COIN);
+    assert_eq!((audit.spends, audit.disputed), (0, vec![key]));
+}
+
 #[test]
 fn pages_of_nodes_that_are_sealed_in_other_groups_count_for_nothing() {
     let mut script = Script::new(1);
