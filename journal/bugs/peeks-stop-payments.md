@@ -1,0 +1,15 @@
+# Peeks from one address stopped a group's payments
+
+**Found by** an independent tester (a model) of spends.
+
+**How it showed.** 94 KB/s of peeks at a slot of 132 KiB filled every member's link of 100 Mbit/s, and another address's payment timed out.
+
+**Cause.** A request was charged for its own bytes, and never for its reply's.
+
+**Fix.** A subnet may draw 1 MiB of replies in each 250 ms, of any kind. Beyond that a large reply becomes `Busy`, and small ones still go. A scan is also charged for the size of the items that it passes.
+
+**Test.** `small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes`.
+
+**Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node.
+
+**What stays.** Three subnets together can still fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.
