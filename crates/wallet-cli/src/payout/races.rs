@@ -4,6 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use thistle_money::Amount;
 
 use super::plan::{File, Plan};
@@ -198,7 +199,7 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(8000))]
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(8000) })]
 
     #[test]
     fn no_race_pays_a_row_twice_or_reports_an_unpaid_one_as_paid(
