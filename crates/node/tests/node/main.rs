@@ -8,6 +8,7 @@ mod disks;
 mod feeds;
 mod holes;
 mod inboxes;
+mod inherited_marks;
 mod kept;
 mod lasting_holes;
 mod late_children;
