@@ -113,3 +113,25 @@ fn a_minted_id_keeps_clear_of_a_stalled_cell_that_is_not_listed_yet() {
         assert!(!lost.iter().all(|node| group.contains(node)), "it would wait for the cell");
     }
 }
+
+#[test]
+#[should_panic(expected = "it was taken off twice")] // Known bug: balance-takes-an-amount-off-twice
+fn so_is_one_whose_spend_is_seen_before_the_archive_names_its_id() {
+    let (mut town, [first, second, shop, bank]) = scene();
+    town.go_online(&second);
+    let id = second.id;
+    town.world.filter(move |envelope| match request(envelope) {
+        Some(Request::Accept { .. }) if envelope.from == id => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    town.start(&second, named("shared", &shop, 10));
+    town.world.run_for(SECOND);
+    // The other copy pays with a coin that the proposal does not have, and archives nothing.
+    town.send(&bank, plain(&first, 1000)).unwrap();
+    town.sync(&first);
+    town.send(&first, named("shared", &shop, 10)).unwrap();
+    let wallet = second.wallet.clone();
+    let balance = town.world.block_on(id, async move { wallet.checked_balance(5 * SECOND).await });
+    assert!(balance.complete, "{balance:?}");
+    assert_eq!(balance.spendable.0 + balance.pending.0, 1090, "it was taken off twice");
+}
