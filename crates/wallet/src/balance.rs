@@ -3,6 +3,7 @@
 use thistle_money::Amount;
 
 use crate::Wallet;
+use crate::books::UNTOLD;
 
 /// What a wallet has. Incoming money that its payer could still destroy is never spendable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,8 +26,9 @@ impl Wallet {
     /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
         let complete = self.is_up_to_date();
+        let has_untold = self.read(|books| books.count(UNTOLD, 1)) != Ok(0);
         let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
-        let (totals, (unavailable, returning)) = (&books.totals, pool.units_in_flight());
+        let (totals, (unavailable, returning)) = (&books.totals, pool.units_in_flight(has_untold));
         let idle = books.frost.coins.iter().filter(|(key, _)| !pool.is_in_flight(key));
         let frozen = idle.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
         Balance {

@@ -173,7 +173,8 @@ impl Wallet {
     fn take_batch(&self, budget: u64) -> Batch {
         let balance = self.balance();
         // Of what is pending, only change is sure to come.
-        let funds = balance.spendable.0.saturating_add(self.0.pool.borrow().units_in_flight().1);
+        let funds =
+            balance.spendable.0.saturating_add(self.0.pool.borrow().units_in_flight(false).1);
         // An undecided intent may die and give its money back, so a refusal must not count on it.
         let at_best = self
             .read(|books| Ok(books.totals.unspent_units.saturating_sub(books.frost.units())))

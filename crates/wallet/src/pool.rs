@@ -81,7 +81,9 @@ fn merged_units(plan: &Plan) -> Option<u64> {
 
 impl Pool {
     /// What is unspent but not spendable, and what will be spendable again.
-    pub fn units_in_flight(&self) -> (u64, u64) {
+    ///
+    /// `has_untold` says that the books hold a transaction whose ids are unknown.
+    pub fn units_in_flight(&self, has_untold: bool) -> (u64, u64) {
         let is_paying =
             |key: &OneTimeKey| self.proposed.contains_key(key) && !self.merging.contains(key);
         let idle_change =
@@ -93,15 +95,18 @@ impl Pool {
             .filter(|(key, _)| !self.merging.contains(key))
             .map(|(_, units)| units)
             .sum();
-        let returning: u64 = self.paying.values().map(|intent| self.returning(intent)).sum();
+        let returning: u64 =
+            self.paying.values().map(|intent| self.returning(intent, has_untold)).sum();
         (change + paying, change + returning)
     }
 
     /// Once the books hold a transaction with one of its coins or ids, an intent adds nothing to them: it is
     /// dead, or it is that transaction. What comes back is then the rest of its coins, and not its change.
-    fn returning(&self, intent: &Paying) -> u64 {
+    /// An untold transaction may have any id, and the intent's coins are ours until it is decided.
+    fn returning(&self, intent: &Paying, has_untold: bool) -> u64 {
         let held = intent.inputs.iter().filter_map(|key| self.proposed.get(key));
-        let is_overtaken = intent.has_lost_an_id || held.clone().count() < intent.inputs.len();
+        let may_have_lost_an_id = intent.has_lost_an_id || (has_untold && !intent.ids.is_empty());
+        let is_overtaken = may_have_lost_an_id || held.clone().count() < intent.inputs.len();
         if is_overtaken { held.sum() } else { intent.change }
     }
 

@@ -11,7 +11,7 @@ use thistle_client::{Ballot, Client, Error, Reading};
 use thistle_money::{Coin, Compact, OneTimeKey, TxId};
 use thistle_store::StoreExt;
 
-use crate::books::{Fate, PROPOSED, SIGNING, Source};
+use crate::books::{Fate, PROPOSED, SIGNING, Source, UNTOLD};
 use crate::finality::has_moved_on;
 use crate::intent::{Built, Intent, Plan, Transfer};
 use crate::outbox::Letter;
@@ -196,6 +196,9 @@ impl Wallet {
             coins.iter().try_for_each(|coin| books.add_coin(coin, false).map(drop))?;
             if !is_known {
                 books.store.save(SIGNING, &id.0.0, &built.transfer);
+                if built.plan().is_none() {
+                    books.store.save(UNTOLD, &id.0.0, &());
+                }
                 built
                     .change
                     .iter()

@@ -67,6 +67,8 @@ const CANCELS: Table = Table(50);
 const UNPAID: Table = Table(51);
 /// Idempotency key to when its row in [`REFUSED`] was written.
 const REFUSED_AT: Table = Table(52);
+/// Ids of transactions that were found in a spend, until their plans say which orders they paid.
+pub(crate) const UNTOLD: Table = Table(53);
 /// A claim's id to when it was first found unpaid, or was archived if that was much later, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.

@@ -103,6 +103,9 @@ impl Books {
         let transaction = built.id();
         let fate = if built.plan().is_some() { Fate::Paid } else { Fate::Seen };
         self.store.delete(SIGNING, &transaction.0.0);
+        if fate == Fate::Paid {
+            self.store.delete(super::UNTOLD, &transaction.0.0);
+        }
         if self.fate(&transaction)?.is_some_and(|known| known == fate || known == Fate::Paid) {
             return Ok(());
         }

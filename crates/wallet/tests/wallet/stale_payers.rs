@@ -115,7 +115,6 @@ fn a_minted_id_keeps_clear_of_a_stalled_cell_that_is_not_listed_yet() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken off twice")] // Known bug: balance-takes-an-amount-off-twice
 fn so_is_one_whose_spend_is_seen_before_the_archive_names_its_id() {
     let (mut town, [first, second, shop, bank]) = scene();
     town.go_online(&second);
