@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use thistle_client::Reading;
-use thistle_crypto::SecretKey;
+use thistle_crypto::{SecretKey, hash};
 use thistle_join::Step;
 use thistle_money::{OneTimeKey, Spend};
 use thistle_protocol::{Held, Message, Record, Reply, Request};
@@ -67,7 +67,7 @@ impl Operator {
             .world
             .nodes()
             .into_iter()
-            .filter(|id| !group.contains(id) && *id != self.node)
+            .filter(|id| !group.contains(id) && self.world.is_running(*id))
             .collect();
         self.world.set_seeds(&stayers);
         for &member in &group {
@@ -271,4 +271,119 @@ fn a_stale_draw_of_the_first_release_is_replaced() {
     begin_as_first_release(&mut operator);
     operator.replace(operator.world.group(operator.node_key().address()), Exit::Retire);
     assert!(operator.resume().is_vetted);
+}
+
+impl Operator {
+    /// Runs the join again, and requires that it ends with a seat.
+    fn assert_keeps_ticket(&mut self) -> Admitted {
+        let mut task = self.start();
+        let has_ended = self.world.run_until(Duration::from_secs(200), |_| task.is_finished());
+        assert!(has_ended && task.try_take().is_some_and(|it| it.is_ok()), "the ticket is lost");
+        self.crash();
+        self.resume()
+    }
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-when-its-only-holder-returns
+fn a_draw_whose_only_member_returns_after_its_holders_have_gone_is_replaced() {
+    for (seed, exit) in [(2, Exit::Retire), (3, Exit::Retire), (4, Exit::Vanish)] {
+        let mut operator = operator(seed);
+        let group = operator.group();
+        let lone = group[0];
+        let stale = operator.stop_at(operator.draw_key(), 0);
+        let unheard = operator.world.filter(move |envelope| match envelope.message {
+            Message::Replication(_) if envelope.from == lone => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        let (client, peer) = (operator.world.client(operator.machine), operator.world.peer(lone));
+        let write = Request::write(Box::new(stale.clone()));
+        let reply = operator
+            .world
+            .block_on(operator.machine, async move { client.call(peer, write).await });
+        assert!(matches!(reply, Ok(Reply::Acknowledged(_))));
+        operator.world.crash(lone);
+        operator.world.lift(unheard);
+        operator.world.run_for(Duration::from_secs(20));
+        operator.replace(group[1..6].to_vec(), exit);
+        operator.world.restart(lone);
+        operator.world.settle();
+        operator.world.run_for(Duration::from_secs(8));
+        assert_ne!(operator.assert_keeps_ticket().tx, stale.signed().unwrap().tx);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
+fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {
+    let mut operator = operator(4);
+    let stale = operator.stop_at(operator.draw_key(), 0);
+    operator.replace_group(Exit::Retire);
+    let next = operator.stop_at(operator.draw_key(), 1);
+    let (first, second) = (stale.signed().unwrap(), next.signed().unwrap());
+    let proof = thistle_money::BurnProof { key: stale.key, first, second };
+    let (client, peer) =
+        (operator.world.client(operator.machine), operator.world.peer(operator.group()[0]));
+    operator.world.block_on(operator.machine, async move {
+        while client.call(peer, Request::Burn(Box::new(proof.clone()))).await != Ok(Reply::Done) {}
+    });
+    operator.assert_keeps_ticket();
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
+fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires() {
+    let mut operator = operator(4);
+    let (group, machine) = (operator.group(), operator.machine);
+    let (liar, network) = (group[0], operator.world.network().clone());
+    let keys = Vec::from_iter(group.iter().map(|id| operator.world.peer(*id).key));
+    let (secret, key) = (operator.world.secret(liar).clone(), operator.draw_key().0);
+    let member = Member {
+        secret: &secret,
+        network: network.id(),
+        quorum: network.quorum(),
+        group: &keys,
+        saved: None,
+    };
+    let DrawReply::Dealt(mut dealing) = answer(&DrawRequest::Deal { key }, &member) else {
+        panic!()
+    };
+    dealing.shares.iter_mut().filter(|it| keys[2..4].contains(&it.0)).for_each(|it| it.1[0] ^= 1);
+    let body = hash("thistle/draw/body", &(&dealing.commitments, &dealing.shares));
+    let signed = (network.id(), key, dealing.dealer, dealing.commitments[0], body);
+    dealing.signature = secret.sign(&hash("thistle/draw/dealing/1", &signed));
+    let (intercept, intercepted) = std::sync::mpsc::channel();
+    let lie = DrawReply::Dealt(dealing);
+    operator.world.filter(move |envelope| match &envelope.message {
+        Message::Reply { id, group, body: Reply::Draw(reply) }
+            if envelope.from == liar
+                && matches!(**reply, DrawReply::Dealt(_))
+                && **reply != lie =>
+        {
+            let body = Reply::Draw(Box::new(lie.clone()));
+            intercept.send(Message::Reply { id: *id, group: *group, body }).unwrap();
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let _task = operator.start();
+    while operator.step.get() != Some(Step::Buying) {
+        operator.world.step();
+        intercepted.try_iter().for_each(|lie| operator.world.send(liar, machine, lie));
+    }
+    operator.crash();
+    operator.replace(vec![group[4]], Exit::Retire);
+    group[..2].iter().for_each(|liar| operator.world.crash(*liar));
+    operator.assert_keeps_ticket();
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: first-release-ticket-expires
+fn a_saved_ticket_of_the_first_release_outlives_its_holders() {
+    let mut operator = operator(5);
+    let ticket = begin_as_first_release(&mut operator);
+    let client = operator.world.client(operator.machine);
+    operator.world.block_on(operator.machine, async move { client.write(&ticket).await }).unwrap();
+    operator.replace(operator.world.group(operator.node_key().address()), Exit::Retire);
+    operator.assert_keeps_ticket();
 }
