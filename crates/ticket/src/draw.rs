@@ -27,6 +27,13 @@ impl Draw {
     pub fn holders(&self) -> BTreeSet<PublicKey> {
         self.dealings.iter().flat_map(Dealing::holders).collect()
     }
+
+    /// Whether the holders that are `present` have enough shares of every secret.
+    pub fn can_open(&self, present: impl Fn(&PublicKey) -> bool) -> bool {
+        let has_enough =
+            |it: &Dealing| it.holders().filter(&present).count() >= it.commitments.len();
+        self.dealings.iter().all(has_enough)
+    }
 }
 
 /// Collects revealed shares until every secret of a draw is known.

@@ -285,7 +285,6 @@ impl Operator {
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-when-its-only-holder-returns
 fn a_draw_whose_only_member_returns_after_its_holders_have_gone_is_replaced() {
     for (seed, exit) in [(2, Exit::Retire), (3, Exit::Retire), (4, Exit::Vanish)] {
         let mut operator = operator(seed);

@@ -4,6 +4,7 @@
 //! who may be away for years. The admission that they yield is copied like any other record.
 
 mod openings;
+mod orphans;
 
 use thistle_money::{Address, Body, Compact, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
@@ -11,6 +12,7 @@ use thistle_protocol::{Held, Network, Record, Reply, position_of};
 use thistle_ticket::{Draw, DrawReply, DrawRequest, Member, Ticket};
 
 pub(crate) use self::openings::Openings;
+pub(crate) use self::orphans::{hear_denial, is_unwanted};
 use crate::shared::Shared;
 use crate::spends::Spends;
 use crate::{Result, past_views};
@@ -66,6 +68,7 @@ pub(crate) fn is_unfit(
         None => !draw.is_fresh(group, quorum),
         // It gets no mark in any case, only an answer or a burn.
         Some(version) if version.tx != tx || version.is_marked() || version.is_burnt => false,
+        Some(_) if orphans::is_orphan(shared, &address, &draw, tx)? => true,
         // Others may have marked it, so it is finished if that is safe.
         Some(_) => !was_fair(shared, &address, &draw)?,
     })

@@ -15,9 +15,11 @@ use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
+use super::orphans::is_orphan;
 use super::{ticket_in, with_witness};
 use crate::Result;
 use crate::shared::Shared;
+use crate::spends::Spends;
 
 /// Long enough for the other holders to have marked the draw too.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -55,7 +57,7 @@ impl Openings {
         self.errands.values_mut().for_each(|errand| errand.retry.hurry(now));
     }
 
-    pub fn advance(&mut self, shared: &mut Shared) -> Result {
+    pub fn advance(&mut self, shared: &mut Shared, spends: &mut Spends) -> Result {
         for address in shared.records.take_new_tickets() {
             if !self.follow(shared, address)? {
                 self.finish(shared, &address);
@@ -69,7 +71,7 @@ impl Openings {
             errand.retry.longest =
                 if now < self.patient_until { LONGEST_PAUSE } else { RARE_PAUSE };
             errand.retry.fires(now);
-            if !errand.run(shared, address)? {
+            if !errand.run(shared, spends, address)? {
                 finished.push(*address);
             }
         }
@@ -126,10 +128,14 @@ impl Openings {
 
 impl Errand {
     /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
-    fn run(&self, shared: &mut Shared, address: &Address) -> Result<bool> {
+    fn run(&self, shared: &mut Shared, spends: &mut Spends, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
+        }
+        if is_orphan(shared, address, &self.opening.ticket().draw, self.tx)? {
+            // This asks the group, whose denial ends the draw.
+            spends.saved_ticket(shared, *address, self.tx)?;
         }
         if let Some(open) = version.filter(|it| !it.is_marked() && !it.is_burnt) {
             // No client may ever write it again, and its holders will not stay for long.

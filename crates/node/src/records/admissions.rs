@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Effect, TxId};
 use thistle_overlay::Cell;
-use thistle_protocol::replication::{Item, Key};
+use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Record, position_of};
 use thistle_store::{Table, decode};
 use thistle_ticket::Admission;
@@ -67,6 +67,15 @@ impl Records {
         let Tickets { new, awaited } = &self.tickets;
         let held = awaited.iter().filter(|(_, holders)| holders.contains(holder));
         held.map(|(address, _)| address).chain(new).any(|at| cell.contains(position_of(at)))
+    }
+
+    /// Deletes the `record` of a draw that is not saved, and never will be.
+    pub fn forget_draw(&mut self, address: &Address, record: Record) {
+        if record.is_marked() {
+            self.backing.count(&mut *self.store, -1);
+        }
+        self.delete(&Key { address: *address, kind: Kind::Spend }, &Item::Spend(record));
+        self.tickets.new.push(*address);
     }
 
     pub fn strike_ticket(&mut self, address: &Address) {
