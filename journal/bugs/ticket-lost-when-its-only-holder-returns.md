@@ -7,7 +7,7 @@
 **Cause.** The group copied the lone record and saved it, since it had once been fair. Nobody could open it, and a saved draw is never replaced.
 
 **Fix.** An unopened draw with fewer than 3 holders of some secret in the roster is an orphan. It gets no first-hand mark. A sealed member copies it only on 3 words, since its seal brought it all that was saved before.
-Whoever holds it asks the group, and forgets it on 5 denials, which a saved draw does not get. The joiner then finds the key unsigned, and draws again.
+Whoever holds it asks the group, and forgets it on 5 denials. The joiner then finds the key unsigned, and draws again.
 
 **Rejected on paper.** Replacing a *saved* draw whose holders have gone: a joiner with one colluding dealer can make a draw that only it can open, and would get a free second pick. A new draw key for each attempt, as the tester
 proposed, needs a new kind of parent check, and a new form of ticket and admission.

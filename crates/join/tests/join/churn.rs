@@ -324,7 +324,7 @@ fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {
     let (client, peer) =
         (operator.world.client(operator.machine), operator.world.peer(operator.group()[0]));
     operator.world.block_on(operator.machine, async move {
-        while client.call(peer, Request::Burn(Box::new(proof.clone()))).await != Ok(Reply::Done) {}
+        while client.call(peer, Request::Burn(Box::new(proof))).await != Ok(Reply::Done) {}
     });
     operator.assert_keeps_ticket();
 }
