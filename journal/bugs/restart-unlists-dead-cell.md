@@ -14,4 +14,4 @@ is in the store. A member that is starting, is new, or has an empty disk says ne
 **Cost.** One fsync at each node for each change of the list. A report is longer by 16 bytes for each of the member's cells. The store has a new row, and the wire's `Own` a new field.
 A reopened cell needs 5 answers to come off, where it needed all but 2 to fall silent.
 
-**What is left.** Earlier releases stored no list, so the restart that upgrades from one still empties it for about 45 s.
+**What is left.** Earlier releases stored no list, so the restart that upgrades from one still empties it: see [upgrade-unlists-dead-cell](upgrade-unlists-dead-cell.md).

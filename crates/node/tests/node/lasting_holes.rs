@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use thistle_money::{Address, OneTimeKey};
 use thistle_node::Status;
-use thistle_protocol::Message;
+use thistle_overlay::Prefix;
 use thistle_protocol::holes::Message as Word;
-use thistle_store::MemoryStore;
+use thistle_protocol::{Message, position_of};
+use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::{Id, Plan, Purse, Verdict, World};
 
 use crate::Scene;
@@ -124,4 +125,41 @@ fn a_list_comes_with_an_answer_that_waited_for_the_disk() {
     scene.world.block_on(scene.client, async move { client.prepare(&owner, 0).await }).unwrap();
     scene.world.run_for(Duration::from_millis(100));
     assert!(scene.world.client(scene.client).holes().contains(&address), "the client has no list");
+}
+
+#[test]
+#[should_panic(expected = "it is not listed")] // Known bug: whole-prefix-never-listed
+fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
+    let mut scene = Scene::of(Plan { seed: 1, nodes: 60, ..Plan::default() });
+    let world = &mut scene.world;
+    let address = OneTimeKey(Purse::secret(1).public()).address();
+    let quarter = Prefix::of(position_of(&address), 2);
+    let lost = Vec::from_iter(
+        world
+            .roster()
+            .live()
+            .iter()
+            .filter(|it| quarter.contains(it.position))
+            .map(|it| world.id_of(&it.key).unwrap()),
+    );
+    assert!(lost.len() > 8);
+    lost.iter().for_each(|node| world.crash(*node));
+    assert!(comes_true(world, |world| is_listed(world, address)), "it is not listed");
+}
+
+#[test]
+#[should_panic(expected = "a dead cell came off a list")] // Known bug: upgrade-unlists-dead-cell
+fn a_dead_cell_is_listed_at_once_by_nodes_whose_last_release_stored_no_list() {
+    let (mut scene, address, lost) = lose(3, 1);
+    let world = &mut scene.world;
+    assert!(comes_true(world, |world| is_listed(world, address)));
+    let nodes = Vec::from_iter(world.nodes().into_iter().filter(|node| !lost.contains(node)));
+    for node in &nodes {
+        world.crash(*node);
+        let mut disk = world.disk(*node);
+        disk.delete(Table(0), b"stalled cells");
+        disk.sync().unwrap();
+    }
+    nodes.iter().for_each(|node| world.restart(*node));
+    assert_stays_listed(world, address);
 }
