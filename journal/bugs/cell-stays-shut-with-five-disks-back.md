@@ -19,6 +19,8 @@ claim a narrow view, so a set that fails is tried again without such reporters.
   The simulator's script `narrow-detour` plays it on whole nodes, and catches the mutant `narrow-views-ignored`.
 - `a_liar_that_claims_to_have_had_a_narrow_view_spoils_no_excuse` fails without the second try.
 
+Seed 7048606 passes when this fix alone is applied to release 0.3.0.
+
 **Cost.** One byte in each claim of a report, and one row in the store. A store or farewell from before 0.4.0 knows only the scopes of the views that it still names.
 
 **Rejected on paper.**

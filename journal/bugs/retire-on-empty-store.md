@@ -14,4 +14,7 @@ refuses on a store that finds its seat retired by another, which may still have 
 **Tests.** `old_disks::a_wish_to_retire_on_an_empty_disk_leaves_the_real_one_its_seat` in `crates/node`, and
 `seats::retire_refuses_on_a_store_that_stands_in_for_one_that_is_awaited` in `crates/thistle`.
 
+The first version made a node spin if its disk was exposed while it gave notice: the notice's timer stayed due. The simulator found that, and
+`old_disks::a_leaver_whose_disk_is_exposed_while_it_gives_notice_waits_for_the_real_one` shows it.
+
 **Cost.** None.

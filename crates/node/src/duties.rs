@@ -307,13 +307,15 @@ impl Duties {
         }
         self.steps_out_at = None;
         self.siblings.review(shared, is_live);
-        if !shared.records.is_retiring() && self.gives_way_to().is_empty() {
+        let is_retiring = shared.records.is_retiring() && !self.awaits_old_disk(shared);
+        let is_standing_aside = !shared.records.is_retiring() && !self.gives_way_to().is_empty();
+        if !is_retiring && !is_standing_aside {
             self.standbys = None;
         }
         self.has_stood_aside &= is_live;
-        if !shared.records.is_retiring() && !self.gives_way_to().is_empty() {
+        if is_standing_aside {
             self.stand_aside(shared, is_live);
-        } else if shared.records.is_retiring() && !self.awaits_old_disk(shared) {
+        } else if is_retiring {
             if !self.has_resigned && (!is_live || self.may_resign(shared)) {
                 (self.has_resigned, self.standbys) = (true, None);
                 shared.membership.retire(shared.now);

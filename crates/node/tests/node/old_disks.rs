@@ -82,6 +82,18 @@ fn a_juror_exposes_an_old_disk_however_late_it_starts_and_whatever_that_disk_has
     }
 }
 
+#[test]
+fn a_leaver_whose_disk_is_exposed_while_it_gives_notice_waits_for_the_real_one() {
+    let (mut scene, nodes) = power_cut(5);
+    let world = &mut scene.world;
+    world.run_for(SOON);
+    world.retire(nodes[0]);
+    world.run_for(Duration::from_millis(10));
+    nodes[5..].iter().for_each(|id| world.restart(*id));
+    world.run_for(6 * SOON);
+    assert!(world.node(nodes[0]).unwrap().status().awaits_old_disk);
+}
+
 fn is_recall(bytes: &[u8]) -> bool {
     matches!(wire::Message::decode(bytes), Some(wire::Message::Recall { .. }))
 }
