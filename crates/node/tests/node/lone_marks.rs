@@ -15,7 +15,7 @@ use crate::{SOON, Scene, is_burnt, item, record};
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// Has the first two nodes mark `count` children of one parent, and burns it before the rest can.
-fn strand(scene: &mut Scene, count: u32) -> Vec<Spend> {
+pub fn strand(scene: &mut Scene, count: u32) -> Vec<Spend> {
     let (purse, network) = (scene.world.purse(0), scene.world.network().id());
     let names = 1000..1000 + u64::from(count);
     let share = Amount(purse.input.amount.0 / u64::from(count));

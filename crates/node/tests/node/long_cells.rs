@@ -28,7 +28,7 @@ fn filled() -> (World, Vec<Id>, Vec<Address>) {
 
 /// Each node holds what `version` makes of each old spend, given the node's and the spend's numbers.
 /// None of that is in a log, so the nodes do not notice where they differ.
-fn filled_with(
+pub fn filled_with(
     count: u64,
     version: impl Fn(usize, usize, Record) -> Option<Record>,
 ) -> (World, Vec<Id>, Vec<Address>) {
@@ -110,7 +110,7 @@ pub fn old_spend(network: NetworkId, number: u64) -> Record {
     }
 }
 
-fn assert_all_saved(world: &World, node: Id, addresses: &[Address]) {
+pub fn assert_all_saved(world: &World, node: Id, addresses: &[Address]) {
     let is_saved = |address: &&Address| {
         record(world, node, **address).is_some_and(|record| record.is_marked())
     };
