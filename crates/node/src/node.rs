@@ -94,6 +94,7 @@ impl Node {
             pacer: Pacer::new(config.repair_entries_per_s),
             hauled_cells: Vec::new(),
             strain: Default::default(),
+            flows: Default::default(),
             handover: None,
             counters: Counters::default(),
             writes_in_flight: 0,

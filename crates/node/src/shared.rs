@@ -14,6 +14,7 @@ use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, 
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
+use crate::replication::Flows;
 use crate::reply_shares::ReplyShares;
 use crate::strain::Strain;
 use crate::{Config, Counters};
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     /// Where a long copy is under way, so that no seal is to be expected soon.
     pub hauled_cells: Vec<Cell>,
     pub strain: Strain,
+    pub flows: Flows,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     /// When this turn began.
@@ -51,6 +53,11 @@ impl Shared {
     /// that has long been idle counts as a stranger until it returns.
     pub fn is_node(&self, peer: &Peer) -> bool {
         self.roster().get_resident(&peer.key).is_some_and(|seat| seat.address == peer.address)
+    }
+
+    /// Whether that node has handed all over, and said farewell.
+    pub fn has_exited(&self, key: &PublicKey) -> bool {
+        self.handover.as_ref().is_some_and(|handover| handover.has_farewell(self.roster(), key))
     }
 
     pub fn request_id(&mut self) -> u64 {

@@ -10,6 +10,12 @@ pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// An answer that takes this long has probably stood in the queue of a full link.
 pub const LATE: Duration = Duration::from_millis(800);
 
+/// An answer that takes this much longer than the quickest did has stood in some queue.
+pub const SLOW: Duration = Duration::from_millis(250);
+
+/// A message of this size is several datagrams, so its time tells of the link more than of the node.
+pub const LARGE_BYTES: usize = 4096;
+
 /// The timeout before any round trip has been measured.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 

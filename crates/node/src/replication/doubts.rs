@@ -31,6 +31,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 /// A member that could second a word may never answer. After this many tries, which take a little
 /// over two minutes, the doubt stops holding up a release.
 const MAX_TRIES: u8 = 12;
+/// Tries are slow while doubts are many. So it also stops once all of its speaker's have had their
+/// first try for this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(130);
 /// Beyond this many, a doubt holds up a release although it is known to be lone.
 const MAX_LONE: usize = 16 * 1024;
 
@@ -93,6 +96,12 @@ pub(super) struct Doubts {
     /// The doubts that too few are left to second. A key that is burnt, or whose parent is, gets no
     /// more first-hand marks, so a mark that few hold may stay so for ever.
     lone: BTreeSet<Name>,
+    /// When one of each speaker's doubts last had its first try.
+    first_tried_at: BTreeMap<PublicKey, Time>,
+    /// The speakers for which that is long ago.
+    overdue: BTreeSet<PublicKey>,
+    /// The last batch had first tries, so the next may have too.
+    has_haste: bool,
 }
 
 impl Doubts {
@@ -101,13 +110,19 @@ impl Doubts {
         doubt.tries < MAX_TRIES && !self.lone.contains(name)
     }
 
+    /// Whether the next batch should follow the last at once.
+    pub fn take_haste(&mut self) -> bool {
+        std::mem::take(&mut self.has_haste)
+    }
+
     /// Whether `peer` has a mark in `cell` that is lacking here, and may yet be.
     pub fn any_from(&self, records: &Records, peer: &PublicKey, cell: Cell) -> Result<bool> {
         let (mut addresses, mut is_cut_short) = (Vec::new(), false);
+        let is_overdue = self.overdue.contains(peer);
         let from = [&peer.0[..], &cell.first().0.to_be_bytes()].concat();
         scan(records, &from, |name @ (speaker, address, _), doubt| {
             let is_in_range = speaker == *peer && cell.prefix().contains(position_of(&address));
-            let is_open = self.is_open(&name, &doubt);
+            let is_open = self.is_open(&name, &doubt) && !(is_overdue && doubt.tries > 0);
             addresses.extend((is_in_range && is_open).then_some((address, doubt.version)));
             is_cut_short = addresses.len() > 8 * RETRIED_AT_ONCE;
             is_in_range && !is_cut_short
@@ -178,10 +193,8 @@ impl Doubts {
             grant = Grant::seconded(quorum, claim, &backing.backers, is_backer);
         }
 
-        let handover = shared.handover.as_ref();
         let may_back = |key: &PublicKey| {
-            let has_exited = handover.is_some_and(|it| it.has_farewell(shared.roster(), key));
-            *key != shared.key && !deniers.contains(key) && !has_exited
+            *key != shared.key && !deniers.contains(key) && !shared.has_exited(key)
         };
         // A first denial may only be early, so it takes a retry to find a word lone.
         // With enough backers, neighbours may yet confirm that they were one group.
@@ -271,6 +284,9 @@ impl Doubts {
         held: &[Cell],
     ) -> Result<BTreeMap<PublicKey, Vec<Entry>>> {
         let mut standing: BTreeMap<PublicKey, Vec<Entry>> = BTreeMap::new();
+        let overdue =
+            self.first_tried_at.iter().filter(|(_, at)| shared.now - **at >= LONGEST_WAIT);
+        self.overdue = overdue.map(|(speaker, _)| *speaker).collect();
         if shared.now < self.retry_at {
             return Ok(standing);
         }
@@ -289,6 +305,11 @@ impl Doubts {
                 continue;
             }
             if !is_spent && shared.sealed_group(&address).is_some() {
+                let first_tried_at = self.first_tried_at.entry(speaker).or_insert(shared.now);
+                if doubt.tries == 0 {
+                    (*first_tried_at, self.has_haste) = (shared.now, true);
+                    self.overdue.remove(&speaker);
+                }
                 doubt.tries += 1;
                 shared.records.store_mut().save(DOUBTS, &encode(&name), &doubt);
             }

@@ -70,7 +70,7 @@ impl Errand {
         }
         let members = spends.iter().flat_map(|(_, group, _)| group.members());
         keys.extend(members.map(|seat| seat.key));
-        keys.retain(|key| ![source, shared.key].contains(key));
+        keys.retain(|key| ![source, shared.key].contains(key) && !shared.has_exited(key));
         if is_urgent && to_fetch.is_empty() {
             keys.clear();
         }

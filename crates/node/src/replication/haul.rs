@@ -13,7 +13,7 @@ use thistle_protocol::replication::{Chunk, Entry, Item, Key, Query, SpendVersion
 use thistle_protocol::{Time, position_of};
 use thistle_rules::Grant;
 
-use super::{adopt, resend_after, send};
+use super::{adopt, send};
 use crate::Result;
 use crate::records::row;
 use crate::shared::Shared;
@@ -85,7 +85,13 @@ impl Haul {
             let query = Query::Chunk { cell: self.cell, after: self.after, wants_items };
             send(shared, &member, self.id, query);
         }
-        self.due = shared.now + resend_after(self.tries);
+        let wait =
+            |(member, _): &(_, _)| shared.flows.resend_page_after(shared.now, member, self.tries);
+        let mut waits = Vec::from_iter(self.words.iter().map(wait));
+        waits.sort_unstable();
+        // Liars cannot stretch this one.
+        let index = waits.len().saturating_sub(shared.network.quorum().witnesses());
+        self.due = shared.now + waits[index];
         self.tries += 1;
         true
     }

@@ -212,7 +212,7 @@ impl Hauls {
     ) -> bool {
         if let Some((_, haul)) = self.under_way.iter_mut().find(|(_, haul)| haul.id == id) {
             if haul.hear(shared.now, from, chunk, items) {
-                self.window.observe(from, shared.now - haul.asked_at);
+                self.window.observe(from, shared.now - haul.asked_at, shared.flows.promptly(&from));
             }
             return true;
         }

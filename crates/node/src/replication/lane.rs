@@ -10,7 +10,7 @@ use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, Key, Query, Sp
 use super::errand::Errand;
 use super::page::Page;
 use super::scan::{Extent, Scan};
-use super::{Common, feeds, resend_after, send};
+use super::{Common, feeds, send};
 use crate::Result;
 use crate::shared::Shared;
 
@@ -20,6 +20,8 @@ const LEAST_HAULED: usize = MAX_PAGE_ENTRIES / 4;
 const LEAST_LISTED: usize = MAX_PAGE_ENTRIES / 8;
 /// A lane that only asks about marks again gives up on a silent source after this many tries.
 const RECONSIDER_TRIES: u32 = 3;
+/// A neighbour ignores some questions, and one that it has ignored this often keeps no other waiting.
+const ROOM_TRIES: u32 = 4;
 /// After a page this long, or when a hearing is near, the log is read again sooner. What is not
 /// copied before a hearing must be copied while the cell pauses.
 const LONG_PAGE_ENTRIES: u64 = MAX_PAGE_ENTRIES as u64 / 3;
@@ -141,8 +143,14 @@ impl Lane {
         matches!(self.task, Task::Batch)
     }
 
-    pub fn is_reconsidering(&self) -> bool {
-        matches!(self.task, Task::Reconsider)
+    /// Whether it is a scan between two pages.
+    pub fn needs_room(&self) -> bool {
+        matches!((self.task, &self.step), (Task::Scan(_), Step::Resting))
+    }
+
+    /// Whether it is a scan with a page under way.
+    pub fn takes_room(&self) -> bool {
+        self.scan().is_some() && !self.needs_room() && self.tries <= ROOM_TRIES
     }
 
     pub fn awaits(&self, answered: u64) -> bool {
@@ -354,12 +362,16 @@ impl Lane {
         if is_quiet && !*is_hurried {
             self.tries = self.tries.max(QUIET_TRIES);
         }
-        self.await_answer(shared.now);
+        self.await_answer(shared, &peer);
         Ok(None)
     }
 
-    fn await_answer(&mut self, now: Time) {
-        self.due = now + resend_after(self.tries);
+    fn await_answer(&mut self, shared: &Shared, peer: &PublicKey) {
+        let (now, flows) = (shared.now, &shared.flows);
+        self.due = match self.task {
+            Task::Scan(_) => now + flows.resend_page_after(now, peer, self.tries),
+            _ => now + flows.resend_after(now, peer, self.tries),
+        };
         self.tries = self.tries.saturating_add(1);
     }
 
@@ -380,7 +392,7 @@ impl Lane {
                 return Ok(Some(Progress::Finished));
             }
             errand.ask(shared);
-            self.await_answer(now);
+            self.await_answer(shared, &peer);
             self.due = self.due.max(now + least_wait(shared, self.is_awaited));
             return Ok(None);
         }
@@ -413,10 +425,11 @@ impl Lane {
         }
         page.fetch(shared, common, peer, is_urgent)?;
         let Some(errand) = &page.errand else {
-            self.due = page.patient_until();
+            self.due = page.patient_until(shared, &peer);
             return Ok(None);
         };
-        let wait = resend_after(0).max(least_wait(shared, self.is_awaited));
+        let wait =
+            shared.flows.resend_after(now, &peer, 0).max(least_wait(shared, self.is_awaited));
         self.due = errand.ready_at(shared).unwrap_or(now + wait);
         self.tries = 1;
         Ok(None)

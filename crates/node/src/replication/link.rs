@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_overlay::Cell;
 use thistle_protocol::Time;
-use thistle_protocol::replication::{Answer, Chunk, Cursor, Entry, SpendVersion};
+use thistle_protocol::replication::{Answer, Chunk, Cursor, SpendVersion};
 use thistle_store::StoreExt;
 
 use super::Common;
@@ -33,7 +33,7 @@ pub(super) struct Link {
     peer: PublicKey,
     coverage: Coverage,
     saved: Coverage,
-    /// The first follows the log. The rest compare cells, fetch arrears, or ask about marks again.
+    /// The first follows the log. The rest compare cells, or fetch arrears.
     lanes: Vec<Lane>,
     /// Parts of long cells and logged chunks, which wait for a lane or for a haul to end.
     waiting: Vec<Scan>,
@@ -44,6 +44,8 @@ pub(super) struct Link {
     /// The cursor last hurried toward. A liar's can never be reached, so each is chased only once.
     chased: Option<Cursor>,
     is_new: bool,
+    /// As many pages of scans are under way as the path has room for.
+    is_full: bool,
     pub keep_until: Time,
 }
 
@@ -59,6 +61,7 @@ impl Link {
             is_hurried: false,
             chased: None,
             is_new: true,
+            is_full: false,
             keep_until,
         }
     }
@@ -108,7 +111,7 @@ impl Link {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.lanes.iter().map(Lane::due).min()
+        self.lanes.iter().filter(|lane| !(self.is_full && lane.needs_room())).map(Lane::due).min()
     }
 
     /// Returns whether that gave the link something to do.
@@ -234,12 +237,6 @@ impl Link {
         }
     }
 
-    pub fn reconsider(&mut self, now: Time, entries: Vec<Entry>) {
-        if !self.lanes.iter().any(Lane::is_reconsidering) {
-            self.lanes.push(Lane::of(Task::Reconsider, now, entries));
-        }
-    }
-
     pub fn hear(
         &mut self,
         shared: &mut Shared,
@@ -290,14 +287,23 @@ impl Link {
 
     pub fn advance(&mut self, shared: &mut Shared, common: &mut Common) -> Result {
         let (mut index, mut has_room) = (0, false);
+        let most = shared.flows.pages(&self.peer);
+        let mut pages = self.lanes.iter().filter(|lane| lane.takes_room()).count();
         loop {
             // Looking through the waiting scans is dear, so it is not done for each lane that ends.
             if index == self.lanes.len() && std::mem::take(&mut has_room) {
                 self.start_waiting(common);
             }
+            self.is_full = pages >= most;
             let Some(lane) = self.lanes.get_mut(index) else { return Ok(()) };
+            if self.is_full && lane.needs_room() {
+                index += 1;
+                continue;
+            }
             let cursor = self.coverage.cursor;
+            pages -= usize::from(lane.takes_room());
             let progress = lane.advance(shared, common, self.peer, cursor, &mut self.is_hurried)?;
+            pages += usize::from(progress.is_none() && lane.takes_room());
             match progress {
                 Some(Progress::Followed(cursor, chunks)) => self.follow(common, cursor, &chunks),
                 Some(Progress::Finished) => {

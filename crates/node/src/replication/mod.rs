@@ -9,11 +9,13 @@ mod arrears;
 mod doubts;
 mod errand;
 mod feeds;
+mod flows;
 mod haul;
 mod hauls;
 mod lane;
 mod link;
 mod page;
+mod retries;
 mod scan;
 mod schedule;
 mod serve;
@@ -33,9 +35,11 @@ use thistle_store::decode;
 
 use self::arrears::{Arrears, Rounds};
 use self::doubts::Doubts;
+pub(crate) use self::flows::Flows;
 use self::hauls::Hauls;
 pub use self::hauls::NEXT_IN_LINE_HASTE;
 use self::link::Link;
+use self::retries::Retries;
 pub use self::schedule::planned_copy_time;
 use self::serve::Server;
 pub(crate) use self::strays::Strays;
@@ -59,18 +63,12 @@ const IDLE_ENTRIES_PER_S: u32 = 8000;
 /// The pace of a round's fetching, which is about an eighth of a core.
 const ROUND_ITEMS_PER_S: u32 = 4000;
 const MAX_LINKS: usize = 512;
-const FIRST_RESEND: Duration = Duration::from_millis(300);
-const LAST_RESEND: Duration = Duration::from_secs(2);
 
 fn send(shared: &mut Shared, to: &PublicKey, id: u64, query: Query) {
     if let Some(peer) = shared.roster().get(to).map(|seat| seat.peer()) {
+        shared.flows.asked(shared.now, *to, id);
         shared.outbox.send(peer, thistle_protocol::Message::Replication(Message::Query(id, query)));
     }
-}
-
-/// How long to wait for an answer to a question that has been sent `tries` times before.
-fn resend_after(tries: u32) -> Duration {
-    thistle_protocol::pace::back_off(FIRST_RESEND, tries, LAST_RESEND)
 }
 
 /// What the links of one node have in common.
@@ -140,6 +138,7 @@ pub(crate) struct Replicator {
     common: Common,
     server: Server,
     rounds: Rounds,
+    retries: Retries,
     due: Option<Time>,
     saved_at: Time,
     /// The last piece of bulk work was for a neighbour.
@@ -245,6 +244,12 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
+        if let Message::Answer { id, body, .. } = &message {
+            let bytes = borsh::object_length(body).unwrap_or(0);
+            let is_page = matches!(body, Answer::Range { .. } | Answer::Items(_));
+            shared.flows.answered(shared.now, &from.key, *id, bytes, is_page);
+            self.retries.hear(shared, from.key, *id, body);
+        }
         match message {
             Message::Query(id, query) => {
                 // Its log will name the chunk, which costs nothing while that is remembered here.
@@ -295,10 +300,11 @@ impl Replicator {
             for link in self.links.values_mut() {
                 link.advance(shared, &mut self.common)?;
             }
+            self.retries.advance(shared, &mut self.common)?;
             if std::mem::take(&mut self.common.has_fetched) {
                 self.links.values_mut().for_each(|link| link.wake_pages(shared.now));
             }
-            self.due = self.links.values().filter_map(Link::due).min();
+            self.due = self.links.values().filter_map(Link::due).chain(self.retries.due()).min();
         }
         self.server.feed_due(shared)?;
         // Answering and storing take turns, so that neither starves the other.
@@ -363,12 +369,9 @@ impl Replicator {
     /// Slow upkeep: saves cursors, and asks again about marks that too few have vouched for.
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
         self.save_after(shared, SAVE_INTERVAL);
-        for (peer, entries) in self.common.doubts.next_retries(shared, &self.common.held)? {
-            if let Some(link) = self.link(shared.now, peer) {
-                link.reconsider(shared.now, entries);
-                self.due = Some(shared.now);
-            }
-        }
+        shared.flows.forget_old(shared.now);
+        self.retries.start(shared, &mut self.common)?;
+        self.due = self.due.into_iter().chain(self.retries.due()).min();
         Ok(())
     }
 

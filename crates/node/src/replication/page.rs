@@ -14,9 +14,6 @@ use super::serve::ANSWER_BYTES;
 use crate::Result;
 use crate::shared::Shared;
 
-/// How long a page waits for another lane that is fetching the same items, perhaps from a liar.
-const SHARING_PATIENCE: Duration = Duration::from_millis(300);
-
 /// All members list a standby's arrears, so on a slow link it would otherwise fetch them from each.
 const IDLE_PATIENCE: Duration = Duration::from_secs(10);
 /// Storing one item costs about as much as looking up this many.
@@ -44,8 +41,10 @@ impl Page {
         });
     }
 
-    pub fn patient_until(&self) -> Time {
-        self.patient_since + if self.is_idle { IDLE_PATIENCE } else { SHARING_PATIENCE }
+    /// How long it waits for another lane that is fetching the same items, perhaps from a liar.
+    pub fn patient_until(&self, shared: &Shared, peer: &PublicKey) -> Time {
+        let least = if self.is_idle { IDLE_PATIENCE } else { Duration::ZERO };
+        self.patient_since + shared.flows.resend_after(shared.now, peer, 0).max(least)
     }
 
     /// What [`Self::sift`] is about to cost, in items stored.
@@ -80,7 +79,8 @@ impl Page {
         // Another lane's source may lie, or hold a different version, and each such turn would
         // cost a seal one more round trip.
         let is_one_answer = self.entries.iter().map(likely_bytes).sum::<usize>() <= ANSWER_BYTES;
-        let is_patient = shared.now < self.patient_until() && !(is_urgent && is_one_answer);
+        let is_patient =
+            shared.now < self.patient_until(shared, &peer) && !(is_urgent && is_one_answer);
         let mut bytes = 0;
         let is_taken = |entry: &mut Entry| {
             let is_free = !is_patient || !common.fetching.contains(&entry.key);

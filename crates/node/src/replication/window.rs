@@ -30,10 +30,11 @@ impl Window {
     }
 
     /// Moves toward what the path would carry without the time that this chunk spent in queues.
-    pub fn observe(&mut self, source: PublicKey, delay: Duration) {
+    /// All of a source's chunks may have met one, so any time beyond `promptly` counts as that too.
+    pub fn observe(&mut self, source: PublicKey, delay: Duration, promptly: Duration) {
         let delay = delay.max(Duration::from_micros(1));
         let quickest = self.quickest.entry(source).or_insert(delay);
-        *quickest = delay.min(*quickest);
+        *quickest = delay.min(*quickest).min(promptly);
         let goal = HEADROOM * self.chunks * quickest.div_duration_f64(delay) + QUEUED;
         self.chunks = MOST.min(self.chunks + (goal - self.chunks) / self.chunks);
     }
@@ -48,7 +49,11 @@ mod tests {
         let mut window = Window::default();
         for _ in 0..5000 {
             let delay_ms = (round_trip_ms + chunk_ms).max(window.chunks() as f64 * chunk_ms);
-            window.observe(PublicKey([1; 32]), Duration::from_secs_f64(delay_ms / 1000.0));
+            window.observe(
+                PublicKey([1; 32]),
+                Duration::from_secs_f64(delay_ms / 1000.0),
+                Duration::MAX,
+            );
         }
         window.chunks()
     }

@@ -68,13 +68,11 @@ fn keeps_pace(lacks: fn(usize) -> bool) {
 }
 
 #[test]
-#[should_panic(expected = "unfinished after")] // Known bug: repair-floods-own-link
 fn a_copy_in_chunks_does_not_flood_its_own_link() {
     keeps_pace(|_| true);
 }
 
 #[test]
-#[should_panic(expected = "unfinished after")] // Known bug: repair-floods-own-link
 fn nor_does_a_comparison_of_ranges() {
     keeps_pace(|number| number % 10 == 0);
 }

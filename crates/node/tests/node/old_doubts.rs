@@ -23,7 +23,6 @@ fn retire_after_lone_marks(count: u32) -> (Scene, Id) {
 }
 
 #[test]
-#[should_panic(expected = "still there")] // Known bug: double-spends-hold-up-a-retirement
 fn a_flood_of_them_holds_it_up_no_longer_than_a_few() {
     for count in [40, 1000] {
         let (mut scene, leaver) = retire_after_lone_marks(count);
@@ -33,7 +32,6 @@ fn a_flood_of_them_holds_it_up_no_longer_than_a_few() {
 }
 
 #[test]
-#[should_panic(expected = "questions")] // Known bug: double-spends-hold-up-a-retirement
 fn nobody_goes_on_reading_the_log_of_one_that_has_retired() {
     let (mut scene, leaver) = retire_after_lone_marks(40);
     let world = &mut scene.world;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
 use thistle_daemon::{DaemonError, NodeDirectory, Status, control};
-use thistle_node::{Phase, Reach};
+use thistle_node::{CellState, Phase, Reach};
 use thistle_overlay::Quorum;
 use thistle_program::output::{self, Format};
 
@@ -53,6 +53,7 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
 
 fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
     let mut advice = super::reach::advice(status);
+    let is_in_groups = status.node.cells.iter().any(|cell| cell.state != CellState::Releasing);
     match status.node.phase {
         Phase::Starting => advice
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
@@ -65,7 +66,7 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
                 .into(),
         ),
         Phase::Joining => advice.push("Wait: the node is copying its share of the records.".into()),
-        Phase::Retiring if status.node.members <= quorum.size() => advice.push(
+        Phase::Retiring if status.node.members <= quorum.size() && is_in_groups => advice.push(
             "Keep the node running: it cannot leave a network this small until another joins."
                 .into(),
         ),
