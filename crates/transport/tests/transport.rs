@@ -194,6 +194,28 @@ fn resends_fill_the_holes_under_loss_duplication_and_reordering() {
 }
 
 #[test]
+#[should_panic(expected = "are whole")] // Known bug: large-requests-collapse
+fn resends_fill_the_holes_also_of_far_more_than_can_be_kept() {
+    let (mut node, mut random) = (Host::node(0), ChaCha8Rng::seed_from_u64(1));
+    let message = pattern(132 * 1024);
+    let mut senders = Vec::from_iter((1..=200).map(Host::client));
+    assert!(senders.len() * message.len() > 3 * REASSEMBLY_BYTES);
+    for _ in 0..10 {
+        node.now += 3 * SECOND;
+        senders.retain_mut(|sender| {
+            let datagrams = sender.datagrams_for(&node, &message);
+            for datagram in datagrams.iter().filter(|_| !random.random_bool(0.04)) {
+                let _ = node.receive(sender.address, datagram);
+            }
+            node.output();
+            assert!(node.endpoint.buffered_bytes() <= REASSEMBLY_BYTES);
+            node.take().is_empty()
+        });
+    }
+    assert!(senders.len() < 50, "only {} are whole", 200 - senders.len());
+}
+
+#[test]
 fn a_large_message_passes_a_queue_that_always_drops_the_tail() {
     let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
     for _ in 0..20 {

@@ -2,6 +2,7 @@
 
 mod denials;
 mod inboxes;
+mod large;
 mod load;
 mod member;
 mod routing;

@@ -35,6 +35,27 @@ pub fn seat(number: usize) -> Seat {
     }
 }
 
+/// The host's link. Each way it carries only so much, and queues Linux's usual 1,000 packets.
+pub struct Narrow {
+    byte_time: Duration,
+    /// When it is free for replies, and for requests.
+    free_at: [Time; 2],
+}
+
+impl Narrow {
+    pub fn new(byte_time: Duration) -> Self {
+        Self { byte_time, free_at: [Time(0); 2] }
+    }
+
+    /// When `message` has passed, unless the queue is full.
+    fn pass(&mut self, at: Time, message: &Message) -> Option<Time> {
+        let free_at = &mut self.free_at[usize::from(matches!(message, Message::Request { .. }))];
+        let end = at.max(*free_at) + self.byte_time * message.encode().len() as u32;
+        *free_at = Some(end).filter(|end| *end - at <= self.byte_time * 1_200_000)?;
+        Some(end)
+    }
+}
+
 pub struct Stage {
     pub host: Host,
     pub network: Network,
@@ -42,6 +63,7 @@ pub struct Stage {
     pub members: BTreeMap<PublicKey, Member>,
     pub now: Time,
     pub loss: f64,
+    pub narrow: Option<Narrow>,
     genesis: GenesisTree,
     in_transit: BTreeMap<(Time, u64), (Peer, Message)>,
     sent: u64,
@@ -65,6 +87,7 @@ impl Stage {
             members: BTreeMap::new(),
             now: Time(0),
             loss: 0.0,
+            narrow: None,
             genesis,
             in_transit: BTreeMap::new(),
             sent: 0,
@@ -187,7 +210,8 @@ impl Stage {
 
     fn send(&mut self, at: Time, member: Peer, message: Message) {
         self.sent += 1;
-        if !self.random.random_bool(self.loss) {
+        let passed_at = self.narrow.as_mut().map_or(Some(at), |link| link.pass(at, &message));
+        if let Some(at) = passed_at.filter(|_| !self.random.random_bool(self.loss)) {
             self.in_transit.insert((at + ROUND_TRIP / 2, self.sent), (member, message));
         }
     }
