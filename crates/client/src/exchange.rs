@@ -16,6 +16,7 @@ use thistle_overlay::{Group, GroupId, Position, Zone};
 use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off, straggler_due};
 use thistle_protocol::{Peer, Refusal, Reply, Request, Time, position_of};
 
+use crate::bulk::Load;
 use crate::client::OpenCall;
 use crate::holes::PROBE;
 use crate::lane::Lane;
@@ -62,6 +63,8 @@ struct Member {
     /// It was asked something else than the exchange's own request.
     is_redirected: bool,
     zone: Option<Box<Zone>>,
+    /// The size of its last answer.
+    bytes: usize,
 }
 
 pub(crate) struct Exchange {
@@ -76,6 +79,8 @@ pub(crate) struct Exchange {
     queue: Rc<Queue>,
     /// Held until a majority has served the request.
     place: Option<Place>,
+    /// Held until a majority has answered, if the request or its replies are large.
+    load: Option<Load>,
     routes_version: u64,
     regroups: u32,
     refreshed: Option<LocalBoxFuture<'static, ()>>,
@@ -124,6 +129,7 @@ impl Exchange {
         let (lane, routes_version) = (Lane::of(&request), client.routes_version());
         let queue = client.queue(group.id(), lane);
         let place = client.await_turn(&queue, lane).await?;
+        let load = client.await_link(&request).await?;
         if client.routes_version() != routes_version {
             group = client.find_group(address).await?;
         }
@@ -140,6 +146,7 @@ impl Exchange {
             mailbox: Mailbox::default(),
             queue,
             place: Some(place),
+            load,
             routes_version: client.routes_version(),
             regroups: 0,
             refreshed: None,
@@ -255,6 +262,7 @@ impl Exchange {
                     is_busy: None,
                     is_redirected: false,
                     zone: None,
+                    bytes: 0,
                 });
             }
         }
@@ -318,6 +326,7 @@ impl Exchange {
             answered.for_each(|member| member.call.repeat_now());
         }
         if self.stragglers_at.take_if(|due| *due <= now).is_some()
+            && self.load.is_none()
             && !self.queue.is_crowded()
             && !self.client.is_network_busy()
         {
@@ -385,6 +394,15 @@ impl Exchange {
         }
     }
 
+    /// Tells the link's window that a majority has answered. Liars alone cannot make replies seem large.
+    fn weigh_bytes(&mut self) {
+        let mut sizes = Vec::from_iter(self.members.iter().map(|member| member.bytes));
+        sizes.sort_unstable();
+        let bytes = sizes[sizes.len() - self.client.quorum().witnesses()];
+        self.client.shared.bulk.note_reply(&self.request, bytes);
+        self.load.take().into_iter().for_each(Load::arrive);
+    }
+
     fn take(&mut self, Delivery { call, group, reply }: Delivery) -> Option<Answer> {
         let index = self.members.iter().position(|member| member.call.id == call)?;
         self.weigh_holes();
@@ -397,6 +415,7 @@ impl Exchange {
             _ if group != GroupId::NONE => member.named = group,
             _ => {}
         }
+        member.bytes = borsh::object_length(&reply).unwrap_or(0);
         let from = member.peer;
         if is_busy {
             return None;
@@ -404,6 +423,7 @@ impl Exchange {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));
+            self.weigh_bytes();
         } else if self.answered() + 1 == self.client.quorum().majority()
             && !std::mem::replace(&mut self.has_lacked_one, true)
         {

@@ -9,6 +9,7 @@ use thistle_crypto::PublicKey;
 use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
+use crate::bulk::Bulk;
 use crate::executor::Executor;
 use crate::links::Links;
 use crate::mailbox::Delivery;
@@ -30,6 +31,7 @@ pub(crate) struct Shared {
     pub evidence: RefCell<Evidence>,
     pub prices: RefCell<Prices>,
     pub queues: RefCell<Queues>,
+    pub bulk: Bulk,
     pub watches: Cell<u32>,
     pub observers: RefCell<Vec<Observer>>,
 }
@@ -68,6 +70,7 @@ impl Host {
             evidence: RefCell::default(),
             prices: RefCell::default(),
             queues: RefCell::default(),
+            bulk: Bulk::default(),
             watches: Cell::new(0),
             observers: RefCell::default(),
         };

@@ -11,6 +11,7 @@
 
 mod accuse;
 mod atlas;
+mod bulk;
 mod client;
 mod error;
 mod exchange;

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{GroupId, Peer};
-use thistle_protocol::pace::RoundTrip;
+use thistle_protocol::pace::{LARGE_BYTES, LONGEST_TIMEOUT, RoundTrip};
 use thistle_protocol::{Message, Refusal, Reply, Request, Time};
 
 use crate::Stats;
@@ -21,6 +21,8 @@ use crate::strain::Strain;
 
 /// Nodes' round trips are forgotten when there are this many.
 const MAX_ROUND_TRIPS: usize = 16_384;
+/// So many repeated calls are remembered for their second answers.
+const MAX_ECHOES: usize = 1024;
 /// A larger request may travel in fragments, which only a resend of the same bytes completes.
 const UNFRAGMENTED_BYTES: usize = 1300;
 
@@ -36,6 +38,8 @@ struct Call {
     /// When it is sent again. Without that it is idle, but further replies are still delivered.
     due: Option<Time>,
     sends: u32,
+    /// When the first send left that has had no reply.
+    first_sent_at: Time,
     is_answered: bool,
     wanted_since: Time,
 }
@@ -46,6 +50,8 @@ pub(crate) struct Links {
     timers: BTreeSet<(Time, u64)>,
     by_node: HashMap<(PublicKey, Lane), RoundTrip>,
     by_lane: [RoundTrip; Lane::COUNT],
+    /// Large calls that were repeated and then answered, each with the time since its first send.
+    echoes: HashMap<(u64, PublicKey), (Lane, Duration)>,
     outbox: VecDeque<(Peer, Message)>,
     random: ChaCha8Rng,
     pub strain: Strain,
@@ -54,8 +60,9 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(random: ChaCha8Rng) -> Self {
-        let (belief, calls, timers, by_node, by_lane, outbox, strain, stats) = Default::default();
-        Self { belief, calls, timers, by_node, by_lane, outbox, random, strain, stats }
+        let (belief, calls, timers, by_node, by_lane, echoes, outbox, strain, stats) =
+            Default::default();
+        Self { belief, calls, timers, by_node, by_lane, echoes, outbox, random, strain, stats }
     }
 
     /// How long a request of this kind may take before something seems wrong.
@@ -87,6 +94,7 @@ impl Links {
             flight: None,
             due: None,
             sends: 0,
+            first_sent_at: now,
             is_answered: false,
             wanted_since: wanted_since.unwrap_or(now),
         };
@@ -143,11 +151,24 @@ impl Links {
 
     pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
         let id = delivery.call;
+        // A second answer shows that the first send was not lost, but slow.
+        if let Some((lane, took)) = self.echoes.remove(&(id, *from)) {
+            self.record(*from, lane, took);
+        }
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.peer.key == *from) else {
             return;
         };
         let (lane, sent_at) = (call.lane, call.flight.take().map(|(sent_at, _)| sent_at));
-        let took = sent_at.filter(|_| call.sends == 1).map(|sent_at| now - sent_at);
+        // On a lossy path nearly all large calls are repeated, and timeouts would only ever grow.
+        // So those are timed from their last send, and corrected if that was not the one answered.
+        let bytes = || {
+            let lengths =
+                [borsh::object_length(&*call.request), borsh::object_length(&delivery.reply)];
+            lengths.into_iter().flatten().sum::<usize>()
+        };
+        let is_guess = call.sends > 1 && bytes() >= LARGE_BYTES;
+        let took = sent_at.filter(|_| call.sends == 1 || is_guess).map(|sent_at| now - sent_at);
+        let waited = now - call.first_sent_at;
         let is_first = !std::mem::replace(&mut call.is_answered, true);
         let mailbox = call.mailbox.clone();
         self.strain.earn_resend();
@@ -171,8 +192,13 @@ impl Links {
                     self.strain.answered(now, took);
                 }
                 if let Some(took) = took {
-                    self.round_trip(*from, lane).record(took);
-                    self.by_lane[lane as usize].record(took);
+                    self.record(*from, lane, took);
+                }
+                if is_guess && took.is_some() {
+                    if self.echoes.len() >= MAX_ECHOES {
+                        self.echoes.clear();
+                    }
+                    self.echoes.insert((id, *from), (lane, waited.min(LONGEST_TIMEOUT)));
                 }
             }
         }
@@ -214,6 +240,11 @@ impl Links {
         self.calls.get_mut(&id).expect("a call outlives its handle and its timer")
     }
 
+    fn record(&mut self, node: PublicKey, lane: Lane, took: Duration) {
+        self.round_trip(node, lane).record(took);
+        self.by_lane[lane as usize].record(took);
+    }
+
     /// Most nodes are met only once, so a new one starts from what was seen of the others.
     fn round_trip(&mut self, node: PublicKey, lane: Lane) -> &mut RoundTrip {
         if self.by_node.len() >= MAX_ROUND_TRIPS {
@@ -231,6 +262,9 @@ impl Links {
             _ => (now - call.wanted_since).as_millis().try_into().unwrap_or(u32::MAX),
         };
         let is_repeat = call.sends > 0 || call.is_answered;
+        if call.flight.is_none() {
+            call.first_sent_at = now;
+        }
         (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
         self.transmit(id, waited_ms, is_repeat);
         self.wait(now, id);

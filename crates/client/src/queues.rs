@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::future::select;
 use thistle_overlay::GroupId;
 use thistle_protocol::Time;
-use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, Window};
+use thistle_protocol::pace::{LATE, LONGEST_TIMEOUT, SLOW, Window};
 
 use crate::lane::Lane;
 use crate::sync::{Notify, Semaphore};
@@ -25,9 +25,7 @@ use crate::{Client, Error, yield_now};
 const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
 /// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
 const REQUESTS: Window = Window::new(128, Duration::from_millis(1250));
-/// A group is slow if it takes this much longer than it did at best. Loss causes that too, so it counts
-/// only while more than a few requests are under way.
-const SLOW: Duration = Duration::from_millis(250);
+/// Loss makes a group slow too, so that counts only while more than a few requests are under way.
 const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
 const MAX_STEPS_HELD_UP: usize = 4;

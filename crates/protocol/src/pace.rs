@@ -90,7 +90,7 @@ pub struct RoundTrip {
 }
 
 impl RoundTrip {
-    /// Takes the time to an answer. The question must have been asked only once.
+    /// Takes the time to an answer. It must be known which send was answered.
     pub fn record(&mut self, sample: Duration) {
         self.timeouts = 0;
         self.estimate = Some(self.estimate.map_or((sample, sample / 2), |(mean, variation)| {

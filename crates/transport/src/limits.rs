@@ -38,7 +38,11 @@ pub const HELD_MICROS: u64 = 2_000_000;
 /// push out the other's.
 pub const REASSEMBLY_BYTES: usize = 8 * 1024 * 1024;
 
-/// How long an incomplete message waits for its next fragment: longer than callers' back-off.
+/// How long an incomplete message that came while there was room is safe from later ones: as long
+/// as a client's longest pause between sends.
+pub const KEPT_MICROS: u64 = 4_000_000;
+
+/// The longest that an incomplete message waits for its next fragment: longer than callers' back-off.
 pub const REASSEMBLY_MICROS: u64 = 15_000_000;
 
 /// Messages accepted by `send` and not yet taken by `poll_transmit`.

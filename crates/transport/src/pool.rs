@@ -50,6 +50,18 @@ impl<K: Copy + Eq + Hash, V> Pool<K, V> {
         self.trim(now_micros);
     }
 
+    /// Whether a value of this size would push out no other.
+    pub fn has_room(&self, value_bytes: usize) -> bool {
+        self.bytes + value_bytes + ENTRY_BYTES <= self.limit_bytes
+    }
+
+    /// Takes the oldest entry if it has expired, and says when it did.
+    pub fn pop_expired(&mut self, now_micros: u64) -> Option<(u64, K, V)> {
+        let (&(expiry_micros, _), &key) =
+            self.by_age.first_key_value().filter(|(age, _)| age.0 <= now_micros)?;
+        Some((expiry_micros, key, self.take(&key)?))
+    }
+
     pub fn trim(&mut self, now_micros: u64) {
         while let Some((&(expiry_micros, _), &key)) = self.by_age.first_key_value()
             && (expiry_micros <= now_micros || self.bytes > self.limit_bytes)

@@ -194,7 +194,6 @@ fn resends_fill_the_holes_under_loss_duplication_and_reordering() {
 }
 
 #[test]
-#[should_panic(expected = "are whole")] // Known bug: large-requests-collapse
 fn resends_fill_the_holes_also_of_far_more_than_can_be_kept() {
     let (mut node, mut random) = (Host::node(0), ChaCha8Rng::seed_from_u64(1));
     let message = pattern(132 * 1024);

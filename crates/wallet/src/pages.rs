@@ -91,7 +91,13 @@ impl Wallet {
         let (client, hasty) = (self.client(), self.client().with_patience(READ_AHEAD_PATIENCE));
         let peek =
             |at| self.peek_place(if at == first { client.clone() } else { hasty.clone() }, at);
-        join_all((first..first + count).map(peek)).await
+        let mut places = join_all((first..first + count).map(peek)).await;
+        // A reading cannot use the pages beyond a silent place, and would fetch them all again.
+        let last_page = places.iter().rposition(|place| matches!(place, Place::Page { .. }));
+        let before = (first..).zip(&mut places).take(last_page.unwrap_or(0)).skip(1);
+        let silent = before.filter(|(_, place)| matches!(place, Place::Silent));
+        join_all(silent.map(async |(at, place)| *place = peek(at).await)).await;
+        places
     }
 
     /// Prepares the next place, unless it is open already. Returns whether that has shown it empty.
