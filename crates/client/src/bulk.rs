@@ -37,7 +37,7 @@ struct State {
     entered: u64,
     /// The size that replies to each kind of request have lately had.
     replies: HashMap<Discriminant<Request>, usize>,
-    quickest: Option<Duration>,
+    quickest: HashMap<Discriminant<Request>, Duration>,
     /// When a load last arrived, and what it took.
     last: (Time, Duration),
     halved_at: Time,
@@ -66,6 +66,7 @@ impl Bulk {
 /// Room for one request to a group, and its replies. It lapses, so a dead group keeps nobody out for long.
 pub(crate) struct Load {
     client: Client,
+    kind: Discriminant<Request>,
     number: u64,
     bytes: usize,
     sent_at: Time,
@@ -76,9 +77,10 @@ impl Load {
     pub fn arrive(self) {
         let (now, state) = (self.client.now(), &mut *self.client.shared.bulk.state.borrow_mut());
         let took = now - self.sent_at;
-        let quickest = state.quickest.map_or(took, |quickest| quickest.min(took));
+        let quickest = state.quickest.get(&self.kind).map_or(took, |quickest| took.min(*quickest));
+        state.quickest.insert(self.kind, quickest);
         let in_use: usize = state.loads.values().map(|(bytes, _)| bytes).sum();
-        (state.quickest, state.last) = (Some(quickest), (now, took));
+        state.last = (now, took);
         if took <= quickest + SLOW {
             // Room that was not used has not been shown to be there.
             let grown = (state.window + self.bytes / 4).min(2 * in_use).min(MOST_BYTES);
@@ -137,6 +139,7 @@ impl Client {
                         loads.insert(*entered, (bytes, lapse));
                         return Load {
                             client: self.clone(),
+                            kind: discriminant(request),
                             number: *entered,
                             bytes,
                             sent_at: now,
