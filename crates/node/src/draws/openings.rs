@@ -15,7 +15,7 @@ use thistle_protocol::replication::{Entry, Key, Kind, Version};
 use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
-use super::orphans::is_orphan;
+use super::orphans::{is_live, is_orphan};
 use super::{ticket_in, with_witness};
 use crate::Result;
 use crate::shared::Shared;
@@ -28,6 +28,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// the node has been sealed and undisturbed for this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 const RARE_PAUSE: Duration = Duration::from_secs(60);
+/// How long a holder that has left the roster is given to show that it is still there.
+const ROLL_CALL: Duration = Duration::from_secs(3);
 /// Beyond this many, only marked draws are followed. Each of those has cost the price, whereas a
 /// lying neighbour can plant the others for nothing.
 const MAX_FOLLOWED: usize = 64;
@@ -35,6 +37,9 @@ const MAX_FOLLOWED: usize = 64;
 struct Errand {
     opening: Opening,
     holders: BTreeSet<PublicKey>,
+    /// Those that have answered in this roll call, and the earliest that it ends.
+    answered: BTreeSet<PublicKey>,
+    call_ends: Time,
     tx: TxId,
     request_id: u64,
     retry: Retry,
@@ -94,6 +99,8 @@ impl Openings {
         let Some(ticket) = ticket.filter(|_| has_room) else { return Ok(false) };
         let errand = Errand {
             holders: ticket.draw.holders(),
+            answered: BTreeSet::new(),
+            call_ends: shared.now + ROLL_CALL,
             opening: Opening::new(ticket),
             tx: record.tx,
             request_id: shared.request_id(),
@@ -111,6 +118,10 @@ impl Openings {
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, reply: DrawReply) -> Result {
         let errand = self.errands.iter_mut().find(|(_, errand)| errand.request_id == id);
         let Some((&address, errand)) = errand else { return Ok(()) };
+        if errand.holders.contains(&from.key) {
+            errand.answered.insert(from.key);
+            shared.records.roll_mut(address).present.insert(from.key);
+        }
         let (genesis, quorum) = (shared.network.genesis(), shared.network.quorum());
         let price = shared.network.rules().ticket_price;
         // The record may have been dropped since the question, and nothing is kept without it.
@@ -128,10 +139,15 @@ impl Openings {
 
 impl Errand {
     /// Takes up the draw's write, or asks for its shares. Returns whether there is more to do.
-    fn run(&self, shared: &mut Shared, spends: &mut Spends, address: &Address) -> Result<bool> {
+    fn run(&mut self, shared: &mut Shared, spends: &mut Spends, address: &Address) -> Result<bool> {
         let version = shared.records.spend_version(address)?.filter(|it| it.tx == self.tx);
         if version.is_none() || shared.records.admission(address, self.tx)?.is_some() {
             return Ok(false);
+        }
+        if self.call_ends <= shared.now {
+            let roll = shared.records.roll_mut(*address);
+            (roll.present, roll.is_complete) = (std::mem::take(&mut self.answered), true);
+            self.call_ends = shared.now + ROLL_CALL;
         }
         if is_orphan(shared, address, &self.opening.ticket().draw, self.tx)? {
             // This asks the group, whose denial ends the draw.
@@ -146,17 +162,21 @@ impl Errand {
                 let key = Key { address: *address, kind: Kind::Spend };
                 shared.records.revisit(Entry { key, version: Version::Spend(open) });
             }
+            let has_left = |key: &&PublicKey| !is_live(shared, key);
+            self.ask(shared, Vec::from_iter(self.holders.iter().filter(has_left)));
         } else if version.is_some_and(|version| version.is_marked()) {
             let group = shared.roster().group(position_of(address));
             let members = group.members().iter().map(|seat| seat.key).collect();
-            for key in self.holders.union(&members) {
-                let Some(peer) = shared.roster().get(key).map(|seat| seat.peer()) else { continue };
-                let body = Request::Draw(DrawRequest::Reveal(self.opening.ticket().clone()).into());
-                shared
-                    .outbox
-                    .send_now(peer, Message::request(self.request_id, GroupId::NONE, body));
-            }
+            self.ask(shared, self.holders.union(&members));
         }
         Ok(true)
+    }
+
+    fn ask<'a>(&self, shared: &mut Shared, keys: impl IntoIterator<Item = &'a PublicKey>) {
+        for key in keys {
+            let Some(peer) = shared.roster().get(key).map(|seat| seat.peer()) else { continue };
+            let body = Request::Draw(DrawRequest::Reveal(self.opening.ticket().clone()).into());
+            shared.outbox.send_now(peer, Message::request(self.request_id, GroupId::NONE, body));
+        }
     }
 }

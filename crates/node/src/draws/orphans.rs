@@ -4,6 +4,7 @@
 //! replaced, and merely held it would burn its replacement. So it gets no first-hand mark, a sealed member
 //! does not copy it, and its holder forgets it once a majority has denied it.
 
+use thistle_crypto::PublicKey;
 use thistle_money::{Address, TxId};
 use thistle_protocol::{Mark, Record};
 use thistle_ticket::Draw;
@@ -12,10 +13,15 @@ use super::ticket_in;
 use crate::Result;
 use crate::shared::Shared;
 
-/// Whether too few members are left to open `draw`, and it has not been opened.
+pub(super) fn is_live(shared: &Shared, key: &PublicKey) -> bool {
+    shared.roster().get(key).is_some_and(|seat| seat.stage.is_live())
+}
+
+/// Whether too few holders are left to open `draw`, and it has not been opened.
 pub(super) fn is_orphan(shared: &Shared, address: &Address, draw: &Draw, tx: TxId) -> Result<bool> {
-    let is_member = |key: &_| shared.roster().get(key).is_some_and(|seat| seat.stage.is_live());
-    Ok(!draw.can_open(is_member) && shared.records.admission(address, tx)?.is_none())
+    let answers = |key: &_| shared.records.roll(address).is_some_and(|it| it.present.contains(key));
+    Ok(!draw.can_open(|key| is_live(shared, key) || answers(key))
+        && shared.records.admission(address, tx)?.is_none())
 }
 
 /// A burnt record is kept as it is, for the sake of its proof.
@@ -39,6 +45,9 @@ pub(crate) fn is_unwanted(shared: &Shared, address: &Address, record: &Record) -
 
 /// Takes a majority's word that `tx` is not saved at `address`.
 pub(crate) fn hear_denial(shared: &mut Shared, address: &Address, tx: TxId) -> Result {
+    if !shared.records.roll(address).is_some_and(|roll| roll.is_complete) {
+        return Ok(());
+    }
     match shared.records.spend(address)? {
         Some(own)
             if own.tx == tx

@@ -1,6 +1,6 @@
 //! Opened draws, and the list of tickets whose draws may still need opening.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use thistle_crypto::PublicKey;
@@ -24,6 +24,15 @@ pub(super) struct Tickets {
     new: Vec<Address>,
     /// Unopened, each with the holders of its shares.
     awaited: Vec<(Address, BTreeSet<PublicKey>)>,
+    rolls: BTreeMap<Address, Roll>,
+}
+
+/// The holders of a draw that have lately answered. One that has left the roster may still be handing over.
+#[derive(Default)]
+pub(crate) struct Roll {
+    pub present: BTreeSet<PublicKey>,
+    /// The others have had time to answer.
+    pub is_complete: bool,
 }
 
 impl Records {
@@ -64,7 +73,7 @@ impl Records {
 
     /// Whether a draw in `cell` may still need the shares of `holder`.
     pub fn awaits_shares(&self, holder: &PublicKey, cell: Cell) -> bool {
-        let Tickets { new, awaited } = &self.tickets;
+        let Tickets { new, awaited, .. } = &self.tickets;
         let held = awaited.iter().filter(|(_, holders)| holders.contains(holder));
         held.map(|(address, _)| address).chain(new).any(|at| cell.contains(position_of(at)))
     }
@@ -78,7 +87,16 @@ impl Records {
         self.tickets.new.push(*address);
     }
 
+    pub fn roll(&self, address: &Address) -> Option<&Roll> {
+        self.tickets.rolls.get(address)
+    }
+
+    pub fn roll_mut(&mut self, address: Address) -> &mut Roll {
+        self.tickets.rolls.entry(address).or_default()
+    }
+
     pub fn strike_ticket(&mut self, address: &Address) {
+        self.tickets.rolls.remove(address);
         self.store.delete(UNOPENED, &address.0.0);
     }
 
