@@ -3,12 +3,32 @@
 //! A knock leaves from a port that its recipient has never sent to. So it passes only where a
 //! wallet's request would, and not through a hole that the node's own traffic keeps open.
 
+use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
 use thistle_overlay::Peer;
 use thistle_protocol::reach::{Message, Reason};
 
 use crate::context::Context;
+
+/// An objection comes within a round trip, and is repeated at each round of the asker's survey.
+const KEPT_ASKERS: usize = 64;
+
+/// The seats' processes that last asked for a knock, each with the address that it was heard from.
+#[derive(Default)]
+pub struct Askers(VecDeque<Peer>);
+
+impl Askers {
+    pub fn note(&mut self, asker: Peer) {
+        self.0.retain(|other| *other != asker);
+        self.0.truncate(KEPT_ASKERS - 1);
+        self.0.push_front(asker);
+    }
+
+    pub fn contains(&self, asker: &Peer) -> bool {
+        self.0.contains(asker)
+    }
+}
 
 /// Asks for `nonce` back in a [`crate::message::Message::Pong`], from exactly this address.
 pub fn check(context: &mut Context, peer: Peer, nonce: u64) {

@@ -27,6 +27,7 @@ use crate::equivocation::Reports;
 use crate::fact::Fact;
 use crate::gossip::Gossip;
 use crate::inquiry::Inquiries;
+use crate::knocks::Askers;
 use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
 use crate::message::Need;
@@ -88,6 +89,7 @@ pub struct Membership {
     lookout: Lookout,
     absences: Absences,
     locator: Locator,
+    askers: Askers,
     budget: Budget,
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
@@ -173,6 +175,7 @@ impl Membership {
             lookout: Lookout::new(&context, config.quick_eviction),
             absences: Absences::default(),
             locator: Locator::new(context.address),
+            askers: Askers::default(),
             budget: Budget::default(),
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),

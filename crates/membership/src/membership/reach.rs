@@ -39,7 +39,12 @@ impl Membership {
         let is_absent = self.is_absent();
         let (context, locator) = (&mut self.context, &mut self.locator);
         match message {
-            Message::Ask { run, address } => knocks::oblige(context, from, run, address),
+            Message::Ask { run, address } => {
+                if seat.is_some() {
+                    self.askers.note(from);
+                }
+                knocks::oblige(context, from, run, address)
+            }
             Message::Seen { run, address } => locator.seen(context, from.key, run, address),
             Message::Knock { address, reason } => {
                 if let Reason::Check { nonce, reply_to } = reason
@@ -57,10 +62,11 @@ impl Membership {
                 }
                 self.is_unsettled |= locator.knocked(context, from.key, address, reason);
             }
-            Message::Occupied { asker, proof }
-                if seat.is_some() && knocks::may_name(from, asker) =>
-            {
-                context.send_aside(Peer { address: asker, ..from }, Message::Taken { proof });
+            Message::Occupied { asker, proof } if seat.is_some() => {
+                let copy = Peer { address: asker, ..from };
+                if knocks::may_name(from, asker) || self.askers.contains(&copy) {
+                    context.send_aside(copy, Message::Taken { proof });
+                }
             }
             Message::Occupied { .. } => {}
             Message::Taken { proof } => self.is_unsettled |= locator.taken(context, proof),

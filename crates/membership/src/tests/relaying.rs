@@ -75,3 +75,15 @@ fn strangers_checks_share_the_budget_of_their_knocks() {
     let count = sent_to(&mut fleet, target, &checks, &[]);
     assert!((1..700).contains(&count), "{count} answers went");
 }
+
+#[test]
+fn a_copy_at_a_private_address_is_still_told_that_its_seat_is_taken() {
+    let (mut fleet, inside) = (Fleet::found(7, 1), "10.9.0.9:1".parse().unwrap());
+    let at = |number: usize, address| Peer { address, ..fleet.nodes[number].peer };
+    let (copy, public) = (at(1, inside), PUBLIC.parse().unwrap());
+    let [original, other] = [at(1, public), at(2, public)];
+    sent_to(&mut fleet, inside, &[(copy, Aside::Ask { run: 0, address: public })], &[]);
+    let occupied = Aside::Occupied { asker: inside, proof: Hash([0; 32]) };
+    assert_eq!(sent_to(&mut fleet, inside, &[(other, occupied)], &[]), 0);
+    assert_eq!(sent_to(&mut fleet, inside, &[(original, occupied)], &[]), 1, "it is not told");
+}
