@@ -8,7 +8,7 @@
 
 **Fix.** It lists and reads again until the archive names no new address.
 
-A like mistake was found by reading, and has no test: a search forgave every doubt that was raised while it ran. It now forgives only those of its own walk. After a failed look or a reopened cell, another search is needed, and a sync makes it at once.
+A like mistake was found by reading, and has a unit test in `freshness.rs`: a search forgave every doubt that was raised while it ran. It now forgives only those of its own walk. After a failed look or a reopened cell, another search is needed, and a sync makes it at once.
 
 **Test.** `a_look_lists_an_address_that_it_learns_of_on_its_way`, in `crates/wallet/tests/wallet/completeness.rs`.
 

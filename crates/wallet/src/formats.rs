@@ -4,15 +4,16 @@ use std::ops::ControlFlow;
 
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Amount, Coin, NetworkId, OneTimeKey, Output, Source, Steering, WalletKeys};
-use thistle_store::{MemoryStore, Store, Table};
+use thistle_store::{MemoryStore, Store, StoreExt, Table};
 
 use crate::archive::{Arrival, Record};
 use crate::books::{self, Books, Placed};
+use crate::claim::Claim;
 use crate::history::{Cause, Posting};
 use crate::intent::{Built, Intent, Plan, Pointer, SlotValue, Transfer, bare_coin};
 use crate::keyring::{Keyring, Lasting};
 use crate::order::{Generation, Refusal};
-use crate::outbox::PlainLetter;
+use crate::outbox::{Letter, PlainLetter};
 use crate::payment::Order;
 use crate::{Payee, Payment, Recipient, Seed, WalletError, address_of};
 
@@ -112,6 +113,14 @@ fn a_stored_plan_of_either_version_builds_the_same_transaction_again() {
 }
 
 #[test]
+fn a_letter_and_its_inbox_keep_their_encodings() {
+    let built = built();
+    let (inbox, note) = built.notes(NETWORK)[0];
+    let record = Record::Undelivered(Letter { inbox, note: Box::new(note.clone()) });
+    assert_eq!(digest(&borsh::to_vec(&(record, inbox.address())).unwrap()), "0c99f18bcb7f6f45");
+}
+
+#[test]
 fn the_store_keeps_its_layout() {
     let disk = MemoryStore::new();
     let mut books = Books::open(Box::new(disk.clone()), &keys(), false).unwrap();
@@ -129,6 +138,29 @@ fn the_store_keeps_its_layout() {
         disk.scan(Table(table), &[], &mut visit).unwrap();
     }
     assert_eq!(digest(&bytes), "04d6262ba07b77e5");
+}
+
+#[test]
+fn the_claims_and_letters_of_an_older_store_are_found_under_their_new_names() {
+    let (mut disk, built) = (MemoryStore::new(), built());
+    Books::open(Box::new(disk.clone()), &keys(), false).unwrap().sync().unwrap();
+    let (inbox, note) = built.notes(NETWORK)[0];
+    let (name, claim) = (note.id().0, Claim { archived: true, ..Claim::new(3, note.clone()) });
+    disk.save(books::HEAD, b"format", &1_u32);
+    disk.save(books::PARKED, &name, &claim);
+    disk.save(books::PARKED_SINCE, &name, &14_u64);
+    disk.save(books::OUTBOX, &name, &(inbox.key, note));
+    disk.sync().unwrap();
+    for _ in 0..2 {
+        let mut books = Books::open(Box::new(disk.clone()), &keys(), false).unwrap();
+        assert_eq!(books.parked_ids().unwrap(), [claim.id()]);
+        assert!(books.parked(&claim.id()).unwrap().unwrap().archived, "its date is lost");
+        let letters = books.range::<Letter>(books::OUTBOX, &[], 2).unwrap();
+        assert!(
+            matches!(&letters[..], [(_, it)] if it.inbox == inbox.key.into() && *it.note == *note)
+        );
+        books.sync().unwrap();
+    }
 }
 
 #[test]

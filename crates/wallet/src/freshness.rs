@@ -279,3 +279,30 @@ impl Wallet {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use thistle_money::{NetworkId, WalletKeys};
+    use thistle_store::MemoryStore;
+
+    use super::*;
+    use crate::keyring::Keyring;
+
+    #[test]
+    fn a_search_ends_the_doubts_of_its_own_walk_and_no_other_that_arose_meanwhile() {
+        let view = WalletKeys::from_seed(b"seed").view().clone();
+        let keys = Keyring { network: NetworkId(Default::default()), view, spending: None };
+        let freshness =
+            Freshness::new(&Books::open(Box::new(MemoryStore::new()), &keys, true).unwrap());
+        let search = |meanwhile: fn(&Freshness), has_walked| {
+            let start = freshness.start();
+            meanwhile(&freshness);
+            freshness.searched_from(start, has_walked);
+            freshness.knows_the_past()
+        };
+        assert!(search(Freshness::meet_stray, true));
+        assert!(!search(Freshness::meet_stray, false));
+        assert!(!search(Freshness::doubt, true));
+        assert!(search(|_| (), true));
+    }
+}
