@@ -23,8 +23,8 @@ use crate::secret::Secret;
 use crate::seeds::Seeds;
 use crate::vault::Passphrase;
 
-/// How long a command that pays waits for the archive. The next sync does what it leaves.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
+/// The longest that a command which pays waits for the archive. The next sync does what it leaves.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Whether a wallet's keys can have been used before.
 pub enum Past<'a> {
@@ -210,11 +210,11 @@ impl Session {
         Ok(self.driver.block_on(&mut self.host, future)?)
     }
 
-    /// Archives what is waiting, unless that takes long.
+    /// Archives what is waiting, unless the archive stands still, or other copies keep it for a minute.
     pub fn try_to_archive(&mut self) -> Result<()> {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), wallet.archive()))
-            .map(drop)
+        let archived = wallet.while_archive_moves(wallet.archive());
+        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), archived)).map(drop)
     }
 }
 

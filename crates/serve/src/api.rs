@@ -44,7 +44,7 @@ pub(crate) fn router(shop: Shop) -> Router {
 }
 
 async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
-    let complete = shop.has_all_payments().await?;
+    let complete = shop.has_all_payments().await? && !shop.copied.borrow().holds_back;
     let cursors = *shop.clerk.cursors.borrow();
     let webhook = shop
         .webhook_error

@@ -19,12 +19,13 @@ use thistle_client::Client;
 use thistle_client::sync::Notify;
 use thistle_money::OneTimeKey;
 use thistle_store::StoreError;
-use thistle_wallet::{Entry, Fact, Kind, Wallet, WalletError};
+use thistle_wallet::{Attachment, Entry, Fact, Kind, Wallet, WalletError};
 use tokio::sync::watch;
 
 use crate::books::Books;
 use crate::clerk::Clerk;
-use crate::invoice::{Invoice, Terms, memo_of, reference_in};
+use crate::invoice::{Invoice, Past, Terms, memo_of, reference_in};
+use crate::shop::unix_ms;
 
 const RECORDS_PER_COPY: usize = 1024;
 /// Another copy tells nobody when it writes a page. While one is expected, the pause between two
@@ -32,7 +33,9 @@ const RECORDS_PER_COPY: usize = 1024;
 const MIN_READING_GAP: Duration = Duration::from_millis(20);
 const MAX_READING_GAP: Duration = Duration::from_secs(5);
 /// A copy that runs archives within a minute. After this long the payee is taken as lost with its disk.
-const PAYEE_PATIENCE: Duration = Duration::from_secs(120);
+const PAYEE_PATIENCE_MS: u64 = 120_000;
+/// Served copies collect the same payments. While another writes pages, it has this long to archive one.
+const WRITER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How much of the wallet is in the books, in this run.
 #[derive(Clone, Copy, Default)]
@@ -41,11 +44,19 @@ pub(crate) struct Copied {
     pub last_entry: u64,
     /// And the chronicle up to this fact.
     pub last_fact: u64,
+    /// The event of another copy's payment waits for its payee.
+    pub holds_back: bool,
 }
 
 enum Step {
     Record(Entry),
-    Adopt(String, Terms),
+    Adopt(String, Terms, Option<Past>),
+}
+
+impl Step {
+    fn adopt(reference: &str, attachment: &Attachment) -> Result<Self, StoreError> {
+        Ok(Self::Adopt(reference.to_owned(), Terms::of(attachment)?, Past::of(attachment)))
+    }
 }
 
 /// How far the history and the chronicle have been gone through.
@@ -54,7 +65,7 @@ struct Progress {
     last_entry: u64,
     last_fact: u64,
     /// Payments for invoices that the history has, and the chronicle did not.
-    unarchived: VecDeque<(u64, OneTimeKey)>,
+    unarchived: VecDeque<(u64, OneTimeKey, Instant)>,
     /// What has yet to go to the books.
     steps: Vec<Step>,
 }
@@ -64,8 +75,10 @@ pub(crate) struct Copier<'a> {
     client: &'a Client,
     clerk: &'a Clerk,
     copied: &'a watch::Sender<Copied>,
-    /// The entries that wait for their payees, and since when.
-    untold: RefCell<BTreeMap<u64, Instant>>,
+    /// The entries that wait for their payees, with their dates, which outlast a restart.
+    untold: RefCell<BTreeMap<u64, u64>>,
+    /// Since when the oldest payment for an invoice has waited for a page.
+    unarchived_since: Cell<Option<Instant>>,
     /// When something last began to wait for another copy's page.
     expected_at: Cell<Option<Instant>>,
     expecting: Notify,
@@ -78,14 +91,17 @@ impl<'a> Copier<'a> {
         clerk: &'a Clerk,
         copied: &'a watch::Sender<Copied>,
     ) -> Self {
-        let (untold, expected_at, expecting) = Default::default();
-        Self { wallet, client, clerk, copied, untold, expected_at, expecting }
+        let (untold, unarchived_since, expected_at, expecting) = Default::default();
+        Self { wallet, client, clerk, copied, untold, unarchived_since, expected_at, expecting }
     }
 
     /// Runs until the wallet or the books fail.
     pub async fn run(&self) -> Result<Infallible> {
         // A store that is behind may lack the terms that `take_facts` looks ahead for.
-        self.read_archive().await?;
+        let mut backoff = self.client.backoff();
+        while self.wallet.read_archive().await == Err(WalletError::Unavailable) {
+            backoff.wait().await;
+        }
         let parts = try_join3(self.follow(), self.keep_reading(), self.attach_invoices());
         parts.await.map(|(never, ..)| never)
     }
@@ -101,7 +117,10 @@ impl<'a> Copier<'a> {
         let job = self.ask(move |books| {
             steps.into_iter().try_for_each(|step| match step {
                 Step::Record(entry) => books.record(entry),
-                Step::Adopt(reference, terms) => books.adopt(&reference, terms),
+                Step::Adopt(reference, terms, Some(Past::Completed)) => {
+                    books.adopt_completed(&reference, terms)
+                }
+                Step::Adopt(reference, terms, _) => books.adopt(&reference, terms),
             })
         });
         job.await
@@ -120,14 +139,18 @@ impl<'a> Copier<'a> {
             if at.last_entry == wallet.entries_made() {
                 self.take_facts(&mut at, u64::MAX)?;
             }
-            while let Some((_, key)) = at.unarchived.front()
+            while let Some((_, key, _)) = at.unarchived.front()
                 && wallet.place_in_chronicle(key)?.is_some_and(|place| place <= at.last_fact)
             {
                 at.unarchived.pop_front();
             }
+            self.unarchived_since.set(at.unarchived.front().map(|(.., since)| *since));
             self.copy(std::mem::take(&mut at.steps)).await?;
-            let last_entry = at.unarchived.front().map_or(at.last_entry, |(first, _)| first - 1);
-            self.copied.send_replace(Copied { last_entry, last_fact: at.last_fact });
+            let last_entry = at.unarchived.front().map_or(at.last_entry, |(first, ..)| first - 1);
+            self.copied.send_modify(|copied| {
+                (copied.last_entry, copied.last_fact) = (last_entry, at.last_fact);
+                copied.holds_back |= !self.untold.borrow().is_empty();
+            });
         }
     }
 
@@ -136,7 +159,7 @@ impl<'a> Copier<'a> {
         for entry in entries {
             let sequence = entry.sequence;
             if self.is_untold(&entry)? {
-                self.untold.borrow_mut().insert(sequence, Instant::now());
+                self.untold.borrow_mut().insert(sequence, entry.unix_ms.min(unix_ms()));
                 self.expect_page();
             } else if !is_for_invoice(&entry) {
                 // Nobody may be waiting for this order, and other copies' events wait for its payee.
@@ -150,8 +173,8 @@ impl<'a> Copier<'a> {
                     break;
                 }
             } else {
-                at.unarchived.push_back((sequence, entry.key));
-                match self.wallet.is_watch_only() {
+                at.unarchived.push_back((sequence, entry.key, Instant::now()));
+                match self.wallet.is_watch_only() || self.wallet.has_other_writer() {
                     true => self.expect_page(),
                     false => self.wallet.hurry_archive()?,
                 }
@@ -170,16 +193,16 @@ impl<'a> Copier<'a> {
             match fact {
                 Fact::Attached(attachment) => {
                     if let Some(reference) = reference_in(&attachment.name) {
-                        at.steps.push(Step::Adopt(reference.to_owned(), Terms::of(&attachment)?));
+                        at.steps.push(Step::adopt(reference, &attachment)?);
                     }
                 }
                 Fact::Received(entry) => {
                     if let Some(reference) = reference_in(&entry.memo)
                         && let Some(attachment) = self.wallet.attachment(&entry.memo)?
-                        && let terms = Terms::of(&attachment)?
-                        && terms.is_of_first_format()
+                        && Terms::of(&attachment)?.is_of_first_format()
+                        && Past::of(&attachment) != Some(Past::Open)
                     {
-                        at.steps.push(Step::Adopt(reference.to_owned(), terms));
+                        at.steps.push(Step::adopt(reference, &attachment)?);
                     }
                     at.steps.push(Step::Record(entry));
                 }
@@ -204,16 +227,20 @@ impl<'a> Copier<'a> {
     async fn keep_reading(&self) -> Result<Infallible> {
         loop {
             let (began, expected) = (Instant::now(), self.expecting.notified());
+            let began_unix_ms = unix_ms();
             let has_all = self.read_archive().await?;
-            self.copy_told(|since| has_all && since + PAYEE_PATIENCE <= began).await?;
+            self.copy_told(|since| has_all && since + PAYEE_PATIENCE_MS <= began_unix_ms).await?;
             self.client.sleep(MIN_READING_GAP).await;
+            if self.unarchived_since.get().is_some_and(|since| since + WRITER_PATIENCE <= began) {
+                self.wallet.hurry_archive()?;
+            }
             let gap = self.expected_at.get().map_or(MAX_READING_GAP, |time| time.elapsed() / 8);
             self.client.timeout(gap.min(MAX_READING_GAP), expected).await;
         }
     }
 
     /// Copies the entries that have got their payees, and those that are given up.
-    async fn copy_told(&self, is_given_up: impl Fn(Instant) -> bool) -> Result<()> {
+    async fn copy_told(&self, is_given_up: impl Fn(u64) -> bool) -> Result<()> {
         let mut steps = Vec::new();
         for (sequence, since) in self.untold.take() {
             match self.wallet.history(sequence - 1, 1)?.pop() {
@@ -223,7 +250,11 @@ impl<'a> Copier<'a> {
                 _ => drop(self.untold.borrow_mut().insert(sequence, since)),
             }
         }
-        if steps.is_empty() { Ok(()) } else { self.copy(steps).await }
+        if !steps.is_empty() {
+            self.copy(steps).await?;
+            self.copied.send_modify(|copied| copied.holds_back = !self.untold.borrow().is_empty());
+        }
+        Ok(())
     }
 
     /// Whether it has read all that there is, or all that waiting could bring.
@@ -244,11 +275,15 @@ impl<'a> Copier<'a> {
         }
         let mut after: Option<Invoice> = None;
         loop {
-            let list =
-                move |books: &mut Books| books.invoices(after.as_ref(), RECORDS_PER_COPY, |_| true);
-            let (invoices, last) = self.ask(list).await?;
-            for Invoice { reference, terms, .. } in invoices {
-                self.wallet.attach(memo_of(&reference), terms.to_bytes())?;
+            let list = move |books: &mut Books| {
+                let (invoices, last) =
+                    books.invoices(after.as_ref(), RECORDS_PER_COPY, |_| true)?;
+                let offer = |it: &Invoice| Ok((memo_of(&it.reference), books.to_archive(it)?));
+                Ok((invoices.iter().map(offer).collect::<Result<Vec<_>, StoreError>>()?, last))
+            };
+            let (offers, last) = self.ask(list).await?;
+            for (name, value) in offers {
+                self.wallet.attach(name, value)?;
             }
             if last.is_none() {
                 return Ok(());

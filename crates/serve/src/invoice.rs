@@ -43,7 +43,7 @@ impl Terms {
         })
     }
 
-    /// Such terms reach the archive only at an upgrade, long after their payments. They count as made first.
+    /// Such terms reach the archive only at an upgrade, maybe long after their payments. See [`Past`].
     pub fn is_of_first_format(self) -> bool {
         self.created_unix_ms == 0
     }
@@ -51,6 +51,23 @@ impl Terms {
     /// Whole seconds, as in a request, and never less than the lifetime.
     pub fn expires_unix_s(self) -> Option<u64> {
         Some(self.created_unix_ms.div_ceil(1000) + u64::from(self.lifetime_s?))
+    }
+}
+
+/// What the books that made an invoice of the first format had told of it. It follows those terms in the
+/// archive, so that all books agree on which event completes the invoice. Release 0.3.0 wrote none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Past {
+    /// No payment's event had completed it. It counts as made where the archive has it, like any other.
+    Open,
+    /// One had. It counts as made before its payments, and no other event completes it.
+    Completed,
+}
+
+impl Past {
+    pub fn of(attachment: &Attachment) -> Option<Self> {
+        let (terms, past) = borsh::from_slice::<(Terms, Self)>(&attachment.value).ok()?;
+        terms.is_of_first_format().then_some(past)
     }
 }
 

@@ -32,8 +32,6 @@ const OWNER_ONLY: u32 = 0o700;
 
 /// How long a stop waits for a webhook that is being posted. It is posted again at the next start.
 const STOP_PATIENCE: Duration = Duration::from_secs(1);
-/// And for the archive, so that a restore has whom the last payments paid.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A listening server. Requests that need the wallet wait until it is [run](Self::run).
 pub struct Server {
@@ -157,7 +155,7 @@ impl Server {
         drop(desk);
         runtime.shutdown_timeout(STOP_PATIENCE);
         // What is left goes to the archive at the next start.
-        client.timeout(ARCHIVE_PATIENCE, wallet.await_archive()).await;
+        wallet.while_archive_moves(wallet.await_archive()).await;
         drop(clerk);
         let kept = clerk_thread
             .join()

@@ -9,10 +9,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use thistle_client::{Ballot, NoteId, Peeked};
 use thistle_crypto::Hash;
 use thistle_money::{Coin, Input, Note, NoteVersion, OneTimeKey, Received, TxId, ViewKeys};
+use thistle_protocol::Time;
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
@@ -174,6 +175,10 @@ pub(crate) struct Archive {
     pub opening: Cell<Option<(u64, Ballot)>>,
     /// The place that this run's last page has leased. It is never stored, since folders get copied.
     pub lease: Cell<Option<u64>>,
+    /// When this run last took in a page that it had not written.
+    pub read_page_at: Cell<Option<Time>>,
+    /// When this run last saw to it that the last page shows as decided.
+    pub confirmed_at: Cell<Option<Time>>,
     is_writing: Cell<bool>,
     timer_is_set: Cell<bool>,
 }
@@ -184,6 +189,8 @@ impl Archive {
             turns: Turns::new(),
             opening: Cell::new(None),
             lease: Cell::new(None),
+            read_page_at: Cell::new(None),
+            confirmed_at: Cell::new(None),
             is_writing: Cell::new(false),
             timer_is_set: Cell::new(false),
         }
@@ -403,7 +410,7 @@ impl Wallet {
         &self,
         reading: impl Future<Output = Result<(), WalletError>>,
     ) -> Result<Option<Gaps>, WalletError> {
-        let (read, gaps) = join(reading, self.read_gaps()).await;
+        let (read, gaps, ()) = join3(reading, self.read_gaps(), self.confirm_last_page()).await;
         read?;
         if gaps.end <= self.next_page()? && self.reopened_places()?.is_empty() {
             return Ok(Some(gaps));
@@ -443,6 +450,7 @@ impl Wallet {
     pub(crate) fn take_in(&self, number: u64, page: &[u8]) -> Result<(), WalletError> {
         let owner = self.0.keys.public_owner(&Lasting::Page(number));
         let records: Vec<Record> = self.0.keys.unseal(&owner, page)?;
+        self.0.archive.read_page_at.set(Some(self.now()));
         self.index_page(number, &records)?;
         records.into_iter().try_for_each(|record| self.take_in_record(number, record))?;
         self.coins_changed();

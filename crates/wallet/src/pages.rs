@@ -27,8 +27,8 @@ use crate::{Wallet, WalletError};
 pub(crate) const MAX_SKIPPED: u64 = 7;
 const MAX_PAGES_READ_AHEAD: u64 = 64;
 /// A place that is only read ahead must not hold a search up.
-const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
-const VOTE_PATIENCE: Duration = Duration::from_millis(300);
+pub(crate) const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const VOTE_PATIENCE: Duration = Duration::from_millis(300);
 
 /// How far a reading goes.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -36,6 +36,10 @@ const HANDS: [Hand; 2] = [
 const HAND_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause between two looks at a hand that is up.
 const REST_GAP: Duration = Duration::from_millis(10);
+/// An archive that gets no page for this long is taken as out of reach.
+const STANDSTILL: Duration = Duration::from_secs(5);
+/// So many of those spans are the most that a run which is ending waits for its turn.
+const MAX_SPANS: u32 = 12;
 
 type Reading = Shared<oneshot::Receiver<Result<(), WalletError>>>;
 
@@ -124,6 +128,25 @@ impl Wallet {
             Ok(())
         });
         reading
+    }
+
+    /// Runs `work`, which waits for the archive, for a caller that must end even if the network is away.
+    /// It gives up after 5 s without a new page, or after a minute behind other copies' pages.
+    pub async fn while_archive_moves<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        for _ in 0..MAX_SPANS {
+            let before = self.next_page();
+            let result = self.client().timeout(STANDSTILL, &mut work).await;
+            if result.is_some() || self.next_page() == before {
+                return result;
+            }
+        }
+        None
+    }
+
+    /// Whether this copy has lately read another's page. That copy may be at work, and has the head start.
+    pub fn has_other_writer(&self) -> bool {
+        self.0.archive.read_page_at.get().is_some_and(|time| self.now() < time + STANDSTILL)
     }
 
     /// Repeats `offer`, which drafts a page and tries it, until it is done.

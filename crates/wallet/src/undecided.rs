@@ -3,20 +3,25 @@
 //! What such a page says of payments is true all the same, and if any page was decided there, it is this
 //! one. So the balance does not wait. Values, bookings and the chronicle do.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::join;
+use thistle_client::Peeked;
 use thistle_crypto::{Hash, hash};
 use thistle_store::{StoreError, StoreExt};
 
 use crate::archive::Record;
 use crate::books::{Books, HEAD};
 use crate::keyring::Lasting;
-use crate::pages::Place;
+use crate::pages::{Place, READ_AHEAD_PATIENCE, VOTE_PATIENCE};
 use crate::{Wallet, WalletError};
 
 const UNDECIDED: &[u8] = b"undecided-page";
 /// The first look may have met the page on its way to the members.
 const SECOND_LOOKS: usize = 2;
+/// The least time between two looks of one run at a page that it has turned.
+const CONFIRM_GAP: Duration = Duration::from_secs(30);
 
 /// The archive's last page, while it is not known to be decided.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,6 +86,29 @@ impl Wallet {
         let page = Undecided { place: number, digest: digest(&sealed), holds_back };
         self.change(|books| books.store.save(HEAD, UNDECIDED, &page))?;
         Ok(Verdict::Last)
+    }
+
+    /// A copy that was behind, and was cut short, can leave a promise above the last page. That hides the
+    /// votes from watch-only copies, so a copy with the seed has the page accepted again.
+    pub(crate) async fn confirm_last_page(&self) {
+        let confirmed_at = &self.0.archive.confirmed_at;
+        let Some(number) = self.next_page().ok().and_then(|next| next.checked_sub(1)) else {
+            return;
+        };
+        let page = Lasting::Page(number);
+        let Ok(owner) = self.0.keys.owner(&page) else { return };
+        if self.is_online() && confirmed_at.get().is_some_and(|it| self.now() < it + CONFIRM_GAP) {
+            return;
+        }
+        confirmed_at.set(Some(self.now()));
+        let client = self.client().with_patience(READ_AHEAD_PATIENCE);
+        let confirm = async {
+            let peeked = client.peek_with_grace(owner.public(), VOTE_PATIENCE).await;
+            if let Ok(Peeked::Value { value, decided: false, .. }) = peeked {
+                let _ = client.decide(&owner, 0, None, &value).await;
+            }
+        };
+        self.unless_stalled(|| self.address_of(&page), confirm).await;
     }
 
     /// Takes in the records that do no harm if the page loses. Returns whether it has values or bookings.

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, OneTimeKey};
 use thistle_store::{Store, StoreError, StoreExt};
 
-use super::{Books, LISTED, MOST_SEARCHED, TAKINGS, TERMS};
-use crate::invoice::{Invoice, Status, Terms};
+use super::{AWAITED, Books, LISTED, MOST_SEARCHED, TAKINGS, TERMS};
+use crate::invoice::{Invoice, Past, Status, Terms};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Takings {
@@ -45,22 +45,52 @@ impl Books {
         self.store.save(LISTED, &place_in_list(reference, terms), reference);
     }
 
+    fn is_awaited(&self, reference: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(AWAITED, reference.as_bytes())?.is_some())
+    }
+
+    /// What the archive is to hold for an invoice that only these books have.
+    pub fn to_archive(&self, invoice: &Invoice) -> Result<Vec<u8>, StoreError> {
+        let Invoice { reference, terms, .. } = invoice;
+        let is_completed = self.takings(reference)?.is_some_and(|it| it.is_completed);
+        let past =
+            if is_completed && !self.is_awaited(reference)? { Past::Completed } else { Past::Open };
+        let mut value = terms.to_bytes();
+        if terms.is_of_first_format() {
+            past.serialize(&mut value)?;
+        }
+        Ok(value)
+    }
+
+    /// As [`Books::adopt`], for an invoice that a payment's event has completed in other books.
+    pub fn adopt_completed(&mut self, reference: &str, terms: Terms) -> Result<(), StoreError> {
+        self.take_terms(reference, terms).map(drop)
+    }
+
     /// Takes the wallet's word for an invoice's terms. Payments that came before count toward it.
     pub fn adopt(&mut self, reference: &str, terms: Terms) -> Result<(), StoreError> {
+        let Some((credit, last_key)) = self.take_terms(reference, terms)? else { return Ok(()) };
+        self.record_match(credit, last_key)
+    }
+
+    /// If the terms are news and payments came before them, gives what those add up to, and the last one.
+    fn take_terms(
+        &mut self,
+        reference: &str,
+        terms: Terms,
+    ) -> Result<Option<(Credit, OneTimeKey)>, StoreError> {
+        let was_awaited = self.is_awaited(reference)?;
+        if was_awaited {
+            self.store.delete(AWAITED, reference.as_bytes());
+        }
         match self.terms(reference)? {
-            Some(known) if known == terms => return Ok(()),
+            Some(known) if known == terms && !was_awaited => return Ok(None),
             Some(known) => self.store.delete(LISTED, &place_in_list(reference, known)),
             None => {}
         }
         self.put_terms(reference, terms);
-        if let Some(Takings { last_key, .. }) = self.takings(reference)?
-            && let Some(credit) = self.credit(reference, Amount::ZERO, last_key)?
-            // The books that made such an invoice have told of its payments.
-            && !terms.is_of_first_format()
-        {
-            self.record_match(credit, last_key)?;
-        }
-        Ok(())
+        let Some(Takings { last_key, .. }) = self.takings(reference)? else { return Ok(None) };
+        Ok(self.credit(reference, Amount::ZERO, last_key)?.map(|credit| (credit, last_key)))
     }
 
     /// Makes the event that completes the invoice, if it is paid.
@@ -83,7 +113,9 @@ impl Books {
         let (before, was_completed) =
             self.takings(reference)?.map_or((0, false), |it| (it.received.0, it.is_completed));
         let received = Amount(before.saturating_add(amount.0));
-        let credit = self.terms(reference)?.map(|terms| {
+        // Other books do not have these terms yet.
+        let terms = if self.is_awaited(reference)? { None } else { self.terms(reference)? };
+        let credit = terms.map(|terms| {
             let invoice = Invoice { reference: reference.to_owned(), terms, received };
             Credit { completes: !was_completed && invoice.progress() == Status::Paid, invoice }
         });

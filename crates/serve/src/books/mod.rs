@@ -29,6 +29,8 @@ const TERMS: Table = Table(4);
 const TAKINGS: Table = Table(5);
 /// References, newest invoice first.
 const LISTED: Table = Table(6);
+/// References of the first format that no payment's event had completed, until the wallet gives their terms.
+const AWAITED: Table = Table(7);
 
 const FORMAT_VERSION: u8 = 3;
 
@@ -69,7 +71,7 @@ impl Books {
             books.upgrade_first_format()?;
         }
         if version < FORMAT_VERSION {
-            books.complete_paid_invoices()?;
+            books.complete_paid_invoices(version == 1)?;
             books.move_cursors(|_| {});
             books.sync()?;
         }

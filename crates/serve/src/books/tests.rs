@@ -5,7 +5,7 @@ use thistle_store::DiskStore;
 use thistle_wallet::{Entry, Kind, Seed, address_of};
 
 use super::*;
-use crate::invoice::{Invoice, Terms};
+use crate::invoice::{Invoice, Past, Terms};
 
 fn address(seed: u8) -> WalletAddress {
     address_of(&Seed([seed; 32]), NetworkId(Hash([1; 32])))
@@ -63,7 +63,7 @@ fn one_event_completes_an_invoice_and_no_money_counts_twice_whenever_it_is_made(
         let mut books = open(&folder, 1).unwrap();
         for key in 0..4 {
             if key == made_after {
-                books.adopt("a", Terms { created_unix_ms: 1, ..terms(10) }).unwrap();
+                books.adopt("a", terms(10)).unwrap();
             }
             books.record(received(key, 5, "invoice:a")).unwrap();
         }
@@ -76,13 +76,48 @@ fn one_event_completes_an_invoice_and_no_money_counts_twice_whenever_it_is_made(
 }
 
 #[test]
-fn terms_of_the_first_format_that_come_late_complete_nothing_again() {
-    let folder = tempfile::tempdir().unwrap();
-    let mut books = open(&folder, 1).unwrap();
-    books.record(received(0, 10, "invoice:a")).unwrap();
-    books.adopt("a", terms(10)).unwrap();
-    books.record(received(1, 1, "invoice:a")).unwrap();
-    assert_eq!(field(&books.page(0, 9, true).unwrap(), "completes_invoice"), json!([false, false]));
+fn terms_of_the_first_format_that_come_late_complete_the_invoice_unless_their_books_have() {
+    for (adopt, expected) in [
+        (Books::adopt as fn(&mut Books, &str, Terms) -> _, json!([false, true, false])),
+        (Books::adopt_completed, json!([false, false])),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        books.record(received(0, 10, "invoice:a")).unwrap();
+        adopt(&mut books, "a", terms(10)).unwrap();
+        books.record(received(1, 1, "invoice:a")).unwrap();
+        assert_eq!(field(&books.page(0, 9, true).unwrap(), "completes_invoice"), expected);
+    }
+}
+
+/// What the books would archive of invoice `a`, beside its terms.
+fn past(books: &Books) -> Option<Past> {
+    let value = books.to_archive(&books.invoice("a").unwrap().unwrap()).unwrap();
+    Past::of(&thistle_wallet::Attachment { name: String::new(), value, is_archived: true })
+}
+
+#[test]
+fn upgraded_books_and_others_give_an_open_invoice_the_same_events_whenever_it_is_archived() {
+    for archived_after in 0..=3 {
+        let lists = [true, false].map(|is_upgraded| {
+            let folder = tempfile::tempdir().unwrap();
+            if is_upgraded {
+                let mut store = DiskStore::open(folder.path()).unwrap();
+                store.save(FIRST_INVOICES, b"a", &(Amount(10), Amount(0)));
+                store.sync().unwrap();
+            }
+            let mut books = open(&folder, 1).unwrap();
+            for key in 0..4 {
+                if key == archived_after {
+                    assert!(!is_upgraded || past(&books) == Some(Past::Open));
+                    books.adopt("a", terms(10)).unwrap();
+                }
+                books.record(received(key, 5, "invoice:a")).unwrap();
+            }
+            serde_json::to_value(books.page(0, 9, true).unwrap()).unwrap()
+        });
+        assert_eq!(lists[0], lists[1]);
+    }
 }
 
 #[test]
@@ -158,7 +193,12 @@ fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
         store.sync().unwrap();
         drop(store);
         for _ in 0..2 {
-            let page = open(&folder, 1).unwrap().page(0, 9, false).unwrap();
+            let books = open(&folder, 1).unwrap();
+            assert_eq!(
+                past(&books),
+                Some(if has_completed { Past::Completed } else { Past::Open })
+            );
+            let page = books.page(0, 9, false).unwrap();
             let expected = if has_completed { json!([true]) } else { json!([false, true]) };
             assert_eq!(field(&page, "completes_invoice"), expected, "no event completes it");
         }

@@ -6,7 +6,7 @@ use thistle_money::Amount;
 use thistle_store::{Store, StoreError, StoreExt};
 
 use super::events::Facts;
-use super::{Books, FIRST_INVOICES, MOST_SEARCHED, TERMS};
+use super::{AWAITED, Books, FIRST_INVOICES, MOST_SEARCHED, TERMS};
 use crate::invoice::{Terms, reference_in};
 
 impl Books {
@@ -27,7 +27,10 @@ impl Books {
     }
 
     /// An invoice that is paid only with those earlier payments has had no event that completes it.
-    pub(super) fn complete_paid_invoices(&mut self) -> Result<(), StoreError> {
+    pub(super) fn complete_paid_invoices(
+        &mut self,
+        is_first_format: bool,
+    ) -> Result<(), StoreError> {
         let mut completed = BTreeSet::new();
         self.visit_invoice_events(|_, reference, facts| {
             completed.extend(facts.completes_invoice.then(|| reference.to_owned()));
@@ -37,6 +40,9 @@ impl Books {
             let reference = String::from_utf8_lossy(&name);
             if !completed.contains(&*reference) {
                 self.complete_if_paid(&reference)?;
+                if is_first_format {
+                    self.store.put(AWAITED, &name, Vec::new());
+                }
             }
         }
         Ok(())

@@ -261,8 +261,8 @@ fn an_idle_sync_takes_two_round_trips_and_asks_once_after_each_coin() {
         Verdict::Pass
     });
     town.sync(&shop);
-    // Two inboxes, the archive's next place and its two flags, and the coins.
-    assert_eq!(requests.get(), 7 * (2 + 3 + 20));
+    // Two inboxes, the archive's last page, next place and two flags, and the coins.
+    assert_eq!(requests.get(), 7 * (2 + 4 + 20));
     assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
     town.send(&payer, plain(&shop, 1)).unwrap();
     let start = town.world.now();

@@ -261,8 +261,8 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 6.0);
-        // The archive's two flags, and each coin.
-        let peeks = 7 * (2 + coins);
+        // The archive's two flags, its last page if it has one, and each coin.
+        let peeks = 7 * (2 + u64::from(coins > 1) + coins);
         assert_eq!(
             shown(&requests),
             format!("Accept 7, Clear 7, List 14, Peek {peeks}, Prepare 7, Take 1, Write 7")

@@ -110,3 +110,35 @@ fn a_command_gets_an_address_and_a_booking_beside_a_busy_server() {
     town.world.run_for(Duration::from_secs(20));
     assert!(longest.get() < ROUND_TRIP * 30, "{longest:?}");
 }
+
+#[test]
+fn a_run_that_is_ending_waits_for_its_turn_but_not_for_a_network_that_is_away() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (server, command) = (town.served(), town.restore(1));
+    town.move_away(&command, 6);
+    town.keep_busy(&server);
+    let end = |town: &mut Town, name: &str| {
+        let (wallet, start) = (command.wallet.clone(), town.world.now());
+        wallet.attach(name.into(), vec![1]).unwrap();
+        let ended = async move { wallet.while_archive_moves(wallet.await_archive()).await };
+        (town.world.block_on(command.id, ended), town.world.now() - start)
+    };
+    let (ended, took) = end(&mut town, "a");
+    assert_eq!(ended, Some(Ok(())), "gave up after {took:?}");
+    assert!(took > Duration::from_secs(5), "it had no rival: {took:?}");
+    town.world.filter(|_| Verdict::Drop);
+    let (ended, took) = end(&mut town, "b");
+    assert!(ended.is_none() && took <= Duration::from_secs(10), "{took:?}");
+}
+
+#[test]
+fn a_copy_knows_of_another_writer_only_while_its_pages_come() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (writer, reader) = (town.served(), town.served());
+    town.attach(&writer, "name", 1);
+    town.read_archive(&reader).unwrap();
+    assert!(reader.wallet.has_other_writer() && !writer.wallet.has_other_writer());
+    town.world.run_for(Duration::from_secs(6));
+    town.read_archive(&reader).unwrap();
+    assert!(!reader.wallet.has_other_writer());
+}

@@ -97,3 +97,23 @@ fn two_quick_members_that_lack_a_page_do_not_make_a_watcher_doubt_it() {
     town.attach(&writer, "name", 1);
     assert_eq!((town.read_archive(&watcher), value(&watcher, "name")), (Ok(()), Some(1)));
 }
+
+#[test]
+fn a_sync_with_the_seed_lifts_a_promise_that_hides_the_last_page_from_a_watcher() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (first, stale) = (town.create(1), town.create(1));
+    town.attach(&first, "name", 1);
+    let from = stale.id;
+    town.world.filter(move |it| match request(it) {
+        Some(Request::Accept { .. }) if it.from == from => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    stale.wallet.prepare_archive();
+    town.world.run_for(ROUND_TRIP * 20);
+    town.crash(&stale);
+    let watcher = watch_only(&mut town, 1);
+    assert!(town.read_archive(&watcher).is_err(), "no promise hides the page");
+    town.sync(&first);
+    assert_eq!(town.read_archive(&watcher), Ok(()), "the page stays hidden");
+    assert_eq!(value(&watcher, "name"), Some(1));
+}
