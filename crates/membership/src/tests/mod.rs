@@ -18,5 +18,6 @@ mod random;
 mod reach;
 mod relaying;
 mod restart;
+mod returning;
 mod upkeep;
 mod wire;

@@ -1,0 +1,131 @@
+//! A node finds its way back by itself, and is evicted and readmitted in the stated times.
+
+use std::time::Duration;
+
+use super::fleet::Fleet;
+use super::wire::{address, millis, seconds};
+use crate::message::Message;
+
+fn is_within(fleet: &mut Fleet, limit: Duration, is_done: impl Fn(&Fleet) -> bool) -> bool {
+    let end = fleet.wire.now + limit;
+    while !is_done(fleet) && fleet.wire.now < end {
+        fleet.run_for(millis(100));
+    }
+    is_done(fleet)
+}
+
+fn relocate(fleet: &mut Fleet, number: usize) {
+    fleet.kill(number);
+    fleet.nodes[number].peer.address = address(500 + number);
+    fleet.start(number);
+    fleet.run_for(seconds(5));
+}
+
+/// Node 8 hears nothing while all the others move. Then it is given their addresses as seeds.
+fn oversleep(fleet: &mut Fleet, meanwhile: impl FnOnce(&mut Fleet)) {
+    let asleep = fleet.nodes[8].running.take();
+    fleet.run_until(seconds(120), |fleet| !fleet.stage_at(0, 8).is_live());
+    meanwhile(fleet);
+    (0..8).for_each(|number| relocate(fleet, number));
+    fleet.run_for(seconds(60));
+    fleet.nodes[8].running = asleep;
+    let seeds: Vec<_> = fleet.nodes[..7].iter().map(|node| node.peer).collect();
+    fleet.act(8, |node, _| node.set_seeds(&seeds, &[]));
+}
+
+#[test]
+#[should_panic(expected = "it stays out")] // Known bug: sleeper-never-asks-the-seeds
+fn a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds() {
+    for seed in 0..4 {
+        let mut fleet = Fleet::found(9, seed);
+        fleet.run_for(seconds(5));
+        oversleep(&mut fleet, |_| {});
+        assert!(is_within(&mut fleet, seconds(120), Fleet::is_settled), "it stays out");
+    }
+}
+
+#[test]
+#[should_panic(expected = "both run")] // Known bug: sleeper-never-asks-the-seeds
+fn a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its_seat() {
+    for seed in 0..4 {
+        let mut fleet = Fleet::found(9, seed);
+        fleet.step_out([8]);
+        let copy = fleet.copy(8);
+        oversleep(&mut fleet, |fleet| {
+            fleet.start(copy);
+            fleet.run_until(seconds(30), |fleet| fleet.is_member(copy));
+        });
+        let has_stopped = |fleet: &Fleet| fleet.node(8).whereabouts().displaced_by.is_some();
+        assert!(is_within(&mut fleet, seconds(120), has_stopped), "both run");
+    }
+}
+
+#[test]
+fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
+    let mut fleet = Fleet::found(40, 1);
+    fleet.step_out([8]);
+    for _ in 0..300 {
+        fleet.run_for(seconds(2));
+        assert!(fleet.running().into_iter().all(|number| !fleet.node(number).needs_seeds()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the grace period")] // Known bug: slow-eviction-after-second-new-disk
+fn a_node_that_had_two_new_disks_is_evicted_as_quickly_as_any() {
+    for steps_out in [false, true] {
+        let mut fleet = Fleet::found(10, 1);
+        for _ in 0..2 {
+            fleet.step_out(steps_out.then_some(9));
+            fleet.nodes[9].is_eager = true;
+            fleet.wipe(9);
+            fleet.run_until(seconds(10), Fleet::is_settled);
+        }
+        fleet.run_for(seconds(20));
+        fleet.kill(9);
+        assert!(is_within(&mut fleet, seconds(6), Fleet::is_settled), "it got the grace period");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was kept waiting")] // Known bug: moved-node-back-off
+fn the_evictions_of_a_node_that_once_moved_add_nothing_to_its_back_off() {
+    let mut fleet = Fleet::found(9, 1);
+    relocate(&mut fleet, 8);
+    for _ in 0..3 {
+        fleet.run_for(seconds(10));
+        fleet.kill(8);
+        fleet.run_until(seconds(60), Fleet::is_settled);
+        fleet.start(8);
+        assert!(is_within(&mut fleet, seconds(2), Fleet::is_settled), "it was kept waiting");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
+fn a_fact_from_a_group_that_only_its_holder_had_reaches_the_others() {
+    let mut fleet = Fleet::found(30, 1);
+    let row = fleet.roster().nearest(fleet.seat(10).position, 11);
+    let (numbers, lone) = (fleet.numbers_of(&row), fleet.fact(10).left());
+    let (leavers, holder) = ([numbers[1], numbers[2]], numbers[10]);
+    let departures = leavers.map(|leaver| {
+        let jury: Vec<_> = fleet.jury(leaver).into_iter().map(|it| fleet.seat(it)).collect();
+        let fact = fleet.fact(leaver).left();
+        Message::News { fact, certificate: fleet.certificate(&jury, &fact), relay: None }
+    });
+    // These three are in one group only after the first has left, and before the second has.
+    let certificate = fleet.certificate(&[row[2], row[3], row[7]], &lone);
+    leavers.into_iter().for_each(|leaver| fleet.kill(leaver));
+    fleet.cut(move |from, _| from != leavers[0]);
+    for turn in 0..2 {
+        for to in fleet.running() {
+            fleet.forge(leavers[0], to, &departures[if to == holder { turn } else { 1 - turn }]);
+        }
+        fleet.run_for(millis(200));
+    }
+    fleet.forge(leavers[0], holder, &Message::News { fact: lone, certificate, relay: None });
+    fleet.run_for(millis(200));
+    assert_eq!(fleet.stage_at(holder, 10), lone.seat.stage);
+    fleet.filter = None;
+    assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
+}
