@@ -177,6 +177,8 @@ pub(crate) struct Archive {
     pub lease: Cell<Option<u64>>,
     /// When this run last took in a page that it had not written.
     pub read_page_at: Cell<Option<Time>>,
+    /// Twice the pages that recent readings have found. It shrinks with each that finds fewer.
+    pub pace: Cell<u64>,
     /// When this run last saw to it that the last page shows as decided.
     pub confirmed_at: Cell<Option<Time>>,
     is_writing: Cell<bool>,
@@ -190,6 +192,7 @@ impl Archive {
             opening: Cell::new(None),
             lease: Cell::new(None),
             read_page_at: Cell::new(None),
+            pace: Cell::new(0),
             confirmed_at: Cell::new(None),
             is_writing: Cell::new(false),
             timer_is_set: Cell::new(false),

@@ -26,6 +26,8 @@ use crate::{Wallet, WalletError};
 
 pub(crate) const MAX_SKIPPED: u64 = 7;
 const MAX_PAGES_READ_AHEAD: u64 = 64;
+/// More places than this would not go out in one round trip.
+const MAX_PACE: u64 = 15;
 /// A place that is only read ahead must not hold a search up.
 pub(crate) const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) const VOTE_PATIENCE: Duration = Duration::from_millis(300);
@@ -257,6 +259,11 @@ impl Wallet {
         let mut number = self.next_page()?;
         let (mut end, mut first_empty) = (number, None);
         let mut ahead = if until == Until::FirstEmptyPlace { 1 } else { MAX_SKIPPED + 1 };
+        // Beside a busy writer, a reading that began with one place would chase it for several round trips.
+        let (first, pace) = (number, &self.0.archive.pace);
+        if self.is_online() {
+            ahead = ahead.max(1 + pace.replace(pace.get() * 3 / 4));
+        }
         loop {
             for (index, place) in self.peek_places(number, ahead).await.into_iter().enumerate() {
                 match place {
@@ -273,6 +280,7 @@ impl Wallet {
                         }
                         self.turn_page(number)?;
                         (end, first_empty) = (number + 1, None);
+                        pace.update(|it| it.max(2 * (end - first)).min(MAX_PACE));
                     }
                     _ if self.go_past(number, &place, until, &mut first_empty)? => {}
                     _ if index == 0 => return Err(WalletError::Unavailable),

@@ -142,3 +142,16 @@ fn a_copy_knows_of_another_writer_only_while_its_pages_come() {
     town.read_archive(&reader).unwrap();
     assert!(!reader.wallet.has_other_writer());
 }
+
+#[test]
+fn a_far_reader_does_not_chase_a_busy_writer() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (near, far) = (town.served(), town.served());
+    town.move_away(&far, 5);
+    town.keep_busy(&near);
+    (0..5).for_each(|_| town.read_archive(&far).unwrap());
+    let start = town.world.now();
+    (0..10).for_each(|_| town.read_archive(&far).unwrap());
+    let each = (town.world.now() - start) / 10;
+    assert!(each < ROUND_TRIP * 5 * 2, "a reading took {each:?}");
+}
