@@ -16,3 +16,7 @@ if a second answer comes. A silent place before a page gets a second try before 
 
 **Cost.** Large requests start one or two at a time, and at most 4 MiB are under way. Loss narrows the window as a queue does. The first burst of
 a kind whose replies have been small is not limited, so it can overflow the link once.
+
+**The same mistake elsewhere.** Listed notes of one payout share one reading of its spend, but if that had no answer, each read it for itself:
+after an outage, 4,000 notes fetched 40 KB each from every member, which took 110 s within a subnet's share. They now try one more shared reading,
+and are then put off. `a_server_catches_up_soon_after_an_outage` shows it.

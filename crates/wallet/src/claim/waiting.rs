@@ -30,6 +30,8 @@ const FLOOD_MEMORY: Duration = Duration::from_secs(60);
 /// A payer needs three round trips after its note, and should not then queue with the parked junk.
 const READS_IN_FLOOD: u32 = 4;
 const READ_GAP: Duration = Duration::from_millis(20);
+/// One note's reading may fail for a reason of its own, so another's is tried before all are put off.
+const UNANSWERED_READINGS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Waiting {
@@ -38,8 +40,8 @@ pub(super) struct Waiting {
     forget_at: Cell<Option<Time>>,
     /// Listed notes whose settles are being written unread.
     unread: Cell<u32>,
-    /// Transactions that are being read for one of their notes, and whether that was credited.
-    readings: RefCell<BTreeMap<TxId, Shared<oneshot::Receiver<bool>>>>,
+    /// Transactions that are being read for one of their notes, and what that found.
+    readings: RefCell<BTreeMap<TxId, Shared<oneshot::Receiver<Option<Finding>>>>>,
 }
 
 impl Waiting {
@@ -73,14 +75,22 @@ impl Waiting {
             return finding;
         }
         // A payout's spend is large, and one reading speaks for all its notes.
-        if let Some(reading) = { self.readings.borrow().get(&transaction).cloned() } {
-            return if reading.await == Ok(true) { write.await } else { read.await };
+        let mut unanswered = 0;
+        while let Some(reading) = { self.readings.borrow().get(&transaction).cloned() } {
+            match reading.await {
+                Ok(Some(Finding::Credited)) => return write.await,
+                Ok(Some(Finding::Unknown)) => unanswered += 1,
+                _ => return read.await,
+            }
+            if unanswered == UNANSWERED_READINGS {
+                return Ok(Finding::Unknown);
+            }
         }
         let (sender, reading) = oneshot::channel();
         self.readings.borrow_mut().insert(transaction, reading.shared());
         let finding = read.await;
         self.readings.borrow_mut().remove(&transaction);
-        let _ = sender.send(finding == Ok(Finding::Credited));
+        let _ = sender.send(finding.as_ref().ok().copied());
         finding
     }
 
