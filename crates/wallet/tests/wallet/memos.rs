@@ -61,7 +61,12 @@ fn a_proof_holds_only_with_the_payers_memo() {
         shown.memo = memo.map(str::to_owned);
         let (shown, client): (PaymentProof, _) =
             (shown.to_string().parse().unwrap(), town.world.client(shop.id));
-        let checked = town.world.block_on(shop.id, async move { shown.check(&client).await });
+        let to = Some(shop.wallet.address());
+        let (checked, checked_for) = town.world.block_on(shop.id, async move {
+            (shown.check(&client).await, shown.check_for(&client, to).await)
+        });
+        let is_true = memo == Some("invoice:alice");
+        assert_eq!(checked_for, if is_true { Ok(true) } else { Err(ProofError::False) });
         assert_eq!(
             checked,
             match memo {
