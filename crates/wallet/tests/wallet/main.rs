@@ -6,6 +6,7 @@ mod chronicle;
 mod completeness;
 mod copies;
 mod cut_short;
+mod dormant;
 mod early_ids;
 mod ending_notes;
 mod false_proofs;
