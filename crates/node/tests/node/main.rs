@@ -28,6 +28,7 @@ mod shares;
 mod slots;
 mod spends;
 mod standbys;
+mod voided_disks;
 
 use std::time::Duration;
 

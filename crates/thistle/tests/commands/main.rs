@@ -25,6 +25,7 @@ mod orders;
 #[cfg(target_os = "linux")]
 mod reach;
 mod refusals;
+mod reused_volumes;
 mod seats;
 mod served;
 mod stores;
