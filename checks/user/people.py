@@ -22,6 +22,8 @@ class Owner:
     row_amounts: set[int] = field(default_factory=set, compare=False)
     takeovers: Counter[str] = field(default_factory=Counter, compare=False)
     """How often each payout has been taken over."""
+    no_corrections: set[str] = field(default_factory=set, compare=False)
+    """The payouts that were taken for corrections of rows which a takeover had found paid."""
 
 
 Row = tuple[str, Owner, int]
@@ -54,7 +56,11 @@ class Holder:
         name = next((word for word in command if word.startswith("--id=")), "")
         count = self.owner.takeovers[name]
         renamed = [f"{word}-rest{count}" if word == name and count else word for word in command]
-        entry = self.program.run("payout", about, renamed, kill_after_s)
+        takes_over = "--ignore-unfinished" in command
+        again = ["--again"] if takes_over and name in self.owner.no_corrections else []
+        entry = self.program.run("payout", about, renamed + again, kill_after_s)
+        if takes_over and "its address was paid" in entry["error"]:
+            self.owner.no_corrections.add(name)
         if "was taken over" in entry["error"]:
             self.owner.takeovers[name] = count + 1
         return entry

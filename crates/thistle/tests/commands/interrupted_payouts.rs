@@ -6,7 +6,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 
 use crate::holder::Scene;
-use crate::support::TOKEN;
+use crate::support::{Folder, TOKEN};
 
 /// Far more than a payout of one batch makes.
 const MAX_SYNCS: u64 = 40;
@@ -146,4 +146,66 @@ fn a_paused_payout_and_its_takeover_never_both_pay() {
         takeovers += u32::from(is_taken_over);
     }
     assert!(takeovers > 0);
+}
+
+#[test]
+fn a_payout_that_began_before_a_cancel_does_not_pay_the_cancelled_batch() {
+    let scene = scene();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let cancellable = |round| {
+        let owed = save(&scene, "pay.csv", round, 1);
+        let arguments = format!("pay.csv --id r{round}");
+        interrupt(&scene, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
+        let history = folder.run("wallet --dir alice history --csv");
+        let waiting = history.lines().filter(|line| line.contains("waiting"));
+        let id = waiting.flat_map(|line| line.split(',')).find(|it| it.starts_with("payout-"));
+        let command = format!("wallet --dir alice payout {arguments}");
+        let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
+        lock.lock().unwrap();
+        let mut late = folder.start(&command, &format!("late{round}.log"));
+        late.wait_for_line("Waiting for another command");
+        let cancel = |id| folder.output(&format!("wallet --dir office cancel {id}"));
+        let is_cancelled = id.is_some_and(|id| cancel(id).status.success());
+        let before = folder.synced_balance("bob");
+        drop(lock);
+        assert_ne!(late.end().success(), is_cancelled, "{}", late.log());
+        if is_cancelled {
+            assert_eq!(folder.synced_balance("bob"), before, "it paid after the cancel");
+            folder.run(&command);
+            assert_eq!(folder.synced_balance("bob"), before + owed);
+        }
+        is_cancelled
+    };
+    assert!((1..MAX_SYNCS).any(cancellable));
+}
+
+#[test]
+fn a_payout_that_succeeds_under_a_timeout_has_archived_its_payees() {
+    let scene = scene();
+    let rows = (0..20_000).map(|row| format!("{},0.0001,row {row}\n", scene.bob));
+    scene.folder.write("pay.csv", &format!("address,amount,memo\n{}", String::from_iter(rows)));
+    let payout = "wallet --dir alice payout pay.csv --id march --results results.csv --timeout 3";
+    if scene.folder.output(payout).status.success() {
+        scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+        let history = scene.folder.run("wallet --dir office history --csv");
+        assert_eq!(history.matches(",row ").count(), 20_000);
+    }
+}
+
+#[test]
+fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
+    let folder = Folder::new();
+    let devnet = folder.devnet("net");
+    let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, "net/network.toml"));
+    folder.run(&format!("wallet --dir net/treasury send {alice} 100"));
+    folder.run("wallet --dir alice sync");
+    drop(devnet);
+    let send = format!("wallet --dir alice send {bob} 150 --id rent --timeout 1");
+    folder.refuses(&send, "may or may not");
+    let _devnet = folder.devnet("net");
+    folder.write("pay.csv", &format!("address,amount\n{bob},1"));
+    let told = folder.output("wallet --dir alice payout pay.csv --id march").stderr;
+    let is_waiting = folder.run("wallet --dir alice history").contains("waiting");
+    assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }

@@ -60,8 +60,16 @@ impl<'a> Run<'a> {
         loop {
             progress.has_synced |= may_sync;
             let mut past = self.learn_past(may_sync)?;
-            past.paid.extend(paid.iter().cloned());
+            paid.iter().cloned().for_each(|id| past.add_unreported(id));
             progress.closed.iter().for_each(|fate| past.add_fate(fate.clone()));
+            // Only the history has the rows that 0.2.0 was paying.
+            let is_unseen = |id: &String| {
+                past.unreported.contains(id) && past.bookings.iter().all(|it| it.id != *id)
+            };
+            ensure!(
+                !(may_sync && under_way.iter().any(is_unseen)),
+                "a payment of an earlier payout has yet to finish; run `sync`, and then this again"
+            );
             let plan = Plan::new(&self.file, &past);
             let mut rivals = self.check(&plan, &past)?;
             rivals.extend(self.foreign_marker().and_then(|marker| marker.id_to_close(&past)));
@@ -80,9 +88,8 @@ impl<'a> Run<'a> {
                 doubtful.retain(|id| under_way.contains(id));
                 doubtful.extend(self.unwanted(&plan, under_way));
             }
-            let fates = self.stop(doubtful, Wallet::is_paid)?;
             let known = paid.len();
-            paid.extend(fates.into_iter().filter_map(|(id, is_paid)| is_paid.then_some(id)));
+            paid.extend(self.refuse(doubtful)?);
             if !std::mem::replace(&mut may_sync, true) || paid.len() > known {
                 continue;
             }
@@ -102,7 +109,9 @@ impl<'a> Run<'a> {
 
     /// The ids of this copy's orders that a sync would finish.
     pub(super) fn under_way(&self) -> Result<BTreeSet<String>> {
-        Ok(self.session.wallet.orders()?.into_iter().map(|order| order.id).collect())
+        let wallet = &self.session.wallet;
+        let orders = wallet.orders()?.into_iter().map(|order| order.id);
+        Ok(orders.chain(wallet.unfinished_ids()?).collect())
     }
 
     /// With `--ignore-unfinished`, the batches that other payouts have under way here.
@@ -115,7 +124,10 @@ impl<'a> Run<'a> {
 
     /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them.
     fn take_over(&mut self, ids: BTreeSet<String>, past: &Past) -> Result<Vec<(String, bool)>> {
-        let fates = self.stop(ids, Wallet::close_id)?;
+        let paid = self.ask(async |wallet| {
+            try_join_all(ids.iter().map(|id| wallet.close_id(id.clone()))).await
+        })?;
+        let fates: Vec<_> = ids.into_iter().zip(paid).collect();
         let closed: HashSet<_> = fates.iter().filter(|it| !it.1).map(|it| &it.0).collect();
         let ended = past.bookings.iter().filter(|it| closed.contains(&it.id));
         for payout in ended.clone().map(|it| &it.payout).collect::<HashSet<_>>() {
@@ -132,16 +144,20 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Stops each id, and says whether it had paid.
-    fn stop(
-        &mut self,
-        ids: BTreeSet<String>,
-        how: impl AsyncFn(&Wallet, String) -> Result<bool, WalletError>,
-    ) -> Result<Vec<(String, bool)>> {
+    /// Stops the ids until they are asked for again, and returns those that had paid.
+    fn refuse(&mut self, ids: BTreeSet<String>) -> Result<Vec<String>> {
+        let follow = |id: String| Ok((self.followed_refusal(&id)?, id));
+        let mut ids = ids.into_iter().map(follow).collect::<Result<Vec<_>>>()?;
         let paid = self.ask(async |wallet| {
-            try_join_all(ids.iter().map(|id| how(&wallet, id.clone()))).await
+            let stops = ids.iter_mut().map(|(refusal, id)| wallet.is_paid_after(id, refusal));
+            try_join_all(stops).await
         })?;
-        Ok(ids.into_iter().zip(paid).collect())
+        self.own_refusals.extend(ids.iter().cloned().map(|(refusal, id)| (id, refusal)));
+        Ok(ids
+            .into_iter()
+            .zip(paid)
+            .filter_map(|((_, id), is_paid)| is_paid.then_some(id))
+            .collect())
     }
 
     /// Adds the pages, unless another copy has added one since `end`.

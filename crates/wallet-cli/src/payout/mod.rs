@@ -35,26 +35,30 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use jiff::Timestamp;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{OrderState, Payment, SendError};
+use thistle_wallet::{OrderState, Payment, SendError, WalletError};
 
 use self::marker::Marker;
 use self::numbers::DecimalMark;
 use self::plan::{Batch, File, Plan};
 pub use self::register::names;
-use self::register::{MAX_NAME_BYTES, Past};
+use self::register::{Digest, MAX_NAME_BYTES, Past};
 use self::repeats::Leave;
 use self::results::{Outcome, Results, Status};
 use self::sheet::Sheet;
 use crate::Session;
 use crate::patience::Patience;
+use crate::untold::{Untold, tell_unpaid};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
 const READS_IN_FLIGHT: usize = 512;
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// How long after `--timeout` a run that has paid every row waits for the archive.
+const ARCHIVE_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -100,6 +104,7 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
+    let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
     let id = args.id.as_deref();
     ensure!(id.map_or(0, str::len) <= MAX_NAME_BYTES, "--id is at most {MAX_NAME_BYTES} bytes");
     let sheet = read_sheet(&args.file, directory.network()?.id(), args.decimal)
@@ -109,7 +114,8 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let session = Session::open_in(args.patience.bound(directory))?;
     let marker =
         Marker::read(&session.directory.unfinished_payout()).context("nothing was paid")?;
-    let run = Run { session, file: File::new(&sheet.rows, id), marker, args };
+    let file = File::new(&sheet.rows, id);
+    let run = Run { session, file, marker, args, began_unix_ms, own_refusals: HashMap::new() };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(&results),
         (_, true) => run.show_status(&results),
@@ -129,6 +135,9 @@ struct Run<'a> {
     file: File<'a>,
     marker: Option<Marker>,
     args: &'a Args,
+    began_unix_ms: u64,
+    /// For each id that this run has stopped, the refusal that it follows.
+    own_refusals: HashMap<String, Option<String>>,
 }
 
 impl<'a> Run<'a> {
@@ -161,6 +170,19 @@ impl<'a> Run<'a> {
 
     fn pay(mut self, results: &Results) -> Result<()> {
         self.session.ensure_can_pay().context("nothing was paid")?;
+        let mut sends = Untold::list(&self.session).context("nothing was paid")?;
+        let outcome = self.pay_rows(results);
+        // A look at the other sends would wake the orders that a refused run leaves alone.
+        sends.retain(|it| {
+            let order = self.session.wallet.order(&it.id);
+            Digest::in_id(&it.id).is_none() && matches!(order, Ok(OrderState::Refused(_)))
+        });
+        // The next sync tells of them if this fails.
+        let _ = tell_unpaid(&mut self.session, &sends);
+        outcome
+    }
+
+    fn pay_rows(&mut self, results: &Results) -> Result<()> {
         let plan = self.book()?;
         if self.foreign_marker().is_some() {
             self.remove_marker()?;
@@ -174,12 +196,35 @@ impl<'a> Run<'a> {
         let printed = results.report(&outcomes, self.session.wallet.balance());
         self.session.archive_payments()?;
         let cause = match failure {
-            None => return self.remove_marker().and(printed),
+            None => return self.remove_marker().and(printed).and(self.archive_if_late()),
             Some(Failure::Send(SendError::IdClosed)) => bail!(repeats::taken_over(&payout)),
             Some(Failure::Send(error)) => error.to_string(),
             Some(Failure::Silence) => "too few nodes answered in time".to_owned(),
         };
         bail!("the payout is unfinished: {cause}. Run the same command again; no row is paid twice")
+    }
+
+    /// Fails if `--timeout` has left the payees unrecorded.
+    fn archive_if_late(&mut self) -> Result<()> {
+        if self.patience().is_zero() {
+            let (wallet, client) = (self.session.wallet.clone(), self.session.client());
+            let archived =
+                self.session.block_on(client.timeout(ARCHIVE_GRACE, wallet.archive()))?;
+            ensure!(
+                matches!(archived, Some(Ok(_))),
+                "every row is paid, but --timeout came before the archive had recorded to whom. Run \
+                 the same command again; no row is paid twice"
+            );
+        }
+        Ok(())
+    }
+
+    /// The refusal that this run may ask past: one from before the command, or its own.
+    fn followed_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
+        match self.own_refusals.get(id) {
+            Some(refusal) => Ok(refusal.clone()),
+            None => self.session.wallet.last_refusal_before(id, self.began_unix_ms),
+        }
     }
 
     fn load_past(&self) -> Result<Past> {
@@ -216,17 +261,17 @@ impl<'a> Run<'a> {
         keys: impl Iterator<Item = K>,
         question: impl AsyncFn(&K) -> Option<T>,
     ) -> Result<HashMap<K, T>> {
-        let (client, patience) = (self.session.client(), self.patience());
+        let (client, patience) = (self.session.client(), &self.args.patience);
         let asks = stream::iter(keys).map(async |key| (question(&key).await, key));
         self.session.block_on(async {
             let (mut asks, mut answers) = (asks.buffer_unordered(READS_IN_FLIGHT), HashMap::new());
-            let mut deadline = Instant::now() + patience;
+            let mut deadline = Instant::now() + patience.for_payment();
             while let Some(left) = deadline.checked_duration_since(Instant::now())
                 && let Some(Some((answer, key))) = client.timeout(left, asks.next()).await
             {
                 if let Some(answer) = answer {
                     answers.insert(key, answer);
-                    deadline = Instant::now() + patience;
+                    deadline = Instant::now() + patience.for_payment();
                 }
             }
             answers
@@ -239,11 +284,13 @@ impl<'a> Run<'a> {
 
     /// The batches that have rows in the file, each with what this copy knows of it.
     fn outcomes(&self, plan: Plan<'a>) -> Result<Vec<Outcome<'a>>> {
+        let under_way = self.under_way()?;
         let outcome = |batch: Batch<'a>| {
             let status = match self.session.wallet.order(&batch.booking.id)? {
                 OrderState::Paid(receipt) => Status::Paid(receipt),
                 _ if batch.is_paid => Status::PaidElsewhere,
                 OrderState::UnderWay(_) => Status::Unknown,
+                OrderState::Unknown if under_way.contains(&batch.booking.id) => Status::Unknown,
                 OrderState::Refused(_) | OrderState::Unknown => Status::Unpaid,
             };
             Ok(Outcome { batch, status })
@@ -259,25 +306,23 @@ impl<'a> Run<'a> {
         wanted: impl Fn(&Outcome) -> bool,
     ) -> Result<Option<Failure>> {
         let (wallet, client, patience) =
-            (self.session.wallet.clone(), self.session.client(), self.patience());
+            (self.session.wallet.clone(), self.session.client(), &self.args.patience);
         let is_due = |it: &Outcome| wanted(it) && it.batch.is_whole();
         let rows = outcomes.iter().filter(|it| is_due(it)).map(|it| it.batch.rows.len() as u64);
         let style = ProgressStyle::with_template("Paying {wide_bar} {pos}/{len} rows")?;
         let bar = ProgressBar::new(rows.sum()).with_style(style);
-        let sends = outcomes.iter_mut().filter(|it| is_due(it)).map(async |outcome| {
+        let due = outcomes.iter_mut().filter(|it| is_due(it));
+        let due = due.map(|it| Ok((self.followed_refusal(&it.batch.booking.id)?, it)));
+        let sends = due.collect::<Result<Vec<_>>>()?.into_iter().map(async |(refusal, outcome)| {
             let Outcome { batch, status } = outcome;
-            let payment = || Payment {
+            let payment = Payment {
                 id: Some(batch.booking.id.clone()),
                 recipients: batch.present().map(|(_, row)| row.recipient()).collect(),
             };
             if matches!(status, Status::Unpaid) {
                 *status = Status::Unknown;
             }
-            let mut sent = wallet.send(payment()).await;
-            // An earlier run's refusal may be news to this copy, whose user has now asked again.
-            if batch.place.is_some() && matches!(sent, Err(SendError::Withdrawn)) {
-                sent = wallet.send(payment()).await;
-            }
+            let sent = wallet.send_after(payment, refusal).await;
             bar.inc(batch.rows.len() as u64);
             match &sent {
                 Err(SendError::IdReused) => *status = Status::Unknown,
@@ -290,7 +335,7 @@ impl<'a> Run<'a> {
             let mut sends = stream::iter(sends).buffer_unordered(BATCHES_IN_FLIGHT);
             let mut failure = None;
             loop {
-                match client.timeout(patience, sends.next()).await {
+                match client.timeout(patience.for_payment(), sends.next()).await {
                     Some(Some(Ok(()))) => {}
                     Some(Some(Err(_)))
                         if matches!(failure, Some(Failure::Send(SendError::IdClosed))) => {}

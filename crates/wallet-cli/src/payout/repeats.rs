@@ -10,13 +10,16 @@ use super::plan::{Batch, File, Plan};
 use super::register::{Mark, Name, Past};
 use super::sheet::{Row, list_problems};
 
+/// The least that a row can share with a paid one.
+const ADDRESS: &str = "its address";
+
 /// What the user has said is meant.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Leave {
     /// Pay rows that another payout has paid too. Next month's --id needs no such leave
     #[arg(long, requires = "id")]
     pub again: bool,
-    /// Take over any unfinished payout that has yet to pay one of these addresses: it ends for good
+    /// Take over any unfinished payout whose unpaid rows share an address, an amount or a memo with these: it ends for good
     #[arg(long)]
     pub ignore_unfinished: bool,
 }
@@ -36,12 +39,20 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
         "What is paid cannot be changed. Pay a difference, or another payout, from a file of its \
          own with a new --id",
     )?;
+    let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
     let due = Due::new(plan, past);
+    // A takeover may correct an address too. Its closing is done before it books.
+    let is_takeover = leave.ignore_unfinished && !is_begun;
+    let amounts: HashSet<_> = due.rows().map(|(mark, _)| mark.units).collect();
+    let memos: HashSet<_> = due.rows().map(|(mark, _)| mark.memo).collect();
+    let is_alike =
+        |it: Mark| amounts.contains(&it.units) || (it.has_memo() && memos.contains(&it.memo));
     let (mut unfinished, mut rivals) = (BTreeMap::new(), BTreeSet::new());
     for other in &others.all {
         let awaited: HashSet<_> = other.rows(|id| past.is_open(id)).map(|it| it.payee).collect();
         let mut rows = awaited.iter().flat_map(|payee| due.to(payee)).peekable();
-        if rows.peek().is_some() {
+        if rows.peek().is_some() || (is_takeover && other.rows(|id| past.is_open(id)).any(is_alike))
+        {
             rivals.extend(
                 other.bookings.iter().map(|it| &it.id).filter(|id| past.is_open(id)).cloned(),
             );
@@ -49,7 +60,6 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
         let problem = format!("its address is still to be paid by {}", other.name);
         unfinished.extend(rows.map(|(_, row)| (row.line, problem.clone())));
     }
-    let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
     if !leave.again {
         let advice = match is_begun {
             true => "This payout is begun. If it is meant to pay them once more, add --again",
@@ -58,7 +68,11 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
                  give a new --id and --again"
             }
         };
-        refuse(due.repeats(&others, &rivals, leave), "would be paid a second time", advice)?;
+        refuse(
+            due.repeats(&others, &rivals, leave, is_takeover),
+            "would be paid a second time",
+            advice,
+        )?;
     }
     if !leave.ignore_unfinished {
         refuse(
@@ -160,6 +174,10 @@ impl<'a> Due<'a> {
         Due { by_payee, plan, past }
     }
 
+    fn rows(&self) -> impl Iterator<Item = (Mark, &'a Row)> {
+        self.by_payee.values().flatten().copied()
+    }
+
     fn to(&self, payee: &[u8; 12]) -> impl Iterator<Item = (Mark, &'a Row)> + use<'_, 'a> {
         self.by_payee.get(payee).into_iter().flatten().copied()
     }
@@ -176,6 +194,7 @@ impl<'a> Due<'a> {
         others: &Others,
         rivals: &BTreeSet<String>,
         leave: Leave,
+        is_takeover: bool,
     ) -> BTreeMap<u64, String> {
         let is_ended = |id: &String| rivals.contains(id) || self.past.closed.contains(id);
         let mut excuses = vec![(others.followed_by(&self.plan.payout), None)];
@@ -184,13 +203,21 @@ impl<'a> Due<'a> {
             let heirs = self.heirs(ended, others, is_ended, leave);
             excuses.push((others.followed_by(ended.name), Some(heirs)));
         }
+        // The payout that the user means to take over may have been finished meanwhile.
+        let shares =
+            |it: &&Other| it.rows(|_| true).any(|it| self.by_payee.contains_key(&it.payee));
+        let meant = others.all.iter().rfind(shares).map(|it| it.name);
+        let meant = meant.filter(|_| is_takeover && !self.past.end.may_be_hidden);
         let mut problems = BTreeMap::new();
         for other in &others.all {
             let lines =
                 excuses.iter().filter(|it| it.0.contains(other.name)).map(|it| it.1.as_ref());
             let Some(excused) = lines.collect::<Option<Vec<_>>>() else { continue };
-            for (line, shared) in self.paid_by(other, is_ended) {
-                if !excused.iter().any(|lines| lines.contains(&line)) {
+            let found = is_takeover.then(|| self.found_paid_by(other)).into_iter().flatten();
+            let alike = self.paid_by(other, is_ended, meant == Some(other.name));
+            for (line, shared) in found.chain(self.overtaken_by(other)).chain(alike) {
+                let says_less = shared == ADDRESS && problems.contains_key(&line);
+                if !says_less && !excused.iter().any(|lines| lines.contains(&line)) {
                     problems.insert(line, format!("{shared} was paid by {}", other.name));
                 }
             }
@@ -219,12 +246,42 @@ impl<'a> Due<'a> {
         rows.filter(|(mark, _)| left.take(&key(*mark))).map(|(_, row)| row.line).collect()
     }
 
+    /// The lines that may correct rows which a takeover has found paid, whatever their memos.
+    fn found_paid_by(&self, other: &Other) -> Vec<(u64, &'static str)> {
+        let found = || other.rows(|id| self.past.unreported.contains(id));
+        let payees: HashSet<_> = found().map(|it| it.payee).collect();
+        let terms: HashSet<_> = found().map(|it| (it.units, it.memo)).collect();
+        let mut closed = Tally::of(other.rows(|id| !self.past.paid.contains(id)));
+        let problem = |(mark, row): (Mark, &Row)| match payees.contains(&mark.payee) {
+            true => Some((row.line, ADDRESS)),
+            false => terms
+                .contains(&(mark.units, mark.memo))
+                .then_some((row.line, "the same row with another address")),
+        };
+        self.rows().filter(|(mark, _)| !closed.take(mark)).filter_map(problem).collect()
+    }
+
+    /// The booked lines whose addresses `other` has booked and paid since. It took them over, under
+    /// release 0.3.0, which closed nothing.
+    fn overtaken_by(&self, other: &Other) -> Vec<(u64, &'static str)> {
+        let is_older = |it: &&Batch| !it.is_paid && it.place.is_some_and(|at| at < other.began);
+        let mut rows =
+            self.plan.batches.iter().filter(is_older).flat_map(Batch::present).peekable();
+        if rows.peek().is_none() {
+            return Vec::new();
+        }
+        let paid: HashSet<_> =
+            other.rows(|id| self.past.paid.contains(id)).map(|it| it.payee).collect();
+        rows.filter(|(it, _)| paid.contains(&it.payee)).map(|(_, it)| (it.line, ADDRESS)).collect()
+    }
+
     /// The lines that may be rows which `other` has paid, each with what they share. Equal rows can
     /// only be counted: as many as it left unpaid are not among them.
     fn paid_by(
         &self,
         other: &Other,
         is_ended: impl Fn(&String) -> bool + Copy,
+        is_meant: bool,
     ) -> Vec<(u64, &'static str)> {
         let mut paid: HashMap<_, HashSet<Mark>> = HashMap::new();
         for mark in other.rows(|id| self.past.paid.contains(id)) {
@@ -234,8 +291,8 @@ impl<'a> Due<'a> {
         }
         let mut unpaid = Tally::of(other.rows(is_ended));
         // Its user may be correcting a row, and not know that it has gone through.
-        let is_cut_short =
-            other.rows(|id| is_ended(id) || self.past.unreported.contains(id)).next().is_some();
+        let is_cut_short = is_meant
+            || other.rows(|id| is_ended(id) || self.past.unreported.contains(id)).next().is_some();
         if is_cut_short {
             self.done().for_each(|mark| _ = unpaid.take(&mark));
         }
@@ -247,7 +304,7 @@ impl<'a> Due<'a> {
             for (mark, row) in self.to(&payee).filter(|(mark, _)| !unpaid.take(mark)) {
                 // Without an `--id` nothing says that a file is a new one.
                 let shared = if matches!(self.plan.payout, Name::Unnamed(_)) {
-                    "its address"
+                    ADDRESS
                 } else if paid.contains(&mark) {
                     "the same row"
                 } else if amounts.contains(&mark.units) {
@@ -255,7 +312,7 @@ impl<'a> Due<'a> {
                 } else if mark.has_memo() && memos.contains(&mark.memo) {
                     "the same row with another amount"
                 } else if is_cut_short && !(mark.has_memo() && all_have_memos) {
-                    "its address"
+                    ADDRESS
                 } else {
                     continue;
                 };

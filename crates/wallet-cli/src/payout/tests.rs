@@ -437,3 +437,44 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_takeover_that_corrects_an_address_ends_the_payout_of_the_wrong_one() {
+    for (memo, units) in [("", 10), ("March", 10), ("March", 11)] {
+        let mut treasury = Treasury { memo: "Bonus", ..Treasury::default() };
+        treasury.run("bonus", &[(3, 30)], Leave::default(), 0).unwrap();
+        treasury.memo = memo;
+        treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+        assert_eq!(treasury.run("fix", &[(2, units)], IGNORE, 9).unwrap(), 1);
+        treasury.refuses("march", &[(1, 10)], "was taken over");
+        treasury.memo = "Bonus";
+        assert_eq!(treasury.pay("bonus", &[(3, 30)]), 1);
+    }
+}
+
+#[test]
+fn a_takeover_refuses_the_correction_of_a_row_that_it_finds_paid() {
+    let mut treasury = Treasury { memo: "February", ..Treasury::default() };
+    treasury.pay("march", &[(1, 10)]);
+    treasury.past.add_unreported(treasury.past.bookings[0].id.clone());
+    assert!(treasury.try_refusal("fix", &[(2, 10)], IGNORE).contains("another address was paid"));
+    treasury.memo = "March";
+    assert!(treasury.try_refusal("fix", &[(1, 11)], IGNORE).contains("its address was paid"));
+    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
+}
+
+#[test]
+fn a_takeover_of_a_payout_that_has_finished_meanwhile_is_refused() {
+    let mut treasury = Treasury::default();
+    treasury.pay("march", &[(1, 10)]);
+    assert!(treasury.try_refusal("fix", &[(1, 11)], IGNORE).contains("its address was paid"));
+}
+
+#[test]
+fn a_row_that_0_3_0_took_over_is_not_paid_beside_its_correction() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 100)], Leave::default(), 0).unwrap();
+    treasury.run("fix", &[(1, 10)], IGNORE, 9).unwrap();
+    treasury.past.closed.clear();
+    treasury.refuses("march", &[(1, 100)], "its address was paid by the payout with --id \"fix");
+}

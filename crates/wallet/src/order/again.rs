@@ -26,6 +26,22 @@ impl Wallet {
         Ok(self.last_refusal(id)?.filter(|_| !is_later))
     }
 
+    /// Like [`Wallet::is_paid`], for a caller that follows `refusal` and may ask for the id again. That
+    /// moves on to the caller's own refusal, unless somebody else's has come between.
+    pub async fn is_paid_after(
+        &self,
+        id: &str,
+        refusal: &mut Option<String>,
+    ) -> Result<bool, WalletError> {
+        let followed = refusal.as_ref().and_then(|name| self.life_after(id, name).ok());
+        let own = self.name_refusal(id, followed.map_or(0, Generation::life) + 1);
+        let is_paid = self.is_paid(id.to_owned()).await?;
+        if self.last_refusal(id)?.as_ref() == Some(&own) {
+            *refusal = Some(own);
+        }
+        Ok(is_paid)
+    }
+
     fn name_refusal(&self, id: &str, life: u32) -> String {
         let keys = &self.0.keys;
         let check = keys.view.derive("thistle/refusal-name", &(keys.network, id, life));

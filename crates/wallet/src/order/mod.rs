@@ -229,6 +229,12 @@ impl Wallet {
         Ok(orders.any(|order| order.id.is_none() && Self::terms(order) == terms))
     }
 
+    /// The ids of the transfers that a sync would finish. Releases up to 0.2.0 kept no order for them.
+    pub fn unfinished_ids(&self) -> Result<Vec<String>, WalletError> {
+        let orders = self.unfinished_plans()?.into_iter().flat_map(|plan| plan.orders);
+        Ok(orders.filter_map(|order| order.id).collect())
+    }
+
     /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released.
     pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
         let terms = self.terms_of(payment)?;
