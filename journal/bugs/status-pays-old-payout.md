@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** The tester's script, which kills 0.2.0 at each of its syncs.
+**Test.** `a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_takeover` in `crates/thistle/tests/commands/upgrade.rs`.
 
 **Cost.** None.

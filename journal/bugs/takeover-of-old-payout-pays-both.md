@@ -8,6 +8,6 @@
 
 **Fix.** The ids of unfinished transfers count as under way. A batch that turns out to have paid is compared with the new file, and the run is refused until the history has its rows.
 
-**Test.** The tester's script, which kills 0.2.0 at each of its syncs.
+**Test.** `a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_takeover` in `crates/thistle/tests/commands/upgrade.rs`.
 
 **Cost.** None.

@@ -123,3 +123,22 @@ fn a_send_that_0_2_0_left_half_done_is_paid_once() {
 fn a_send_that_0_3_0_left_half_done_is_paid_once() {
     a_send_that_was_cut_short_is_paid_once("0.3.0");
 }
+
+/// `cut-short/0.2.0-payout` is from a payout of 3 to Bob that was killed as it stored its transfer.
+#[test]
+fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_takeover() {
+    let (_, folder, _) = &resume("0.2.0");
+    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+    copy(&Path::new(RELEASED).join("cut-short/0.2.0-payout"), &folder.path("alice"));
+    let bob = folder.run("wallet --dir bob address");
+    folder.write("pay.csv", &format!("address,amount\n{},3", bob.trim()));
+    folder.write("fix.csv", &format!("address,amount\n{},4", bob.trim()));
+    let payout = "wallet --dir alice payout";
+    folder.output(&format!("{payout} pay.csv --id march --status"));
+    assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid for a status");
+    folder.refuses(&format!("{payout} fix.csv --id march"), "nothing new was paid");
+    assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid for a refusal");
+    folder.run(&format!("{payout} fix.csv --id fix --ignore-unfinished"));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 34 * TOKEN);
+}
