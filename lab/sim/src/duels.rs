@@ -36,6 +36,8 @@ struct Half {
     child: Spend,
     /// For a wallet that it pays, until it is posted.
     note: Option<(usize, Note)>,
+    /// That wallet's owner, and the key that it is paid at.
+    bait: Option<(usize, OneTimeKey)>,
 }
 
 pub struct Duel {
@@ -113,6 +115,24 @@ impl Trial {
         self.duels.open.iter().filter(is_conflict).map(|duel| duel.key).collect()
     }
 
+    /// How many of a cheat's payments to `owner` no reader can tell from final ones. The payer's key is
+    /// burnt, too few honest members have marked the settle for that to spread, and with the liars they
+    /// leave no majority to deny it.
+    pub fn undecidable_baits(&self, owner: usize) -> u64 {
+        let (faults, burnt) = (self.world.network().quorum().faults(), self.conflicts());
+        let is_undecidable = |address: Address| {
+            let is_marker = |id: &&Id| {
+                let held = self.world.node(**id).and_then(|node| record(node, address));
+                !self.premise.is_liar(**id) && held.is_some_and(|held| held.is_marked())
+            };
+            let markers = self.world.group(address).iter().filter(is_marker).count();
+            (1..=faults).contains(&markers) && markers + self.liars_at(address) > faults
+        };
+        let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
+        let baits = duels.flat_map(|duel| &duel.halves).filter_map(|half| half.bait);
+        baits.filter(|(to, key)| *to == owner && is_undecidable(key.address())).count() as u64
+    }
+
     fn sign_half(&mut self, purses: &[Purse]) -> Half {
         let network = self.world.network().id();
         let inputs: Vec<_> = purses.iter().map(|purse| purse.input).collect();
@@ -131,6 +151,7 @@ impl Trial {
             self.random.random(),
             delivery.as_ref().map(|(_, delivery)| delivery.input().output()),
         );
+        let baited = delivery.as_ref().map(|(owner, delivery)| (*owner, delivery.input().key));
         let rest = Amount(total - bait.map_or(0, |bait| bait.amount.0));
         let effect = Effect::Pay([Purse::output(name, rest)].into_iter().chain(bait).collect());
         let assembled = Transaction { inputs, effect }.assemble(network).expect("the sums agree");
@@ -146,6 +167,7 @@ impl Trial {
             spends: purses.iter().map(|purse| purse.sign(&assembled)).collect(),
             child,
             note,
+            bait: baited,
         }
     }
 

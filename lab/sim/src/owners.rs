@@ -12,7 +12,7 @@ use thistle_history::Event;
 use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{
-    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, Wallet,
+    Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport, Wallet,
 };
 use thistle_world::{Id, World};
 
@@ -316,23 +316,30 @@ impl Trial {
                 let wallet = wallet.clone();
                 self.world.spawn(*host, async move { wallet.sync().await })
             };
-            let syncs: Vec<_> = self.owners.copies.iter().map(sync).collect();
+            let mut syncs: Vec<_> = self.owners.copies.iter().map(sync).collect();
             self.wait_until("unpaid", REPAIR_LIMIT, |_| {
                 syncs
                     .iter()
                     .position(|sync| !sync.is_finished())
                     .map(|copy| format!("copy {copy} is still syncing"))
             })?;
-            let is_wrong = |copy: &&Copy| {
+            let reports = syncs.iter_mut().map(|sync| sync.try_take().and_then(Result::ok));
+            let is_wrong = |(copy, report): &(&Copy, Option<SyncReport>)| {
                 let balance = copy.wallet.balance();
-                (balance.spendable.0, balance.pending, balance.complete)
+                // A wallet must then say that it does not know, and of nothing else.
+                let is_excused = report.is_some_and(|report| {
+                    (1..=self.undecidable_baits(copy.owner)).contains(&report.unknown_notes)
+                        && report.unfinished == report.unknown_notes
+                        && !balance.has_stalled_records
+                });
+                (balance.spendable.0, balance.pending, balance.complete || is_excused)
                     != (self.owners.due(copy.owner), Amount::ZERO, true)
             };
             let is_missing = |(number, order): (usize, &Order)| {
                 order.is_sent && self.owners.times_paid(number) == 0
             };
-            let wrong = self.owners.copies.iter().find(is_wrong).map(
-                |Copy { owner, host, wallet, .. }| {
+            let wrong = self.owners.copies.iter().zip(reports).find(is_wrong).map(
+                |(Copy { owner, host, wallet, .. }, _)| {
                     format!(
                         "owner {owner} on {host:?} has {:?}, not {}",
                         wallet.balance(),

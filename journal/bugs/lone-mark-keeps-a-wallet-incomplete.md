@@ -1,0 +1,15 @@
+# A lone mark beside silent members keeps a wallet incomplete (a limit)
+
+**Found by** the simulator: seed 138, check `balance`, once [denials took a majority](final-proof-denied-beside-liars.md).
+
+**How it shows.** A payer burns its key when one honest member has marked the recipient's settle. The mark cannot spread, and no other
+member can mark. Two members stay silent on reads, and answer pings, so they keep their seats. The settle then has 1 mark and 4 denials for as
+long as that lasts. The wallet counts the note in `unknown_notes`, and its balance is right but never `complete`. Other money is not affected.
+
+**Why no fix is possible.** A reader sees the very same replies when the settle is saved: the marker and the two silent members are its three honest
+acknowledgers, and two of the four deniers are liars who signed for it. Safety must hold under any number of crashes, so "not final" would be a wrong answer there.
+Before the fix the wallet gave that answer.
+
+**The oracle** asked for `complete` in every seed, which only the wrong answer could give. It now lets a wallet be incomplete if all that its sync leaves is
+unknown notes, and no more of them than there are such settles. It counts those from the nodes' own records: the payer's key is burnt, 1 to `f` honest members
+have the mark, and with the group's liars they are more than `f`. The amounts must be exact, as before.
