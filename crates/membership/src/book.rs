@@ -46,8 +46,8 @@ pub struct Book {
     /// The node whose neighbourhood the chronicle is about.
     owner: Option<PublicKey>,
     chronicle: Chronicle,
-    /// Adopted since the last [`Self::take_adopted`].
-    adopted: Vec<Fact>,
+    /// Adopted since the last [`Self::take_adopted`], each after the fact that it replaced.
+    adopted: Vec<(Option<Fact>, Fact)>,
     /// Adopted since the last [`Self::save`].
     unsaved: Vec<Fact>,
 }
@@ -278,7 +278,7 @@ impl Book {
             let member_before = before.map(|old| old.seat).filter(|seat| seat.stage.is_live());
             self.chronicle.add(scope, member_before, fact, certificate.clone());
         }
-        self.adopted.push(fact);
+        self.adopted.push((before, fact));
         self.unsaved.push(fact);
     }
 
@@ -299,7 +299,7 @@ impl Book {
         facts.map(|fact| fact.seat.peer()).collect()
     }
 
-    pub fn take_adopted(&mut self) -> Vec<Fact> {
+    pub fn take_adopted(&mut self) -> Vec<(Option<Fact>, Fact)> {
         std::mem::take(&mut self.adopted)
     }
 

@@ -41,6 +41,7 @@ mod references;
 mod retention;
 mod seeking;
 mod sightings;
+mod solitude;
 mod spread;
 mod stagger;
 mod stamp_schedule;

@@ -22,6 +22,8 @@ const FIRST_BACK_OFF: Duration = Duration::from_secs(2);
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(600);
 /// A node that has caused no change for this long starts afresh.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1800);
+/// A node that has been evicted this often without such a calm gets the grace period.
+const FLAPPING_AT: u32 = 2;
 
 /// A petition that waits for its address to answer, or for its ticket to be found saved.
 struct Case {
@@ -33,9 +35,15 @@ struct Case {
     opened: Time,
 }
 
+#[derive(Default)]
 struct Strikes {
+    /// Returns and moves.
     count: u32,
     latest: Time,
+    /// Departures that the node did not ask for.
+    evictions: u32,
+    /// The last one that it did ask for.
+    asked_out: Option<Stage>,
 }
 
 impl Strikes {
@@ -84,6 +92,9 @@ impl Petitions {
         let is_taken = held.is_none() && book.get(&fact.seat.key).is_some();
         if is_taken || held.is_some_and(|held| !self.may_follow(context, votes, &held, &fact)) {
             return;
+        }
+        if fact.is_departure() {
+            self.strikes_of(context, fact.seat.key).asked_out = Some(fact.seat.stage);
         }
         // Only a node that leaves need not show that it can be reached.
         if held.is_some_and(|held| held.seat.address == fact.seat.address && fact.is_departure()) {
@@ -177,21 +188,31 @@ impl Petitions {
     }
 
     /// Counts a return or a move against its node. Leaving costs nothing, so a node can always go.
-    pub fn adopted(&mut self, context: &Context, fact: &Fact) {
+    pub fn adopted(&mut self, context: &Context, before: Option<Fact>, fact: &Fact) {
         self.cases.retain(|case| context.book.lacks(&case.fact));
+        let is_live = fact.seat.stage.is_live();
+        let is_strike = is_live || before.is_some_and(|it| it.move_count() < fact.move_count());
+        let has_left = !is_live && before.is_some_and(|it| it.seat.stage.is_live());
         let is_jurys = |seat: &thistle_overlay::Seat| seat.key == context.key;
-        if (fact.seat.stage.is_live() || fact.move_count() > 0)
-            && context.book.neighbours(fact.position()).iter().any(is_jurys)
+        if (is_strike || has_left) && context.book.neighbours(fact.position()).iter().any(is_jurys)
         {
-            let fresh = Strikes { count: 0, latest: context.now };
-            let strikes = self.strikes.entry(fact.seat.key).or_insert(fresh);
-            *strikes = Strikes { count: strikes.count.saturating_add(1), latest: context.now };
+            let strikes = self.strikes_of(context, fact.seat.key);
+            if is_strike {
+                (strikes.count, strikes.latest) = (strikes.count.saturating_add(1), context.now);
+            }
+            if has_left && strikes.asked_out != Some(fact.seat.stage) {
+                strikes.evictions = strikes.evictions.saturating_add(1);
+            }
         }
     }
 
-    /// Whether the node has come or moved so often that it would have to wait for its next return.
+    fn strikes_of(&mut self, context: &Context, key: PublicKey) -> &mut Strikes {
+        self.strikes.entry(key).or_insert(Strikes { latest: context.now, ..Strikes::default() })
+    }
+
+    /// Whether the node keeps being evicted and coming back. New disks and moves do not count.
     pub fn is_flapping(&self, key: &PublicKey) -> bool {
-        self.strikes.get(key).is_some_and(|strikes| strikes.free_at() > strikes.latest)
+        self.strikes.get(key).is_some_and(|strikes| strikes.evictions >= FLAPPING_AT)
     }
 
     pub fn tick(&mut self, context: &Context) {

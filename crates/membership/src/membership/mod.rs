@@ -35,6 +35,7 @@ use crate::petitions::{Petitions, admit};
 use crate::provenance::founding_life;
 use crate::references::References;
 use crate::retention::Retention;
+use crate::solitude::Solitude;
 use crate::spread::Spread;
 use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
@@ -86,6 +87,7 @@ pub struct Membership {
     inquiries: Inquiries,
     references: References,
     watch: Watch,
+    solitude: Solitude,
     lookout: Lookout,
     absences: Absences,
     locator: Locator,
@@ -172,6 +174,7 @@ impl Membership {
             inquiries: Inquiries::default(),
             references: References::default(),
             watch: Watch::default(),
+            solitude: Solitude::default(),
             lookout: Lookout::new(&context, config.quick_eviction),
             absences: Absences::default(),
             locator: Locator::new(context.address),
@@ -312,6 +315,7 @@ impl Membership {
     pub fn heard_from(&mut self, from: &Peer) {
         self.watch.heard_from(from);
         self.lookout.heard_from(from);
+        self.solitude.heard_from(&self.context, from);
         self.life.heard_from(&self.context, from.key);
     }
 
@@ -479,6 +483,7 @@ impl Membership {
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
+        self.solitude.tick(&mut self.context, &mut self.watch);
         self.lookout.outdate();
         self.absences.tick(&self.context);
         if self.is_absent() {
@@ -544,10 +549,12 @@ impl Membership {
         }
     }
 
-    /// Whether the roster may be too old for any of its groups to answer. A node that serves never
-    /// takes the contacts' word, since old seeds may have passed into other hands.
+    /// Whether the roster may be too old for any of its groups to answer. A member that any group
+    /// answers never takes the contacts' word, since old seeds may have passed into other hands.
     fn needs_contacts(&self) -> bool {
-        self.standing == Standing::Starting || self.life.is_ignored(&self.context, GRACE_TICKS)
+        self.standing == Standing::Starting
+            || self.solitude.is_lasting()
+            || self.life.is_ignored(&self.context, GRACE_TICKS)
     }
 
     fn compare_with_anyone(&mut self) {

@@ -48,12 +48,12 @@ impl Membership {
             return false;
         }
         let near = context.seat().map(|own| neighbourhood(context.book.roster(), own.position));
-        for fact in &adopted {
+        for (before, fact) in &adopted {
             if near.is_some_and(|near| near.contains(fact.position())) {
                 self.lookout.outdate();
             }
             tracing::debug!(seat = ?fact.seat, "adopted a fact");
-            self.petitions.adopted(context, fact);
+            self.petitions.adopted(context, *before, fact);
             if fact.is_departure() {
                 self.stagger.note_departure(context);
             }

@@ -34,7 +34,6 @@ fn oversleep(fleet: &mut Fleet, meanwhile: impl FnOnce(&mut Fleet)) {
 }
 
 #[test]
-#[should_panic(expected = "it stays out")] // Known bug: sleeper-never-asks-the-seeds
 fn a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds() {
     for seed in 0..4 {
         let mut fleet = Fleet::found(9, seed);
@@ -45,7 +44,6 @@ fn a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "both run")] // Known bug: sleeper-never-asks-the-seeds
 fn a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its_seat() {
     for seed in 0..4 {
         let mut fleet = Fleet::found(9, seed);
@@ -71,7 +69,6 @@ fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
 }
 
 #[test]
-#[should_panic(expected = "the grace period")] // Known bug: slow-eviction-after-second-new-disk
 fn a_node_that_had_two_new_disks_is_evicted_as_quickly_as_any() {
     for steps_out in [false, true] {
         let mut fleet = Fleet::found(10, 1);
@@ -88,7 +85,6 @@ fn a_node_that_had_two_new_disks_is_evicted_as_quickly_as_any() {
 }
 
 #[test]
-#[should_panic(expected = "it was kept waiting")] // Known bug: moved-node-back-off
 fn the_evictions_of_a_node_that_once_moved_add_nothing_to_its_back_off() {
     let mut fleet = Fleet::found(9, 1);
     relocate(&mut fleet, 8);
