@@ -98,6 +98,12 @@ impl PaymentUri {
         Some(format!("request-{}", hex::encode(&digest.0[..16])))
     }
 
+    /// Whether `id` has the form of a [`PaymentUri::payment_id`].
+    pub fn is_payment_id(id: &str) -> bool {
+        let digest = id.strip_prefix("request-");
+        digest.is_some_and(|digest| <[u8; 16] as hex::FromHex>::from_hex(digest).is_ok())
+    }
+
     /// Whether it is too late to pay. An earlier attempt may still be under way, so only
     /// [`Wallet::is_paid`](crate::Wallet::is_paid) can then say that nothing was paid.
     pub fn has_expired(&self, unix_ms: u64) -> bool {

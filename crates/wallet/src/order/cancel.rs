@@ -4,17 +4,25 @@
 //! Meanwhile the id's order stands still, and this copy proposes nothing that would pay it. A cancel
 //! wakes no other order.
 
+use hex::FromHex;
 use thistle_client::sync::Notify;
-use thistle_crypto::hash;
+use thistle_crypto::{PublicKey, hash};
 
 use super::fate::{IdSlot, Standing, Stop};
 use crate::intent::Intent;
 use crate::pursuits::Pursuits;
-use crate::{Wallet, WalletError};
+use crate::{PaymentUri, Wallet, WalletError};
 
-/// Ids that are derived from a payment request, a payout's file or a node's key. Their users cannot
-/// take another, so no cancel closes one.
-const DERIVED_ID_PREFIXES: [&str; 3] = ["request-", "payout-", "ticket:"];
+/// Whether the id has the form of one that is derived from a payment request, a payout's file or a
+/// node's key. Their users cannot take another, so no cancel closes one.
+fn is_derived(id: &str) -> bool {
+    let batch = id.strip_prefix("payout-").and_then(|rest| rest.split_once('-'));
+    PaymentUri::is_payment_id(id)
+        || batch.is_some_and(|(digest, number)| {
+            <[u8; 16]>::from_hex(digest).is_ok() && number.parse::<usize>().is_ok()
+        })
+        || id.strip_prefix("ticket:").is_some_and(|key| key.parse::<PublicKey>().is_ok())
+}
 
 #[derive(Default)]
 pub(crate) struct Cancels {
@@ -28,8 +36,8 @@ impl Wallet {
     /// [closed](Wallet::close_id), unless it is derived from a payment request, a payout or a ticket:
     /// such an id is [refused](Wallet::is_paid).
     pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
-        let is_derived = DERIVED_ID_PREFIXES.iter().any(|prefix| id.starts_with(prefix));
-        self.stop_id(id, if is_derived { Stop::Refuse } else { Stop::Close }).await
+        let stop = if is_derived(&id) { Stop::Refuse } else { Stop::Close };
+        self.stop_id(id, stop).await
     }
 
     /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on

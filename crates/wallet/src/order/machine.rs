@@ -60,6 +60,8 @@ struct Caller {
 /// What callers share with an order that is under way.
 pub(super) struct Handle {
     digest: Option<Hash>,
+    /// The life of its id that the order belongs to.
+    life: u32,
     callers: RefCell<Vec<Caller>>,
     /// Once set, the order is never queued again.
     refusal: RefCell<Option<Refusal>>,
@@ -71,8 +73,9 @@ pub(super) struct Handle {
 
 impl Handle {
     /// A refusal answers only those who asked before it was proposed, so later callers start anew.
-    pub fn takes(&self, order: &Order) -> bool {
-        self.refusal.borrow().is_none() && self.digest == Some(order.digest())
+    /// So does one who follows a refusal that this order has yet to hear of.
+    pub fn takes(&self, order: &Order, generation: Generation) -> bool {
+        !self.is_doomed() && self.digest == Some(order.digest()) && generation.life() <= self.life
     }
 
     pub fn ask(&self, is_repeat: bool) -> oneshot::Receiver<Answer> {
@@ -117,6 +120,7 @@ impl Machine {
         let (orders, order) = (&wallet.0.orders, &placed.order);
         let handle = Rc::new(Handle {
             digest: order.id.as_ref().map(|_| order.digest()),
+            life: placed.generation.life(),
             callers: RefCell::default(),
             refusal: RefCell::default(),
             cancelled: Cell::new(None),

@@ -130,7 +130,7 @@ impl Wallet {
             }
             let ended = match self.0.orders.find(id) {
                 None => break self.place(order, generation)?.ask(false),
-                Some(handle) if handle.takes(&order) => break handle.ask(true),
+                Some(handle) if handle.takes(&order, generation) => break handle.ask(true),
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;

@@ -125,9 +125,10 @@ fn a_cancelled_id_never_pays_unless_its_user_cannot_take_another() {
         assert_eq!(town.send_after(copy, rent.clone(), refusal.clone()), Err(SendError::IdClosed));
         assert_eq!(town.send(copy, rent), Err(SendError::IdClosed));
     }
-    assert!(!cancel(&mut town, &first, "request-1"));
-    town.send(&first, named("request-1", &shop, 5)).unwrap();
-    assert!(cancel(&mut town, &second, "request-1"));
+    let derived = format!("request-{}", "1".repeat(32));
+    assert!(!cancel(&mut town, &first, &derived));
+    town.send(&first, named(&derived, &shop, 5)).unwrap();
+    assert!(cancel(&mut town, &second, &derived));
     assert_shop_has(&mut town, &[&first, &second], &shop, 5);
 }
 
@@ -182,4 +183,36 @@ fn the_last_refused_orders_outlive_a_restart_until_their_ids_are_paid() {
     let (needed, available) = (Amount(500), Amount(100));
     assert_eq!(refused[0].reason, SendError::Insufficient { needed, available });
     assert_eq!(refused[0].first_recipient, named(&refused[0].id, &shop, 500).recipients[0]);
+}
+
+#[test]
+fn a_cancel_closes_an_id_that_only_begins_like_a_derived_one() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    let digits = "0123456789abcdef".repeat(2);
+    let own = ["payout-1042", "request-7", "ticket:12", &format!("payout-{digits}-march")];
+    for id in own {
+        assert!(!cancel(&mut town, &payer, id));
+        let repeat = town.send(&payer, named(id, &shop, 1));
+        assert_eq!(repeat, Err(SendError::IdClosed), "it was left open: {id}");
+    }
+    let key = thistle_crypto::SecretKey::from_seed(&[1; 32]).public();
+    for id in [format!("request-{digits}"), format!("payout-{digits}-12"), format!("ticket:{key}")]
+    {
+        assert!(!cancel(&mut town, &payer, &id));
+        town.send(&payer, named(&id, &shop, 1)).unwrap();
+    }
+    assert_shop_has(&mut town, &[&payer], &shop, 3);
+}
+
+#[test]
+fn a_request_that_follows_the_last_refusal_pays_at_a_copy_that_holds_the_refused_order() {
+    let (mut town, [first, second, shop, _]) = scene();
+    let rent = named("rent", &shop, 30);
+    town.world.isolate(second.id);
+    ask_and_give_up(&mut town, &second, rent.clone());
+    assert!(!is_paid(&mut town, &first, "rent"));
+    let second = restart(&mut town, second);
+    let answer = town.send_after(&second, rent, first.wallet.last_refusal("rent").unwrap());
+    assert!(answer.is_ok(), "it joined the stale order: {answer:?}");
+    assert_shop_has(&mut town, &[&first, &second], &shop, 30);
 }
