@@ -14,8 +14,14 @@ let shown = "";
 let unconfirmedId = "";
 
 /**
- * When the dismissed orders were made. That tells nothing of them to the browser's next user.
- * @returns {number[]}
+ * When an order was made, and a checksum of its id. The browser's next user sees no payee, amount or id.
+ * @param {import("./api.js").RefusedOrder} order
+ */
+const markOf = ({ unix_ms, id }) => `${unix_ms}/${[...id].reduce((sum, it) => (sum * 257 + it.charCodeAt(0)) % 2147483647, 0)}`;
+
+/**
+ * The marks of the dismissed orders.
+ * @returns {string[]}
  */
 const dismissed = () => JSON.parse(localStorage.dismissed ?? "[]");
 
@@ -62,8 +68,8 @@ function waitingRow(order) {
 function refusedRow(order) {
   const details = row("refused", "Not sent", toTokens(order.amount), order, factsOf(order));
   return withButton(details, sentence(order.reason), "Dismiss", () => {
-    const listed = lists.refused.map(({ unix_ms }) => unix_ms);
-    localStorage.dismissed = JSON.stringify([...dismissed().filter((it) => listed.includes(it)), order.unix_ms]);
+    const listed = lists.refused.map(markOf);
+    localStorage.dismissed = JSON.stringify([...dismissed().filter((it) => listed.includes(it)), markOf(order)]);
     showOrders(lists);
   });
 }
@@ -77,7 +83,7 @@ export function showOrders(current) {
     unconfirmedId = "";
     say("order-result", "");
   }
-  const refused = lists.refused.filter(({ unix_ms }) => !gone.includes(unix_ms));
+  const refused = lists.refused.filter((order) => !gone.includes(markOf(order)));
   const summary = JSON.stringify([count, [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]))]);
   if (summary === shown) return;
   shown = summary;

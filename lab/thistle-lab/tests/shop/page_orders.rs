@@ -151,3 +151,26 @@ fn a_payment_is_found_by_what_its_row_shows() {
         market.wait_until(text, || browser.evaluate(amounts) == found);
     }
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn dismissing_a_refusal_leaves_another_of_the_same_millisecond() {
+    let market = Market::open(None);
+    let browser = unlocked(&market);
+    send(&browser, &market.shop, "9999999999");
+    browser.await_text("#refused", "Not sent 9999999999");
+    let mut lists = market.customer.full.call("/v1/payments", None).unwrap().1;
+    let mut twin = lists["refused"][0].clone();
+    twin["id"] = "twin".into();
+    lists["refused"].as_array_mut().unwrap().push(twin);
+    let left = browser.evaluate(&format!(
+        "import('/orders.js').then(({{ showOrders }}) => {{
+            const lists = {lists};
+            for (const order of lists.refused) order.amount = BigInt(order.amount);
+            showOrders(lists);
+            document.querySelector('#refused .order > p > button').click();
+            return document.querySelectorAll('#refused .order').length;
+        }})"
+    ));
+    assert_eq!(left, 1);
+}
