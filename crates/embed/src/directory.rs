@@ -158,14 +158,21 @@ impl Directory {
                 "{} holds another network's file; choose an empty folder",
                 self.path.display()
             );
-            replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
         }
+        self.save_network(network)?;
         home::bind(&self.path, network.id())?;
         if let Ok(genesis) = network_file.with_file_name(GENESIS_FILE).canonicalize() {
             // Only `verify` wants it, and that can be told where it is.
             let _ = std::os::unix::fs::symlink(genesis, self.genesis_file());
         }
         Ok(lock)
+    }
+
+    pub(crate) fn save_network(&self, network: &Network) -> Result<()> {
+        if read_network(&self.network_file()).ok().as_ref() != Some(network) {
+            replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
+        }
+        Ok(())
     }
 
     /// It names the server or the program that has locked it, and is otherwise empty.

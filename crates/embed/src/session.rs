@@ -102,6 +102,7 @@ impl Session {
     }
 
     /// Opens the wallet in `directory` if it is the very one that [`Session::make`] would make there.
+    /// `network_file` replaces the folder's own.
     pub fn open_as(
         directory: Directory,
         network_file: &Path,
@@ -109,11 +110,12 @@ impl Session {
         passphrase: impl FnOnce() -> Result<Passphrase>,
     ) -> Result<Session> {
         let occupied = || Error::Occupied { folder: directory.path().into(), owner: "wallet" };
-        let network = directory.network()?;
-        ensure!(read_network(network_file)?.id() == network.id(), occupied());
+        let network = read_network(network_file)?;
+        ensure!(directory.network()?.id() == network.id(), occupied());
         let own = directory.unlock(passphrase).with_context(occupied)?;
         ensure!(own == *secret, occupied());
         let lock = directory.lock()?;
+        directory.save_network(&network)?;
         Self::start(Socket::open(&directory, &network)?, directory, secret, lock, true)
     }
 

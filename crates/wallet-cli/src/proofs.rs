@@ -49,11 +49,7 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
         "{} is missing; name the network's genesis.bin with --genesis",
         genesis.display()
     );
-    ensure!(
-        session.wallet.orders()?.is_empty(),
-        "`verify` begins with a sync, which would go on with the payments that `history` shows as \
-         waiting. First finish them with `sync`, or `cancel` them"
-    );
+    session.ensure_nothing_waits("verify")?;
     session.sync(None)?;
     let (client, cache, coins) =
         (session.client(), session.directory.walk_cache(), session.wallet.coins()?);

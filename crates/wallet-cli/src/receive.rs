@@ -121,11 +121,14 @@ pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result
     match session.wallet.import(&note) {
         // Another copy may have given out its address.
         Err(WalletError::Note(NoteError::NotOurs)) => {
-            let synced = session.sync(args.patience.for_sync());
+            let may_sync = session.ensure_nothing_waits("import");
+            let synced = may_sync.and_then(|()| session.sync(args.patience.for_sync()));
             synced.context("the note is for no address that this copy knows, and was not taken")?;
             session.wallet.import(&note)?;
         }
         imported => imported?,
     }
+    session.wallet.flush()?;
+    session.ensure_nothing_waits("import").context("the note is kept for the next `sync`")?;
     sync(&mut session, &args.patience, format)
 }

@@ -9,12 +9,12 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_program::output::{Format, notice};
-use thistle_wallet::{Balance, Entry, Kind, OpenOrder, Payee, Recipient};
+use thistle_wallet::{Balance, Entry, Kind, OpenOrder, Payee, Recipient, Waiting};
 
 use crate::Session;
 use crate::cells::{inert, plain};
 
-const ENTRIES_PER_READ: usize = 1024;
+pub const ENTRIES_PER_READ: usize = 1024;
 const INCOMPLETE: &str = "INCOMPLETE: this wallet is still being restored; run `sync`.";
 const NOT_UP_TO_DATE: &str =
     "NOT UP TO DATE: these amounts may be too high or too low. Run `sync`.";
@@ -90,6 +90,8 @@ struct Row {
     transaction: Option<TxId>,
     /// The `--id` of the payout that this was a row of.
     payout: Option<String>,
+    #[serde(skip)]
+    is_being_cancelled: bool,
 }
 
 fn time_of(unix_ms: u64) -> String {
@@ -108,7 +110,19 @@ impl Row {
         };
         let Entry { sequence, unix_ms, amount, key, memo, .. } = entry;
         let (sequence, time, key) = (Some(sequence), time_of(unix_ms), Some(key));
-        Ok(Row { sequence, time, kind, amount, address, memo, id, key, transaction, payout: None })
+        Ok(Row {
+            sequence,
+            time,
+            kind,
+            amount,
+            address,
+            memo,
+            id,
+            key,
+            transaction,
+            payout: None,
+            is_being_cancelled: false,
+        })
     }
 
     fn waiting(order: &OpenOrder, recipient: &Recipient) -> Row {
@@ -126,6 +140,8 @@ impl Row {
             key: None,
             transaction: None,
             payout: None,
+            // No order has run in this command, so only a stored cancel leads there.
+            is_being_cancelled: order.waiting == Waiting::Refusal,
         }
     }
 
@@ -164,7 +180,10 @@ impl Row {
         } else if let Some(id) = &self.id {
             line += &format!("  id {id:?}");
         }
-        if self.sequence.is_none() {
+        if self.is_being_cancelled {
+            line +=
+                "  (it is being cancelled: `cancel ID` or `sync` finds out if that was in time)";
+        } else if self.sequence.is_none() {
             line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
         }
         line

@@ -165,7 +165,9 @@ fn find_repeat(
         let has_memo = untold.memo == request.memo;
         let state = session.wallet.order(&untold.id)?;
         let may_be_meant = match naming {
-            Naming::Given(_) => untold.is_minted,
+            Naming::Given(_) => {
+                untold.is_minted || request.payment_id().as_ref() == Some(&untold.id)
+            }
             Naming::Request(_) => untold.is_minted || has_memo,
             Naming::Minted => true,
         };
@@ -177,7 +179,34 @@ fn find_repeat(
             _ => {}
         }
     }
+    if request.amount.is_none() {
+        refuse_old_twins(session, request, naming, patience)?;
+    }
     Ok(None)
+}
+
+/// Release 0.3.0 did not record that an amount stood for `all`, so any send that it left untold may be meant.
+fn refuse_old_twins(
+    session: &mut Session,
+    request: &PaymentUri,
+    naming: &Naming,
+    patience: &Patience,
+) -> Result<()> {
+    for twin in Untold::minted_in_store(session, request.address)? {
+        if matches!(naming, Naming::Given(id) if *id == twin.id) {
+            continue;
+        }
+        let state = session.wallet.order(&twin.id)?;
+        ensure!(
+            !matches!(state, OrderState::UnderWay(_)),
+            "an earlier payment of {} tokens to this address is still under way, so this command \
+             began no other. Finish that one with `sync`, or `cancel` its id, {:?}",
+            twin.amount,
+            twin.id
+        );
+        refuse_twin(session, &twin, state, patience)?;
+    }
+    Ok(())
 }
 
 /// Fails, unless the `twin` can never be paid.

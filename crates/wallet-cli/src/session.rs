@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
 use thistle_money::WalletAddress;
@@ -39,6 +39,16 @@ impl Session {
         payee: Option<WalletAddress>,
     ) -> Result<Session> {
         local::Session::open_for_network(directory, ask_passphrase, payee).map(Session)
+    }
+
+    /// Refuses a `command` that would sync and is not meant to pay.
+    pub(crate) fn ensure_nothing_waits(&self, command: &str) -> Result<()> {
+        ensure!(
+            self.wallet.orders()?.is_empty(),
+            "`{command}` needs a sync, which would go on with the payments that `history` shows as \
+             waiting. First finish them with `sync`, or `cancel` them"
+        );
+        Ok(())
     }
 
     /// Syncs for up to `limit`, showing progress at a terminal.

@@ -96,7 +96,9 @@ fn rebuild(
     } else {
         local::Session::make(directory, network, secret, choose_passphrase, Past::Unknown)?
     };
-    receive::sync(&mut Session(session), &args.patience, format)
+    let mut session = Session(session);
+    session.ensure_nothing_waits("restore")?;
+    receive::sync(&mut session, &args.patience, format)
         .context("the wallet was made, but has not found all its money yet; run `sync` to go on")
 }
 

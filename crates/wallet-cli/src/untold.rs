@@ -13,9 +13,10 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{self, notice};
-use thistle_wallet::{OrderState, Payee, Payment, Recipient, SendError};
+use thistle_wallet::{Entry, Kind, OrderState, Payee, Payment, Recipient, SendError};
 
 use crate::Session;
+use crate::report::ENTRIES_PER_READ;
 
 const PREFIX: &str = "untold-send-";
 
@@ -64,6 +65,29 @@ impl Untold {
             }
         }
         Ok(found)
+    }
+
+    /// The sends to `address` that release 0.3.0 left untold, and that are under way or paid.
+    pub fn minted_in_store(session: &Session, address: WalletAddress) -> Result<Vec<Untold>> {
+        let mut found = Vec::new();
+        let mut consider = |untold: Untold| {
+            if untold.address == address && untold.is_minted_in_store(session)? {
+                found.push(untold);
+            }
+            anyhow::Ok(())
+        };
+        Self::list(session)?.into_iter().try_for_each(&mut consider)?;
+        let mut after = 0;
+        loop {
+            let entries = session.wallet.history(after, ENTRIES_PER_READ)?;
+            let Some(last) = entries.last() else { return Ok(found) };
+            after = last.sequence;
+            for Entry { kind, amount, memo, .. } in entries {
+                if let Kind::Sent { to: Some(address), id: Some(id), .. } = kind {
+                    consider(Untold { id, is_minted: true, address, amount, is_all: false, memo })?;
+                }
+            }
+        }
     }
 
     pub fn payment(&self) -> Payment {

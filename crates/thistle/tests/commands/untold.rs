@@ -207,3 +207,70 @@ fn send_says_that_a_stalled_cell_may_hide_more_money() {
         folder.refuses(&format!("wallet --dir alice send {bob} {amount}"), "may be missing");
     }
 }
+
+fn restore_alice(folder: &Folder, into: &str, options: &str) -> Output {
+    folder.write("words", &folder.run("wallet --dir alice seed-words"));
+    let mut restore = folder.command(&format!("wallet --dir {into} restore {options}"));
+    restore.stdin(File::open(folder.path("words")).unwrap()).output().unwrap()
+}
+
+#[test]
+fn neither_import_nor_restore_goes_on_with_a_waiting_payment() {
+    let (folder, alice, bob) = outage();
+    let devnet = heal(&folder);
+    let paid = folder.json(&format!("wallet --dir net/treasury send {alice} 5"));
+    let key = paid["key"].as_str().unwrap();
+    let note = folder.run(&format!("wallet --dir net/treasury note {key}"));
+    drop(devnet);
+    let send = format!("wallet --dir alice send {bob} 60 --id mistake --timeout 1");
+    folder.refuses(&send, "may or may not");
+    let _devnet = heal(&folder);
+    let imported = folder.output(&format!("wallet --dir alice import {}", note.trim()));
+    let restored = restore_alice(&folder, "alice", &format!("--network {NETWORK}"));
+    assert_eq!(folder.synced_balance("bob"), 0, "it went on with the payment");
+    for output in [imported, restored] {
+        assert!(!output.status.success() && complaint(output).contains("`cancel` them"));
+    }
+    folder.run("wallet --dir alice cancel mistake");
+    assert_eq!(folder.synced_balance("alice"), 105 * TOKEN);
+}
+
+#[test]
+fn a_request_that_waits_is_not_paid_again_under_an_id() {
+    let (folder, ..) = outage();
+    let request = folder.run("wallet --dir bob address --amount 9 --memo 17");
+    let send = format!("wallet --dir alice send {}", request.trim());
+    folder.refuses(&format!("{send} --timeout 1"), "may or may not");
+    let _devnet = heal(&folder);
+    let retyped = format!("{send} --id order-17");
+    folder.refuses(&retyped, "still under way");
+    folder.run("wallet --dir alice sync");
+    folder.refuses(&retyped, "has already been paid");
+    assert_eq!(folder.synced_balance("bob"), 9 * TOKEN);
+}
+
+#[test]
+fn a_repeated_restore_takes_the_network_file_that_it_is_given() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut old = folder.read(NETWORK);
+    for seed in &read_network(&folder.path(NETWORK)).unwrap().seeds {
+        old = old.replace(&seed.address.to_string(), &silent.local_addr().unwrap().to_string());
+    }
+    folder.write("old.toml", &old);
+    restore_alice(folder, "again", "--network old.toml --timeout 1");
+    assert!(folder.path("again/keys.json").exists());
+    let again = restore_alice(folder, "again", &format!("--network {NETWORK} --timeout 30"));
+    assert!(again.status.success(), "it kept the old file: {}", complaint(again));
+    assert_eq!(folder.synced_balance("again"), 100 * TOKEN);
+}
+
+#[test]
+fn history_says_that_a_cancel_is_waiting() {
+    let (folder, _, bob) = outage();
+    for command in [&format!("send {bob} 1 --id rent"), "cancel rent"] {
+        folder.refuses(&format!("wallet --dir alice {command} --timeout 1"), "may or may not");
+    }
+    assert!(folder.run("wallet --dir alice history").contains("is being cancelled"));
+}

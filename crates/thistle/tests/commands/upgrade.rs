@@ -142,3 +142,19 @@ fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_t
     folder.run("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 34 * TOKEN);
 }
+
+/// That release did not record whether its user had typed the amount, or `all`.
+#[test]
+fn send_all_pays_nothing_until_what_0_3_0_left_half_done_has_been_told() {
+    let (_, folder, _) = &resume("0.3.0");
+    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+    copy(&Path::new(RELEASED).join("cut-short/0.3.0"), &folder.path("alice/store"));
+    let bob = folder.run("wallet --dir bob address");
+    let send = format!("wallet --dir alice send {} all", bob.trim());
+    folder.refuses(&send, "still under way");
+    folder.run("wallet --dir alice sync");
+    folder.refuses(&send, "has already been paid");
+    assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+    folder.run(&send);
+    assert_eq!(folder.synced_balance("alice"), 0);
+}
