@@ -13,3 +13,21 @@ are under [`experiments/`](../experiments).
 | Handover | [The rule](handover.md), [many cells](handover-cells.md), [copying](copying.md), [long cells](long-cells.md), [standbys](standbys.md), [the tail](the-tail.md), [another disk](another-disk.md) |
 | Foundations | [The transport](transport.md), [the store](store.md), [overload and floods](overload.md), [folders](folders.md), [a spend's CPU](cpu.md), [a turn](a-turn.md), [a shared disk](a-shared-disk.md), [upkeep](upkeep.md), [full links](congestion.md), [one way to call](one-way-to-call.md) |
 | Checking | [The simulator](simulator.md), [attacking marks](attacking-marks.md), [an exact oracle](exact-oracle.md), [checking wallets](user-checks.md), [40,000 nodes in one process](scale.md), [the lab](lab.md), [real wallets](real-wallets.md), [the full size](full-size.md), [walking the graph](walking-the-graph.md) |
+
+## Bugs
+
+[`bugs/`](bugs) has one file for each bug: who found it, how it showed, its cause, its fix, its test and what the fix cost. Those that are
+open are the README's [known issues](../README.md#known-issues). Most belong to a family with one cause, so start from these:
+
+| Family | Start from |
+|---|---|
+| Old, empty and foreign disks | [A founder's first store](bugs/founder-first-disk.md), [a late juror](bugs/late-juror-never-asked.md), [another node's store](bugs/store-of-another-node-serves.md), [retiring on a stand-in](bugs/retire-on-empty-store.md) |
+| Handover | [A cell that stayed shut](bugs/cell-stays-shut-with-five-disks-back.md), [a farewell](bugs/farewell-excused-wrongly.md) |
+| Reads, burns and proofs | [Too few denials](bugs/final-proof-denied-beside-liars.md), [a child after a burn](bugs/child-saved-after-parent-read-burnt.md), [a dropped half](bugs/double-spend-answered-but-never-burns.md), [a false proof](bugs/proof-of-a-payment-nobody-made.md) |
+| Stalled cells | [A restart](bugs/restart-unlists-dead-cell.md), [five down](bugs/five-down-never-listed.md), [a swallowed send](bugs/listed-cell-swallowed-a-send.md) |
+| Tickets and joins | [A listed cell](bugs/join-pays-into-listed-cell.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md) |
+| Cancels and repeats | [Paid after a cancel](bugs/paid-after-cancel.md), [paid by a cancel](bugs/cancel-pays-the-other-order.md), [a repeat that paid again](bugs/send-all-repeat-pays-again.md) |
+| Notes and balances | [A copied note](bugs/note-copied-to-other-inbox-destroys-payment.md), [the view key](bugs/view-key-deletes-payments.md), [a parked note](bugs/balance-complete-with-parked-note.md), [the end of guards](bugs/stuck-beside-a-hole.md) |
+| Payouts | [Takeovers](bugs/takeover-of-paused-run-pays-twice.md), [a refused run](bugs/refused-run-pays-the-wrong-row.md), [months](bugs/late-row-disarms-repeat-guard.md), [a stray quote](bugs/stray-quote-swallows-a-row.md) |
+| Shops | [Which event completes](bugs/invoice-completed-twice-or-never.md), [undecided pages](bugs/watch-only-keeps-losing-terms.md), [a busy copy](bugs/busy-copy-starves-the-other.md), [the page](bugs/page-refusal-vanishes.md) |
+| Floods and narrow links | [Repair](bugs/repair-floods-own-link.md), [a restore](bugs/restore-stalls-behind-a-home-link.md), [peeks](bugs/peeks-stop-payments.md), [junk notes](bugs/junk-notes-hold-up-a-payment-for-minutes.md) |
