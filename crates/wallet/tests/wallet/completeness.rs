@@ -23,9 +23,14 @@ pub fn look(town: &mut Town, holder: &Holder) -> Balance {
     town.world.block_on(holder.id, async move { wallet.checked_balance(LOOK).await })
 }
 
-fn has_all_receipts(town: &mut Town, holder: &Holder) -> bool {
+pub fn has_all_receipts(town: &mut Town, holder: &Holder) -> bool {
     let wallet = holder.wallet.clone();
     town.world.block_on(holder.id, async move { wallet.has_all_receipts(LOOK).await })
+}
+
+pub fn has_receipts_with(town: &mut Town, holder: &Holder, memo: &'static str) -> bool {
+    let wallet = holder.wallet.clone();
+    town.world.block_on(holder.id, async move { wallet.has_receipts_with(memo, LOOK).await })
 }
 
 /// Whether each of `holes` can be made without stalling another of them, or any of `others`.
@@ -43,7 +48,7 @@ pub fn inboxes(town: &Town, name: u32, number: u32) -> [Address; 2] {
 }
 
 /// The main inboxes, the first pages and the flags.
-fn records(town: &Town, name: u32) -> Vec<Address> {
+pub fn records(town: &Town, name: u32) -> Vec<Address> {
     let pages = (0..3u64).map(|it| lasting(town, name, (1u8, it)));
     let flags = (0..3u32).map(|it| lasting(town, name, (2u8, it)));
     pages.chain(flags).chain(inboxes(town, name, 0)).collect()
@@ -179,9 +184,7 @@ fn a_payment_whose_own_key_is_stalled_may_be_final() {
     town.go_online(&command);
     assert!(!has_all_receipts(&mut town, &command));
     for (memo, is_known) in [("cheat", false), ("another", true)] {
-        let wallet = command.wallet.clone();
-        let has_all = async move { wallet.has_receipts_with(memo, LOOK).await };
-        assert_eq!(town.world.block_on(command.id, has_all), is_known);
+        assert_eq!(has_receipts_with(&mut town, &command, memo), is_known);
     }
 }
 

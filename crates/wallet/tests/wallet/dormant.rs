@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use thistle_money::Spend;
 
-use crate::completeness::look;
+use crate::completeness::{has_all_receipts, has_receipts_with, look};
+use crate::holes::lasting;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{parked, visit};
 use crate::town::{Holder, Town, settled};
+use crate::unread_pages::silence;
 
 /// A shop after a sync on each of `junk_days` days that met one empty promise, and `more_syncs` beyond
 /// the one that sent a promise of 100 to sleep. The spend keeps that promise.
@@ -68,4 +70,56 @@ fn an_online_wallets_look_asks_after_dormant_notes() {
     town.world.run_for(Duration::from_secs(660));
     assert_eq!(shop.wallet.balance(), settled(100), "a routine round brings it");
     assert!(!looked.complete || looked == settled(100), "complete without the payment: {looked:?}");
+}
+
+#[test]
+#[should_panic(expected = "the receipts lack it")] // Known bug: served-complete-misses-dormant-note
+fn so_does_a_look_for_receipts_with_or_without_their_memo() {
+    for is_for_one_memo in [true, false] {
+        let (mut town, shop, spend) = with_a_dormant_note(20, 0);
+        town.go_online(&shop);
+        town.world.run_for(Duration::from_secs(10));
+        assert!(write(&mut town, spend));
+        assert!(match is_for_one_memo {
+            true => has_receipts_with(&mut town, &shop, "cheat"),
+            false => has_all_receipts(&mut town, &shop),
+        });
+        assert_eq!(shop.received(), ["cheat"], "the receipts lack it");
+    }
+}
+
+#[test]
+#[should_panic(expected = "complete without the payment")] // Known bug: sync-complete-misses-dormant-payment
+fn a_page_of_dormant_notes_that_does_not_answer_is_not_passed_over() {
+    let (mut town, shop, spend) = with_a_dormant_note(0, 0);
+    assert!(write(&mut town, spend));
+    let page = lasting(&town, 2, (1u8, 0u64));
+    let silent = silence(&mut town, &shop, vec![page]);
+    assert!(town.try_sync(&shop).is_err(), "complete without the payment");
+    assert!(!shop.wallet.balance().complete && !look(&mut town, &shop).complete);
+    town.world.lift(silent);
+    town.drain(&shop, 100);
+}
+
+#[test]
+#[should_panic(expected = "complete without the payment")] // Known bug: sync-complete-misses-dormant-payment
+fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
+    for (last_day, is_complete) in [(2, true), (40, false)] {
+        let mut town = Town::new(1, 100, &[(1, 1000)]);
+        let (payer, mut shop) = (town.create(1), town.create(2));
+        let (_, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+        post(&mut town, &shop, vec![note]);
+        for day in [0, 1, last_day] {
+            shop = visit(&mut town, &shop, day);
+        }
+        let (lost, _) = town.make_hole(lasting(&town, 2, (1u8, 0u64)));
+        let shop = visit(&mut town, &shop, last_day);
+        for balance in [shop.wallet.balance(), look(&mut town, &shop)] {
+            let shown = (balance.complete, balance.has_stalled_records);
+            assert_eq!(shown, (is_complete, !is_complete), "complete without the payment");
+        }
+        town.reopen(&lost);
+        town.sync(&shop);
+        assert_eq!(shop.wallet.balance(), settled(0));
+    }
 }

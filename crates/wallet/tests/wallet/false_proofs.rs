@@ -1,8 +1,8 @@
 //! A proof passes only for the address that was paid.
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Delivery, Paid, Payee, PublicKeys, Source, Steering, WalletAddress};
-use thistle_wallet::{PaymentProof, ProofError};
+use thistle_money::{Amount, Delivery, Paid, Payee, PublicKeys, Source, Steering, WalletAddress};
+use thistle_wallet::{Payment, PaymentProof, ProofError};
 
 use crate::hostile::{loosen, write};
 use crate::town::Town;
@@ -52,6 +52,23 @@ fn no_proof_passes_for_an_address_that_was_made_to_fit_an_output() {
     for version in 1..=3 {
         let checked = check(&mut town, &format!("thistleproof{version}:{forged}"), None);
         assert!(checked.is_err(), "nobody paid it");
+    }
+}
+
+#[test]
+fn a_payment_to_an_address_with_the_shops_scan_key_proves_nothing_about_the_shop() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let [own, shops] = [&payer, &shop].map(|it| it.wallet.view_keys().public());
+    let lookalike = PublicKeys { scan: shops.scan, ..own }.address(town.world.network().id());
+    let receipt = town.send(&payer, Payment::to(lookalike, Amount(100))).unwrap();
+    let mut proof = payer.wallet.prove(&receipt.outputs[0].key).unwrap().unwrap();
+    let (text, shop) = (proof.to_string(), shop.wallet.address());
+    assert_eq!((proof.to, check(&mut town, &text, None)), (lookalike, Ok(false)));
+    assert_eq!(check(&mut town, &text, Some(shop)), Err(ProofError::OtherAddress));
+    proof.to = shop;
+    for expected in [None, Some(shop)] {
+        assert_eq!(check(&mut town, &proof.to_string(), expected), Err(ProofError::False));
     }
 }
 

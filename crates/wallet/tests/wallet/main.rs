@@ -30,6 +30,7 @@ mod stale_payers;
 mod stalls;
 mod storm;
 mod town;
+mod troubling_notes;
 mod turns;
 mod undecided;
 mod unread_pages;
