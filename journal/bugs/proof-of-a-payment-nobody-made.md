@@ -16,3 +16,7 @@ who owns the output knows that secret.
 **Tests.** `crates/wallet/tests/wallet/false_proofs.rs`.
 
 **Cost.** One byte in each stored plan, and an argument for old proofs.
+
+**A later lead, which is no false proof.** A payer can join a shop's scan key and its own spend key into an address, pay it, and prove that. The proof names that address in full, and that address was paid.
+With `--to` and the shop's address it is refused, and it is false with the shop's address put in. `a_payment_to_an_address_with_the_shops_scan_key_proves_nothing_about_the_shop` shows all three.
+A checker who compares only the start of an address can be fooled, and the manual says so. No proof can show that one holder has both keys, since the payer has neither secret.

@@ -1,13 +1,15 @@
-# A served wallet says complete while a dormant note is paid (open)
+# A served wallet says complete while a dormant note is paid
 
 **Found by** an independent tester (a model) of receiving.
 
 **How it showed.** A `send` was killed after its note. The recipient synced on days 1 and 32, and was then served. The payer repeated the `send`. Ten seconds later `GET /v1/balance` was 0 and complete, and the invoice was `open`. It showed in four runs of five; the one pass is unexplained.
 
-**Cause.** An online wallet's look, `find_receipts` in `crates/wallet/src/search.rs`, tries only listed, parked and active claims. Dormant notes wait for the routine round, every ten minutes. The [earlier fix](balance-complete-with-parked-note.md) covered them only in an offline wallet's look.
+**Cause.** An online wallet's look, `find_receipts` in `crates/wallet/src/search.rs`, tried only listed, parked and active claims. Dormant notes waited for the routine round, every ten minutes. The [earlier fix](balance-complete-with-parked-note.md) covered them only in an offline wallet's look.
 
-**Fix to try.** Call `wake_dormant` in `find_receipts`, beside the retry of the open claims, and count dormant pages and notes in the rest between looks (`keep_looking`). Each look then costs a read for each of them. Beyond 16 pages it also needs [the fix for the bound](sync-complete-misses-dormant-payment.md).
+**Fix.** Every look asks after [all dormant notes](sync-complete-misses-dormant-payment.md), or those with its memo. It does so after the parked claims, since an attempt that began before the question may send one to sleep.
 
-**Until then.** Wait for the next round, or run `sync` on a copy.
+By reading, a watch-only server had a like gap: it archives nothing, so its dormant note is in the inbox, where looks left it out as met. A claim that goes to sleep no longer counts as met. That has no test, since it takes one run of 30 days.
 
-**Test.** `dormant::an_online_wallets_look_asks_after_dormant_notes` in `crates/wallet`, marked as expected to fail. It also shows that the payment is there eleven minutes later. It covers the wallet's balance, and not the invoice.
+**Tests.** `an_online_wallets_look_asks_after_dormant_notes` and `so_does_a_look_for_receipts_with_or_without_their_memo`, in `crates/wallet/tests/wallet/dormant.rs`.
+
+**Cost.** Two more round trips for a look while there are dormant notes, and they count in the rest between looks.

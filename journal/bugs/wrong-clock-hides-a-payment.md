@@ -10,4 +10,4 @@
 
 **Test.** `a_clock_that_was_wrong_hides_no_payment` in `crates/wallet/tests/wallet/ending_notes.rs`.
 
-**Cost.** A wallet with archived unpaid notes rereads their pages at each sync, with a read for each dormant note. With over 16 such pages it takes several syncs to try all.
+**Cost.** A wallet with archived unpaid notes rereads their pages at each sync, with a read for each dormant note. The bound of 16 pages was [a bug of its own](sync-complete-misses-dormant-payment.md), and is gone.

@@ -207,10 +207,10 @@ fn records_of_places_and_of_the_register_keep_their_encodings() {
 fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
     let mut books = Books::open(Box::new(MemoryStore::new()), &keys(), false).unwrap();
     let (coin, output) = (coin(), coin().input.output());
-    books.set_unsettled(&output, true).unwrap();
+    books.set_unsettled(&output, Some(built().id()), true).unwrap();
     assert_eq!(books.totals.unsettled_units, 100);
     books.record_received(Arrival::of(&coin, String::new(), 1).posting(), &coin, false).unwrap();
-    books.set_unsettled(&output, true).unwrap();
+    books.set_unsettled(&output, Some(built().id()), true).unwrap();
     assert_eq!(books.totals.unsettled_units, 0);
 
     thistle_store::StoreExt::save(&mut *books.store, Table(14), &output.key.0.0, &output.amount);

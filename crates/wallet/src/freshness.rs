@@ -11,18 +11,19 @@
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
 use thistle_protocol::Time;
 
-use crate::books::{Books, PARKED};
+use crate::books::Books;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
-/// The pause after a look, and what each coin, inbox and parked note adds: callers can cost 500 reads a second.
+/// The pause after a look, and what each coin, inbox and waiting note adds: callers can cost 500 reads a second.
 const LOOK_GAP: Duration = Duration::from_millis(20);
 const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
 /// A wallet that keeps its coins merged never waits for their share of the pause.
@@ -44,8 +45,8 @@ pub(crate) struct Freshness {
     pub is_sought: Cell<bool>,
     /// Each caller who waits to learn whether the balance is complete holds a clone.
     askers: Rc<()>,
-    receipts: Looks,
-    coins: Looks,
+    /// The kinds of look that are under way, or whose pause is.
+    looks: RefCell<BTreeMap<Scope, Rc<Looks>>>,
 }
 
 /// Looks of one kind. They run one at a time, and each serves all who asked before it began.
@@ -57,10 +58,22 @@ struct Looks {
     rest_until: Cell<Option<Time>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
+    /// The inboxes and the archive, without the notes that wait.
+    News,
+    /// The waiting notes with one memo. It follows a look for news.
+    Memo(String),
+    /// Every incoming payment.
     Receipts,
+    /// Those, and every coin.
     Coins,
+}
+
+impl Scope {
+    fn memo(&self) -> Option<&str> {
+        if let Self::Memo(memo) = self { Some(memo) } else { None }
+    }
 }
 
 /// The beginning of a search.
@@ -91,8 +104,7 @@ impl Freshness {
             surveyed_at: Cell::new(None),
             is_sought: Cell::new(false),
             askers: Rc::default(),
-            receipts: Looks::default(),
-            coins: Looks::default(),
+            looks: RefCell::default(),
         }
     }
 
@@ -153,13 +165,6 @@ impl Freshness {
     pub fn are_coins_checked(&self, books: &Books) -> bool {
         books.doubted_coins == 0 && books.strays == self.surveyed.get()
     }
-
-    fn looks(&self, scope: Scope) -> &Looks {
-        match scope {
-            Scope::Receipts => &self.receipts,
-            Scope::Coins => &self.coins,
-        }
-    }
 }
 
 impl Wallet {
@@ -169,14 +174,14 @@ impl Wallet {
     }
 
     pub(crate) fn is_up_to_date(&self) -> bool {
-        self.knows(Scope::Coins, self.0.freshness.knows_the_past()) && !self.hides_records()
+        self.knows(&Scope::Coins, self.0.freshness.knows_the_past()) && !self.hides_records()
     }
 
-    fn knows(&self, scope: Scope, knows_the_past: bool) -> bool {
+    fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
-            && self.0.claims.are_all_answered()
-            && (scope == Scope::Receipts || are_coins_checked() == Ok(true))
+            && self.0.claims.are_all_answered(scope.memo())
+            && (*scope != Scope::Coins || are_coins_checked() == Ok(true))
     }
 
     /// The balance, which is `complete` only if the network has confirmed it since this call began.
@@ -184,7 +189,7 @@ impl Wallet {
     /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
         let _asking = self.0.freshness.ask();
-        let outlook = self.confirm(Scope::Coins, None, patience).await;
+        let outlook = self.confirm(&Scope::Coins, patience).await;
         let mut balance = self.balance();
         balance.complete = outlook == Outlook::Complete;
         balance.has_stalled_records |= outlook == Outlook::Hidden;
@@ -194,18 +199,18 @@ impl Wallet {
     /// Whether the history holds every incoming payment, and the network can be reached now. For an online
     /// wallet, the cost does not depend on how many coins it has.
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
-        self.confirm(Scope::Receipts, None, patience).await == Outlook::Complete
+        self.confirm(&Scope::Receipts, patience).await == Outlook::Complete
     }
 
-    /// The same for the payments with one memo. A note with another, which a stalled cell keeps an online
-    /// wallet from checking, does not count.
+    /// The same for the payments with one memo. An online wallet waits for no note that is known to have
+    /// another.
     pub async fn has_receipts_with(&self, memo: &str, patience: Duration) -> bool {
-        self.confirm(Scope::Receipts, Some(memo), patience).await == Outlook::Complete
+        self.confirm(&Scope::Memo(memo.to_owned()), patience).await == Outlook::Complete
     }
 
-    async fn confirm(&self, scope: Scope, memo: Option<&str>, patience: Duration) -> Outlook {
+    async fn confirm(&self, scope: &Scope, patience: Duration) -> Outlook {
         let is_confirmed = if self.is_online() {
-            self.await_look(scope, memo, patience).await
+            self.await_look(scope, patience).await
         } else {
             let Some(Ok(outlook)) = self.client().timeout(patience, self.glance()).await else {
                 return Outlook::Behind;
@@ -230,53 +235,64 @@ impl Wallet {
     }
 
     /// A look that fails raises a doubt, which only a search that begins later can end.
-    async fn await_look(&self, scope: Scope, memo: Option<&str>, patience: Duration) -> bool {
-        let (client, freshness) = (self.client(), &self.0.freshness);
-        let looks = freshness.looks(scope);
-        if looks.rest_until.get().is_some_and(|time| time > self.now() + patience) {
+    async fn await_look(&self, scope: &Scope, patience: Duration) -> bool {
+        let (freshness, deadline) = (&self.0.freshness, self.now() + patience);
+        let is_hopeless = || self.may_hide_payments(scope.memo());
+        let is_confirmed = || self.knows(scope, freshness.knows_the_past()) && !is_hopeless();
+        let confirm = async {
+            (scope.memo().is_none() || self.look_by(&Scope::News, deadline).await)
+                && self.look_by(scope, deadline).await
+                && self.until(|| Ok(is_confirmed() || is_hopeless())).await.is_ok()
+        };
+        self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
+    }
+
+    /// Waits for the end of a look that begins after this call. False at once if none can begin by `deadline`.
+    async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
+        let looks =
+            Rc::clone(self.0.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
+        if looks.rest_until.get().is_some_and(|time| time > deadline) {
             return false;
         }
         let number = looks.begun.get() + 1;
-        if looks.wanted.replace(number) == looks.ended.get() {
-            self.spawn(async move |wallet| wallet.keep_looking(scope).await);
+        if looks.wanted.replace(number) == 0 {
+            let (scope, looks) = (scope.clone(), Rc::clone(&looks));
+            self.spawn(async move |wallet| {
+                wallet.keep_looking(&scope, &looks).await;
+                wallet.0.freshness.looks.borrow_mut().remove(&scope);
+                Ok(())
+            });
         }
-        let is_hopeless = || looks.ended.get() >= number && self.may_hide_payments(memo);
-        let is_confirmed = || {
-            looks.ended.get() >= number
-                && self.knows(scope, freshness.knows_the_past())
-                && !is_hopeless()
-        };
-        let has_ended = self.until(|| Ok(is_confirmed() || is_hopeless()));
-        client.timeout(patience, has_ended).await == Some(Ok(())) && is_confirmed()
+        self.until(|| Ok(looks.ended.get() >= number)).await.is_ok()
     }
 
-    async fn keep_looking(&self, scope: Scope) -> Result<(), WalletError> {
-        let looks = self.0.freshness.looks(scope);
+    async fn keep_looking(&self, scope: &Scope, looks: &Looks) {
         while looks.ended.get() < looks.wanted.get() {
-            self.client().sleep_until(looks.rest_until.get().unwrap_or(self.now())).await;
             looks.begun.update(|count| count + 1);
-            let (search, coins) =
-                (Search::new(self), self.read(|books| Ok(books.totals.unspent_coins))?);
-            let mut items = self.read(|books| books.count(PARKED, u64::MAX))?
-                + 2 * self.address_numbers()?.skip(1).len() as u64;
-            let looked = match scope {
-                Scope::Receipts => search.find_receipts().await,
-                Scope::Coins => {
-                    items += coins;
-                    let (found, looked) = join(search.find_receipts(), search.look()).await;
-                    found.and(looked)
-                }
-            };
-            let excess = u32::try_from(items.saturating_sub(FREE_ITEMS)).unwrap_or(u32::MAX);
-            let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * excess;
-            if looked.is_err() {
-                self.0.freshness.doubt();
-            }
+            let items = self.look_once(scope).await.inspect_err(|_| self.0.freshness.doubt());
+            let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
+            let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
             looks.rest_until.set(Some(self.now() + gap));
             looks.ended.set(looks.begun.get());
             self.0.progress.notify_all();
+            self.client().sleep(gap).await;
         }
-        Ok(())
+    }
+
+    /// Returns how many coins, inboxes and waiting notes it has asked after.
+    async fn look_once(&self, scope: &Scope) -> Result<u64, WalletError> {
+        let search = Search::new(self);
+        let inboxes = 2 * self.address_numbers()?.skip(1).len() as u64;
+        Ok(match scope {
+            Scope::News => search.find_news(None).await.map(|()| inboxes)?,
+            Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
+            Scope::Receipts => inboxes + search.find_receipts().await? as u64,
+            Scope::Coins => {
+                let coins = self.read(|books| Ok(books.totals.unspent_coins))?;
+                let (found, looked) = join(search.find_receipts(), search.look()).await;
+                looked.and(found)? as u64 + inboxes + coins
+            }
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
 
-use crate::books::{Books, Totals};
+use crate::books::Totals;
 use crate::claim::{Claim, Collector, Cue};
 use crate::search::Search;
 use crate::{Wallet, WalletError};
@@ -154,8 +154,7 @@ impl Wallet {
             self.0.freshness.doubt();
         }
         self.keep_posting();
-        let parked = self.read(Books::parked_ids)?;
-        Collector(self).wake_dormant(&parked.into_iter().collect()).await
+        Collector(self).wake_dormant(None).await.map(drop)
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.

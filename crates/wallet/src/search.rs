@@ -10,11 +10,11 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all, join3, try_join, try_join_all};
+use futures_util::future::{join, join_all, join3, try_join_all};
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
-use crate::books::End;
+use crate::books::{Books, End};
 use crate::claim::{Claim, Collector, Cue};
 use crate::freshness::Outlook;
 use crate::pages::Until;
@@ -85,7 +85,8 @@ impl<'a> Search<'a> {
             // An intent that ends may bring change, or give back its coins.
             wallet.wait_while_progressing(|| Ok(wallet.transfers_in_flight() as u64)).await?;
             self.coins.check(fence).await?;
-            let (is_online, is_answered) = (wallet.is_online(), wallet.0.claims.are_all_answered());
+            let (is_online, is_answered) =
+                (wallet.is_online(), wallet.0.claims.are_all_answered(None));
             let (is_checked, is_restored) = wallet.write(|books| {
                 let is_checked = freshness.are_coins_checked(books);
                 if found.is_ok() && is_answered && is_checked {
@@ -112,30 +113,47 @@ impl<'a> Search<'a> {
         surveyed.and(self.coins.check(false).await).and(caught_up)
     }
 
-    /// Credits every payment that was final when this began, for a wallet that watches its inboxes.
+    /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns
+    /// how many waiting notes it has asked after.
     ///
     /// Another copy may have settled a note whose push was lost, whose attempt here is still under way,
     /// or that was unpaid when last tried.
-    pub async fn find_receipts(&self) -> Result<(), WalletError> {
+    pub async fn find_receipts(&self) -> Result<usize, WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        let open = collector.open_claims()?;
-        let listed = async {
-            let mut done = BTreeSet::new();
-            // The archive may tell of more addresses.
-            while let numbers @ [_, ..] =
-                &Vec::from_iter(wallet.address_numbers()?.filter(|it| done.insert(*it)))[..]
-            {
-                self.find_new_notes(numbers, &open).await?;
-            }
-            Ok(())
-        };
-        let (listed, retried) = join(listed, collector.retry(open.clone())).await;
+        let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?.len());
+        let (listed, retried) =
+            join(self.find_news(Some(&open)), collector.retry(open.clone())).await;
+        listed.and(retried)?;
+        let dormant = collector.wake_dormant(None).await?;
         // The history shows an entry only once it is on disk.
-        listed.and(retried).and(wallet.durable().await)
+        wallet.durable().await.map(|()| parked + dormant)
     }
 
-    /// Tries the notes to these addresses, but for the `open` claims, and then reads the archive.
-    async fn find_new_notes(&self, numbers: &[u32], open: &[Hash]) -> Result<(), WalletError> {
+    /// The same for the payments with one memo, after [`Self::find_news`].
+    pub async fn find_receipts_with(&self, memo: &str) -> Result<usize, WalletError> {
+        let collector = Collector(self.wallet);
+        let tried = collector.retry_with(memo).await? + collector.wake_dormant(Some(memo)).await?;
+        self.wallet.durable().await.map(|()| tried)
+    }
+
+    /// Tries the notes that this run has not met, and reads the archive. Given the claims that were `open`
+    /// before, it also tries those that the watch meets meanwhile, which the listings leave out.
+    pub async fn find_news(&self, open: Option<&[Hash]>) -> Result<(), WalletError> {
+        let mut done = BTreeSet::new();
+        // The archive may tell of more addresses.
+        while let numbers @ [_, ..] =
+            &Vec::from_iter(self.wallet.address_numbers()?.filter(|it| done.insert(*it)))[..]
+        {
+            self.find_new_notes(numbers, open).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_new_notes(
+        &self,
+        numbers: &[u32],
+        open: Option<&[Hash]>,
+    ) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let list = async |&number| {
             let has_met = |note| wallet.0.claims.has_met(number, note);
@@ -143,9 +161,11 @@ impl<'a> Search<'a> {
             listed.map(|()| (number, notes))
         };
         let listings = try_join_all(numbers.iter().map(list)).await?;
-        // A note that the watch met during the listing was left out of it.
-        let mut met = collector.open_claims()?;
-        met.retain(|id| open.binary_search(id).is_err());
+        let mut met = Vec::new();
+        if let Some(open) = open {
+            met = collector.open_claims()?;
+            met.retain(|id| open.binary_search(id).is_err());
+        }
         let claims = listings.into_iter().filter(|(_, notes)| !notes.is_empty()).flat_map(
             |(number, notes)| {
                 let receiver = Rc::new(wallet.0.keys.view.receiver(number));
@@ -237,10 +257,13 @@ impl<'a> Search<'a> {
         let result = read.and(result);
         let mut parked: Vec<Hash> = wallet.read(|books| books.parked_ids())?;
         parked.retain(|id| tried.insert(*id));
-        let wake =
-            async { if result.is_ok() { collector.wake_dormant(&tried).await } else { Ok(()) } };
-        try_join(collector.retry(parked), wake).await?;
-        self.retry_unanswered(tried.len()).await.and(result)
+        collector.retry(parked).await?;
+        let woken = match result {
+            Ok(()) => collector.wake_dormant(None).await,
+            Err(error) => Err(error),
+        };
+        let tried = tried.len() + woken.as_ref().unwrap_or(&0);
+        self.retry_unanswered(tried).await.and(woken.map(drop))
     }
 
     /// Tries the claims that have no answer, for as long as there are fewer than `before`.

@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{Coin, Input, OneTimeKey, Output};
+use thistle_money::{Coin, Input, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table, decode};
 
-use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED, UNSETTLED};
+use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum State {
@@ -172,36 +172,5 @@ impl Books {
     /// How many unspent coins are not frozen.
     pub fn usable_coins(&self) -> u64 {
         self.totals.unspent_coins - self.frost.coins.len() as u64
-    }
-
-    /// Stops counting credited payments as pending. Release 0.2.0 could leave them so.
-    pub(super) fn drop_credited_from_pending(&mut self) -> Result<(), StoreError> {
-        for (key, amount) in self.range(UNSETTLED, &[], usize::MAX)? {
-            self.set_unsettled(&Output { key: decode(UNSETTLED, &key)?, amount }, true)?;
-        }
-        Ok(())
-    }
-
-    pub fn is_unsettled(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
-        Ok(self.store.get(UNSETTLED, &key.0.0)?.is_some())
-    }
-
-    /// Counts a payment as pending, or stops doing so. The archive may have credited it while the
-    /// network was being asked, and then it never counts.
-    pub fn set_unsettled(&mut self, output: &Output, unsettled: bool) -> Result<(), StoreError> {
-        let total = self.totals.unsettled_units;
-        let unsettled = unsettled && !self.is_credited(&output.key)?;
-        match (self.is_unsettled(&output.key)?, unsettled) {
-            (false, true) => {
-                self.store.save(UNSETTLED, &output.key.0.0, &output.amount);
-                self.totals.unsettled_units = total.wrapping_add(output.amount.0);
-            }
-            (true, false) => {
-                self.store.delete(UNSETTLED, &output.key.0.0);
-                self.totals.unsettled_units = total.wrapping_sub(output.amount.0);
-            }
-            _ => {}
-        }
-        Ok(())
     }
 }

@@ -19,7 +19,7 @@ const POSTINGS_AT_ONCE: usize = 4096;
 
 impl Books {
     pub(super) fn upgrade_first_format(&mut self, keys: &Keyring) -> Result<(), StoreError> {
-        self.rename_claims()?;
+        self.upgrade_claims()?;
         for (key, _) in self.range::<(u32, u8)>(GUARDS, &[], usize::MAX)? {
             self.store.delete(GUARDS, &key);
         }

@@ -5,6 +5,7 @@ mod coins;
 mod first_format;
 mod frost;
 mod orders;
+mod pending;
 mod places;
 mod postings;
 

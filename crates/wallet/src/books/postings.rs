@@ -83,7 +83,7 @@ impl Books {
         if self.is_credited(&posting.output.key)? {
             return Ok(false);
         }
-        self.set_unsettled(&posting.output.output(), false)?;
+        self.drop_unsettled(&posting.output.key)?;
         self.add_coin(coin, unchecked)?;
         self.post(posting)?;
         Ok(true)

@@ -52,23 +52,26 @@ fn begin<'a>(
     })
 }
 
-/// Whether the books have all that an attempt would bring. It changes nothing.
+/// What reading finds, and whether the books have all that an attempt would bring. It changes nothing.
 pub(super) async fn glance(
     wallet: &Wallet,
     opened: Result<Received, NoteError>,
-) -> Result<Outlook, WalletError> {
-    let Begun::Asking(attempt) = begin(wallet, &opened, false)? else {
-        return Ok(Outlook::Complete);
+) -> Result<(Finding, Outlook), WalletError> {
+    let attempt = match begin(wallet, &opened, false)? {
+        Begun::Asking(attempt) => attempt,
+        Begun::Found(finding) => return Ok((finding, Outlook::Complete)),
     };
     let finding = attempt.find(async |_| attempt.investigate().await).await?;
-    let is_pending = wallet.read(|books| books.is_unsettled(&attempt.received.coin.input.key))?;
-    Ok(match finding {
+    let (paid, payer) = (&attempt.received.coin.input.key, attempt.transaction());
+    let is_pending = wallet.read(|books| books.is_unsettled_by(paid, payer))?;
+    let outlook = match finding {
         Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
         Finding::Credited | Finding::Unknown => Outlook::Behind,
         Finding::Paid if !wallet.is_watch_only() => Outlook::Behind,
         _ if finding != Finding::Unpaid && finding.is_pending() != is_pending => Outlook::Behind,
         _ => Outlook::Complete,
-    })
+    };
+    Ok((finding, outlook))
 }
 
 /// Credits the payment if it is final or can be made so. `answers` is how many a parked claim has had.
@@ -123,11 +126,10 @@ pub(super) async fn attempt(
     wallet.0.pool.borrow_mut().take_early(&coin.input.key);
     match finding {
         Finding::Credited => return credit_by_archive(wallet, received).await,
-        // Another note may name the same key in a transaction that is paid.
         Finding::Unknown | Finding::Unpaid => {}
-        _ => {
-            wallet.write(|books| books.set_unsettled(&paid.input.output(), finding.is_pending()))?
-        }
+        _ => wallet.write(|books| {
+            books.set_unsettled(&paid.input.output(), attempt.transaction(), finding.is_pending())
+        })?,
     }
     Ok(finding)
 }
@@ -151,6 +153,11 @@ async fn credit_by_archive(wallet: &Wallet, received: &Received) -> Result<Findi
 }
 
 impl Attempt<'_> {
+    /// The payer's. Genesis has none.
+    fn transaction(&self) -> Option<TxId> {
+        self.received.parents.as_ref().map(|(transaction, _)| *transaction)
+    }
+
     fn is_stalled(&self) -> bool {
         let holes = self.wallet.client().holes();
         let parents = self.received.parents.iter().flat_map(|(_, keys)| keys);
@@ -163,7 +170,7 @@ impl Attempt<'_> {
         &self,
         ask: impl AsyncFnOnce(TxId) -> Result<Finding, WalletError>,
     ) -> Result<Finding, WalletError> {
-        let Some((transaction, _)) = self.received.parents else { return Ok(Finding::Credited) };
+        let Some(transaction) = self.transaction() else { return Ok(Finding::Credited) };
         let finding = if self.is_stalled() { Finding::Unknown } else { ask(transaction).await? };
         Ok(if finding == Finding::Unknown && self.is_stalled() {
             self.hold().await
@@ -247,7 +254,7 @@ impl Attempt<'_> {
             self.received.parents.as_ref().expect("genesis needs no settle");
         let mut readings = match client.read(parents[0]).await {
             Ok(Reading::Absent) => return Ok(Finding::Unpaid),
-            Ok(Reading::Undecided(_)) | Err(_) => return Ok(Finding::Unknown),
+            Err(_) => return Ok(Finding::Unknown),
             lead => vec![lead],
         };
         readings.extend(join_all(parents[1..].iter().map(|key| client.read(*key))).await);
@@ -262,12 +269,10 @@ impl Attempt<'_> {
             return self.write(false).await;
         }
         if !is_paid && renegade.is_none() {
-            let is_decided = |it: &Result<_, _>| !matches!(it, Ok(Reading::Undecided(_)) | Err(_));
-            return Ok(if readings.iter().all(is_decided) {
-                Finding::Unpaid
-            } else {
-                Finding::Unknown
-            });
+            let is_unsaved =
+                |it: &Result<_, _>| matches!(it, Ok(Reading::Absent | Reading::Unsaved(_)));
+            let is_ruled_out = readings.iter().any(is_unsaved);
+            return Ok(if is_ruled_out { Finding::Unpaid } else { Finding::Unknown });
         }
         // A burn does not undo a settle that was final before it.
         let paid = &self.received.coin.input;

@@ -1,25 +1,49 @@
 //! Dormant notes, which only the archive has.
 //!
-//! A date sends a note to sleep, and a date may be wrong. So no date says when it is woken: every search
-//! tries the notes of a few pages, which are all there are unless the wallet has been flooded.
+//! A date sends a note to sleep, and a date may be wrong. So no date says when it is woken: every look asks
+//! after each one that could matter to it.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use thistle_crypto::Hash;
 use thistle_store::{StoreError, StoreExt};
 
 use super::state::Finding;
-use super::{Claim, Collector};
+use super::{Claim, Collector, Memos, attempt};
 use crate::WalletError;
 use crate::archive::Record;
 use crate::books::{Books, PARKED_SINCE, WAITING_PAGES};
+use crate::freshness::Outlook;
 use crate::keyring::Lasting;
 
-/// Dormant notes cost a search this many pages, and one read for each note on them.
-const PAGES_PER_WAKING: usize = 16;
-/// Where the next waking starts, and a date that is no longer used. No claim's id is this short.
-const WAKING: &[u8] = b"waking";
+/// A page holds about 50 notes, so this many make about as many reads at once as a look's other notes.
+const PAGES_AT_ONCE: usize = 16;
+/// It has a row once a claim has gone to sleep. No claim's id is this short.
+const HAS_SLEPT: &[u8] = b"has-slept";
+
+/// What this run has learnt of the pages that hold unpaid notes. A decided page never changes.
+#[derive(Default)]
+pub(super) struct Dormant {
+    /// The claims on each page that are not known to have ended.
+    pages: RefCell<BTreeMap<u64, Memos>>,
+    /// Pages that a stalled cell hid when they were last needed.
+    stalled: RefCell<BTreeSet<u64>>,
+}
+
+impl Dormant {
+    /// The page's claims that may have this memo, or any. `None` if this run has not read it.
+    fn claims_on(&self, page: u64, memo: Option<&str>) -> Option<Vec<Hash>> {
+        self.pages.borrow().get(&page).map(|claims| claims.bearing(memo).collect())
+    }
+
+    pub fn may_hide(&self, memo: Option<&str>) -> bool {
+        let may_bear = |page: &u64| self.claims_on(*page, memo).is_none_or(|it| !it.is_empty());
+        self.stalled.borrow().iter().any(may_bear)
+    }
+}
 
 impl Books {
     /// Remembers a page that holds unpaid notes, so that they can be woken.
@@ -31,54 +55,94 @@ impl Books {
         }
     }
 
-    /// The pages whose turn it is, and where the next turn starts.
-    fn pages_to_wake(&self) -> Result<(Vec<u64>, Vec<u8>), StoreError> {
-        let (cursor, _): (Vec<u8>, u64) =
-            self.store.load(PARKED_SINCE, WAKING)?.unwrap_or_default();
-        let (pages, cursor) = self.turn::<(u64, u64)>(WAITING_PAGES, &cursor, PAGES_PER_WAKING)?;
-        Ok((pages.into_iter().map(|(page, _)| page).collect(), cursor))
+    /// From now on a note on one of those pages may be neither parked nor ended.
+    pub(super) fn expect_dormant_notes(&mut self) {
+        self.store.save(PARKED_SINCE, HAS_SLEPT, &());
+    }
+
+    fn dormant_pages(&self) -> Result<Vec<u64>, StoreError> {
+        if self.store.get(PARKED_SINCE, HAS_SLEPT)?.is_none() {
+            return Ok(Vec::new());
+        }
+        let rows = self.range::<(u64, u64)>(WAITING_PAGES, &[], usize::MAX)?;
+        Ok(rows.into_iter().map(|(_, (page, _))| page).collect())
     }
 }
 
 impl Collector<'_> {
-    /// Tries the dormant notes whose turn it is, and forgets pages whose notes have all ended. The
-    /// claims in `awake` are left to the caller.
-    pub async fn wake_dormant(self, awake: &BTreeSet<Hash>) -> Result<(), WalletError> {
-        let wallet = self.0;
-        let has_ended = async |(claim, since_unix_ms): (Claim, u64)| {
+    /// Tries the dormant notes that have this memo, or any, and returns how many it asked after.
+    ///
+    /// Parked claims are left to the caller, who tries them first, since an attempt may send one to sleep.
+    pub async fn wake_dormant(self, memo: Option<&str>) -> Result<usize, WalletError> {
+        let wake = async |claim: Claim, since_unix_ms| {
             let id = claim.id();
-            if awake.contains(&id) {
-                return Ok(false);
-            }
             self.adopt(claim, since_unix_ms)?;
-            let finding = self.retry_one(id).await?;
-            Ok::<_, WalletError>(matches!(finding, Some(Finding::Credited | Finding::Dead)))
+            self.retry(vec![id]).await
         };
-        let wake = async |number: u64| {
-            let Some(claims) = self.claims_on_page(number).await else { return Ok(()) };
-            if try_join_all(claims.into_iter().map(&has_ended)).await?.contains(&false) {
-                return Ok(());
+        self.ask_dormant(memo, wake).await
+    }
+
+    /// Gives `on_news` each such note that an attempt would change, with its date. Junk costs only reads.
+    pub(super) async fn ask_dormant(
+        self,
+        memo: Option<&str>,
+        on_news: impl AsyncFn(Claim, u64) -> Result<(), WalletError>,
+    ) -> Result<usize, WalletError> {
+        let (wallet, pages) = (self.0, &self.claims().dormant.pages);
+        let ask = async |page: u64, (claim, since_unix_ms): (Claim, u64)| {
+            match attempt::glance(wallet, self.open(&claim, None)).await? {
+                (_, Outlook::Behind) => return on_news(claim, since_unix_ms).await,
+                (Finding::Credited | Finding::Dead, _) => {
+                    pages.borrow_mut().entry(page).and_modify(|it| it.forget(&claim.id()));
+                }
+                // What is hidden does not count, since junk can be aimed at a cell that never reopens.
+                _ => {}
             }
-            wallet.change(|books| books.store.delete(WAITING_PAGES, &number.to_be_bytes()))
+            Ok(())
         };
-        let (pages, cursor) = wallet.read(Books::pages_to_wake)?;
-        if !pages.is_empty() {
-            wallet.change(|books| books.store.save(PARKED_SINCE, WAKING, &(cursor, 0_u64)))?;
+        let ask_page = async |page: u64| {
+            let claims = self.dormant_on(page, memo).await?;
+            let asked = try_join_all(claims.into_iter().map(|claim| ask(page, claim))).await?;
+            if pages.borrow().get(&page).is_some_and(Memos::is_empty) {
+                wallet.change(|books| books.store.delete(WAITING_PAGES, &page.to_be_bytes()))?;
+            }
+            Ok::<_, WalletError>(asked.len())
+        };
+        let counts = stream::iter(wallet.read(Books::dormant_pages)?).map(ask_page);
+        counts.buffer_unordered(PAGES_AT_ONCE).try_fold(0, async |sum, it| Ok(sum + it)).await
+    }
+
+    /// The page's claims with this memo, or any, that are not parked. It is read only if it may have one.
+    async fn dormant_on(
+        self,
+        page: u64,
+        memo: Option<&str>,
+    ) -> Result<Vec<(Claim, u64)>, WalletError> {
+        let (wallet, dormant) = (self.0, &self.claims().dormant);
+        let asleep = |ids: Vec<Hash>| {
+            let mut asleep = BTreeSet::new();
+            for id in ids {
+                asleep.extend(wallet.read(|books| books.parked(&id))?.is_none().then_some(id));
+            }
+            Ok::<_, WalletError>(asleep)
+        };
+        if dormant.claims_on(page, memo).map(asleep).transpose()?.is_some_and(|it| it.is_empty()) {
+            return Ok(Vec::new());
         }
-        try_join_all(pages.into_iter().map(wake)).await.map(drop)
-    }
-
-    /// The notes on the pages that the next waking will read.
-    pub(super) async fn next_dormant(self) -> Result<Vec<Claim>, WalletError> {
-        let (pages, _) = self.0.read(Books::pages_to_wake)?;
-        let pages = join_all(pages.into_iter().map(|number| self.claims_on_page(number))).await;
-        Ok(pages.into_iter().flatten().flatten().map(|(claim, _)| claim).collect())
-    }
-
-    /// Each with its date. A page that is out of reach has another turn.
-    async fn claims_on_page(self, number: u64) -> Option<Vec<(Claim, u64)>> {
-        let address = || self.0.address_of(&Lasting::Page(number));
-        let records = self.0.unless_stalled(address, self.0.reread_page(number)).await?.ok()?;
-        Some(records.iter().filter_map(|record| record.claim(0)).collect())
+        let address = || wallet.address_of(&Lasting::Page(page));
+        let Some(records) = wallet.unless_stalled(address, wallet.reread_page(page)).await else {
+            dormant.stalled.borrow_mut().insert(page);
+            return wallet.heed_holes().map(|()| Vec::new());
+        };
+        let mut claims = Vec::from_iter(records?.iter().filter_map(|record| record.claim(0)));
+        dormant.stalled.borrow_mut().remove(&page);
+        dormant.pages.borrow_mut().entry(page).or_insert_with(|| {
+            let mut memos = Memos::default();
+            claims.iter().for_each(|(claim, _)| memos.learn(claim.id(), &self.open(claim, None)));
+            memos
+        });
+        let asleep = asleep(dormant.claims_on(page, memo).unwrap_or_default())?;
+        claims.retain(|(claim, _)| asleep.contains(&claim.id()));
+        Ok(claims)
     }
 }

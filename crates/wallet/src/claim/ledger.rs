@@ -9,7 +9,7 @@ use thistle_store::{StoreError, StoreExt};
 
 use super::state::{Claim, Finding, Next, TIME_IN_INBOX};
 use crate::archive::{Arrival, Chore, Record};
-use crate::books::{Books, PARKED, PARKED_SINCE};
+use crate::books::{Books, PARKED, PARKED_SINCE, WAITING_PAGES};
 
 fn age(since_unix_ms: u64, now_unix_ms: u64) -> Duration {
     Duration::from_millis(now_unix_ms.saturating_sub(since_unix_ms))
@@ -38,8 +38,11 @@ impl Books {
         self.store.save(PARKED_SINCE, &id.0, &since_unix_ms);
     }
 
-    /// Releases before 0.4.0 filed each claim under its note's id.
-    pub fn rename_claims(&mut self) -> Result<(), StoreError> {
+    /// Releases before 0.4.0 filed each claim under its note's id, and did not record that one had gone to sleep.
+    pub fn upgrade_claims(&mut self) -> Result<(), StoreError> {
+        if self.count(WAITING_PAGES, 1)? > 0 {
+            self.expect_dormant_notes();
+        }
         for (name, claim) in self.range::<Claim>(PARKED, &[], usize::MAX)? {
             for table in [PARKED, PARKED_SINCE] {
                 if let Some(row) = self.store.get(table, &name)? {
@@ -98,6 +101,9 @@ impl Books {
         if matches!(next, Next::Wait | Next::Archive) {
             self.park(&claim, since);
             return Ok(Some(apparent_age));
+        }
+        if next == Next::Sleep {
+            self.expect_dormant_notes();
         }
         self.store.delete(PARKED, &id.0);
         self.store.delete(PARKED_SINCE, &id.0);

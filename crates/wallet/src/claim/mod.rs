@@ -7,6 +7,7 @@ mod attempt;
 mod dormant;
 mod handover;
 mod ledger;
+mod memos;
 mod state;
 mod waiting;
 
@@ -22,7 +23,9 @@ use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::Time;
 
+use dormant::Dormant;
 pub use handover::treasury_delivery;
+use memos::Memos;
 pub(crate) use state::Claim;
 use state::Finding;
 use waiting::Waiting;
@@ -73,8 +76,9 @@ pub(crate) struct Claims {
     unanswered: RefCell<BTreeMap<Hash, Time>>,
     /// The last finding of each other parked claim that this run has tried.
     answered: RefCell<BTreeMap<Hash, Finding>>,
-    /// The memos of those that may have been final before a cell stalled.
-    hidden: RefCell<BTreeMap<Hash, String>>,
+    /// Of the open claims whose notes this run has opened.
+    memos: RefCell<Memos>,
+    dormant: Dormant,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
@@ -94,7 +98,8 @@ impl Claims {
             active: RefCell::default(),
             unanswered: RefCell::default(),
             answered: RefCell::default(),
-            hidden: RefCell::default(),
+            memos: RefCell::default(),
+            dormant: Dormant::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
             archive_readings: Cell::new(0),
@@ -122,7 +127,11 @@ impl Claims {
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
     pub fn may_be_final(&self, memo: Option<&str>) -> bool {
-        self.hidden.borrow().values().any(|it| memo.is_none_or(|memo| memo == it))
+        let is_hidden = |(id, finding): (&Hash, &Finding)| {
+            matches!(finding, Finding::Stalled { may_be_final: true, .. })
+                && self.memos.borrow().may_bear(id, memo)
+        };
+        self.answered.borrow().iter().any(is_hidden) || self.dormant.may_hide(memo)
     }
 
     /// Whether the note's claim is sure to be active, parked or over.
@@ -138,8 +147,14 @@ impl Claims {
         newer.insert((claim.address_number, NoteId::of(&claim.note)));
     }
 
-    pub fn are_all_answered(&self) -> bool {
-        self.unanswered.borrow().is_empty()
+    /// A watch-only wallet archives nothing, so only an inbox can wake its claim.
+    fn unmeet(&self, note: &(u32, NoteId)) {
+        self.recent.borrow_mut().iter_mut().for_each(|notes| _ = notes.remove(note));
+    }
+
+    /// Whether every claim with this memo, or with any, has had an answer.
+    pub fn are_all_answered(&self, memo: Option<&str>) -> bool {
+        !self.unanswered.borrow().keys().any(|id| self.memos.borrow().may_bear(id, memo))
     }
 }
 
@@ -165,20 +180,29 @@ impl Collector<'_> {
         cue: Cue,
     ) -> Result<(), WalletError> {
         self.claims().meet(&claim);
-        self.step(claim.id(), Some((receiver, claim)), cue).await.map(drop)
+        self.step(claim.id(), Some((receiver, claim)), cue).await
     }
 
     /// Gives each of these parked claims one attempt.
     pub async fn retry(self, ids: Vec<Hash>) -> Result<(), WalletError> {
-        try_join_all(ids.into_iter().map(|id| self.retry_one(id))).await.map(drop)
+        try_join_all(ids.into_iter().map(|id| self.retry_one(id, false))).await.map(drop)
     }
 
-    async fn retry_one(self, id: Hash) -> Result<Option<Finding>, WalletError> {
+    /// Gives each open claim that may have this memo one attempt, ahead of the junk. Returns their number.
+    pub async fn retry_with(self, memo: &str) -> Result<usize, WalletError> {
+        let mut ids = self.open_claims()?;
+        ids.retain(|id| self.claims().memos.borrow().may_bear(id, Some(memo)));
+        try_join_all(ids.into_iter().map(|id| self.retry_one(id, true))).await.map(|it| it.len())
+    }
+
+    async fn retry_one(self, id: Hash, is_urgent: bool) -> Result<(), WalletError> {
         let retry = self.0.run(async move |wallet| {
+            let collector = Collector(&wallet);
             // No place is held while another attempt is under way.
-            Collector(&wallet).until_idle(&id).await;
-            let _permit = Collector(&wallet).queue_of(&id).acquire().await;
-            Collector(&wallet).step(id, None, Cue::Turn).await
+            collector.until_idle(&id).await;
+            let queue = if is_urgent { &wallet.0.claims.attempts } else { collector.queue_of(&id) };
+            let _permit = queue.acquire().await;
+            collector.step(id, None, Cue::Turn).await
         });
         retry.await
     }
@@ -190,28 +214,25 @@ impl Collector<'_> {
         Ok(ids.into_iter().collect())
     }
 
-    /// What a sync would make of the `listed` notes, the parked ones, and the dormant whose turn is next.
+    /// What a sync would make of the `listed` notes, the parked ones and the dormant.
     pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
         let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
-        let parked = parked.into_iter().map(|(_, claim)| claim);
-        let dormant = self.next_dormant().await?.into_iter().map(|claim| (claim, false));
-        let claims = dormant.chain(parked.chain(listed).map(|claim| (claim, true)));
-        let claims = BTreeMap::from_iter(claims.map(|it| (it.0.id(), it)));
-        let glance = async |(claim, is_awake): (Claim, bool)| {
-            match attempt::glance(self.0, self.open(&claim, None)).await {
-                // Junk can be aimed at a cell that never reopens.
-                Ok(Outlook::Hidden) if !is_awake => Ok(Outlook::Complete),
-                outlook => outlook,
-            }
-        };
+        let claims = parked.into_iter().map(|(_, claim)| claim).chain(listed);
+        let claims = BTreeMap::from_iter(claims.map(|claim| (claim.id(), claim)));
+        let glance = async |claim: Claim| attempt::glance(self.0, self.open(&claim, None)).await;
         let mut outlooks =
             stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
-        while let Some(outlook) = outlooks.try_next().await? {
+        while let Some((_, outlook)) = outlooks.try_next().await? {
             if outlook != Outlook::Complete {
                 return Ok(outlook);
             }
         }
-        Ok(Outlook::Complete)
+        let outlook = Cell::new(Outlook::Complete);
+        let fall_behind = async |_, _| {
+            outlook.set(Outlook::Behind);
+            Ok(())
+        };
+        self.ask_dormant(None, fall_behind).await.map(|_| outlook.get())
     }
 
     /// Takes in a note that the archive has.
@@ -259,7 +280,7 @@ impl Collector<'_> {
         id: Hash,
         listed: Option<(&Receiver, Claim)>,
         cue: Cue,
-    ) -> Result<Option<Finding>, WalletError> {
+    ) -> Result<(), WalletError> {
         let active = &self.claims().active;
         // An attempt that began before the caller did may be out of date, so it is no substitute.
         self.until_idle(&id).await;
@@ -275,19 +296,21 @@ impl Collector<'_> {
         id: Hash,
         listed: Option<(&Receiver, Claim)>,
         cue: Cue,
-    ) -> Result<Option<Finding>, WalletError> {
+    ) -> Result<(), WalletError> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
         let answers = parked.as_ref().map(|claim| claim.answers);
-        let Some(claim) = parked.or(listed) else { return Ok(None) };
+        let Some(claim) = parked.or(listed) else { return Ok(()) };
         let opened = self.open(&claim, receiver);
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
             && holds(&received.memo)
         {
             claims.held.borrow_mut().push(claim);
-            return Ok(None);
+            return Ok(());
         }
+        claims.memos.borrow_mut().learn(id, &opened);
+        let note = (claim.address_number, NoteId::of(&claim.note));
         let finding = Box::pin(attempt::attempt(wallet, answers, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =
@@ -297,14 +320,12 @@ impl Collector<'_> {
         if age.is_some() && finding != Finding::Unknown {
             claims.answered.borrow_mut().insert(id, finding);
         }
-        claims.hidden.borrow_mut().remove(&id);
-        if let (Finding::Stalled { may_be_final: true, .. }, Some(_), Ok(received)) =
-            (finding, age, opened)
-        {
-            claims.hidden.borrow_mut().insert(id, received.memo);
-        }
         match (finding, age) {
             (_, None) => {
+                if !matches!(finding, Finding::Credited | Finding::Dead) {
+                    claims.unmeet(&note);
+                }
+                claims.memos.borrow_mut().forget(&id);
                 claims.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| wallet.abort(it))
             }
             (Finding::Unknown, _) => {
@@ -317,7 +338,7 @@ impl Collector<'_> {
         if wallet.is_online() {
             wallet.archive_soon();
         }
-        Ok(Some(finding))
+        Ok(())
     }
 
     /// Gives a parked claim its next turn after `gap`, if the wallet is online.
@@ -334,10 +355,7 @@ impl Collector<'_> {
             if !wallet.is_online() {
                 return Ok(());
             }
-            join(collector.step(id, None, Cue::Turn), client.sleep(RETRY_PLACE_TIME))
-                .await
-                .0
-                .map(drop)
+            join(collector.step(id, None, Cue::Turn), client.sleep(RETRY_PLACE_TIME)).await.0
         });
         let earlier = self.claims().alarms.borrow_mut().insert(id, alarm);
         earlier.into_iter().for_each(|task| self.0.abort(task));

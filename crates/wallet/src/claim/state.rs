@@ -8,7 +8,7 @@
 //!    │ not payable after 32 answers or an hour;               │ final ───► credited
 //!    ▼ at once if burnt or unreadable                         ├─ dead ───► gone
 //! in the archive ─────────────────────────────────────────────┘
-//!    │ not payable after 30 days       ▲ its page has its turn
+//!    │ not payable after 30 days       ▲ a look finds it changed
 //!    ▼                                 │
 //! dormant: only the archive has it ────┘
 //! ```
@@ -25,7 +25,7 @@ use thistle_money::Note;
 /// A note that stays in its inbox raises the toll for honest payers.
 const ANSWERS_IN_INBOX: u32 = 32;
 pub(super) const TIME_IN_INBOX: Duration = Duration::from_secs(3600);
-/// Until then every sync looks at the note.
+/// Until then the store has the note.
 const TIME_AWAKE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// A note, and our efforts on it. The store holds this encoding.

@@ -31,7 +31,7 @@ fn with_a_dormant_note(junk_days: u32, more_syncs: usize) -> (Town, Holder, Spen
     (town, shop, spend)
 }
 
-/// Pays the dormant note before each of two successive turns of waking.
+/// Pays the dormant note after its last sync, or after one more.
 fn sync_after_a_late_payment(junk_days: u32) {
     for more_syncs in 0..2 {
         let (mut town, shop, spend) = with_a_dormant_note(junk_days, more_syncs);
@@ -52,13 +52,11 @@ fn a_few_pages_of_junk_hide_no_dormant_payment() {
 }
 
 #[test]
-#[should_panic(expected = "complete without the payment")] // Known bug: sync-complete-misses-dormant-payment
-fn nor_do_more_pages_than_one_waking_reads() {
+fn nor_do_more_pages_than_are_read_at_once() {
     sync_after_a_late_payment(20);
 }
 
 #[test]
-#[should_panic(expected = "complete without the payment")] // Known bug: served-complete-misses-dormant-note
 fn an_online_wallets_look_asks_after_dormant_notes() {
     let (mut town, shop, spend) = with_a_dormant_note(0, 0);
     town.go_online(&shop);
@@ -73,7 +71,6 @@ fn an_online_wallets_look_asks_after_dormant_notes() {
 }
 
 #[test]
-#[should_panic(expected = "the receipts lack it")] // Known bug: served-complete-misses-dormant-note
 fn so_does_a_look_for_receipts_with_or_without_their_memo() {
     for is_for_one_memo in [true, false] {
         let (mut town, shop, spend) = with_a_dormant_note(20, 0);
@@ -89,7 +86,6 @@ fn so_does_a_look_for_receipts_with_or_without_their_memo() {
 }
 
 #[test]
-#[should_panic(expected = "complete without the payment")] // Known bug: sync-complete-misses-dormant-payment
 fn a_page_of_dormant_notes_that_does_not_answer_is_not_passed_over() {
     let (mut town, shop, spend) = with_a_dormant_note(0, 0);
     assert!(write(&mut town, spend));
@@ -102,7 +98,6 @@ fn a_page_of_dormant_notes_that_does_not_answer_is_not_passed_over() {
 }
 
 #[test]
-#[should_panic(expected = "complete without the payment")] // Known bug: sync-complete-misses-dormant-payment
 fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
     for (last_day, is_complete) in [(2, true), (40, false)] {
         let mut town = Town::new(1, 100, &[(1, 1000)]);

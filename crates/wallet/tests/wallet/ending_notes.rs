@@ -87,22 +87,44 @@ fn a_clock_that_was_wrong_hides_no_payment() {
     }
 }
 
-#[test]
-fn a_key_that_binds_no_memo_has_one_memo_on_every_copy() {
-    let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, first) = (town.create(1), town.create(2));
-    let second = open_on(&mut town, 0, MemoryStore::new());
-    let (network, loose) = (town.world.network().id(), loosen(&mut town, &payer, 100));
-    let (to, coin) = (first.wallet.view_keys().public(), &loose.coin);
+/// Pays 100 to a key of note version 1. The result makes its note with any memo.
+fn pay_in_version_one(
+    town: &mut Town,
+    payer: &Holder,
+    to: &Holder,
+) -> impl Fn(&str) -> Note + use<> {
+    let (network, loose) = (town.world.network().id(), loosen(town, payer, 100));
+    let (to, coin) = (to.wallet.view_keys().public(), &loose.coin);
     let delivery =
         Delivery::new(&to, &hash("secret", &0), Source::Lead(coin.input.key), 0, Amount(100));
     let delivery = delivery.unwrap();
     let effect = Effect::Pay(vec![delivery.input().output()]);
     let assembled = Transaction { inputs: vec![coin.input], effect }.assemble(network).unwrap();
-    assert!(write(&mut town, assembled.spend(&loose.secret, coin.origin.clone()).unwrap()));
+    assert!(write(town, assembled.spend(&loose.secret, coin.origin.clone()).unwrap()));
+    move |memo| delivery.note(assembled.output(0).unwrap().1, memo).unwrap()
+}
+
+/// Its bytes are those of a payment that release 0.2.0 left unfinished, whose memo must count.
+#[test]
+#[should_panic(expected = "an unbound memo counts")] // Known bug: new-payment-of-version-one
+fn a_new_payment_cannot_choose_a_key_that_binds_no_memo() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let note = pay_in_version_one(&mut town, &payer, &shop);
+    post(&mut town, &shop, vec![note("invoice:1")]);
+    town.sync(&shop);
+    assert_ne!(shop.received(), ["invoice:1"], "an unbound memo counts");
+}
+
+#[test]
+fn a_key_that_binds_no_memo_has_one_memo_on_every_copy() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, first) = (town.create(1), town.create(2));
+    let second = open_on(&mut town, 0, MemoryStore::new());
+    let note = pay_in_version_one(&mut town, &payer, &first);
     for (copy, memo) in [(&first, "invoice:1"), (&second, "invoice:2")] {
         town.go_online(copy);
-        copy.wallet.import(&delivery.note(assembled.output(0).unwrap().1, memo).unwrap()).unwrap();
+        copy.wallet.import(&note(memo)).unwrap();
         town.wait_for(copy, 100);
     }
     assert_eq!(first.received(), ["invoice:1"]);

@@ -13,7 +13,7 @@ use thistle_world::Verdict;
 
 use crate::completeness::{are_apart, has_receipts_with, look, records};
 use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
-use crate::restoring::watch_only;
+use crate::restoring::{watch_only, watch_only_on};
 use crate::town::{Holder, Town, named, request, settled};
 
 fn unheard_of(number: u32) -> OneTimeKey {
@@ -34,7 +34,6 @@ fn promise_of(town: &Town, shop: &Holder, inputs: Vec<Input>) -> (Assembled, Not
 }
 
 #[test]
-#[should_panic(expected = "the pending payment is gone")] // Known bug: dead-note-erases-pending
 fn a_dead_note_for_the_same_key_leaves_a_payment_pending() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, watcher) = (town.create(1), watch_only(&mut town, 2));
@@ -52,14 +51,14 @@ fn a_dead_note_for_the_same_key_leaves_a_payment_pending() {
     post(&mut town, &watcher, vec![dead]);
     town.world.run_for(Duration::from_secs(1));
     assert_eq!(watcher.wallet.balance(), pending, "the pending payment is gone");
-    let command = town.run_again(&watcher);
+    watcher.wallet.flush().unwrap();
+    let command = watch_only_on(&mut town, 2, watcher.disk.snapshot());
     assert_eq!(look(&mut town, &command), pending);
     town.sync(&command);
     assert_eq!(command.wallet.balance(), pending);
 }
 
 #[test]
-#[should_panic(expected = "the invoice is unknown")] // Known bug: waiting-notes-make-invoices-unknown
 fn thousands_of_waiting_notes_leave_other_memos_known() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -102,7 +101,6 @@ fn with_a_lone_mark() -> (Town, Holder) {
 }
 
 #[test]
-#[should_panic(expected = "the invoice is unknown")] // Known bug: waiting-notes-make-invoices-unknown
 fn a_note_without_an_answer_leaves_other_memos_known() {
     let (mut town, shop) = with_a_lone_mark();
     town.go_online(&shop);
@@ -141,13 +139,12 @@ fn with_an_undecided_parent(has_unsigned_input: bool) -> (Town, Holder) {
 }
 
 #[test]
-#[should_panic(expected = "it is never complete")] // Known bug: undecided-parent-hides-an-unsigned-one
 fn an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete() {
     let (mut town, shop) = with_an_undecided_parent(true);
-    for _ in 0..2 {
-        let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
-        assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
-    }
+    // A claim's first attempt only writes its settle.
+    town.try_sync(&shop).unwrap();
+    let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
+    assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
 }
 
 /// As with a settle, the same replies can come for a spend that is saved.

@@ -1,0 +1,34 @@
+//! The memos of claims, so that a question about one memo waits for no note with another.
+
+use std::collections::BTreeMap;
+
+use thistle_crypto::Hash;
+use thistle_money::{NoteError, Received};
+
+/// By claim. A note that does not open has none.
+#[derive(Default)]
+pub(super) struct Memos(BTreeMap<Hash, Option<String>>);
+
+impl Memos {
+    pub fn learn(&mut self, id: Hash, opened: &Result<Received, NoteError>) {
+        self.0.insert(id, opened.as_ref().ok().map(|received| received.memo.clone()));
+    }
+
+    pub fn forget(&mut self, id: &Hash) {
+        self.0.remove(id);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// False only if a memo is asked for, and the claim is known not to have it.
+    pub fn may_bear(&self, id: &Hash, memo: Option<&str>) -> bool {
+        memo.is_none() || self.0.get(id).is_none_or(|it| it.as_deref() == memo)
+    }
+
+    /// The known claims that have this memo, or all of them.
+    pub fn bearing(&self, memo: Option<&str>) -> impl Iterator<Item = Hash> {
+        self.0.keys().copied().filter(move |id| self.may_bear(id, memo))
+    }
+}

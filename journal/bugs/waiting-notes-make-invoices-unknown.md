@@ -1,0 +1,17 @@
+# Notes with other memos made an invoice unknown
+
+**Found by** a developer (a model), who stated it as a limit in [receiving](../receiving.md).
+
+**How it showed.** With over about 1,250 waiting junk notes, a served shop's unpaid invoices were mostly `unknown`. One note that got no answer had the same effect.
+
+**Cause.** A question about one invoice shared the look for all receipts. That tries every open claim, rests 2 ms for each, and needs an answer for each.
+
+**Fix.** The wallet remembers each claim's memo. A question about one memo takes a look for news, which lists the inboxes and reads the archive, and then tries only the claims that may have that memo, ahead of the junk.
+Each memo has its own rest, so junk with one invoice's memo holds up no other.
+
+**Tests.** `thousands_of_waiting_notes_leave_other_memos_known` and `a_note_without_an_answer_leaves_other_memos_known`, in `crates/wallet/tests/wallet/troubling_notes.rs`.
+
+**Cost.** A memo in memory for each waiting note. An invoice with a waiting note of its own takes the two steps one after the other.
+
+**What is left.** The balance and the list of invoices speak of every memo, so their look must read each waiting note's parent. Above about 1,250 notes, a served wallet calls them `complete` only for callers who come seldom enough, and not at all once a look takes over 2 s.
+A note may have been paid and settled elsewhere since its last reading, so no earlier answer can stand in.
