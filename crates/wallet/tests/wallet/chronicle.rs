@@ -110,6 +110,21 @@ fn an_old_watch_only_store_keeps_its_own_values_and_reads_the_archives_again() {
     assert_eq!(upgraded.history(), watcher.history());
 }
 
+#[test]
+fn a_copy_that_lacks_a_page_still_chronicles_new_invoices_and_their_payments() {
+    let mut town = Town::new(1, 100, &[(2, 1000)]);
+    let (payer, one, other) = (town.create(2), town.restore(1), town.restore(1));
+    town.attach(&one, "hidden", 1);
+    town.make_hole(lasting(&town, 1, (1u8, 0u64)));
+    town.attach(&other, "terms", 1);
+    town.go_online(&payer);
+    town.world.run_for(Duration::from_secs(60));
+    town.send(&payer, named("paid", &other, 1)).unwrap();
+    town.sync(&other);
+    assert!(other.wallet.balance().has_stalled_records);
+    assert_eq!(names(&other), ["terms", "paid"]);
+}
+
 /// To keep the order, a copy would have to stop billing for as long as the cell is stalled, perhaps for good.
 #[test]
 #[should_panic(expected = "the copies' orders differ")] // Known bug: stalled-page-reorders-events
