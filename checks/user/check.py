@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from user import answers, events, seeds
+from user import answers, events, payouts, seeds
 from user.books import REFUSED, Books, name_of, trace
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
@@ -181,6 +181,7 @@ def check(record: list[Entry]) -> Verdict:
         audits,
         *answers.RULES,
         *events.RULES,
+        *payouts.RULES,
         *seeds.RULES,
     ]
     counts = {
@@ -191,6 +192,8 @@ def check(record: list[Entry]) -> Verdict:
         "audits": len(books.answers("audit")),
         "faults": len(books.answers("fault")),
         "refusals": sum(bool(payment.refusals) for payment in books.payments.values()),
+        "takeovers": sum(payouts.TAKEN_OVER in entry["error"] for entry in record),
+        "corrections": sum(bool(payouts.corrected(entry["error"])) for entry in record),
         "early_ids": len(books.answers("mint", "prepare")),
         "complete_balances": len(answers.complete_balances(books)),
         "frozen_balances": sum(bool(e["answer"].get("frozen")) for e in answers.complete_balances(books)),

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from user.fleet import NETWORK
+from user.payouts import TAKEN_OVER, corrected, id_in
 from user.program import PATIENCE_S, Entry, Program, wait_for
 
 STAKE = 50_000 * 10**6
@@ -52,16 +53,16 @@ class Holder:
         return self.program.run(verb, about, command, kill_after_s, text)
 
     def _run_payout(self, about: dict[str, object], command: list[str], kill_after_s: float) -> Entry:
-        """The owner's other folder may have taken a payout over. Its one batch then needs a new id."""
-        name = next((word for word in command if word.startswith("--id=")), "")
+        """Follows the advice of the two refusals that `payouts.RULES` hold to their causes."""
+        name = id_in(command)
         count = self.owner.takeovers[name]
-        renamed = [f"{word}-rest{count}" if word == name and count else word for word in command]
+        renamed = [f"{word}-rest{count}" if word == f"--id={name}" and count else word for word in command]
         takes_over = "--ignore-unfinished" in command
         again = ["--again"] if takes_over and name in self.owner.no_corrections else []
         entry = self.program.run("payout", about, renamed + again, kill_after_s)
-        if takes_over and "its address was paid" in entry["error"]:
+        if takes_over and corrected(entry["error"]):
             self.owner.no_corrections.add(name)
-        if "was taken over" in entry["error"]:
+        if TAKEN_OVER in entry["error"]:
             self.owner.takeovers[name] = count + 1
         return entry
 

@@ -1,0 +1,67 @@
+"""A true record of two folders' payouts that get in each other's way, broken in one way for each rule."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tests.test_user import Story
+from user.payouts import TAKEN_OVER, corrected
+from user.program import KILLED, Entry
+
+CORRECTS = (
+    '1 of its rows would be paid a second time:\n  row 2: its address was paid by the payout with --id "a"\n'
+)
+
+
+class Rivals(Story):
+    """The payout `a` is killed. Then `b`, which also pays Bob, runs with leave to take it over."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.killed = self.payout("a", KILLED)
+        self.rival = self.payout("b", 0)
+
+    def payout(self, name: str, code: int, error: str = "") -> Entry:
+        pays = [{"memo": name, "to": "bob", "amount": ord(name)}]
+        entry = self.add("payout", {"owner": "treasury", "pays": pays}, None if code else {}, code)
+        entry.update({"arguments": [f"--id={name}", "--ignore-unfinished"], "error": error})
+        return entry
+
+    def rival_pays_another(self) -> None:
+        self.rival["about"]["pays"][0].update(to="cy")
+
+    def killed_had_paid(self) -> None:
+        self.add("history", {"owner": "bob"}, [{"kind": "received", "memo": "a", "amount": 97, "key": "k"}])
+
+
+NO_CAUSE: list[Callable[[Rivals], object]] = [
+    lambda r: r.rival["arguments"].pop(),
+    lambda r: r.rival["about"].update(owner="ann"),
+    lambda r: r.rival.update({"start_s": 0, "end_s": 1}),
+    lambda r: r.killed.update({"code": 0, "answer": {}}),
+    Rivals.rival_pays_another,
+]
+
+
+@pytest.mark.parametrize("damage", [*NO_CAUSE, Rivals.killed_had_paid])
+def test_a_takeover_needs_a_rival_and_pays_nothing(damage: Callable[[Rivals], object]) -> None:
+    rivals = Rivals()
+    rivals.payout("a", 1, TAKEN_OVER)
+    assert "takeover" not in rivals.rules()
+    damage(rivals)
+    assert "takeover" in rivals.rules()
+
+
+@pytest.mark.parametrize("damage", NO_CAUSE)
+def test_a_correction_needs_a_takeover_of_what_it_corrects(damage: Callable[[Rivals], object]) -> None:
+    rivals = Rivals()
+    rivals.payout("a", 0)
+    rivals.payout("c", 1, CORRECTS)
+    assert "takeover" not in rivals.rules()
+    damage(rivals)
+    assert "takeover" in rivals.rules()
+
+
+def test_a_file_with_a_row_that_is_paid_is_no_mere_correction() -> None:
+    assert corrected(CORRECTS) == {"a"}
+    assert not corrected(CORRECTS + '  row 3: the same row was paid by the payout with --id "a"')

@@ -1,0 +1,85 @@
+"""Rules for the two refusals of a payout that its user gets past. Each needs the cause that it names."""
+
+import math
+import re
+
+from user.books import Books, name_of, trace
+from user.program import Entry
+from verdict import Violation, Violations
+
+TAKEN_OVER = " was taken over, and pays no more"
+ROW_PROBLEM = re.compile(r"^  row \d+: (.*)$", re.MULTILINE)
+CORRECTION = re.compile(r'its address was paid by (?:the payout with --id "(.*)"|a payout without --id)')
+
+
+def id_in(arguments: list[str]) -> str:
+    return next((word.removeprefix("--id=") for word in arguments if word.startswith("--id=")), "")
+
+
+def corrected(error: str) -> set[str]:
+    """The payouts whose rows a file was taken to correct. Empty if any row was refused for more than that."""
+    matches = [CORRECTION.fullmatch(problem) for problem in ROW_PROBLEM.findall(error)]
+    return {match[1] or "" for match in matches if match} if all(matches) else set()
+
+
+def takeovers(books: Books) -> Violations:
+    """A payout is called taken over only if another could have ended it, and has then paid nothing."""
+    for entry in (entry for entry in _runs(books) if TAKEN_OVER in entry["error"]):
+        name, runs = id_in(entry["arguments"]), _runs(books, entry)
+        own = [run for run in runs if id_in(run["arguments"]) == name and (name or run["code"])]
+        rivals = [rival for rival in _takeovers_of(own, runs) if rival["start_s"] < entry["end_s"]]
+        if not rivals or any(run["code"] == 0 for run in own):
+            yield Violation("takeover", f"{name_of(entry)} blames a takeover that cannot have ended it")
+        for payment in (books.payments[row] for row in _rows(entry)):
+            others = [ask for ask in payment.asks if id_in(ask["arguments"]) != name]
+            if payment.paid_s < min((ask["start_s"] for ask in others), default=math.inf):
+                yield Violation("takeover", f"{name_of(entry)} calls a payout taken over that has paid")
+
+
+def corrections(books: Books) -> Violations:
+    """New rows pass for corrections only of another sheet's rows, which a takeover can have found paid."""
+    for entry in _runs(books):
+        for name in corrected(entry["error"]) if _is_takeover(entry) else []:
+            runs = [run for run in _runs(books, entry) if run["start_s"] < entry["end_s"]]
+            blamed = [run for run in runs if id_in(run["arguments"]) == name]
+            sheets = {_rows(run) for run in blamed if not _rows(run) & _rows(entry)}
+            payouts = [[run for run in blamed if _rows(run) == sheet] for sheet in sheets]
+            if not any(_payees(own[0]) & _payees(entry) and _takeovers_of(own, runs) for own in payouts):
+                yield Violation("takeover", f"{name_of(entry)} has no cause to blame {name!r}")
+
+
+def _takeovers_of(payout: list[Entry], runs: list[Entry]) -> list[Entry]:
+    """The runs with leave to end it, and a row like one of its own, while it may have been unfinished."""
+    began_s = min(run["start_s"] for run in payout)
+    # A run that had something to remark may not have reached the archive.
+    done_s = min((run["end_s"] for run in payout if not run["code"] and not run["error"]), default=math.inf)
+    payees = {payee for run in payout for payee in _payees(run)}
+    amounts = {row["amount"] for run in payout for row in run["about"].get("pays", [])}
+    return [
+        run
+        for run in runs
+        if _is_takeover(run) and id_in(run["arguments"]) != id_in(payout[0]["arguments"])
+        if began_s < run["end_s"] and run["start_s"] < done_s
+        if any(row["to"] in payees or row["amount"] in amounts for row in run["about"].get("pays", []))
+    ]
+
+
+def _runs(books: Books, beside: Entry | None = None) -> list[Entry]:
+    """With `beside`, those of its owner."""
+    runs = [entry for entry in books.record if entry["kind"] == "payout"]
+    return [run for run in runs if not beside or run["about"]["owner"] == beside["about"]["owner"]]
+
+
+def _is_takeover(run: Entry) -> bool:
+    return "--ignore-unfinished" in run["arguments"]
+
+
+def _rows(run: Entry) -> frozenset[str]:
+    return frozenset(trace(row) for row in run["about"].get("pays", []))
+
+
+def _payees(run: Entry) -> set[str]:
+    return {row["to"] for row in run["about"].get("pays", [])}
+
+
+RULES = [takeovers, corrections]
