@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 
 from tests.test_user import Story
+from user.answers import NOTHING_TO_SEND
 from user.program import KILLED, Entry
 
 MEMO = "invoice:17"
@@ -82,6 +83,29 @@ class Trade(Story):
         for number, code in enumerate(codes):
             self.order(f"side-{number}", 1, code, f"k{7 + number}")["about"].update(id="m1", may_clash=True)
 
+    def timely_cancel_is_forgotten(self) -> None:
+        self.add("cancel", {"order": "big", "is_in_time": True}, None, 504)
+        self.order("big", 25, 0, "k3")
+
+    def status_says(self, status: str) -> None:
+        self.add("collection", {"orders": [PAID["order"]]}, {"results": [{"status": status}]}, 1)
+
+    def pay_beside_listed_cell(self, is_collected: bool) -> None:
+        dead = self.add("fault", {"no_quorum": False}, None)
+        self.order("near", 1, 0, "k5")["about"].update(is_beside_listed_cell=True)
+        self.add(
+            "history", {"owner": "bob"}, [{"kind": "received", "memo": "near", "amount": 1, "key": "k5"}]
+        )
+        dead["end_s"] += 3 if is_collected else 1
+
+    def standby_posts(self, **changes: object) -> None:
+        about = self.till(folder="bob-copy", webhook_id=changes.get("id", "e1"), signed=True, taken=True)
+        self.add("webhook", about, {"events": [self.event | changes]})
+
+    def deposit_names_no_account(self) -> None:
+        self.add("account", self.till(reference="17"), {})
+        self.listed[0].update(invoice=None)
+
     def fresh_address_repeats(self) -> None:
         for folder in ("bob", "bob-copy"):
             self.add("address", {"folder": folder}, {"address": "a1"})
@@ -116,8 +140,23 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("webhook", lambda t: t.post["about"].update(signed=False)),
     ("finality", lambda t: t.bobs.clear()),
     ("finality", Trade.proved_order_never_arrives),
-    ("finality", lambda t: t.add("proof", PAID, t.proof | {"final": False})),
+    ("denial", lambda t: t.add("proof", PAID, t.proof | {"final": False})),
     ("finality", lambda t: t.proof.update(amount=11)),
+    ("denial", lambda t: t.add("proof", PAID, None, 400)),
+    ("denial", lambda t: t.add("proof", PAID, None, 1).update({"error": "does not have the money"})),
+    ("denial", lambda t: t.status_says("uncollected")),
+    ("denial", lambda t: t.status_says("unpaid")),
+    ("cancel_pays", Trade.timely_cancel_is_forgotten),
+    ("untold", lambda t: t.order("big", 25, 1).update({"error": NOTHING_TO_SEND})),
+    ("swallowed", lambda t: t.pay_beside_listed_cell(is_collected=False)),
+    ("delivery", lambda t: t.event.update(completes_invoice=False)),
+    ("delivery", lambda t: t.listed[0].update(completes_invoice=False, invoice=None)),
+    ("delivery", lambda t: t.standby_posts(id="e2")),
+    ("delivery", Trade.deposit_names_no_account),
+    ("event_meaning", lambda t: t.standby_posts(completes_invoice=False)),
+    ("event_meaning", lambda t: t.listed.append({"sequence": 2, "id": "e2", "type": "sent", "key": "k9"})),
+    ("paid_twice", lambda t: t.add("wages", {"owed": [["", 1]]}, [{"memo": "", "amount": 1}] * 2)),
+    ("row_unpaid", lambda t: t.add("wages", {"owed": [["", 1]] * 2}, [{"memo": "", "amount": 1}])),
     ("invoice", lambda t: t.invoice(0, "open")),
     ("invoice", lambda t: t.invoice(0, "unknown")["answer"].update(amount=11)),
     ("invoice", lambda t: t.made["answer"].update(received=10, status="paid")),
@@ -147,7 +186,22 @@ def test_answers_that_admit_what_they_do_not_know_break_nothing() -> None:
     trade = Trade()
     trade.served_balance("ann", 30, complete=False)
     trade.invoice(0, "unknown")
+    trade.status_says("unknown")
+    trade.add("proof", PAID, None, 1)
     assert trade.rules() == set()
+
+
+def test_a_standby_may_post_an_event_again() -> None:
+    trade = Trade()
+    trade.standby_posts(sequence=7)
+    trade.add("account", trade.till(reference="17"), {})
+    assert trade.rules() == set()
+
+
+def test_a_payment_beside_a_dead_cell_may_be_collected_at_once() -> None:
+    trade = Trade()
+    trade.pay_beside_listed_cell(is_collected=True)
+    assert "swallowed" not in trade.rules()
 
 
 def test_a_refused_order_may_pay_if_it_is_asked_for_again() -> None:

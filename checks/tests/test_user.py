@@ -21,7 +21,7 @@ class Story:
         self.balance = {"spendable": 30, "pending": 0, "complete": True}
         self.add("balance", {"owner": "ann", "last": True}, self.balance)
         self.audit = {"faults": [], "unspent": 100, "destroyed": 0, "unfinished": 0, "burnt_keys": 0}
-        self.audit |= {"unverified": [], "unverified_value": 0}
+        self.audit |= {"unverified": [], "unverified_value": 0, "spends": 2}
         self.add("audit", {"last": True}, self.audit)
 
     def add(self, kind: str, about: dict[str, Any], answer: object, code: int = 0) -> Entry:
@@ -82,6 +82,7 @@ BREAKS: list[tuple[str, Callable[[Story], object]]] = [
     ("supply", lambda s: s.audit_in_split(55, 40, code=0)),
     ("supply", lambda s: s.quick_audit(25)),
     ("supply", lambda s: s.quick_audit(76)),
+    ("denial", lambda s: s.add("audit", {}, s.audit | {"spends": 1})),
     ("honest_burn", lambda s: s.audit.update(burnt_keys=1)),
     ("quorum", lambda s: s.add("fault", {"no_quorum": True}, None).update({"start_s": 0.7})),
     ("progress", lambda s: s.add("sync", {}, None, code=101)),

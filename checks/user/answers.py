@@ -7,9 +7,11 @@ from user.books import INVOICE, REFUSED, Books, Payment, name_of, trace
 from user.program import Entry
 from verdict import Violation, Violations
 
+BAD_REQUEST = 400
 NOT_FOUND = 404
 UNAVAILABLE = 503
 TIMED_OUT = 504
+NOTHING_TO_SEND = "the wallet has nothing to send"
 CALM_S = 20
 """Twice what a payment may take once the network is whole."""
 
@@ -33,6 +35,20 @@ def refusals(books: Books) -> Violations:
     for entry in (entry for entry in books.record if (entry["kind"], entry["code"]) == ("find", NOT_FOUND)):
         if books.payments[entry["about"]["order"]].paid_s < entry["start_s"]:
             yield Violation("refused_but_paid", f"{name_of(entry)} denied a payment that had been made")
+
+
+def cancels(books: Books) -> Violations:
+    """An order that no node had heard of when it was cancelled is never paid, also after a time-out."""
+    for entry in (entry for entry in books.record if entry["about"].get("is_in_time")):
+        if books.payments[entry["about"]["order"]].paid_s < math.inf:
+            yield Violation("cancel_pays", f"{name_of(entry)} came in time, but the order was paid")
+
+
+def sweeps(books: Books) -> Violations:
+    """A repeat of `send all` tells of its payment, and not only that the wallet is empty now."""
+    for name, payment in books.payments.items():
+        for ask in (ask for ask in payment.asks if NOTHING_TO_SEND in ask["error"]):
+            yield Violation("untold", f"{name_of(ask)} does not say what became of {name}")
 
 
 def stalls(books: Books) -> Violations:
@@ -102,8 +118,36 @@ def finality(books: Books) -> Violations:
                 yield Violation("finality", f"{name_of(entry)} lacks {name}, final at {payment.final_s:.3f}")
     for entry in books.answers("proof"):
         payment, answer = books.payments[entry["about"]["order"]], entry["answer"]
-        if answer["amount"] != payment.amount or (payment.final_s < entry["start_s"] and not answer["final"]):
+        if answer["amount"] != payment.amount:
             yield Violation("finality", f"{name_of(entry)} says {answer} of {entry['about']['order']}")
+
+
+def denials(books: Books) -> Violations:
+    """Once a payment was shown as final, nobody calls it unsaved, unpaid or not final. Unknown is allowed."""
+    for entry in books.record:
+        for name in _denied(entry):
+            if books.payments[name].final_s < entry["start_s"]:
+                said = entry["error"] or "no"
+                yield Violation("denial", f"{name_of(entry)} denies that {name} is final: {said}")
+
+
+def _denied(entry: Entry) -> list[str]:
+    about, answer = entry["about"], entry["answer"]
+    if entry["kind"] == "proof":
+        is_unsaved = entry["code"] == BAD_REQUEST or "does not have the money" in entry["error"]
+        return [about["order"]] if is_unsaved or (answer and not answer["final"]) else []
+    if entry["kind"] == "collection" and answer:
+        rows = zip(about["orders"], answer["results"], strict=True)
+        return [name for name, row in rows if row["status"] in ("unpaid", "uncollected")]
+    return []
+
+
+def listed_cells(books: Books) -> Violations:
+    """What is paid beside a listed cell becomes final while that cell is still dead."""
+    for entry in (entry for entry in books.answers("send") if entry["about"].get("is_beside_listed_cell")):
+        dead_s = max(fault["end_s"] for fault in books.faults if fault["start_s"] < entry["start_s"])
+        if books.payments[trace(entry["about"]["pays"][0])].final_s > dead_s:
+            yield Violation("swallowed", f"{name_of(entry)} succeeded, but its payee could not collect it")
 
 
 def invoices(books: Books) -> Violations:
@@ -139,4 +183,16 @@ def addresses(books: Books) -> Violations:
             yield Violation("key_reuse", f"{address} was handed out as fresh {count} times")
 
 
-RULES = [refusals, stalls, balances, exits, finality, invoices, addresses]
+RULES = [
+    refusals,
+    cancels,
+    sweeps,
+    stalls,
+    balances,
+    exits,
+    finality,
+    denials,
+    listed_cells,
+    invoices,
+    addresses,
+]

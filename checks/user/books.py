@@ -34,6 +34,11 @@ def trace(payment: Mapping[str, Any]) -> str:
     return f"{memo}+{payment['amount']}" if memo.startswith(INVOICE) else memo
 
 
+def is_told_paid(send: Entry) -> bool:
+    """A repeat with no id fails, so that nobody takes it for a second payment."""
+    return "has already been paid" in send["error"]
+
+
 def name_of(entry: Entry) -> str:
     return f"`{' '.join(entry['arguments'])}` of {entry['about'].get('folder')} at {entry['start_s']:.3f}"
 
@@ -105,7 +110,7 @@ class Books:
         payment = self.payments.setdefault(name, new)
         payment.asks.append(entry)
         payment.asked_s = min(payment.asked_s, entry["start_s"])
-        if entry["code"] == 0:
+        if entry["code"] == 0 or is_told_paid(entry):
             payment.paid_s = min(payment.paid_s, entry["end_s"])
         if entry["code"] == REFUSED:
             payment.refusals.append(entry)

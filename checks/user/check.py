@@ -4,7 +4,7 @@ import json
 import math
 from collections import Counter, defaultdict
 
-from user import answers, events, payouts, seeds
+from user import answers, deliveries, events, payouts, seeds
 from user.books import REFUSED, Books, name_of, trace
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
@@ -41,7 +41,7 @@ def commands(books: Books) -> Violations:
             yield Violation("progress", f"{name_of(entry)} ended with {entry['code']}: {entry['error']}")
         elif entry["code"] == 1 and entry["kind"] in NEVER_FAIL:
             yield Violation("progress", f"{name_of(entry)} failed: {entry['error']}")
-        elif entry["code"] == KILLED and entry["about"].get("was_up") and not _met_stop(books, entry):
+        elif entry["code"] == KILLED and _awaited_answer(entry) and not _met_stop(books, entry):
             yield Violation("progress", f"{name_of(entry)} got no answer: {entry['error']}")
         elif entry["code"] == REFUSED and json.loads(entry["error"] or "{}").get("code") in FALSE_REFUSALS:
             yield Violation("progress", f"{name_of(entry)} was refused with {entry['error']}")
@@ -51,6 +51,10 @@ def commands(books: Books) -> Violations:
             yield Violation("paid_twice", f"{name_of(entry)} reused an id")
     if not any(entry["about"].get("last") for entry in books.answers("audit")):
         yield Violation("progress", "the money was never counted")
+
+
+def _awaited_answer(request: Entry) -> bool:
+    return bool(request["about"].get("was_up") and not request["about"].get("hang_up_s"))
 
 
 def _met_stop(books: Books, request: Entry) -> bool:
@@ -138,9 +142,10 @@ def balances(books: Books) -> Violations:
 
 
 def audits(books: Books) -> Violations:
-    """Every audit that reaches a verdict balances, and in the end only tickets were destroyed."""
+    """Every audit with a verdict balances and misses no spend. In the end only tickets were destroyed."""
     supply = books.payments["genesis"].amount if "genesis" in books.payments else None
     tickets = sum(payment.amount for payment in books.payments.values() if not payment.payee)
+    sound = books.answers("audit")
     for entry in books.record:
         if entry["kind"] != "audit" or (answer := entry["answer"]) is None:
             continue
@@ -149,6 +154,11 @@ def audits(books: Books) -> Violations:
             yield Violation("supply", f"{name_of(entry)} gave {answer}")
         if answer["unverified"] and not (entry["code"] and _met_long_outage(books, entry)):
             yield Violation("supply", f"{name_of(entry)} left out {answer['unverified']} with no excuse")
+        earlier = [it["answer"]["spends"] for it in sound if it["end_s"] < entry["start_s"]]
+        if entry["code"] == 0 and answer["spends"] < max(earlier, default=0):
+            yield Violation(
+                "denial", f"{name_of(entry)} is content with {answer['spends']} of {max(earlier)} spends"
+            )
         if answer["burnt_keys"]:
             yield Violation("honest_burn", f"{name_of(entry)} found {answer['burnt_keys']} burnt keys")
         if entry["about"].get("last") and (answer["destroyed"] != tickets or answer["unfinished"]):
@@ -180,6 +190,7 @@ def check(record: list[Entry]) -> Verdict:
         balances,
         audits,
         *answers.RULES,
+        *deliveries.RULES,
         *events.RULES,
         *payouts.RULES,
         *seeds.RULES,
@@ -201,6 +212,7 @@ def check(record: list[Entry]) -> Verdict:
             max((e["end_s"] - e["start_s"] for e in books.answers("repair")), default=0)
         ),
         "return_s": round(sum(e["end_s"] - e["start_s"] for e in books.answers("return"))),
+        "final_proofs": sum(entry["answer"]["final"] for entry in books.answers("proof")),
         "webhooks": len(books.answers("webhook")),
     }
     return Verdict([violation for rule in rules for violation in rule(books)], counts)

@@ -1,7 +1,6 @@
 """One session: people pay each other while nodes fail, and then everyone counts their money."""
 
 import random
-import shutil
 import threading
 import time
 from collections.abc import Callable
@@ -12,15 +11,15 @@ from pathlib import Path
 
 from user import storms
 from user.check import check
-from user.fleet import FAULTS, NETWORK, SUPPLY_TOKENS, TREASURY, Fleet
+from user.drills import cancels, outages, payroll, proofs, standbys, unnamed
+from user.fleet import AUDIT, FAULTS, SUPPLY_TOKENS, Fleet
 from user.market import Market
-from user.people import STAKE, Bungler, Holder, Owner
+from user.people import Bungler, Holder
 from user.program import Program, StuckError, wait_for
 from user.savers import Savers
+from user.stage import Drill, Stage
 from user.wires import Wires
 from verdict import Verdict
-
-AUDIT = ["audit", f"--network={NETWORK}"]
 
 
 @dataclass(frozen=True)
@@ -43,6 +42,13 @@ class Session:
     """In place of one of each fault."""
     is_upgraded: bool = False
     """An earlier release makes the network, the wallets, and the savers' first payments and backups."""
+    drills: tuple[Drill, ...] = ()
+    """They run side by side, and need root."""
+    is_founded_by_hand: bool = False
+
+
+def _drilled(name: str, nodes: int, *drills: Drill, is_founded_by_hand: bool = False) -> Session:
+    return Session(name, nodes, 0, 0, 0, drills=drills, is_founded_by_hand=is_founded_by_hand)
 
 
 SHORT = [
@@ -52,6 +58,8 @@ SHORT = [
     Session(
         "early-ids", nodes=10, owners=1, rounds=1, outage_s=1, partition_s=3, shops=3, has_early_ids=True
     ),
+    _drilled("drills", 10, *cancels.ALL, *unnamed.ALL, *standbys.ALL),
+    _drilled("proofs", 7, partial(proofs.beside_liars, 20)),
 ]
 LONG = [
     Session("users-many-faults", nodes=16, owners=4, rounds=5, outage_s=2),
@@ -74,6 +82,14 @@ LONG = [
     Session("savers-stalls-liars", 24, 0, 1, 0, savers=4, storm=storms.stalls_with_liars),
     Session("shops-disks", 12, 1, 1, 0, partition_s=3, shops=3, savers=1, storm=storms.disks),
     Session("shops-turnover", 10, 1, 1, 0, partition_s=3, shops=3, savers=1, storm=storms.turnover),
+    Session("shops-lossy-liars", 10, 1, 1, 0, partition_s=3, shops=3, storm=storms.lossy_liars),
+    Session("shops-power-cuts", 10, 1, 1, 0, partition_s=3, shops=3, savers=1, storm=storms.power_cuts),
+    _drilled("proofs-many", 7, partial(proofs.beside_liars, 120)),
+    _drilled("proofs-lone-member", 7, proofs.beside_a_lone_member),
+    _drilled("equal-rows", 7, payroll.killed),
+    _drilled("paused-payout", 7, payroll.paused),
+    _drilled("first-disks", 7, outages.power_on_with_old_disks, is_founded_by_hand=True),
+    _drilled("dead-cell", 24, outages.restart_beside_a_dead_cell),
 ]
 UPGRADE = Session("upgrade", 12, 2, 1, 0, savers=3, storm=storms.disks, is_upgraded=True)
 
@@ -85,22 +101,20 @@ def play(session: Session, path: Path, released: Path | None, folder: Path, seed
 
 
 def _play(session: Session, path: Path, released: Path | None, folder: Path, seed: int) -> Verdict:
-    program = Program(path, folder, Wires() if session.partition_s else None)
+    program = Program(path, folder, Wires() if session.partition_s or session.drills else None)
     if session.is_upgraded and released:
         program.path, program.is_released = released, True
     fleet = Fleet(program, random.Random(seed))
     market = Market(program, seed, session.has_early_ids)
     try:
-        fleet.found(session.nodes)
+        (fleet.found_by_hand if session.is_founded_by_hand else fleet.found)(session.nodes)
         if session.storm is storms.turnover:
             fleet.publish_names()
         program.note("genesis", {"owner": "treasury", "amount": SUPPLY_TOKENS * 10**6})
-        treasury = Holder(program, Owner("treasury", "", ""), TREASURY, str(seed))
-        holders = _open_wallets(
-            treasury, "owner", session.owners, Bungler if session.partition_s else Holder, seed
-        )
-        market.open(_open_wallets(treasury, "shop", session.shops, Holder, seed))
-        thrifty = _open_wallets(treasury, "saver", 2 * session.savers, Holder, seed)
+        stage = Stage(program, fleet, market, seed)
+        holders = _open_wallets(stage, "owner", session.owners, Bungler if session.partition_s else Holder)
+        market.open(_open_wallets(stage, "shop", session.shops))
+        thrifty = _open_wallets(stage, "saver", 2 * session.savers)
         savers = [Savers(thrifty[at : at + 4], f"{seed} {at}") for at in range(0, len(thrifty), 4)]
         for pair in savers:
             pair.begin()
@@ -109,12 +123,11 @@ def _play(session: Session, path: Path, released: Path | None, folder: Path, see
             fleet.join()
             fleet.retire()
             fleet.upgrade(path)
-        _live(program, fleet, session, holders, savers, market, treasury)
+        _live(stage, session, holders, savers)
         fleet.settle()
         market.finish()
-        everyone = [*holders, *thrifty, *market.holders()]
-        _count(program, treasury, everyone)
-        for holder in everyone:
+        _count(program, stage.treasury, stage.holders)
+        for holder in stage.holders:
             fleet.show_network_file(f"{holder.folder}/network.toml", has_names=True)
     except StuckError as error:
         program.note("failure", {"what": str(error)})
@@ -124,29 +137,12 @@ def _play(session: Session, path: Path, released: Path | None, folder: Path, see
     return check(program.record)
 
 
-def _open_wallets(treasury: Holder, prefix: str, count: int, kind: type[Holder], seed: int) -> list[Holder]:
-    program, holders = treasury.program, []
-    for name in (f"{prefix}{number}" for number in range(count)):
-        made = program.run("create", {}, ["wallet", f"--dir={name}", "create", f"--network={NETWORK}"])
-        owner = Owner(name, made["answer"]["address"], made["answer"]["seed_words"])
-        treasury.send(f"stake-{name}", owner, STAKE)
-        first = kind(program, owner, name, f"{seed} {name}")
-        first.insist("sync")
-        shutil.copytree(program.folder / name, program.folder / f"{name}-copy")
-        holders += [first, kind(program, owner, f"{name}-copy", f"{seed} {name} copy")]
-    return holders
+def _open_wallets(stage: Stage, prefix: str, count: int, kind: type[Holder] = Holder) -> list[Holder]:
+    return [holder for number in range(count) for holder in stage.open(f"{prefix}{number}", kind)]
 
 
-def _live(
-    program: Program,
-    fleet: Fleet,
-    session: Session,
-    holders: list[Holder],
-    savers: list[Savers],
-    market: Market,
-    treasury: Holder,
-) -> None:
-    stop = threading.Event()
+def _live(stage: Stage, session: Session, holders: list[Holder], savers: list[Savers]) -> None:
+    program, fleet, market, stop = stage.program, stage.fleet, stage.market, threading.Event()
     everyone = [*holders, *(till.holder for till in market.tills)]
     owners = list(dict.fromkeys(holder.owner for holder in everyone))
 
@@ -154,13 +150,16 @@ def _live(
         while not stop.wait(2):
             program.run("audit", {}, AUDIT)
 
-    jobs: list[Callable[[], None]] = [audit, *market.jobs(stop, treasury, fleet.hosts())]
+    jobs: list[Callable[[], None]] = [audit] if session.rounds else []
+    jobs += market.jobs(stop, stage.treasury, fleet.hosts())
     jobs += [partial(h.live, [owner for owner in owners if owner != h.owner], stop) for h in holders]
     jobs += [partial(pair.live, stop) for pair in savers]
     wallets = [holder.folder for holder in [*everyone, *(h for pair in savers for h in pair.holders)]]
-    with ThreadPoolExecutor(len(jobs)) as pool:
+    with ThreadPoolExecutor(len(jobs) + len(session.drills)) as pool:
         tasks = [pool.submit(job) for job in jobs]
         try:
+            for drill in [pool.submit(drill, stage) for drill in session.drills]:
+                drill.result()
             for _ in range(session.rounds):
                 if session.storm:
                     session.storm(fleet, wallets)

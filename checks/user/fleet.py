@@ -8,18 +8,21 @@ import socket
 import subprocess
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from itertools import product
 from pathlib import Path
 from typing import Any
 
-from user.program import Program, wait_for
+from user.program import ENVIRONMENT, Program, wait_for
 from user.wires import between
 
 NETWORK = "net/network.toml"
+AUDIT = ["audit", f"--network={NETWORK}"]
 TREASURY = "net/treasury"
 SUPPLY_TOKENS = 1_000_000
 TICKET_TOKENS = 10
+TERMS = [f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
 FAULTS = 2
 NAMED_SEEDS = 7
 FIRST_NAMED_PORT = 7300
@@ -38,12 +41,26 @@ class Fleet:
     def found(self, size: int) -> None:
         """Lets `devnet` make the network, then runs its nodes as our own children."""
         log = self._program.folder / "devnet.log"
-        terms = [f"--nodes={size}", f"--supply={SUPPLY_TOKENS}", f"--ticket-price={TICKET_TOKENS}"]
-        with self._program.start(["devnet", "--dir=net", *terms], log) as devnet:
+        with self._program.start(["devnet", "--dir=net", f"--nodes={size}", *TERMS], log) as devnet:
             try:
                 wait_for("the devnet to be ready", lambda: "ready" in log.read_text())
             finally:
                 devnet.terminate()
+        self._made = size
+        self._start(range(size))
+        self.settle()
+
+    def found_by_hand(self, size: int) -> None:
+        """As founders would, who each keep an image of a store that has never run. Its ports are fixed."""
+        folder = self._program.folder
+        listens = [f"--listen=127.0.0.1:{FIRST_NAMED_PORT + number}" for number in range(size)]
+        entries = [self._operate("node", "init", f"--dir=nodes/{n}", at) for n, at in enumerate(listens)]
+        (folder / "founders.toml").write_text("\n".join(entries))
+        self._operate("genesis", "--founders=founders.toml", "--dir=net", *TERMS)
+        (folder / "nodes").rename(folder / "net/nodes")
+        for number in range(size):
+            self._operate("node", "found", f"--dir={_folder(number)}", f"--network={NETWORK}")
+            shutil.copytree(self._path(number) / "store", self._path(number) / "first-store")
         self._made = size
         self._start(range(size))
         self.settle()
@@ -54,11 +71,7 @@ class Fleet:
         self._kill(named)
         with (self._program.folder / "names.toml").open("w") as names:
             for port, number in enumerate(named, FIRST_NAMED_PORT):
-                command = [str(self._program.path), "node", "seed", f"--dir={_folder(number)}"]
-                command.append(f"localhost:{port}")
-                subprocess.run(
-                    command, cwd=self._program.folder, stdout=names, stderr=subprocess.PIPE, check=True
-                )
+                names.write(self._operate("node", "seed", f"--dir={_folder(number)}", f"localhost:{port}"))
         self._start(named)
         self.settle()
         command = ["network", f"--from={NETWORK}", "--names=names.toml", f"--out={NETWORK}"]
@@ -161,6 +174,21 @@ class Fleet:
 
     def roll_back(self, by_s: float) -> None:
         """Some nodes return with their disks of `by_s` earlier. Like a wipe, it waits for calm."""
+        self._go_back(self._keep_disks(by_s))
+
+    def power_cycle(self, by_s: float) -> None:
+        """After a power cut the nodes start one by one: and first those whose disks went back."""
+        victims = self._keep_disks(by_s)
+        others = [number for number in self._pick(None) if number not in victims]
+        self._kill([*victims, *others])
+        self._put_back(victims)
+        with self._fault("stall", victims):
+            for number in [*victims, *others]:
+                self._start([number])
+                time.sleep(self._draw.uniform(0, 2))
+        self.settle()
+
+    def _keep_disks(self, by_s: float) -> list[int]:
         self.settle()
         victims = self._pick(FAULTS)
         stores = [self._path(number) / "store" for number in victims]
@@ -170,7 +198,7 @@ class Fleet:
         self._start(victims)
         self.settle()
         time.sleep(by_s)
-        self._go_back(victims)
+        return victims
 
     def lose(self, number: int) -> None:
         """A node goes for good, without a word. The record has how long its cells lacked a member."""
@@ -189,16 +217,63 @@ class Fleet:
         self._program.note("return", {"node": number}, start_s)
 
     def stall(self, for_s: float) -> None:
-        """One member too many of some group is down."""
+        with self.down(self.too_many()):
+            time.sleep(for_s)
+        self.settle()
+
+    def too_many(self) -> list[int]:
+        """One member more than some group can spare."""
         self.settle()
         honest = sorted(self._nodes.keys() - self._liars)
         cell = self._draw.choice(self._status(self._draw.choice(honest))["cells"])
         keys = {member["key"] for member in cell["members"]}
-        victims = self._draw.sample([n for n in honest if self._keys[n] in keys], FAULTS + 1)
+        return self._draw.sample([n for n in honest if self._keys[n] in keys], FAULTS + 1)
+
+    @contextmanager
+    def down(self, victims: list[int]) -> Iterator[None]:
+        """The caller has picked them to stall a group."""
         self._kill(victims)
-        self._hold("stall", victims, for_s)
+        with self._fault("stall", victims):
+            yield
         self._start(victims)
-        self.settle()
+
+    @contextmanager
+    def up(self, numbers: list[int]) -> Iterator[None]:
+        """Nodes that are down run for a while."""
+        self._start(numbers)
+        yield
+        self._kill(numbers)
+
+    @contextmanager
+    def on_first_disks(self, numbers: list[int]) -> Iterator[None]:
+        """Founders that are down run for a while as they were before their first start."""
+        stores = [self._path(number) / "store" for number in numbers]
+        for store in stores:
+            store.rename(store.with_name("real-store"))
+            store.with_name("first-store").rename(store)
+        with self.up(numbers):
+            yield
+        for store in stores:
+            shutil.rmtree(store)
+            store.with_name("real-store").rename(store)
+
+    def restart(self, numbers: list[int]) -> None:
+        self._kill(numbers)
+        self._start(numbers)
+
+    @contextmanager
+    def isolated(self, number: int) -> Iterator[None]:
+        """Wallets still reach it."""
+        assert self._program.wires
+        others = [host for host in self.hosts() if host != _folder(number)]
+        with self._program.wires.cut(between([_folder(number)], others)), self._fault("isolate", [number]):
+            yield
+
+    @contextmanager
+    def lossy(self, percent: int) -> Iterator[None]:
+        assert self._program.wires
+        with self._program.wires.lose(percent), self._fault("loss", []):
+            yield
 
     def split(self, count: int, wallets: list[str], for_s: float) -> None:
         """Cuts some nodes off from the rest. Each wallet is on one side, or reaches both."""
@@ -244,12 +319,21 @@ class Fleet:
 
     def _go_back(self, victims: list[int]) -> None:
         self._kill(victims)
-        for store in (self._path(number) / "store" for number in victims):
-            shutil.rmtree(store)
-            store.with_name("old-store").rename(store)
+        self._put_back(victims)
         self._hold("rollback", victims, 0)
         self._start(victims)
         self.settle()
+
+    def _put_back(self, victims: list[int]) -> None:
+        for store in (self._path(number) / "store" for number in victims):
+            shutil.rmtree(store)
+            store.with_name("old-store").rename(store)
+
+    def _operate(self, *arguments: str) -> str:
+        command, folder = [str(self._program.path), *arguments], self._program.folder
+        return subprocess.run(
+            command, cwd=folder, env=ENVIRONMENT, capture_output=True, text=True, check=True
+        ).stdout
 
     def _path(self, number: int) -> Path:
         return self._program.folder / _folder(number)
@@ -278,8 +362,13 @@ class Fleet:
             self._nodes[number].wait()
 
     def _hold(self, fault: str, victims: list[int], for_s: float) -> None:
+        with self._fault(fault, victims):
+            time.sleep(for_s)
+
+    @contextmanager
+    def _fault(self, fault: str, victims: list[int]) -> Iterator[None]:
         start_s = time.monotonic()
-        time.sleep(for_s)
+        yield
         running = len(self._nodes) - len(victims)
         about = {"fault": fault, "nodes": victims, "no_quorum": running < 2 * FAULTS + 1}
         self._program.note("fault", about, start_s)

@@ -12,7 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import quote
 
+from user.answers import CALM_S
 from user.books import INVOICE, REFUSED, Books, trace
+from user.deliveries import completed, paid_invoices
 from user.people import STAKE, Holder, Owner, Row, paying
 from user.program import Entry, Program, wait_for
 from user.till import Till
@@ -22,20 +24,20 @@ CLERKS_PER_SHOP = 6
 STRANDED_ORDERS = 80
 
 
-def order(till: Till, row: Row, **about: object) -> Entry:
+def order(till: Till, row: Row, hang_up_s: float = 0, **about: object) -> Entry:
     memo, payee, amount = row
     body = {"id": _id(till, row), "to": payee.address, "amount": amount, "memo": memo}
     if refusal := till.refusals.get(_id(till, row)):
         body["after_refusal"] = refusal
-    about = about or {"pays": paying([row])}
+    about = (about or {"pays": paying([row])}) | {"hang_up_s": hang_up_s}
     entry = till.request("send", "payments", body, id=body["id"], asks_again=bool(refusal), **about)
     if entry["code"] == REFUSED and (refusal := json.loads(entry["error"] or "{}").get("refusal")):
         till.refusals[_id(till, row)] = refusal
     return entry
 
 
-def cancel(till: Till, row: Row) -> Entry:
-    return till.request("cancel", f"payments/{quote(_id(till, row))}/cancel", {}, order=_name(row))
+def cancel(till: Till, row: Row, **about: object) -> Entry:
+    return till.request("cancel", f"payments/{quote(_id(till, row))}/cancel", {}, order=_name(row), **about)
 
 
 def find(till: Till, row: Row) -> Entry:
@@ -215,6 +217,7 @@ class Market:
         self._refusals: dict[str, str] = {}
         self.tills: list[Till] = []
         self._quiet: list[Till] = []
+        self._drilled: list[Till] = []
         self._program = program
         self._seed = seed
 
@@ -223,12 +226,15 @@ class Market:
         for holder in holders:
             holder.back_up()
             tills = self._quiet if holder.owner == holders[-1].owner else self.tills
-            tills.append(Till(holder, f"{self._seed} {holder.folder}", self._minted, self._refusals))
+            tills.append(self._till(holder))
         for till in self._all():
             till.await_start()
 
-    def holders(self) -> list[Holder]:
-        return [till.holder for till in self._all()]
+    def serve(self, holder: Holder) -> Till:
+        """A server that no clerk uses, and that fails only when its caller says."""
+        self._drilled.append(till := self._till(holder))
+        till.await_start()
+        return till
 
     def jobs(self, stop: threading.Event, treasury: Holder, nodes: list[str]) -> list[Callable[[], None]]:
         jobs: list[Callable[[], None]] = [partial(till.suffer, stop) for till in self.tills]
@@ -243,7 +249,8 @@ class Market:
 
     def finish(self) -> None:
         """With no help from any command, each server must collect and post all that it was paid."""
-        paid = [(n, p) for n, p in Books(list(self._program.record)).payments.items() if p.paid_s < math.inf]
+        books = Books(list(self._program.record))
+        paid = [(n, p) for n, p in books.payments.items() if p.paid_s < math.inf]
         for till in self._all():
             # A command leaves the notes that an outage held back for its next run.
             owner = till.holder.owner.name
@@ -251,6 +258,8 @@ class Market:
                 till, {n for n, p in paid if p.payee == owner and p.payer.startswith("shop")}
             )
             self._await_calm(till)
+            self._allow_completions(till, paid_invoices(books, owner))
+            till.await_posts(last=True)
         for till in self._all():
             till.stop(signal.SIGTERM)
 
@@ -269,13 +278,16 @@ class Market:
             balance = till.request("served_balance", "balance")["answer"]
             return bool(balance and balance["complete"] and not balance["pending"])
 
-        def has_posted() -> bool:
-            status = till.request("status", "status")["answer"]
-            return bool(status and status["webhook"]["delivered"] >= len(events))
-
         wait_for(f"{till.holder.folder} to have a complete balance with nothing pending", is_complete)
-        events = till.events(last=True) or []
-        wait_for(f"{till.holder.folder} to post its events", has_posted)
+
+    def _allow_completions(self, till: Till, due: set[str]) -> None:
+        """They wait for the archive. The rules name any that has not come by then."""
+        end_s = time.monotonic() + CALM_S
+        while not due <= completed(till.events() or []).keys() and time.monotonic() < end_s:
+            time.sleep(0.5)
+
+    def _till(self, holder: Holder) -> Till:
+        return Till(holder, f"{self._seed} {holder.folder}", self._minted, self._refusals)
 
     def _strand(self, treasury: Holder, nodes: list[str]) -> None:
         """A cut-off copy takes orders, which the other refuses or cancels. It returns to a full wallet."""
@@ -305,7 +317,8 @@ class Market:
             for halvings in range(1, 9):
                 until_answered(partial(order, other, (f"drain-{halvings}", payee, STAKE >> halvings)))
             # The last quarter is left to the stray copy.
-            for row, ask in zip(rows[: len(rows) * 3 // 4], itertools.cycle([order, order, cancel])):
+            asks: list[Callable[[Till, Row], Entry]] = [order, order, cancel]
+            for row, ask in zip(rows[: len(rows) * 3 // 4], itertools.cycle(asks)):
                 until_answered(partial(ask, other, row))
             treasury.send("windfall", stray.holder.owner, 4 * STAKE)
             self._await_payments(other, {"windfall"})
@@ -315,4 +328,4 @@ class Market:
         until_answered(partial(bill, stray))
 
     def _all(self) -> list[Till]:
-        return [*self.tills, *self._quiet]
+        return [*self.tills, *self._quiet, *self._drilled]

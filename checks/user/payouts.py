@@ -1,7 +1,8 @@
-"""Rules for the two refusals of a payout that its user gets past. Each needs the cause that it names."""
+"""Rules for payouts: a refusal that its user gets past needs the cause that it names, and rows add up."""
 
 import math
 import re
+from collections import Counter
 
 from user.books import Books, name_of, trace
 from user.program import Entry
@@ -48,6 +49,17 @@ def corrections(books: Books) -> Violations:
                 yield Violation("takeover", f"{name_of(entry)} has no cause to blame {name!r}")
 
 
+def wages(books: Books) -> Violations:
+    """A payout that was finished as the manual says has paid as many of each row as its file had."""
+    for entry in books.answers("wages"):
+        owed = Counter((memo, amount) for memo, amount in entry["about"]["owed"])
+        paid = Counter((line["memo"], line["amount"]) for line in entry["answer"])
+        if extra := (paid - owed).total():
+            yield Violation("paid_twice", f"{name_of(entry)} shows {extra} rows too many")
+        if lacking := (owed - paid).total():
+            yield Violation("row_unpaid", f"{name_of(entry)} lacks {lacking} rows")
+
+
 def _takeovers_of(payout: list[Entry], runs: list[Entry]) -> list[Entry]:
     """The runs with leave to end it, and a row like one of its own, while it may have been unfinished."""
     began_s = min(run["start_s"] for run in payout)
@@ -82,4 +94,4 @@ def _payees(run: Entry) -> set[str]:
     return {row["to"] for row in run["about"].get("pays", [])}
 
 
-RULES = [takeovers, corrections]
+RULES = [takeovers, corrections, wages]

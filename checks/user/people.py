@@ -6,8 +6,9 @@ import shutil
 import threading
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
+from user.books import trace
 from user.fleet import NETWORK
 from user.payouts import TAKEN_OVER, corrected, id_in
 from user.program import PATIENCE_S, Entry, Program, wait_for
@@ -25,6 +26,10 @@ class Owner:
     """How often each payout has been taken over."""
     no_corrections: set[str] = field(default_factory=set, compare=False)
     """The payouts that were taken for corrections of rows which a takeover had found paid."""
+
+    def at(self, address: str) -> "Owner":
+        """The same owner, paid at another of its addresses."""
+        return replace(self, address=address)
 
 
 Row = tuple[str, Owner, int]
@@ -46,11 +51,13 @@ class Holder:
     def wallet(
         self, verb: str, *arguments: str, kill_after_s: float = PATIENCE_S, text: str = "", **about: object
     ) -> Entry:
+        """The record has it under its verb, or under `about["kind"]`."""
+        kind = str(about.pop("kind", verb))
         about |= {"owner": self.owner.name, "folder": self.folder}
         command = ["wallet", f"--dir={self.folder}", verb, *arguments]
-        if verb == "payout":
+        if kind == "payout":
             return self._run_payout(about, command, kill_after_s)
-        return self.program.run(verb, about, command, kill_after_s, text)
+        return self.program.run(kind, about, command, kill_after_s, text)
 
     def _run_payout(self, about: dict[str, object], command: list[str], kill_after_s: float) -> Entry:
         """Follows the advice of the two refusals that `payouts.RULES` hold to their causes."""
@@ -104,13 +111,20 @@ class Holder:
                     self._draw.choice([self.back_up, self.go_back, self.restore])()
 
     def send(self, name: str, payee: Owner, amount: int) -> None:
-        arguments = [payee.address, tokens(amount), f"--id={name}", f"--memo={name}"]
-        self._pay("send", arguments, [(name, payee, amount)])
+        arguments = [payee.address, tokens(amount), f"--id={trace({'memo': name, 'amount': amount})}"]
+        self._pay("send", [*arguments, f"--memo={name}"], [(name, payee, amount)])
         self._last_payment = (name, payee, amount)
 
     def restore(self, *options: str) -> None:
         shutil.rmtree(self.program.folder / self.folder, ignore_errors=True)
         self.wallet("restore", f"--network={NETWORK}", *options, text=self.owner.words)
+
+    def watcher(self) -> "Holder":
+        """A new watch-only copy."""
+        key = self.wallet("view-key")["answer"]["view_key"]
+        watcher = Holder(self.program, self.owner, f"{self.owner.name}-watcher", "")
+        watcher.wallet("watch", f"--network={NETWORK}", text=key)
+        return watcher
 
     def _payout(self, others: list[Owner]) -> None:
         name, rows = self._sheet(others)
@@ -119,11 +133,11 @@ class Holder:
 
     def _sheet(self, others: list[Owner]) -> tuple[str, list[Row]]:
         name = self._name()
-        rows = [(f"{name}-{row}", self._draw.choice(others), self._new_amount()) for row in range(8)]
+        rows = [(f"{name}-{row}", self._draw.choice(others), self.new_amount()) for row in range(8)]
         self.save(name, rows, ",")
         return name, rows
 
-    def _new_amount(self) -> int:
+    def new_amount(self) -> int:
         """`payout` takes the same amount to the same address for a repeat, and refuses it."""
         amount = self._draw.randrange(1, 9999)
         while amount in self.owner.row_amounts:

@@ -115,7 +115,9 @@ class Program:
             except subprocess.TimeoutExpired:
                 process.kill()
                 output, error = process.communicate()
-        answer = json.loads(output) if output and process.returncode >= 0 else None
+        # A command may be killed after it has told its outcome.
+        is_whole = process.returncode >= 0 or output.endswith(("}\n", "]\n"))
+        answer = json.loads(output) if output and is_whole else None
         return self.answered(kind, about, start_s, arguments, process.returncode, answer, error)
 
     def answered(

@@ -4,7 +4,6 @@ import itertools
 import random
 import threading
 
-from user.fleet import NETWORK
 from user.people import STAKE, Holder, Owner, Row, paying, tokens
 
 TIMEOUT_S = 5
@@ -22,13 +21,12 @@ class Savers:
 
     def __init__(self, holders: list[Holder], seed: str) -> None:
         self.holders = holders
-        self._program = holders[0].program
         self._draw = random.Random(seed)
         self._numbers = itertools.count()
         self._sure = {holder.owner: STAKE for holder in holders}
         """What each has, if its open orders are paid and those of the other are not."""
         self._open: list[Order] = []
-        self._watchers = {owner: self._watch(owner) for owner in self._sure}
+        self._watchers = {owner: self._copies(owner)[0].watcher() for owner in self._sure}
         self._usual_s = 0.1
 
     def begin(self) -> None:
@@ -149,9 +147,3 @@ class Savers:
 
     def _copies(self, owner: Owner) -> list[Holder]:
         return [holder for holder in self.holders if holder.owner == owner]
-
-    def _watch(self, owner: Owner) -> Holder:
-        key = self._copies(owner)[0].wallet("view-key")["answer"]["view_key"]
-        watcher = Holder(self._program, owner, f"{owner.name}-watcher", "")
-        watcher.wallet("watch", f"--network={NETWORK}", text=key)
-        return watcher

@@ -25,6 +25,18 @@ def liars(fleet: Fleet, wallets: list[str]) -> None:
     time.sleep(8)
 
 
+def lossy_liars(fleet: Fleet, wallets: list[str]) -> None:
+    with fleet.lossy(2):
+        liars(fleet, wallets)
+
+
+def power_cuts(fleet: Fleet, _: list[str]) -> None:
+    for _round in range(3):
+        time.sleep(3)
+        fleet.power_cycle(8)
+    time.sleep(3)
+
+
 def stalls(fleet: Fleet, _: list[str]) -> None:
     for _round in range(2):
         time.sleep(10)

@@ -11,13 +11,14 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Any
+from typing import Any, cast
 
+from user.books import trace
 from user.people import Holder
-from user.program import KILLED, PATIENCE_S, Entry, wait_for
+from user.program import KILLED, PATIENCE_S, Entry, StuckError, wait_for
 
 # A run has a network namespace of its own, so any port under the kernel's own range is free.
 PORTS = itertools.count(7420)
@@ -37,12 +38,17 @@ class Till:
         self._token = ""
         self._secrets: set[bytes] = set()
         self._is_up = threading.Event()
+        self._posts = threading.Condition()
+        self._receipts: set[str] = set()
         self._receiver = self._receive()
         self._process = self._spawn()
 
     def request(self, kind: str, path: str, body: object = None, **about: object) -> Entry:
+        """The client gives up after `about["hang_up_s"]`, if there is one."""
         start_s, is_up = time.monotonic(), self._is_up.is_set()
-        code, answer, error = self._call(path, body) if is_up else (KILLED, None, "the server is down")
+        patience_s = cast(float, about.get("hang_up_s") or PATIENCE_S)
+        down = (KILLED, None, "the server is down")
+        code, answer, error = self._call(path, body, patience_s) if is_up else down
         return self._record(kind, about | {"was_up": is_up}, start_s, path, code, answer, error)
 
     def events(self, **about: object) -> list[dict[str, Any]] | None:
@@ -56,6 +62,22 @@ class Till:
                 self._record("events", about, start_s, "events", 0, {"events": events}, "")
                 return events
             events += page["events"]
+
+    def await_receipt(self, name: str) -> None:
+        """Returns the moment that the webhook has told of it."""
+        with self._posts:
+            if not self._posts.wait_for(lambda: name in self._receipts, PATIENCE_S):
+                raise StuckError(f"gave up after {PATIENCE_S} s on: {self.holder.folder} to post {name}")
+
+    def await_posts(self, **about: object) -> None:
+        """Until the receiver has taken every event that is listed now."""
+        events = self.events(**about) or []
+
+        def has_posted() -> bool:
+            status = self.request("status", "status")["answer"]
+            return bool(status and status["webhook"]["delivered"] >= len(events))
+
+        wait_for(f"{self.holder.folder} to post its events", has_posted)
 
     def await_start(self) -> None:
         def answers() -> bool:
@@ -81,14 +103,25 @@ class Till:
         ]
         while not stop.wait(self._draw.uniform(2, 10)):
             if self._draw.random() < 0.2:
-                self._process.send_signal(signal.SIGSTOP)
-                time.sleep(2)
-                self._process.send_signal(signal.SIGCONT)
+                with self.paused():
+                    time.sleep(2)
             else:
                 self.stop(self._draw.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
                 self._draw.choice(moves)()
-                self._process = self._spawn()
-                self.await_start()
+                self.start()
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        yield
+        self._process.send_signal(signal.SIGCONT)
+
+    def start(self) -> None:
+        self._process = self._spawn()
+        self.await_start()
+
+    def kill(self) -> None:
+        self.stop(signal.SIGKILL)
 
     def stop(self, how: signal.Signals) -> None:
         if self._process.poll() is not None:
@@ -121,8 +154,8 @@ class Till:
         what = f"the server of {self.holder.folder} ended by itself with {self._process.returncode}"
         self._program.note("failure", {"what": what})
 
-    def _call(self, path: str, body: object = None) -> tuple[int, Any, str]:
-        connection = http.client.HTTPConnection("127.0.0.1", self._port, timeout=PATIENCE_S)
+    def _call(self, path: str, body: object = None, patience_s: float = PATIENCE_S) -> tuple[int, Any, str]:
+        connection = http.client.HTTPConnection("127.0.0.1", self._port, timeout=patience_s)
         headers = {"authorization": f"Bearer {self._token}", "content-type": "application/json"}
         try:
             if body is None:
@@ -172,6 +205,10 @@ class Till:
                     "taken": is_taken,
                 }
                 till._record("webhook", about, start_s, "webhook", 0, json.loads(body), "")
+                with till._posts:
+                    events = json.loads(body)["events"]
+                    till._receipts |= {trace(event) for event in events if event["type"] == "received"}
+                    till._posts.notify_all()
                 with suppress(OSError):
                     self.send_response_only(204 if is_taken else 500)
                     self.end_headers()

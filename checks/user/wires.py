@@ -5,7 +5,7 @@ import os
 import subprocess
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from itertools import count, product
 
 CLONE_NEWNET = 0x40000000
@@ -41,11 +41,18 @@ class Wires:
                 )
             return self._groups[host]
 
-    @contextmanager
-    def cut(self, links: Iterable[tuple[str, str]]) -> Iterator[None]:
+    def cut(self, links: Iterable[tuple[str, str]]) -> AbstractContextManager[None]:
         """Drops what the first host of each link sends to the second."""
-        chain = f"ip t cut{next(self._cuts)}"
         drops = [f"meta mark {self.group(a)} udp dport @ports{self.group(b)} drop" for a, b in links]
+        return self._drop(drops)
+
+    def lose(self, percent: int) -> AbstractContextManager[None]:
+        """Drops that share of all datagrams."""
+        return self._drop([f"meta l4proto udp numgen random mod 100 < {percent} drop"])
+
+    @contextmanager
+    def _drop(self, drops: list[str]) -> Iterator[None]:
+        chain = f"ip t cut{next(self._cuts)}"
         self._nft(
             f"add chain {chain} {{ type filter hook input priority 0; }}",
             *(f"add rule {chain} {drop}" for drop in drops),

@@ -1,0 +1,1 @@
+"""Stories that a random workload seldom tells."""
