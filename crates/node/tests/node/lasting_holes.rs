@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_money::{Address, OneTimeKey};
 use thistle_node::Status;
 use thistle_overlay::Prefix;
-use thistle_protocol::holes::Message as Word;
+use thistle_protocol::holes::{Holes, Message as Word};
 use thistle_protocol::{Message, position_of};
 use thistle_store::{MemoryStore, Store, Table};
 use thistle_world::{Id, Plan, Purse, Verdict, World};
@@ -127,39 +127,124 @@ fn a_list_comes_with_an_answer_that_waited_for_the_disk() {
     assert!(scene.world.client(scene.client).holes().contains(&address), "the client has no list");
 }
 
-#[test]
-#[should_panic(expected = "it is not listed")] // Known bug: whole-prefix-never-listed
-fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
-    let mut scene = Scene::of(Plan { seed: 1, nodes: 60, ..Plan::default() });
-    let world = &mut scene.world;
-    let address = OneTimeKey(Purse::secret(1).public()).address();
-    let quarter = Prefix::of(position_of(&address), 2);
-    let lost = Vec::from_iter(
-        world
-            .roster()
-            .live()
-            .iter()
-            .filter(|it| quarter.contains(it.position))
-            .map(|it| world.id_of(&it.key).unwrap()),
-    );
+/// Stops all the nodes under a prefix of `depth` bits. Gives addresses all over it.
+fn lose_prefix(world: &mut World, depth: u8, seed: u64) -> Vec<Address> {
+    let address = |name| OneTimeKey(Purse::secret(name).public()).address();
+    let prefix = Prefix::of(position_of(&address(seed)), depth);
+    let roster = world.roster();
+    let lost = Vec::from_iter(roster.live_under(prefix).iter().map(|it| world.id_of(&it.key)));
     assert!(lost.len() > 8);
-    lost.iter().for_each(|node| world.crash(*node));
-    assert!(comes_true(world, |world| is_listed(world, address)), "it is not listed");
+    lost.into_iter().for_each(|node| world.crash(node.unwrap()));
+    (seed..).map(address).filter(|it| prefix.contains(position_of(it))).take(32).collect()
 }
 
 #[test]
-#[should_panic(expected = "a dead cell came off a list")] // Known bug: upgrade-unlists-dead-cell
-fn a_dead_cell_is_listed_at_once_by_nodes_whose_last_release_stored_no_list() {
-    let (mut scene, address, lost) = lose(3, 1);
-    let world = &mut scene.world;
-    assert!(comes_true(world, |world| is_listed(world, address)));
-    let nodes = Vec::from_iter(world.nodes().into_iter().filter(|node| !lost.contains(node)));
+#[should_panic(expected = "it is not listed")] // Known bug: whole-prefix-never-listed
+fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
+    for (seed, nodes, depth) in [(1, 60, 2), (2, 60, 1), (3, 24, 1)] {
+        let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
+        let world = &mut scene.world;
+        let addresses = lose_prefix(world, depth, seed);
+        world.run_for(Duration::from_secs(25));
+        assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()));
+        let are_listed = |world: &World| addresses.iter().all(|it| is_listed(world, *it));
+        assert!(
+            (0..50).any(|_| {
+                world.run_for(Duration::from_secs(1));
+                are_listed(world)
+            }),
+            "it is not listed"
+        );
+    }
+}
+
+/// It takes up to 15 s to notice a silence, and the stall counts from then.
+#[test]
+#[should_panic(expected = "it is listed late")] // Known bug: stall-listed-late
+fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
+    for (seed, nodes) in [(1, 10), (1, 12), (2, 30)] {
+        let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
+        let world = &mut scene.world;
+        world.run_for(Duration::from_secs(20 + 2 * seed));
+        let address = OneTimeKey(Purse::secret(seed).public()).address();
+        world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
+        world.run_for(Duration::from_secs(50));
+        assert!(is_listed(world, address), "it is listed late");
+    }
+}
+
+/// Restarts the running nodes, `gap` apart, on stores that hold no list.
+fn upgrade(world: &mut World, gap: Duration) {
+    let nodes = Vec::from_iter(world.nodes().into_iter().filter(|node| world.is_running(*node)));
     for node in &nodes {
         world.crash(*node);
         let mut disk = world.disk(*node);
         disk.delete(Table(0), b"stalled cells");
         disk.sync().unwrap();
     }
-    nodes.iter().for_each(|node| world.restart(*node));
-    assert_stays_listed(world, address);
+    for node in nodes {
+        world.restart(node);
+        world.run_for(gap);
+    }
+}
+
+/// Has new clients read healthy keys all through an upgrade and after it. Gives the list of each
+/// that got an answer.
+fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes> {
+    let is_healthy = |key: &OneTimeKey| {
+        world.honest_nodes().all(|(_, node)| !node.holes().contains(&key.address()))
+    };
+    let keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public())).filter(is_healthy);
+    let keys = Vec::from_iter(keys.take(60));
+    assert!(dead.iter().all(|address| is_listed(world, *address)));
+    let mut reads = Vec::new();
+    for (key, second) in keys.into_iter().zip(1..) {
+        let id = world.add_client();
+        let client = world.client(id);
+        reads.push(world.spawn(id, async move {
+            client.sleep(Duration::from_secs(second)).await;
+            while client.read(key).await.is_err() {}
+            // A list may come just after its answer.
+            client.sleep(Duration::from_millis(20)).await;
+            Holes::clone(&client.holes())
+        }));
+    }
+    upgrade(world, gap);
+    world.run_for(KNOWN_WITHIN);
+    reads.iter_mut().map(|read| read.try_take().expect("a client is never served")).collect()
+}
+
+#[test]
+#[should_panic(expected = "a dead cell came off a list")] // Known bug: upgrade-unlists-dead-cell
+fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no_list() {
+    for (count, seed, gap) in [(3, 1, 0), (3, 2, 500), (5, 3, 0), (7, 4, 100), (12, 1, 0)] {
+        let mut scene = Scene::of(Plan { seed, nodes: 30, ..Plan::default() });
+        let world = &mut scene.world;
+        let mut dead = vec![OneTimeKey(Purse::secret(seed).public()).address()];
+        match world.group(dead[0]).get(..count) {
+            Some(lost) => lost.iter().for_each(|node| world.crash(*node)),
+            None => dead = lose_prefix(world, 1, seed),
+        }
+        world.run_for(KNOWN_WITHIN + Duration::from_secs(30));
+        for list in lists_shown(world, &dead, Duration::from_millis(gap)) {
+            assert!(dead.iter().all(|it| list.contains(it)), "a dead cell came off a list");
+        }
+        assert_stays_listed(world, dead[0]);
+    }
+}
+
+#[test]
+fn an_upgrade_of_a_healthy_network_shows_no_client_a_hole_and_delays_only_one_start() {
+    for gap in [0, 300] {
+        let mut scene = Scene::of(Plan { nodes: 30, ..Plan::default() });
+        let lists = lists_shown(&mut scene.world, &[], Duration::from_millis(gap));
+        assert!(lists.iter().all(Holes::is_empty));
+
+        let Scene { mut world, client } = scene;
+        world.nodes().into_iter().for_each(|node| world.restart(node));
+        let (reader, start) = (world.client(client), world.now());
+        let key = OneTimeKey(Purse::secret(0).public());
+        world.block_on(client, async move { reader.read(key).await }).unwrap();
+        assert!(world.now() - start < Duration::from_secs(4));
+    }
 }
