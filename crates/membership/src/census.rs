@@ -42,6 +42,10 @@ impl Census {
         }
     }
 
+    pub fn unanswered(&self) -> &[Peer] {
+        &self.unanswered
+    }
+
     pub fn missing(&self) -> usize {
         self.unanswered.len()
     }

@@ -34,6 +34,7 @@ mod lost_machine;
 mod membership;
 mod message;
 mod pages;
+mod patrol;
 mod petitions;
 mod proof;
 mod provenance;

@@ -69,6 +69,10 @@ impl Watched {
         self.first_unanswered_ping.get_or_insert(context.now);
     }
 
+    fn silent_since(&self, now: Time) -> Option<Time> {
+        self.first_unanswered_ping.filter(|at| now >= *at + ANSWER_WITHIN)
+    }
+
     /// A node that talks but hears nothing is no use, so talk alone buys one more grace period.
     fn heard(&mut self) {
         self.ticks = self.ticks_since_echo.saturating_sub(GRACE_TICKS);
@@ -94,17 +98,14 @@ impl Watch {
         }
     }
 
-    /// The neighbours that have stopped answering.
-    pub fn silent(&self, now: Time) -> impl Iterator<Item = PublicKey> {
-        self.watched
-            .iter()
-            .map(|watched| watched.seat.key)
-            .filter(move |key| self.is_silent(now, key))
+    /// The neighbours that have stopped answering, each with when it was first pinged in vain.
+    pub fn silent(&self, now: Time) -> impl Iterator<Item = (PublicKey, Time)> {
+        self.watched.iter().filter_map(move |it| Some((it.seat.key, it.silent_since(now)?)))
     }
 
     pub fn is_silent(&self, now: Time, key: &PublicKey) -> bool {
         let watched = self.watched.iter().find(|watched| watched.seat.key == *key);
-        watched.and_then(|it| it.first_unanswered_ping).is_some_and(|at| now >= at + ANSWER_WITHIN)
+        watched.is_some_and(|it| it.silent_since(now).is_some())
     }
 
     /// A juror says that the member at `position` is silent. This node looks for itself.

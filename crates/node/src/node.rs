@@ -10,10 +10,10 @@ use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
 use thistle_membership::{Action, Membership, Whereabouts};
 use thistle_money::{Address, TxId};
-use thistle_overlay::{Group, Peer, Position, Roster, Seat};
+use thistle_overlay::{Group, GroupId, Peer, Position, Roster, Seat};
 use thistle_protocol::holes::Holes;
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
-use thistle_protocol::{Fatal, Machine, Message, Network, Reply, Time};
+use thistle_protocol::{Fatal, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::draws::Openings;
@@ -76,6 +76,7 @@ impl Node {
         let Setup { network, secret, address, admission, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
         claim(&mut *store, network.id(), &secret)?;
+        HoleList::prepare(&mut *store)?;
         let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
             network: network.clone(),
@@ -248,11 +249,16 @@ impl Node {
         let Self { shared, duties, requests, spends, .. } = self;
         match message {
             Message::Request { id, group, waited_ms, holes, body } => {
+                let asker = Asker { peer: from, id, group };
+                if holes.is_some() && !self.holes.is_ready() {
+                    shared.refuse(&asker, GroupId::NONE, Refusal::NotSealed);
+                    return Ok(());
+                }
                 if let Some(digest) = holes {
                     self.holes.correct(shared, from, id, digest);
                 }
                 let waited = Duration::from_millis(waited_ms.into());
-                requests.take(shared, Asker { peer: from, id, group }, waited, body);
+                requests.take(shared, asker, waited, body);
             }
             Message::Reply { id, body: Reply::Draw(reply), .. } => {
                 self.openings.hear(shared, from, id, *reply)?

@@ -118,6 +118,7 @@ impl Membership {
         match message {
             Message::Pong { nonce } => {
                 self.watch.echoed(&from.key, nonce);
+                self.patrol.echoed(&from.key, nonce);
                 self.lookout.echoed(&from.key, nonce);
                 self.petitions.echoed(context, votes, from, nonce);
             }

@@ -31,6 +31,7 @@ use crate::knocks::Askers;
 use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
 use crate::message::Need;
+use crate::patrol::Patrol;
 use crate::petitions::{Petitions, admit};
 use crate::provenance::founding_life;
 use crate::references::References;
@@ -87,6 +88,7 @@ pub struct Membership {
     inquiries: Inquiries,
     references: References,
     watch: Watch,
+    patrol: Patrol,
     solitude: Solitude,
     lookout: Lookout,
     absences: Absences,
@@ -174,6 +176,7 @@ impl Membership {
             inquiries: Inquiries::default(),
             references: References::default(),
             watch: Watch::default(),
+            patrol: Patrol::new(&context),
             solitude: Solitude::default(),
             lookout: Lookout::new(&context, config.quick_eviction),
             absences: Absences::default(),
@@ -240,9 +243,10 @@ impl Membership {
         self.watch.is_silent(now, key)
     }
 
-    /// All of which [`Self::is_silent`] holds.
-    pub fn silent_members(&self, now: Time) -> impl Iterator<Item = PublicKey> {
-        self.watch.silent(now)
+    /// All of which [`Self::is_silent`] holds, and perhaps those of a few distant groups that have lost more
+    /// than `f`. Each comes with when it was first pinged in vain, and may come twice.
+    pub fn silent_members(&self, now: Time) -> impl Iterator<Item = (PublicKey, Time)> {
+        self.patrol.silent().chain(self.watch.silent(now))
     }
 
     /// Whether a member is silent, or has said that it does no work. It may be this node.
@@ -483,6 +487,7 @@ impl Membership {
         self.spread.bulletins.tick(&mut self.context);
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
+        self.patrol.tick(&mut self.context);
         self.solitude.tick(&mut self.context, &mut self.watch);
         self.lookout.outdate();
         self.absences.tick(&self.context);

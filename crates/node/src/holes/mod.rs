@@ -4,6 +4,7 @@
 //! also on disk, until `2f+1` say that they work there. A rumour only says whom to ask, so
 //! no chain of liars can list a cell or take one off. While nothing is stalled, nothing is sent.
 
+mod briefing;
 mod inquiry;
 mod own;
 
@@ -12,17 +13,18 @@ use std::time::Duration;
 
 use rand::RngExt;
 use thistle_crypto::PublicKey;
-use thistle_overlay::{Cell, Peer, Seat};
+use thistle_overlay::{Cell, Peer, Position, Prefix, Seat};
 use thistle_protocol::holes::{Holes, Message};
 use thistle_protocol::{Message as Envelope, Time};
-use thistle_store::StoreExt;
+use thistle_store::{Store, StoreExt};
 
+use self::briefing::{Briefing, SEALS_WITHIN};
 use self::inquiry::Inquiry;
 use self::own::{LISTED_AFTER, Own};
 use crate::pacer::Pacer;
 use crate::records::META;
 use crate::shared::Shared;
-use crate::{Result, Status};
+use crate::{Phase, Result, Status};
 
 const KEY: &[u8] = b"stalled cells";
 /// How often the node looks at its own cells: while all is calm, and while it is not or is being asked.
@@ -34,8 +36,10 @@ const STEP_PER_NODE: Duration = Duration::from_micros(100);
 /// A list that is not empty is told to one node, and checked with its sources, after so many steps.
 const STEPS_PER_TELLING: u32 = 16;
 const STEPS_PER_RECHECK: u32 = 80;
-/// A changed list is told to this many nodes at once, which leaves out 1 in 400 until a later telling.
+/// A changed list is told to this many random nodes at once. That leaves out 1 in 400, and more if many
+/// are dead, so it also goes to the next few in the roster.
 const FANOUT: usize = 6;
+const SUCCESSORS: usize = 3;
 /// Bounds on the work that rumours, which may be false, can cause in one step.
 const MAX_TELLERS: usize = 16;
 const MAX_LEADS_PER_STEP: usize = 32;
@@ -44,6 +48,7 @@ const HINTED_CELLS_PER_S: u32 = 500_000;
 
 pub(crate) struct HoleList {
     own: Own,
+    briefing: Briefing,
     /// The nodes that wait for this one's report.
     askers: BTreeMap<PublicKey, Peer>,
     /// A node that is asked pings the members of its cells, but not more often than it looks when calm.
@@ -65,10 +70,20 @@ pub(crate) struct HoleList {
 }
 
 impl HoleList {
+    /// Gives a store that has never run an empty list. This precedes its first run.
+    pub fn prepare(store: &mut dyn Store) -> Result {
+        if !thistle_membership::has_run(store)? {
+            store.save(META, KEY, &Holes::default());
+        }
+        Ok(())
+    }
+
     /// Starts with the list of the last run.
     pub fn open(shared: &Shared) -> Result<Self> {
+        let stored: Option<Holes> = shared.records.store().load(META, KEY)?;
         let mut list = Self {
             own: Own::default(),
+            briefing: if stored.is_some() { Briefing::Over } else { Briefing::Due },
             askers: BTreeMap::new(),
             was_asked: false,
             probed_at: None,
@@ -84,7 +99,7 @@ impl HoleList {
             tell_at: shared.now,
             recheck_at: shared.now,
         };
-        list.believe(shared.records.store().load(META, KEY)?.unwrap_or_default());
+        list.believe(stored.unwrap_or_default());
         Ok(list)
     }
 
@@ -97,6 +112,11 @@ impl HoleList {
 
     pub fn listed(&self) -> &Holes {
         &self.listed
+    }
+
+    /// Whether the list is fit to be shown. Until then the node must serve no client.
+    pub fn is_ready(&self) -> bool {
+        self.briefing == Briefing::Over
     }
 
     /// Sends the list to a client whose request `id` showed the digest of another.
@@ -141,6 +161,11 @@ impl HoleList {
 
     /// Looks at the node's own cells and neighbours, and follows up what the list does not show.
     pub fn look(&mut self, shared: &mut Shared, status: &Status) {
+        if self.briefing == Briefing::Due && status.phase != Phase::Starting {
+            self.briefing = Briefing::begin(shared.now, step(shared));
+            self.own.doubt_all(shared.now + SEALS_WITHIN);
+            self.step_soon(shared);
+        }
         let before = self.own.report.stalled.clone();
         if self.own.look(shared, status) {
             // A member watches only some of the others, and would notice their loss much later.
@@ -151,7 +176,9 @@ impl HoleList {
             let members = BTreeMap::from_iter(members.map(|seat| (seat.key, seat.peer())));
             members.into_values().for_each(|member| send(shared, member, Message::Ask));
         }
-        if self.probed_at.is_none_or(|at| shared.now - at >= CALM_LOOK) && self.was_asked {
+        // A member that has said that it is starting counts as missing until it answers a ping.
+        let is_rested = self.probed_at.is_none_or(|at| shared.now - at >= CALM_LOOK);
+        if self.was_asked && (is_rested || self.briefing.is_under_way() && self.own.is_ailing()) {
             (self.probed_at, self.was_asked) = (Some(shared.now), false);
             let members = status.cells.iter().flat_map(|cell| &cell.members);
             for key in BTreeSet::from_iter(members.map(|peer| peer.key)) {
@@ -170,7 +197,7 @@ impl HoleList {
         let is_calm =
             !(self.own.is_ailing() || self.own.misses_any() || is_probing) && known.is_empty();
         self.looked_at = shared.now;
-        self.look_at = shared.now + if is_calm { CALM_LOOK } else { WARY_LOOK };
+        self.look_at = shared.now + if is_calm && self.is_ready() { CALM_LOOK } else { WARY_LOOK };
         self.follow_up(shared, shared.key, leads);
     }
 
@@ -191,9 +218,17 @@ impl HoleList {
         self.inquiry.step(shared, step);
         let known = self.inquiry.judge(shared, &self.known, self.is_in_touch());
         let mut hearers = usize::from(self.tell_at <= now && !known.is_empty());
-        if known != self.known {
+        let (is_news, is_briefed) =
+            (known != self.known, matches!(self.briefing, Briefing::Until(end) if end <= now));
+        if is_briefed {
+            self.briefing = Briefing::Over;
+        }
+        if (is_news || is_briefed) && self.is_ready() {
             shared.records.store_mut().save(META, KEY, &known);
+        }
+        if is_news {
             self.believe(known);
+            self.tell_successors(shared);
             hearers = FANOUT;
         }
         if self.tell_at <= now {
@@ -201,12 +236,16 @@ impl HoleList {
         }
         self.tell(shared, hearers);
         let mut doubts = self.take_leads();
-        if self.recheck_at <= now {
+        if self.briefing.is_under_way() {
+            doubts.insert(Prefix::of(Position(shared.rng.random()), 64).cell());
+        }
+        // What was only slow to start must be off the list again when a briefing ends.
+        if self.recheck_at <= now || self.briefing.is_under_way() {
             self.recheck_at = now + step * STEPS_PER_RECHECK;
             doubts.extend(self.known.cells().iter().chain(self.own.report.stalled.cells()));
         }
         doubts.into_iter().for_each(|cell| self.inquiry.ask_about(shared, cell));
-        if !self.leads.is_empty() || self.inquiry.is_waiting() {
+        if !self.leads.is_empty() || self.inquiry.is_waiting() || self.briefing.is_under_way() {
             self.step_soon(shared);
         }
     }
@@ -214,7 +253,7 @@ impl HoleList {
     /// A calm look waits for the node's next turn, so that an idle node wakes no more often.
     pub fn next_deadline(&self) -> Option<Time> {
         let answer_at = (!self.askers.is_empty()).then_some(Time(0));
-        let look_at = self.own.is_ailing().then_some(self.look_at);
+        let look_at = (self.own.is_ailing() || !self.is_ready()).then_some(self.look_at);
         [self.next_step(), answer_at, look_at].into_iter().flatten().min()
     }
 
@@ -253,6 +292,15 @@ impl HoleList {
             !cells.is_empty()
         });
         taken
+    }
+
+    fn tell_successors(&self, shared: &mut Shared) {
+        let (live, own) = (shared.roster().live(), shared.roster().get(&shared.key));
+        let after = own.map_or(0, |own| live.partition_point(|it| it.position <= own.position));
+        let next = live[after..].iter().chain(&live[..after]).take(SUCCESSORS);
+        for peer in Vec::from_iter(next.map(Seat::peer)) {
+            send(shared, peer, Message::Rumour(self.known.clone()));
+        }
     }
 
     fn tell(&self, shared: &mut Shared, hearers: usize) {

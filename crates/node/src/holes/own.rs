@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use thistle_crypto::PublicKey;
 use thistle_handover::{CellState, CellStatus};
-use thistle_overlay::Cell;
+use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::Time;
 use thistle_protocol::holes::{Holes, Report};
 
@@ -17,14 +17,19 @@ pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Own {
-    /// This node's cells that have not worked since they stalled, and when that was.
+    /// This node's cells that have not worked since they stalled, and from when each is reported.
     ailing: Vec<(Cell, Time)>,
-    /// Since when each silent neighbour has been so.
+    /// Since when each silent member has been so.
     missed: BTreeMap<PublicKey, Time>,
     pub report: Report,
 }
 
 impl Own {
+    /// Takes every cell for stalled until it has worked, and reports it from `time`.
+    pub fn doubt_all(&mut self, time: Time) {
+        self.ailing = vec![(Prefix::ROOT.cell(), time)];
+    }
+
     pub fn is_ailing(&self) -> bool {
         !self.ailing.is_empty()
     }
@@ -40,37 +45,37 @@ impl Own {
             let cell: Cell = name.parse().expect("a cell's name leads back to it");
             // Each change of view redraws the cells and starts a new hearing, but not a new stall.
             let earlier = self.ailing.iter().filter(|(old, _)| old.intersection(cell).is_some());
-            let since = earlier.map(|(_, since)| *since).min();
-            let since = match state {
+            let due = earlier.map(|(_, due)| *due).min();
+            let due = match state {
                 _ if status.stalled.iter().any(|stall| stall.cell == *name) => {
-                    since.or(Some(shared.now))
+                    due.or(Some(shared.now + LISTED_AFTER))
                 }
-                CellState::Sealing | CellState::Stalled => since,
+                CellState::Sealing | CellState::Stalled => due,
                 CellState::Sealed => {
                     working.push((cell, it));
                     continue;
                 }
                 CellState::Releasing => continue,
             };
-            ailing.extend(since.map(|since| (cell, since)));
-            unsure.extend(since.is_none_or(|since| !is_long(shared, since)).then_some(members));
+            ailing.extend(due.map(|due| (cell, due)));
+            unsure.extend(due.is_none_or(|due| shared.now < due).then_some(members));
         }
         // Word that part of a group's cell works takes it all off, so word of the rest must come with it.
         working.retain(|(_, it)| !unsure.contains(&&it.members));
-        let long = ailing.iter().filter(|(_, since)| is_long(shared, *since));
+        let long = ailing.iter().filter(|(_, due)| *due <= shared.now);
         self.report = Report {
             stalled: redrawn(shared, long.map(|(cell, _)| *cell)),
             working: Holes::new(working.into_iter().map(|(cell, _)| cell)),
         };
         self.ailing = ailing;
-        let since = |key| (key, self.missed.get(&key).copied().unwrap_or(shared.now));
+        let since = |(key, since)| (key, self.missed.get(&key).copied().unwrap_or(since));
         let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
         let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
         self.missed = missed;
         has_news
     }
 
-    /// The cells nearby that have missed `f+1` members for `span`. None may be left to say so.
+    /// The cells that have missed `f+1` members for `span`. None may be left to say so.
     pub fn deserted(&self, shared: &Shared, span: Duration) -> Vec<Cell> {
         let (roster, witnesses) = (shared.roster(), shared.network.quorum().witnesses());
         let is_gone =
@@ -86,10 +91,6 @@ impl Own {
         cells.retain(|cell| roster.group(cell.first()).count(is_gone) >= witnesses);
         cells
     }
-}
-
-fn is_long(shared: &Shared, since: Time) -> bool {
-    shared.now - since >= LISTED_AFTER
 }
 
 /// A region in the one form that the roster gives it, however it was cut.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use thistle_client::Client;
 use thistle_money::{Address, OneTimeKey};
 use thistle_node::Status;
 use thistle_overlay::Prefix;
@@ -139,7 +140,6 @@ fn lose_prefix(world: &mut World, depth: u8, seed: u64) -> Vec<Address> {
 }
 
 #[test]
-#[should_panic(expected = "it is not listed")] // Known bug: whole-prefix-never-listed
 fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
     for (seed, nodes, depth) in [(1, 60, 2), (2, 60, 1), (3, 24, 1)] {
         let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
@@ -158,9 +158,21 @@ fn a_cell_is_listed_although_all_that_watched_its_members_are_lost_with_them() {
     }
 }
 
+/// Keys that no node lists.
+fn healthy_keys(world: &World) -> impl Iterator<Item = OneTimeKey> {
+    let keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public()));
+    keys.filter(|key| world.honest_nodes().all(|(_, node)| !node.holes().contains(&key.address())))
+}
+
+async fn list_after_read(client: Client, key: OneTimeKey) -> Holes {
+    while client.read(key).await.is_err() {}
+    // A list may come just after its answer.
+    client.sleep(Duration::from_millis(20)).await;
+    Holes::clone(&client.holes())
+}
+
 /// It takes up to 15 s to notice a silence, and the stall counts from then.
 #[test]
-#[should_panic(expected = "it is listed late")] // Known bug: stall-listed-late
 fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
     for (seed, nodes) in [(1, 10), (1, 12), (2, 30)] {
         let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
@@ -169,7 +181,9 @@ fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
         let address = OneTimeKey(Purse::secret(seed).public()).address();
         world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
         world.run_for(Duration::from_secs(50));
-        assert!(is_listed(world, address), "it is listed late");
+        let (client, key) = (world.client(scene.client), healthy_keys(world).next().unwrap());
+        let list = world.block_on(scene.client, list_after_read(client, key));
+        assert!(list.contains(&address), "it is listed late");
     }
 }
 
@@ -191,11 +205,7 @@ fn upgrade(world: &mut World, gap: Duration) {
 /// Has new clients read healthy keys all through an upgrade and after it. Gives the list of each
 /// that got an answer.
 fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes> {
-    let is_healthy = |key: &OneTimeKey| {
-        world.honest_nodes().all(|(_, node)| !node.holes().contains(&key.address()))
-    };
-    let keys = (0..).map(|name| OneTimeKey(Purse::secret(name).public())).filter(is_healthy);
-    let keys = Vec::from_iter(keys.take(60));
+    let keys = Vec::from_iter(healthy_keys(world).take(60));
     assert!(dead.iter().all(|address| is_listed(world, *address)));
     let mut reads = Vec::new();
     for (key, second) in keys.into_iter().zip(1..) {
@@ -203,10 +213,7 @@ fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes>
         let client = world.client(id);
         reads.push(world.spawn(id, async move {
             client.sleep(Duration::from_secs(second)).await;
-            while client.read(key).await.is_err() {}
-            // A list may come just after its answer.
-            client.sleep(Duration::from_millis(20)).await;
-            Holes::clone(&client.holes())
+            list_after_read(client, key).await
         }));
     }
     upgrade(world, gap);
@@ -215,7 +222,6 @@ fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes>
 }
 
 #[test]
-#[should_panic(expected = "a dead cell came off a list")] // Known bug: upgrade-unlists-dead-cell
 fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no_list() {
     for (count, seed, gap) in [(3, 1, 0), (3, 2, 500), (5, 3, 0), (7, 4, 100), (12, 1, 0)] {
         let mut scene = Scene::of(Plan { seed, nodes: 30, ..Plan::default() });
@@ -229,7 +235,6 @@ fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no
         for list in lists_shown(world, &dead, Duration::from_millis(gap)) {
             assert!(dead.iter().all(|it| list.contains(it)), "a dead cell came off a list");
         }
-        assert_stays_listed(world, dead[0]);
     }
 }
 

@@ -1,0 +1,13 @@
+# A stalled cell was listed up to half a minute late
+
+**Found by** a tester (a model), who once waited 105 s on 10 nodes.
+
+**How it showed.** That did not repeat. On the virtual network, 112 stalls among 9 to 30 nodes were on every list after 41 to 61 s.
+
+**Cause.** An idle node misses a neighbour within 15 s. The 30 s were then counted from its next look at the list, up to 15 s later. And a rumour to 6 random nodes often left one node out, until a later telling.
+
+**Fix.** The 30 s count from the first unanswered ping. A changed list also goes to the next 3 nodes in the roster.
+
+**Test.** `a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed`, in `crates/node/tests/node/lasting_holes.rs`.
+
+**Cost.** 3 more messages from each node for each change of the list.
