@@ -312,6 +312,55 @@ fn a_draw_whose_only_member_returns_after_its_holders_have_gone_is_replaced() {
     }
 }
 
+/// An honest node was cut off with the first draw, and is back just as one member has the second.
+fn return_with_stale_draw(absence: Duration) {
+    let mut operator = operator(4);
+    let (machine, stale) = (operator.machine, operator.stop_at(operator.draw_key(), 0));
+    let (world, address) = (&mut operator.world, stale.address());
+    let (members, nodes) = (world.group(address), world.nodes());
+    let (roster, position) = (world.roster(), thistle_protocol::position_of(&address));
+    // It is too far away to become a member.
+    let keeper = world.id_of(&roster.nearest(position, 15)[14].key).unwrap();
+    let group = roster.group(position).id();
+    world.isolate(keeper);
+    world.run_for(Duration::from_millis(1));
+    world.deliver(machine, keeper, Message::request(1, group, Request::write(Box::new(stale))));
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(world.node(keeper).unwrap().status().writes_in_flight, 1);
+    world.crash(keeper);
+    world.reconnect(keeper);
+    operator.replace(members[..5].to_vec(), Exit::Retire);
+
+    let (lone, world) = (operator.group()[0], &mut operator.world);
+    let nodes = Vec::from_iter(nodes.into_iter().filter(|node| world.is_running(*node)));
+    world.restart(keeper);
+    nodes.iter().chain([&keeper]).for_each(|node| world.pause(*node));
+    world.run_for(absence);
+    nodes.iter().for_each(|node| world.resume(*node));
+    let unheard = world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if envelope.from == lone => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    operator.stop_at(operator.draw_key(), 1);
+    operator.world.resume(keeper);
+    operator.world.run_for(Duration::from_secs(10));
+    operator.world.lift(unheard);
+    operator.world.run_for(Duration::from_secs(20));
+    operator.assert_keeps_ticket();
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: kept-draw-burns-its-replacement
+fn a_stale_draw_that_a_node_passes_on_late_does_not_burn_its_replacement() {
+    return_with_stale_draw(Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: kept-draw-burns-its-replacement
+fn nor_does_one_that_it_has_kept_for_over_a_day() {
+    return_with_stale_draw(Duration::from_secs(25 * 3600));
+}
+
 #[test]
 #[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
 fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {

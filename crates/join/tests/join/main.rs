@@ -171,6 +171,24 @@ fn a_key_that_has_spent_is_paid_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "a founder was sold a ticket")] // Known bug: founder-sold-a-ticket
+fn a_founders_key_is_paid_nothing_whether_it_is_a_member_or_was_evicted() {
+    for is_evicted in [false, true] {
+        let mut operator = Operator::seeded(6);
+        let founder = operator.group()[0];
+        operator.secret = operator.world.secret(founder).clone();
+        if is_evicted {
+            operator.world.crash(founder);
+            operator.world.run_for(Duration::from_secs(60));
+        }
+        let task = operator.start();
+        assert!(operator.world.finish(task).is_err(), "a founder was sold a ticket");
+        operator.crash();
+        assert_eq!(operator.wallet().balance().spendable, FUNDS);
+    }
+}
+
+#[test]
 fn two_copies_that_race_get_the_same_seat() {
     for seed in 0..10 {
         let mut operator = Operator::seeded(seed);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use thistle_crypto::SecretKey;
-use thistle_money::Amount;
+use thistle_join::{JoinError, Step, join};
+use thistle_money::{Address, Amount};
 use thistle_store::MemoryStore;
 use thistle_world::Plan;
 
@@ -28,4 +29,69 @@ fn a_join_beside_a_listed_cell_gets_its_seat_or_ends_unpaid() {
         operator.secret = SecretKey::from_seed(&[(seats + refusals) as u8; 32]);
         operator.node_disk = MemoryStore::new();
     }
+}
+
+#[test]
+#[should_panic(expected = "a sync paid the price")] // Known bug: stopped-join-pays-later
+fn a_join_that_a_stall_has_stopped_leaves_no_order_for_a_sync_to_pay() {
+    let mut operator = Operator::new(Plan { seed: 1, nodes: 30, ..Plan::default() });
+    let (machine, lost) = (operator.machine, operator.group()[..3].to_vec());
+    let (client, wallet) = (operator.world.client(machine), operator.wallet());
+    let (payer, secret) = (wallet.clone(), operator.secret.clone());
+    let task = operator.world.spawn(machine, async move {
+        join(&client, &payer, &secret, &mut MemoryStore::new(), |_| {}).await
+    });
+    let has_ordered = |_: &_| !wallet.orders().unwrap().is_empty();
+    assert!(operator.world.run_until(Duration::from_secs(5), has_ordered));
+    operator.world.isolate(machine);
+    lost.iter().for_each(|member| operator.world.crash(*member));
+    operator.world.run_for(Duration::from_secs(60));
+    operator.world.reconnect(machine);
+    assert!(matches!(operator.world.finish(task), Err(JoinError::Stalled)));
+    operator.crash();
+
+    lost.iter().for_each(|member| operator.world.restart(*member));
+    operator.world.settle();
+    operator.world.run_for(Duration::from_secs(30));
+    let wallet = operator.wallet();
+    let left = operator.world.block_on(machine, async move {
+        wallet.sync().await.unwrap();
+        wallet.close();
+        wallet.balance().spendable
+    });
+    assert_eq!(left, FUNDS, "a sync paid the price");
+    operator.crash();
+    operator.join();
+}
+
+#[test]
+#[should_panic(expected = "the price is stranded")] // Known bug: paid-join-refused-beside-a-stall
+fn a_join_that_has_paid_goes_on_although_the_slot_of_its_payer_has_stalled() {
+    let mut operator = Operator::new(Plan { seed: 1, nodes: 40, ..Plan::default() });
+    let network = operator.world.network().id();
+    let slot = |seed: thistle_crypto::Hash| SecretKey::from_seed(&seed.0);
+    let found = (0..).find_map(|name| {
+        let secret = SecretKey::from_seed(&[name; 32]);
+        let group = |key: SecretKey| operator.world.group(Address::of(&key.public()));
+        let lost = group(slot(secret.derive("thistle/ticket-payer", &network)))[..3].to_vec();
+        let needed = [
+            thistle_ticket::draw_secret(&secret),
+            slot(secret.derive("thistle/ticket-order", &network)),
+            slot(secret.derive("thistle/ticket-order", &(network, 1u64))),
+            secret.clone(),
+        ];
+        let is_apart = needed.map(group).concat().iter().all(|node| !lost.contains(node));
+        is_apart.then_some((secret, lost))
+    });
+    let (secret, lost) = found.unwrap();
+    operator.secret = secret;
+    let _task = operator.start();
+    operator.reach(Step::Drawing);
+    // It was killed before it could record that it had paid.
+    operator.crash();
+    operator.node_disk = MemoryStore::new();
+    lost.iter().for_each(|member| operator.world.crash(*member));
+    operator.world.run_for(Duration::from_secs(60));
+    let task = operator.start();
+    operator.world.finish(task).expect("the price is stranded");
 }
