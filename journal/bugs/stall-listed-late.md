@@ -1,6 +1,6 @@
 # A stalled cell was listed up to half a minute late
 
-**Found by** a tester (a model), who once waited 105 s on 10 nodes.
+**Found by** a developer (a model), following up a report of one wait of 105 s on 10 nodes.
 
 **How it showed.** That did not repeat. On the virtual network, 112 stalls among 9 to 30 nodes were on every list after 41 to 61 s.
 

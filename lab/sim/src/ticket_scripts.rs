@@ -241,6 +241,8 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     trial.require_markers(&spend, &[one])?;
     trial.lift(hush);
     leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
+    // A majority has released them. The others can now get the admission only by copying it.
+    trial.run_for(SCENE)?;
     trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
 }
 
