@@ -1,8 +1,6 @@
 # Two liars can make a joiner lose its ticket (open)
 
-**Found by** the draw's designer, by [argument](../draw.md#what-is-left). Both cases now have a test in `crates/join/tests/join/churn.rs`, marked as expected to fail. The liars gain nothing, and the loss is one price.
-
-## They kept a draw that reached nobody else
+**Found by** the draw's designer, by [argument](../draw.md#what-is-left). Its test is in `crates/join/tests/join/churn.rs`, marked as expected to fail. [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
 `liars_that_kept_a_stale_draw_cannot_block_its_replacement`. The joiner stays away until the draw is stale, and signs another. The liars show both signatures to the first member that has the new one. The key burns before either is saved.
 
@@ -14,14 +12,3 @@
 | A new draw key, once 5 members have signed that the last has no mark and will get none | Not built. It seems sound, but the liars can withhold their signatures once a single honest member has a mark. So it too leaves a case. |
 
 A full fix needs the group to agree on one of two draws, which is the consensus that the design does without. I have not shown that none is possible.
-
-## They dealt bad shares
-
-`a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires`. A liar's dealing gives 2 honest members bad shares, and still gets 5 approvals. One of the other 3 retires before the draw is signed, and the liars fall silent.
-
-| Attempt, all on paper | Outcome |
-|---|---|
-| Leave out a dealing that anyone has disapproved | The liars disapprove every honest one, and no join ends. |
-| Have the dealer publish a share on a signed complaint | The joiner cannot wait for all 7, so 2 slow honest members never complain. |
-| Members mark a draw only if their own shares are good | The other honest members have recorded it by then, and that blocks its replacement. |
-| Publicly verifiable sharing | It would fix this, since the joiner could check every share. It needs new cryptography and new forms of draw and admission, and was not built. |

@@ -24,6 +24,12 @@ pub enum JoinError {
          a key that avoids the cell, and pays for a ticket of its own"
     )]
     Stalled,
+    /// The node key is a founder's.
+    #[error(
+        "this node key has a seat already, so nothing was paid. Put the network's file in the \
+         node's directory as network.toml, and start the node"
+    )]
+    Seated,
     /// Progress could not be read or recorded.
     #[error("{0}. Repair that and join again: what was paid is not paid twice")]
     Store(#[from] StoreError),

@@ -8,13 +8,13 @@ use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Transaction, 
 use thistle_protocol::{Refusal, Time};
 use thistle_store::{Store, StoreError};
 use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin, draw_secret, payment};
-use thistle_wallet::Wallet;
+use thistle_wallet::{SendError, Wallet};
 
 use crate::{
     JoinError,
     error::unless_final,
     orders::Orders,
-    paying::pay,
+    paying::{pay, send, withdraw},
     progress::{Funds, Order, Progress},
     rounds,
     stalls::{avoids_stalls, can_draw, while_clear},
@@ -70,7 +70,19 @@ pub async fn join(
     }
     let may_pay = || avoids_stalls(client, wallet, secret);
     let fund = async || while_clear(client, may_pay, pay(client, wallet, secret)).await;
-    while_clear(client, || can_draw(client, secret), journey.run(fund)).await
+    let may_draw = || can_draw(client, secret);
+    match while_clear(client, may_draw, journey.run(fund)).await {
+        Err(JoinError::Stalled | JoinError::Payment(SendError::IdStalled)) => {
+            if !withdraw(client, wallet, secret).await? {
+                return Err(JoinError::Stalled);
+            }
+            // A price that is paid needs none of the cells that paying did.
+            let journey = Journey::new(client, secret, store, &mut report);
+            let recall = async || Ok(send(client, wallet, secret).await?);
+            while_clear(client, may_draw, journey.run(recall)).await
+        }
+        result => result,
+    }
 }
 
 /// [`join`], for a `coin` that has already been paid to the node key. It waits for a stalled cell too.

@@ -4,6 +4,7 @@
 //! (`paying`). The draw is decided in the overlay before it is signed (`orders`). From then
 //! on the drawing group needs no help, and keeps the result for as long as it takes.
 
+mod disputes;
 mod error;
 mod journey;
 mod orders;

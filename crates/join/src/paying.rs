@@ -3,12 +3,19 @@
 //! An idempotency key binds only one wallet, and a payment that it has left half done can be seen
 //! by no other. So a slot of the node key's names the paying wallet before any money moves.
 
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use thistle_client::{Client, Decision, Peeked};
-use thistle_crypto::SecretKey;
-use thistle_money::OneTimeKey;
+use thistle_crypto::{PublicKey, SecretKey};
+use thistle_money::{Address, OneTimeKey};
+use thistle_protocol::{Reply, Request};
 use thistle_wallet::{Payee, Payment, Recipient, SendError, Wallet};
 
 use crate::{JoinError, error::unless_final, progress::Funds};
+
+/// How long a cancel's verdict is awaited. It may need the very cell that has stalled.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The owner of the slot that names the payer.
 pub(crate) fn owner(client: &Client, secret: &SecretKey) -> SecretKey {
@@ -25,24 +32,68 @@ pub(crate) async fn pay(
     wallet: &Wallet,
     secret: &SecretKey,
 ) -> Result<Funds, JoinError> {
-    let (network, node) = (client.network(), secret.public());
+    if has_seat(client, secret.public()).await? {
+        return Err(JoinError::Seated);
+    }
     let owner = owner(client, secret);
     // Keyed, so that the slot's group cannot tell whose wallet it is.
     let name = secret.derive("thistle/ticket-payer-name", &wallet.address().to_string());
     let generation = appoint(client, &owner, &name.0).await?;
 
-    let (payee, amount) = (Payee::Key(OneTimeKey(node)), network.rules().ticket_price);
-    let recipients = vec![Recipient { payee, amount, memo: "node ticket".into() }];
-    match wallet.send(Payment { id: Some(id(secret)), recipients }).await {
-        Ok(mut receipt) => {
-            Ok(Funds { coin: receipt.outputs.remove(0), origin: receipt.origins.remove(0) })
-        }
+    match send(client, wallet, secret).await {
         Err(error @ (SendError::Insufficient { .. } | SendError::Withdrawn)) => {
             // This wallet has not paid and will not, so it makes way for another.
             while unless_final(client.prepare(&owner, generation + 1).await)?.is_none() {}
             Err(error.into())
         }
-        Err(error) => Err(error.into()),
+        result => Ok(result?),
+    }
+}
+
+/// Only for the wallet that the slot names, or one that has paid.
+pub(crate) async fn send(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+) -> Result<Funds, SendError> {
+    let payee = Payee::Key(OneTimeKey(secret.public()));
+    let amount = client.network().rules().ticket_price;
+    let recipients = vec![Recipient { payee, amount, memo: "node ticket".into() }];
+    let mut receipt = wallet.send(Payment { id: Some(id(secret)), recipients }).await?;
+    Ok(Funds { coin: receipt.outputs.remove(0), origin: receipt.origins.remove(0) })
+}
+
+/// Withdraws the payment, which would otherwise go on without the join. Returns whether it is known
+/// to have been made. A cancel that has no verdict yet stays on the wallet's disk.
+pub(crate) async fn withdraw(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+) -> Result<bool, SendError> {
+    let verdict = client.timeout(CANCEL_PATIENCE, wallet.cancel(id(secret))).await;
+    Ok(verdict.transpose()? == Some(true))
+}
+
+/// A founder has a seat and no ticket, and no jury would give it another.
+async fn has_seat(client: &Client, key: PublicKey) -> Result<bool, JoinError> {
+    let (quorum, mut backoff) = (client.network().quorum(), client.backoff());
+    loop {
+        // The read brings the routes to the group up to date.
+        if unless_final(client.read(OneTimeKey(key)).await)?.is_some()
+            && let Ok(group) = client.locate(Address::of(&key)).await
+        {
+            let ask = |peer| client.call(peer, Request::HasSeat(key));
+            let mut replies = FuturesUnordered::from_iter(group.peers.into_iter().map(ask));
+            let mut counts = [0; 2];
+            while let Some(reply) = replies.next().await {
+                let Ok(Reply::HasSeat(answer)) = reply else { continue };
+                counts[usize::from(answer)] += 1;
+                if counts[usize::from(answer)] >= quorum.witnesses() {
+                    return Ok(answer);
+                }
+            }
+        }
+        backoff.wait().await;
     }
 }
 

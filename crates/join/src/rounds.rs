@@ -7,8 +7,9 @@ use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_protocol::{Peer, Reply, Request};
-use thistle_ticket::{Admission, Draw, DrawReply, DrawRequest, Opening};
+use thistle_ticket::{Admission, Dealing, Draw, DrawReply, DrawRequest, Opening};
 
+use crate::disputes::{Dispute, may_have_cheated};
 use crate::progress::Order;
 
 /// How long one exchange lasts if it does not get enough answers.
@@ -46,10 +47,10 @@ async fn gather(
     }
 }
 
-/// Gets dealings from `group`, and keeps those that `2f+1` members approve.
+/// Gets dealings from `group`, and keeps those that `2f+1` members approve and that are not [in doubt](crate::disputes).
 ///
-/// The honest members alone give `2f+1` such dealings, so that many are required: the draw then
-/// outlives any `f` of its dealers.
+/// The honest members alone give `2f+1` approved dealings, so that many are required. Unless liars
+/// raise doubts, the draw then outlives any `f` of its dealers.
 pub(crate) async fn draw(
     client: &Client,
     key: PublicKey,
@@ -73,22 +74,32 @@ pub(crate) async fn draw(
         return None;
     }
 
-    let mut approvals = vec![0; dealings.len()];
+    let (mut approvals, mut disputes) = (vec![0; dealings.len()], Vec::new());
     let request = DrawRequest::Approve(Draw { key, dealings: dealings.clone() });
-    gather(client, group, request, grace, |_, reply| {
+    gather(client, group, request, grace, |holder, reply| {
         if let DrawReply::Approved(verdicts) = reply {
-            approvals
-                .iter_mut()
-                .zip(verdicts)
-                .for_each(|(count, good)| *count += usize::from(good));
+            for ((count, dealing), is_good) in approvals.iter_mut().zip(&dealings).zip(verdicts) {
+                *count += usize::from(is_good);
+                disputes.extend(
+                    (!is_good).then_some(Dispute { holder: *holder, dealer: dealing.dealer }),
+                );
+            }
         }
         approvals.iter().filter(|&&count| count >= quorum.majority()).count() >= quorum.majority()
     })
     .await;
     let approved =
         dealings.into_iter().zip(approvals).filter(|(_, count)| *count >= quorum.majority());
-    let dealings: Vec<_> = approved.map(|(dealing, _)| dealing).collect();
-    (dealings.len() >= quorum.majority()).then_some(Draw { key, dealings })
+    let mut dealings: Vec<_> = approved.map(|(dealing, _)| dealing).collect();
+    if dealings.len() < quorum.majority() {
+        return None;
+    }
+    let is_sure = |it: &Dealing| !may_have_cheated(&disputes, it.dealer, quorum.faults());
+    // With `f` above 2, liars can put so many in doubt that the rest would not be fair.
+    if dealings.iter().filter(|it| is_sure(it)).count() >= quorum.witnesses() {
+        dealings.retain(is_sure);
+    }
+    Some(Draw { key, dealings })
 }
 
 /// Gets a saved ticket's admission from its group, or else from the shares of its holders.

@@ -174,6 +174,7 @@ impl Requests {
             }
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
+            Request::HasSeat(key) => Reply::HasSeat(shared.roster().get(key).is_some()),
             Request::Draw(_) | Request::Scan { .. } | Request::Accuse(_)
                 if !self.strangers.is_free(shared.now) =>
             {

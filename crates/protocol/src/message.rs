@@ -176,6 +176,8 @@ pub enum Request {
         /// What it has signed.
         signed: Signed,
     },
+    /// Whether a node key has a seat, in any stage. Any node answers with [`Reply::HasSeat`].
+    HasSeat(PublicKey),
 }
 
 impl Request {
@@ -195,6 +197,7 @@ impl Request {
             Self::Write { spend, .. } => spend.address(),
             Self::Burn(proof) => proof.key.address(),
             Self::Show { key, .. } => key.address(),
+            Self::HasSeat(key) => Address::of(key),
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)
             }
@@ -267,6 +270,8 @@ pub enum Reply {
         /// The sender itself is a member, and does not mean to leave.
         is_member: bool,
     },
+    /// Whether the sender's roster has the key.
+    HasSeat(bool),
 }
 
 /// Why bytes are not a message.

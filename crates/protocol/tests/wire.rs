@@ -277,6 +277,8 @@ impl Samples {
             holes::Message::Hint { id: 1, holes: list() },
         ];
         messages.extend(words.map(Message::Holes));
+        messages.push(Message::request(1, group, Request::HasSeat(self.slot.owner)));
+        messages.push(Message::Reply { id: 1, group, body: Reply::HasSeat(true) });
         messages
     }
 }

@@ -80,6 +80,7 @@ impl Scene<'_> {
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
                 Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
             }
+            Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
             Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
                 return None;

@@ -350,13 +350,11 @@ fn return_with_stale_draw(absence: Duration) {
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: kept-draw-burns-its-replacement
 fn a_stale_draw_that_a_node_passes_on_late_does_not_burn_its_replacement() {
     return_with_stale_draw(Duration::ZERO);
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: kept-draw-burns-its-replacement
 fn nor_does_one_that_it_has_kept_for_over_a_day() {
     return_with_stale_draw(Duration::from_secs(25 * 3600));
 }
@@ -379,7 +377,6 @@ fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
 fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires() {
     let mut operator = operator(4);
     let (group, machine) = (operator.group(), operator.machine);

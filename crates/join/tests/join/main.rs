@@ -171,7 +171,6 @@ fn a_key_that_has_spent_is_paid_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a founder was sold a ticket")] // Known bug: founder-sold-a-ticket
 fn a_founders_key_is_paid_nothing_whether_it_is_a_member_or_was_evicted() {
     for is_evicted in [false, true] {
         let mut operator = Operator::seeded(6);
@@ -182,7 +181,8 @@ fn a_founders_key_is_paid_nothing_whether_it_is_a_member_or_was_evicted() {
             operator.world.run_for(Duration::from_secs(60));
         }
         let task = operator.start();
-        assert!(operator.world.finish(task).is_err(), "a founder was sold a ticket");
+        let result = operator.world.finish(task);
+        assert!(matches!(result, Err(JoinError::Seated)), "a founder was sold a ticket");
         operator.crash();
         assert_eq!(operator.wallet().balance().spendable, FUNDS);
     }

@@ -32,7 +32,6 @@ fn a_join_beside_a_listed_cell_gets_its_seat_or_ends_unpaid() {
 }
 
 #[test]
-#[should_panic(expected = "a sync paid the price")] // Known bug: stopped-join-pays-later
 fn a_join_that_a_stall_has_stopped_leaves_no_order_for_a_sync_to_pay() {
     let mut operator = Operator::new(Plan { seed: 1, nodes: 30, ..Plan::default() });
     let (machine, lost) = (operator.machine, operator.group()[..3].to_vec());
@@ -65,7 +64,6 @@ fn a_join_that_a_stall_has_stopped_leaves_no_order_for_a_sync_to_pay() {
 }
 
 #[test]
-#[should_panic(expected = "the price is stranded")] // Known bug: paid-join-refused-beside-a-stall
 fn a_join_that_has_paid_goes_on_although_the_slot_of_its_payer_has_stalled() {
     let mut operator = Operator::new(Plan { seed: 1, nodes: 40, ..Plan::default() });
     let network = operator.world.network().id();

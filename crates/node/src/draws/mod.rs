@@ -8,7 +8,7 @@ mod orphans;
 
 use thistle_money::{Address, Body, Compact, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
-use thistle_protocol::{Held, Network, Record, Reply, position_of};
+use thistle_protocol::{Held, Mark, Network, Record, Reply, position_of};
 use thistle_ticket::{Draw, DrawReply, DrawRequest, Member, Ticket};
 
 pub(crate) use self::openings::Openings;
@@ -21,7 +21,7 @@ fn ticket_in(network: &Network, transaction: &Transaction) -> Option<Ticket> {
     Ticket::of(transaction, network.id(), network.quorum(), network.rules().ticket_price)
 }
 
-fn is_draw(spend: &Spend) -> bool {
+pub(crate) fn is_draw(spend: &Spend) -> bool {
     spend.transaction().is_some_and(|transaction| matches!(transaction.effect, Effect::Draw(..)))
 }
 
@@ -66,6 +66,10 @@ pub(crate) fn is_unfit(
     Ok(match shared.records.spend_version(&address)? {
         // Nothing is lost yet: refused now, the joiner can draw again.
         None => !draw.is_fresh(group, quorum),
+        // A late copy of a stale draw would burn its replacement before that is saved.
+        Some(version) if version.tx != tx && version.mark != Mark::Saved => {
+            !draw.is_fresh(group, quorum)
+        }
         // It gets no mark in any case, only an answer or a burn.
         Some(version) if version.tx != tx || version.is_marked() || version.is_burnt => false,
         Some(_) if orphans::is_orphan(shared, &address, &draw, tx)? => true,

@@ -10,6 +10,7 @@ use thistle_rules::Passed;
 use super::kept::{Kept, Row};
 use super::parting::Parting;
 use super::{ParentChecks, Purpose, parents};
+use crate::draws;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
@@ -123,7 +124,8 @@ impl Attempt {
             return false;
         }
         if self.expires <= shared.now && !matches!(self.step, Step::Parting(_)) {
-            if self.row.is_none() {
+            // A draw holds no money, and its signature could only burn its replacement.
+            if self.row.is_none() || draws::is_draw(&self.spend) {
                 return false;
             }
             self.waiters.clear();
