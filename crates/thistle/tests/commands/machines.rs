@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 
 use thistle_daemon::{Config, Founders, NodeDirectory, control};
 use thistle_node::Phase;
+use thistle_program::files::read_network;
 
 use crate::operator::{NETWORK, configure, http, start};
 use crate::support::{Folder, Process, TOKEN, wait_until};
@@ -55,6 +56,27 @@ fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_th
     let alice = folder.create_wallet("alice", NETWORK);
     folder.run(&format!("wallet --dir launch/treasury send {alice} 1"));
     assert_eq!(folder.synced_balance("alice"), TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "the file is renewed")] // Known bug: aside-node-keeps-worn-seeds
+fn a_node_that_stands_aside_renews_its_network_file() {
+    let folder = Folder::new();
+    let mut nodes = launch(&folder, &[21, 21, 21, 22, 23, 24, 25, 26, 27]);
+    let is_aside = |index: &usize| {
+        let status = control::status(&folder.path(format!("n{index}")));
+        status.is_ok_and(|it| it.node.phase == Phase::Aside)
+    };
+    wait_until("one stands aside", || (0..3).any(|index| is_aside(&index)));
+    let third = (0..3).find(is_aside).unwrap();
+    nodes[third].kill();
+    let (mut worn, file) =
+        (read_network(&folder.path(NETWORK)).unwrap(), format!("n{third}/network.toml"));
+    worn.seeds.iter_mut().for_each(|seed| seed.key.0.reverse());
+    folder.write(&file, &worn.to_toml());
+    nodes[third] = start(&folder, &format!("n{third}"));
+    wait_until("the file is renewed", || read_network(&folder.path(&file)).unwrap() != worn);
+    assert!(is_aside(&third));
 }
 
 #[test]
