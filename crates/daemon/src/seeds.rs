@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use thistle_node::Node;
+use thistle_node::{Node, Phase, Status};
 use thistle_overlay::{Peer, Position};
 use thistle_program::files::{NETWORK_FILE, Readers, nobody_answers};
 use thistle_program::home;
@@ -69,7 +69,7 @@ impl Seeds {
             return self.find_network(node, now);
         }
         (self.notice_due, self.has_told) = (None, false);
-        let is_worn = self.is_worn(node) && node.status().is_serving();
+        let is_worn = self.is_worn(node) && knows_members(&node.status());
         if std::mem::replace(&mut self.was_worn, is_worn)
             && is_worn
             && now >= self.renewal_due
@@ -136,6 +136,11 @@ impl Seeds {
         }
         Ok(())
     }
+}
+
+/// A node that is starting, joining or leaving may have an old roster.
+fn knows_members(status: &Status) -> bool {
+    status.is_serving() || status.phase == Phase::Aside
 }
 
 fn resolve(file: &Network, groups: &Sender<Vec<Peer>>) -> Result<(), RuntimeError> {

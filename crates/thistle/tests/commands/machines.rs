@@ -59,7 +59,6 @@ fn the_third_node_of_a_machine_stands_aside_and_says_why_and_payments_outlive_th
 }
 
 #[test]
-#[should_panic(expected = "the file is renewed")] // Known bug: aside-node-keeps-worn-seeds
 fn a_node_that_stands_aside_renews_its_network_file() {
     let folder = Folder::new();
     let mut nodes = launch(&folder, &[21, 21, 21, 22, 23, 24, 25, 26, 27]);
