@@ -1,12 +1,24 @@
-# A fact can stay with its one holder (open)
+# A fact can stay with its one holder (open if the seat does not help)
 
-**Found by** reasoning about how facts are adopted. It has not been shown on real processes.
+**Found by** a developer (a model), by reasoning about how facts are adopted. It has not been shown on real processes.
 
 **How it shows.** A node holds a fact that no other adopts, and seals nothing near that seat until the seat changes again or its own disk is wiped.
 
 **Cause.** A near node accepts 3 signatures from any group that its own roster has had. If two changes reached it in another order than everyone
 else, that group may have existed nowhere else, and the certificate convinces nobody.
 
-**Fix.** None has been tried.
+**Fix, for the departure of an honest seat.** A holder that is doubted shows its certificate to the seat too. If 3 of the signers have each been its jurors, and a fourth is near, the seat asks for its next
+incarnation without leaving. That fact supersedes the lone one, and needs nobody to believe anything. A seat that is dead is evicted anyway, and one that has asked for a fact goes on asking.
 
-**Test.** `returning::a_fact_from_a_group_that_only_its_holder_had_reaches_the_others` in `crates/membership`, expected to fail. It forges the certificate, so no honest signer is repeating its vouch.
+**Cost.** Four such liars can have a member take one incarnation an hour, which costs its cells a hearing.
+
+**What is left.** The seat lies, or dies while only the holder has its return. And a holder that is itself one of just 3 signers has no fourth signature.
+
+| Other attempts, on paper | Outcome |
+|---|---|
+| Accept groups that any order of the recent changes would give | Unsafe. Others cannot tell an honest holder from a liar, so 3 liars that never shared a real group could plant facts. |
+| Have the seat step out, which makes the lone fact true | Unsafe. Two liars in its group and one next in line would become three in a group. |
+| Take 3 signatures only as a reason to vouch | A fact then needs 5 working jurors wherever it is late, and certificates exist for where there are not. |
+
+**Tests.** `rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had` in `crates/membership/src/tests/returning.rs`, and `crates/node/tests/node/false_departures.rs`.
+`so_they_do_if_the_seat_is_a_liar_that_does_not_help`, beside the first, is marked as expected to fail.

@@ -13,15 +13,17 @@ use thistle_store::{Store, StoreError, StoreExt};
 use thistle_ticket::Admission;
 
 use crate::context::Context;
-use crate::fact::Fact;
+use crate::fact::{Certificate, Fact};
 use crate::message::Message;
 use crate::votes::Votes;
-use crate::{Standing, sightings, tables};
+use crate::{Standing, proof, sightings, tables};
 
 /// The version of everything in [`tables`].
 const FORMAT: u32 = 1;
 /// Longer than a vote takes across the world.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// Liars can have a member [outlive](Life::outlive) a false departure, but only this often.
+const OUTLIVES_EVERY: Duration = Duration::from_secs(3600);
 
 /// A life is a run of incarnations over which the disk has kept everything.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -65,6 +67,7 @@ pub struct Life {
     /// A valid ticket, and the position that it drew.
     ticket: Option<(Position, Admission)>,
     wants_incarnation: bool,
+    may_outlive_at: Time,
     /// The incarnation that is to end without giving up the seat.
     steps_out_of: Option<Stage>,
     /// It came back to fill a group, and waits a random time before it tries to leave again.
@@ -87,6 +90,7 @@ impl Life {
             saved,
             ticket,
             wants_incarnation: record.claim.is_some(),
+            may_outlive_at: context.now,
             steps_out_of: None,
             is_filling_in: false,
             petition: None,
@@ -122,6 +126,22 @@ impl Life {
     pub fn step_out(&mut self, context: &Context) -> bool {
         let stage = context.seat().map(|seat| seat.stage).filter(|stage| stage.is_live());
         std::mem::replace(&mut self.steps_out_of, stage) != stage
+    }
+
+    /// Asks for the next incarnation, without leaving, if a neighbour may be alone in holding that this
+    /// one has left. No other fact could bring their rosters together. Returns whether it does.
+    pub fn outlive(&mut self, context: &Context, fact: &Fact, certificate: &Certificate) -> bool {
+        let held = self.record.held.filter(|held| self.steps_out_of != Some(*held));
+        let is_due = fact.seat.key == context.key
+            && held.is_some_and(|held| held.left() == fact.seat.stage)
+            && context.seat().map(|seat| seat.stage) == held
+            && !(self.record.retiring || fact.is_retired())
+            && self.may_outlive_at <= context.now
+            && proof::may_have_convinced(context, fact, certificate);
+        if is_due {
+            (self.wants_incarnation, self.may_outlive_at) = (true, context.now + OUTLIVES_EVERY);
+        }
+        is_due
     }
 
     /// Whether the seat was given up by another disk than this one.

@@ -4,6 +4,8 @@
 //! collects `2f+1` all the same. The spare ones let the certificate convince a node whose roster
 //! took other changes first, and that never had the jury that signed.
 
+use std::collections::BTreeSet;
+
 use thistle_crypto::verify_batch;
 use thistle_overlay::{Peer, Quorum, Seat};
 
@@ -60,6 +62,27 @@ pub fn judge(context: &Context, fact: &Fact, certificate: &Certificate) -> Verdi
     }
 }
 
+/// Whether a certificate that proves nothing here may have convinced an honest neighbour, whose roster
+/// took changes in another order. It then bears the signatures of `f+1` who have each been jurors, and
+/// that of its holder. Liars can make one too, so it must lead to nothing that needs proof.
+pub fn may_have_convinced(context: &Context, fact: &Fact, certificate: &Certificate) -> bool {
+    let (book, quorum) = (&context.book, context.quorum());
+    if !(quorum.witnesses() + 1..=most_signatures(quorum)).contains(&certificate.len())
+        || judge(context, fact, certificate) == Verdict::Valid
+    {
+        return false;
+    }
+    let digest = fact.digest(context.network);
+    let near = certificate.iter().filter(|(signer, _)| book.is_near(*signer));
+    let mut signers = BTreeSet::new();
+    for (signer, signature) in near {
+        let key = book.roster().at(*signer).map(|seat| seat.key);
+        signers.extend(key.filter(|key| key.verify(&digest, signature)));
+    }
+    let jurors = signers.iter().filter(|key| book.is_juror(key, fact.position()));
+    jurors.count() >= quorum.witnesses() && signers.len() > quorum.witnesses()
+}
+
 /// Asks for the certificate of a near fact that was adopted on its holders' word. They may lose their
 /// disks or fall silent, and this node could then convince nobody.
 pub fn seek(context: &mut Context, fact: Fact) {
@@ -96,7 +119,11 @@ pub fn show(context: &mut Context, to: Peer, doubted: &[Fact]) {
         }
         Message::News { fact, certificate, relay: None }
     };
-    for message in kept.map(news).collect::<Vec<_>>() {
+    for (fact, message) in kept.map(|kept| (*kept.0, news(kept))).collect::<Vec<_>>() {
         context.send(to, &message);
+        // If it convinces nobody, a seat that is still there can take an incarnation that supersedes it.
+        if fact.is_departure() && !fact.is_retired() && fact.seat.key != to.key {
+            context.send(fact.seat.peer(), &message);
+        }
     }
 }

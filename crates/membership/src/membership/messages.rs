@@ -150,6 +150,7 @@ impl Membership {
             }
             Message::News { fact, certificate, relay } => {
                 proof::file(context, &fact, &certificate);
+                self.is_unsettled |= self.life.outlive(context, &fact, &certificate);
                 self.spread.receive(context, News { from, fact, certificate, relay });
             }
             Message::Bulletin { depth, facts } => {

@@ -97,9 +97,8 @@ fn the_evictions_of_a_node_that_once_moved_add_nothing_to_its_back_off() {
     }
 }
 
-#[test]
-#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
-fn a_fact_from_a_group_that_only_its_holder_had_reaches_the_others() {
+/// One node adopts the departure of node 10, on the signatures of a group that only it has had.
+fn strand_holder() -> Fleet {
     let mut fleet = Fleet::found(30, 1);
     let row = fleet.roster().nearest(fleet.seat(10).position, 11);
     let (numbers, lone) = (fleet.numbers_of(&row), fleet.fact(10).left());
@@ -123,5 +122,23 @@ fn a_fact_from_a_group_that_only_its_holder_had_reaches_the_others() {
     fleet.run_for(millis(200));
     assert_eq!(fleet.stage_at(holder, 10), lone.seat.stage);
     fleet.filter = None;
+    fleet
+}
+
+#[test]
+fn rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had() {
+    let mut fleet = strand_holder();
+    assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
+    assert!(fleet.is_member(10));
+}
+
+#[test]
+#[should_panic(expected = "its holder stays alone")] // Known bug: lone-roster-fact
+fn so_they_do_if_the_seat_is_a_liar_that_does_not_help() {
+    let mut fleet = strand_holder();
+    fleet.filter = Some(Box::new(|from, _, message| {
+        let is_help = matches!(message, Message::Petition { .. } | Message::Endorse(_));
+        (from != 10 || !is_help).then_some(message)
+    }));
     assert!(is_within(&mut fleet, seconds(300), Fleet::agrees), "its holder stays alone");
 }

@@ -5,6 +5,7 @@ mod answered_halves;
 mod congestion;
 mod copying;
 mod disks;
+mod false_departures;
 mod feeds;
 mod holes;
 mod inboxes;
