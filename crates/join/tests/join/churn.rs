@@ -6,9 +6,11 @@ use thistle_client::Reading;
 use thistle_crypto::{SecretKey, hash};
 use thistle_join::Step;
 use thistle_money::{OneTimeKey, Spend};
-use thistle_protocol::{Held, Message, Record, Reply, Request};
+use thistle_protocol::{Held, Message, Record, Reply, Request, replication};
 use thistle_store::{Store, Table};
-use thistle_ticket::{Admitted, Draw, DrawReply, DrawRequest, Form, Member, Ticket, answer};
+use thistle_ticket::{
+    Admitted, Draw, DrawReply, DrawRequest, Form, Member, Opening, Ticket, answer,
+};
 use thistle_world::{Id, Plan, Verdict};
 
 use crate::operator::Operator;
@@ -215,8 +217,8 @@ fn a_ticket_that_reached_nobody_is_sent_again_unchanged() {
     operator.world.block_on(operator.machine, write).expect("it is the one that is saved");
 }
 
-/// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs.
-fn begin_as_first_release(operator: &mut Operator) -> Spend {
+/// Leaves what release 0.1.0 did once it had decided its draw, and gives the ticket that it signs, and its draw.
+fn begin_as_first_release(operator: &mut Operator) -> (Spend, Ticket) {
     // Another network with the same genesis shows the coin that the wallet pays.
     let mut twin = self::operator(5);
     let paid = twin.stop_at(twin.node_key(), 0);
@@ -247,14 +249,14 @@ fn begin_as_first_release(operator: &mut Operator) -> Spend {
     let decided = async move { client.decide(&owner, 0, None, &order).await };
     operator.world.block_on(operator.machine, decided).unwrap();
     let assembled = ticket.transaction(network.id()).assemble(network.id()).unwrap();
-    assembled.spend(&operator.secret, paid.origin).unwrap()
+    (assembled.spend(&operator.secret, paid.origin).unwrap(), ticket)
 }
 
 #[test]
 fn a_join_of_the_first_release_resumes_with_its_own_ticket() {
     for was_written in [false, true] {
         let mut operator = operator(5);
-        let ticket = begin_as_first_release(&mut operator);
+        let (ticket, _) = begin_as_first_release(&mut operator);
         let (client, tx) = (operator.world.client(operator.machine), ticket.signed().unwrap().tx);
         if was_written {
             let write = async move { client.write(&ticket).await };
@@ -377,6 +379,24 @@ fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {
 }
 
 #[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
+fn nor_by_offering_it_as_a_record_to_copy() {
+    let mut operator = operator(4);
+    let stale = operator.stop_at(operator.draw_key(), 0);
+    operator.replace_group(Exit::Retire);
+    let next = operator.stop_at(operator.draw_key(), 1);
+    let (tx, rival) = (next.signed().unwrap().tx, stale.signed().ok());
+    let record = Record { tx, held: Held::Bare(next.compact()), rival };
+    let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
+    let group = operator.group();
+    for member in &group[..5] {
+        operator.world.send(group[6], *member, Message::Replication(offer.clone()));
+    }
+    operator.world.run_for(Duration::from_secs(1));
+    operator.assert_keeps_ticket();
+}
+
+#[test]
 fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires() {
     let mut operator = operator(4);
     let (group, machine) = (operator.group(), operator.machine);
@@ -426,9 +446,47 @@ fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires()
 #[should_panic(expected = "the ticket is lost")] // Known bug: first-release-ticket-expires
 fn a_saved_ticket_of_the_first_release_outlives_its_holders() {
     let mut operator = operator(5);
-    let ticket = begin_as_first_release(&mut operator);
+    let (ticket, _) = begin_as_first_release(&mut operator);
     let client = operator.world.client(operator.machine);
     operator.world.block_on(operator.machine, async move { client.write(&ticket).await }).unwrap();
     operator.replace(operator.world.group(operator.node_key().address()), Exit::Retire);
     operator.assert_keeps_ticket();
+}
+
+/// So no rule can give the joiner above another draw, and not give a free one to a joiner that has
+/// seen its position and dislikes it.
+#[test]
+fn opening_a_ticket_of_the_first_release_leaves_no_record() {
+    let mut operator = operator(5);
+    let (ticket, draw) = begin_as_first_release(&mut operator);
+    let client = operator.world.client(operator.machine);
+    operator.world.block_on(operator.machine, async move { client.write(&ticket).await }).unwrap();
+    let count_changes = |operator: &mut Operator| {
+        operator.world.run_for(Duration::from_secs(20));
+        let count = |(_, node): (Id, &thistle_node::Node)| {
+            let mut seen = 0;
+            node.changes(&mut seen).for_each(drop);
+            seen
+        };
+        Vec::from_iter(operator.world.honest_nodes().map(count))
+    };
+    let before = count_changes(&mut operator);
+    assert!(before.iter().any(|count| *count > 0));
+    let client = operator.world.client(operator.machine);
+    let holders = operator.world.group(operator.node_key().address());
+    let holders = Vec::from_iter(holders.into_iter().map(|id| operator.world.peer(id)));
+    let admission = operator.world.block_on(operator.machine, async move {
+        let reveal = Request::Draw(Box::new(DrawRequest::Reveal(draw.clone())));
+        let mut opening = Opening::new(draw);
+        for holder in holders.iter().cycle().take(3 * holders.len()) {
+            if let Ok(Reply::Draw(reply)) = client.call(*holder, reveal.clone()).await
+                && let DrawReply::Revealed(shares) = *reply
+            {
+                opening.add(&holder.key, &shares);
+            }
+        }
+        opening.admission()
+    });
+    assert!(admission.is_some());
+    assert_eq!(count_changes(&mut operator), before);
 }
