@@ -1,12 +1,14 @@
 # Two liars can make a joiner lose its ticket (open)
 
-**Found by** the draw's designer, by [argument](../draw.md#what-is-left). Its test is in `crates/join/tests/join/churn.rs`, marked as expected to fail. [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
+**Found by** the draw's designer, by [argument](../draw.md#what-is-left). Its tests are in `crates/join/tests/join/churn.rs`, marked as expected to fail. [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
-`liars_that_kept_a_stale_draw_cannot_block_its_replacement`. The joiner stays away until the draw is stale, and signs another. The liars show both signatures to the first member that has the new one. The key burns before either is saved.
+`liars_that_kept_a_stale_draw_cannot_block_its_replacement` and `nor_by_offering_it_as_a_record_to_copy`. The joiner stays away until the draw is stale, and signs another. The liars show both signatures to the first member that has the new one. The key burns before either is saved.
 
 | Attempt | Outcome |
 |---|---|
 | Have members pass over the stale draw | Built, for [orphans](ticket-lost-when-its-only-holder-returns.md). It does not help here: a proof of a burn holds only two signatures, so a member cannot tell that one is of a stale draw. |
+| Ignore a bare signature as the rival of an unsaved draw | Built, and taken out. The first test passed, but a lying member offers the rival inside a record, as the second does. |
+| Also ignore rivals that come by copying, unless 3 members have marked them | Built, and taken out. Both tests passed, but the simulator's `burnt-draw` failed on 2 seeds of 6 with "a rival burns its key". A member's cursor also moves past what it ignores, so its next seal would no longer bring it every draw that may be saved. The rule against a second pick rests on that. |
 | Let a marked draw count despite a rival | Unsafe, on paper. One honest member may have marked the first draw. With the liars that is 3 words, so a later group marks both, and the joiner picks. |
 | Count a mark that was made before any rival was known | On paper, the liars need only be quicker than the third honest mark. |
 | A new draw key, once 5 members have signed that the last has no mark and will get none | Not built. It seems sound, but the liars can withhold their signatures once a single honest member has a mark. So it too leaves a case. |
