@@ -10,6 +10,7 @@
 //! changes, and the operations count the answers.
 
 mod accuse;
+mod aside;
 mod atlas;
 mod bulk;
 mod client;

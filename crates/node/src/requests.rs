@@ -175,7 +175,10 @@ impl Requests {
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
             Request::HasSeat(key) => Reply::HasSeat(shared.roster().get(key).is_some()),
-            Request::Draw(_) | Request::Scan { .. } | Request::Accuse(_)
+            Request::Draw(_)
+            | Request::Scan { .. }
+            | Request::Accuse(_)
+            | Request::StandingAside(_)
                 if !self.strangers.is_free(shared.now) =>
             {
                 Reply::Refused(Refusal::Busy)
@@ -189,6 +192,14 @@ impl Requests {
                 self.strangers.charge(shared.now, read);
                 shared.within_share(asker, reply)
             }
+            Request::StandingAside(position)
+                if shared.roster().group(*position).contains(&shared.key) =>
+            {
+                let (seats, read) = shared.membership.standing_aside(*position);
+                self.strangers.charge(shared.now, read + DRAW_COST_ITEMS * seats.len());
+                Reply::Seats(seats)
+            }
+            Request::StandingAside(_) => Reply::Refused(Refusal::NotSealed),
             Request::Accuse(pair) => {
                 self.strangers.charge(shared.now, DRAW_COST_ITEMS);
                 let [first, second] = (**pair).clone();

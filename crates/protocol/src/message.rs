@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::{Address, BurnProof, Note, OneTimeKey, Signed, Spend, WalletAddress};
-use thistle_overlay::{GroupId, Peer, Prefix, Zone};
+use thistle_overlay::{GroupId, Peer, Position, Prefix, Seat, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
 use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
@@ -178,6 +178,9 @@ pub enum Request {
     },
     /// Whether a node key has a seat, in any stage. Any node answers with [`Reply::HasSeat`].
     HasSeat(PublicKey),
+    /// The seats in the zone of a position that may be standing aside, however long they have. A
+    /// member of that position's group answers with [`Reply::Seats`].
+    StandingAside(Position),
 }
 
 impl Request {
@@ -203,7 +206,9 @@ impl Request {
             }
             Self::List { pass, .. } | Self::Take { pass, .. } => Address::of(&pass.inbox),
             Self::Clear(clearance, _) => Address::of(&clearance.inbox),
-            Self::Payout | Self::Introduce | Self::Scan { .. } => Address(Hash::default()),
+            Self::Payout | Self::Introduce | Self::Scan { .. } | Self::StandingAside(_) => {
+                Address(Hash::default())
+            }
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
         }
@@ -272,6 +277,8 @@ pub enum Reply {
     },
     /// Whether the sender's roster has the key.
     HasSeat(bool),
+    /// The seats that were asked for.
+    Seats(Vec<Seat>),
 }
 
 /// Why bytes are not a message.

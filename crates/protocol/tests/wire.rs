@@ -279,6 +279,8 @@ impl Samples {
         messages.extend(words.map(Message::Holes));
         messages.push(Message::request(1, group, Request::HasSeat(self.slot.owner)));
         messages.push(Message::Reply { id: 1, group, body: Reply::HasSeat(true) });
+        messages.push(Message::request(1, group, Request::StandingAside(Position(2))));
+        messages.push(Message::Reply { id: 1, group, body: Reply::Seats(Vec::new()) });
         messages
     }
 }

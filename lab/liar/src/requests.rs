@@ -81,6 +81,7 @@ impl Scene<'_> {
                 Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
             }
             Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
+            Request::StandingAside(_) => Reply::Seats(self.roster.idle().to_vec()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
             Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
                 return None;

@@ -149,9 +149,7 @@ impl Membership {
                 votes.vouched(context, from.key, fact, signature, again);
             }
             Message::News { fact, certificate, relay } => {
-                proof::file(context, &fact, &certificate);
-                self.is_unsettled |= self.life.outlive(context, &fact, &certificate);
-                self.spread.receive(context, News { from, fact, certificate, relay });
+                self.take_news(News { from, fact, certificate, relay });
             }
             Message::Bulletin { depth, facts } => {
                 self.spread.bulletins.receive(context, from.key, depth, &facts);
@@ -216,6 +214,12 @@ impl Membership {
             | Message::Listed { .. }
             | Message::Facts(_) => {}
         }
+    }
+
+    fn take_news(&mut self, news: News) {
+        proof::file(&mut self.context, &news.fact, &news.certificate);
+        self.is_unsettled |= self.life.outlive(&self.context, &news.fact, &news.certificate);
+        self.spread.receive(&mut self.context, news);
     }
 
     pub(super) fn inquire(&mut self, from: Peer, facts: Vec<Fact>, may_prove: bool) {

@@ -30,7 +30,7 @@ use crate::inquiry::Inquiries;
 use crate::knocks::Askers;
 use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
-use crate::message::Need;
+use crate::message::{Extent, Need};
 use crate::patrol::Patrol;
 use crate::petitions::{Petitions, admit};
 use crate::provenance::founding_life;
@@ -288,6 +288,21 @@ impl Membership {
             away: roster.resident_under(Prefix::ROOT).filter(may_return).copied().collect(),
             long_gone: book.shelved_count(),
         }
+    }
+
+    /// The seats in the zone of `position` that could stand aside, even those that are too old for a
+    /// [`Self::listing`]. Also gives how many facts it read.
+    pub fn standing_aside(&self, position: Position) -> (Vec<Seat>, usize) {
+        let (roster, zone) = (self.roster(), self.roster().zone_prefix(position));
+        let facts = self.context.book.page(Extent::Whole, zone.into(), usize::MAX);
+        // The exact test takes a pass over the whole roster.
+        let machines =
+            BTreeSet::from_iter(roster.live_under(zone.widened(3)).iter().map(Seat::machine));
+        let idle = facts.iter().filter(|it| !it.seat.stage.is_live() && !it.is_retired());
+        let seats = idle.map(|fact| fact.seat).filter(|seat| {
+            machines.contains(&seat.machine()) && seat.would_crowd(roster.live(), roster.quorum())
+        });
+        (seats.collect(), facts.len())
     }
 
     /// Pings a member, so that [`Self::is_silent`] is up to date once [`Self::is_probing`] ends.

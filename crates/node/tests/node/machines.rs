@@ -274,3 +274,32 @@ fn a_neighbour_that_gives_notice_for_ever_keeps_nobody_from_standing_aside() {
     }
     assert_eq!(aside(&world).len(), 1);
 }
+
+#[test]
+fn a_node_that_has_long_stood_aside_is_found_although_no_listing_has_it() {
+    let mut plan = Plan { shelves: true, ..crowded() };
+    plan.config.membership.seats_per_date = 1;
+    let Scene { mut world, client } = Scene::of(plan);
+    let [third] = aside(&world)[..] else { panic!("{:?} stand aside", aside(&world)) };
+    let (key, nodes) = (world.peer(third).key, world.nodes());
+    // Each return makes a date.
+    for node in &nodes[9..15] {
+        world.wipe(*node);
+        world.run_for(3 * SOON);
+        world.settle();
+    }
+    world.crash(nodes[15]);
+    world.run_for(6 * SOON);
+    assert_eq!(aside(&world), [third]);
+    let listing = world.node(nodes[14]).unwrap().listing();
+    assert!(listing.away.iter().all(|seat| seat.key != key), "its fact is not old");
+
+    let secrets = Vec::from_iter(nodes[1..3].iter().map(|liar| world.secret(*liar).clone()));
+    let plot = thistle_liar::Plot::new(1, secrets);
+    nodes[1..3].iter().for_each(|liar| world.corrupt(*liar, plot.clone()));
+    let roster = thistle_overlay::Roster::new(world.network().quorum(), listing.live);
+    let asker = world.client(client);
+    let (seats, unanswered) =
+        world.block_on(client, async move { asker.seats_aside(&roster).await });
+    assert_eq!((Vec::from_iter(seats.iter().map(|seat| seat.key)), unanswered), (vec![key], 0));
+}

@@ -1,5 +1,6 @@
 //! `thistle node members`: the roster as a payout file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_daemon::{NodeDirectory, control};
 use thistle_money::{Amount, WalletAddress};
-use thistle_overlay::{Seat, Stage};
+use thistle_overlay::{Roster, Seat, Stage};
 use thistle_program::output::{Format, notice};
 use thistle_protocol::{Reply, Request};
 use thistle_runtime::Driver;
@@ -60,12 +61,18 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let listing = control::members(directory)?;
     let (quorum, live_count, long_gone) = (network.quorum(), listing.live.len(), listing.long_gone);
     let would_crowd = |seat: &&Seat| seat.would_crowd(&listing.live, quorum);
-    let seats: Vec<Seat> =
-        listing.live.iter().chain(listing.away.iter().filter(would_crowd)).copied().collect();
+    let known = listing.live.iter().chain(listing.away.iter().filter(would_crowd));
+    let mut seats = BTreeMap::from_iter(known.map(|seat| (seat.key, *seat)));
+    let roster = Roster::new(quorum, listing.live.iter().copied());
     let (mut driver, mut host) = Driver::host(&network)?;
     let client = host.client().with_patience(PATIENCE);
-    let mut members: Vec<Member> = driver.block_on(&mut host, async move {
-        stream::iter(seats).map(|seat| ask(&client, seat)).buffer_unordered(WINDOW).collect().await
+    let (mut members, silent_zones) = driver.block_on(&mut host, async move {
+        let (aside, silent_zones) = client.seats_aside(&roster).await;
+        for seat in aside {
+            seats.entry(seat.key).or_insert(seat);
+        }
+        let asked = stream::iter(seats.into_values()).map(|seat| ask(&client, seat));
+        (asked.buffer_unordered(WINDOW).collect::<Vec<_>>().await, silent_zones)
     })?;
     members.retain(|member| member.answered || !member.stands_aside);
     members.sort_unstable_by_key(|member| member.key);
@@ -95,7 +102,14 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     if long_gone > 0 {
         notice!("left out: {long_gone} older seats that were retired or evicted");
     }
-    let report = serde_json::json!({"members": members, "away": away, "long_gone": long_gone});
+    if silent_zones > 0 {
+        notice!(
+            "left out: any node that has long stood aside in {silent_zones} zones that did not answer"
+        );
+    }
+    let report = serde_json::json!({
+        "members": members, "away": away, "long_gone": long_gone, "silent_zones": silent_zones
+    });
     format.print(&report, rows.join("\n"))
 }
 
