@@ -7,7 +7,7 @@ use std::time::Duration;
 use thistle_money::Spend;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
-use thistle_world::{Filter, Id, Verdict, World};
+use thistle_world::{Envelope, Filter, Id, Verdict, World};
 
 use crate::{SOON, Scene, is_burnt, record};
 
@@ -106,4 +106,40 @@ fn a_half_is_not_refused_for_a_burnt_parent_before_its_group_has_seen_it() {
     first_reply(&mut scene, loner, &second);
     scene.world.lift(filter);
     assert!(burns_within_a_minute(&mut scene, &second), "the key never burnt");
+}
+
+#[test]
+#[should_panic(expected = "the key burnt late")] // Known bug: burn-late-behind-kept-junk
+fn halves_meet_within_a_minute_however_many_other_spends_are_kept() {
+    let mut scene = Scene::new(NODES);
+    let (coin, holders) = (scene.paid(100), [0, 1].map(|index| scene.world.nodes()[index]));
+    let stuck = scene.world.purse(1).input.key.address();
+    let unanswered = |only: Option<_>| {
+        move |envelope: &Envelope| match &envelope.message {
+            Message::Request { body: Request::Check { address, .. }, .. }
+                if only.is_none_or(|only| only == *address) =>
+            {
+                Verdict::Drop
+            }
+            _ => Verdict::Pass,
+        }
+    };
+    scene.world.filter(unanswered(Some(stuck)));
+    // One subnet fills the room, and others most of the reserve.
+    let mut names = 1000..;
+    for count in std::iter::once(2048).chain([16; 60]) {
+        for name in names.by_ref().take(count) {
+            let junk = scene.world.purse(1).pay(name).1.pay(0).0;
+            holders.iter().for_each(|holder| scene.send_write(*holder, &junk));
+        }
+        scene.client = scene.world.add_client();
+    }
+    scene.world.run_for(SOON);
+    let cut = scene.world.filter(unanswered(None));
+    let halves = [101, 102].map(|name| coin.pay(name).0);
+    for (holder, half) in holders.into_iter().zip(&halves) {
+        assert_eq!(first_reply(&mut scene, holder, half), Some(KEPT));
+    }
+    scene.world.lift(cut);
+    assert!(burns_within_a_minute(&mut scene, &halves[0]), "the key burnt late");
 }
