@@ -19,6 +19,8 @@ use crate::{Result, draws};
 const MAX_ATTEMPTS: usize = 8;
 /// The more spends are kept, the rarer each one's check, so that a stalled group is not swamped.
 const PAUSE_PER_KEPT: Duration = Duration::from_millis(20);
+/// Half a conflict may be among them. This and its wait for a turn stay well within the minute of a burn.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Flight {
@@ -130,7 +132,7 @@ impl Flight {
             Err(refusal) => refusal,
         };
         let group = shared.sealed_group(address).map_or(GroupId::NONE, |group| group.id());
-        let pause = POSTPONED_PAUSE.max(PAUSE_PER_KEPT * kept.len() as u32);
+        let pause = (PAUSE_PER_KEPT * kept.len() as u32).clamp(POSTPONED_PAUSE, LONGEST_PAUSE);
         attempt.step = Step::Postponed { until: shared.now + pause };
         if refusal == Refusal::ParentBurnt && attempt.row.is_none() {
             // Of all lasting refusals, only this can meet a true spend whose rival is saved.

@@ -109,7 +109,6 @@ fn a_half_is_not_refused_for_a_burnt_parent_before_its_group_has_seen_it() {
 }
 
 #[test]
-#[should_panic(expected = "the key burnt late")] // Known bug: burn-late-behind-kept-junk
 fn halves_meet_within_a_minute_however_many_other_spends_are_kept() {
     let mut scene = Scene::new(NODES);
     let (coin, holders) = (scene.paid(100), [0, 1].map(|index| scene.world.nodes()[index]));
