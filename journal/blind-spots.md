@@ -15,7 +15,7 @@ rare fault. They needed a request that the random users never made, or three ste
 
 ## What catches 0.3.0
 
-A developer (a model) who wrote none of the fixes ran each on the programs of 0.3.0 and of 0.4.0. On 0.4.0 none gave a violation.
+A developer (a model) who wrote none of the fixes ran each on the programs of 0.3.0 and of 0.4.0. On 0.4.0 none of these gave a violation, but see [below](#what-they-found-in-040).
 
 | Drill or run | Rule | On 0.3.0 |
 |---|---|---|
@@ -40,14 +40,22 @@ A developer (a model) who wrote none of the fixes ran each on the programs of 0.
 | `dead-cell` | `swallowed` | 1 of 1: 2 payments. How many depends on the cell that is drawn. |
 | `shops-lossy-liars` | `progress`, `event_meaning`, `refused_but_paid` | 1 of 1: 4 proofs of paid orders got 400. |
 | `shops-power-cuts` | `event_meaning`, `refused_but_paid` | 1 of 1, but **not for its power cuts**: those are bugs of the wallet. |
-| Any run with payouts | `takeover` | **Cannot catch it**, since 0.3.0 has neither refusal. Only `checks/tests` shows that the rule bites. |
+| Any run with payouts | `takeover`, `late_takeover` | **Cannot catch it**, since 0.3.0 has neither refusal. `checks/tests` shows that the rules bite. |
 
 ## Two refusals that were taken on trust
 
 Since 0.4.0 a takeover is final, and a row that may correct one which a takeover found paid needs `--again`. The checker's users were first
-taught to get past both whenever the message appeared, so a false refusal would have gone unseen. The rule `takeover` now asks the record for the cause:
+taught to get past both whenever the message appeared, so a false refusal would have gone unseen. The rules `takeover` and `late_takeover` now ask the record for the cause:
 another payout of that owner, with `--ignore-unfinished` and a like row, while the blamed one was unfinished. A payout that is called taken over
 must have paid nothing, and `--again` is added only if no row was refused for anything else.
+
+## What they found in 0.4.0
+
+- **`late_takeover`, in `savers-stalls`.** A folder with a waiting order and `--ignore-unfinished` takes a payout that another copy has finished for one that was cut short.
+  It records that, and from then on such runs to those addresses need `--again`. It needs no stall, and `finished-payout` shows it. Nothing is paid wrongly. The short runs
+  can meet it by chance, so they count it and do not fail: take it out of `KNOWN_BUGS` with the fix.
+- **`delivery`, in `early-ids-evictions`.** This is [a known bug](bugs/stalled-page-reorders-events.md), here on real processes. After an even split of 55 s, with servers restored meanwhile,
+  a shop that skips known ids delivered some invoices twice and one never. The rules excuse a shop that was told `has_stalled_records` in a balance, and these were not.
 
 ## Wrong guesses
 

@@ -57,8 +57,14 @@ def test_a_correction_needs_a_takeover_of_what_it_corrects(damage: Callable[[Riv
     rivals = Rivals()
     rivals.payout("a", 0)
     rivals.payout("c", 1, CORRECTS)
-    assert "takeover" not in rivals.rules()
+    assert not {"takeover", "late_takeover"} & rivals.rules()
     damage(rivals)
+    assert {"takeover", "late_takeover"} & rivals.rules()
+
+
+def test_a_correction_of_a_payout_that_never_ran_is_no_known_bug() -> None:
+    rivals = Rivals()
+    rivals.payout("c", 1, CORRECTS.replace('"a"', '"z"'))
     assert "takeover" in rivals.rules()
 
 

@@ -28,7 +28,9 @@ def takeovers(books: Books) -> Violations:
     for entry in (entry for entry in _runs(books) if TAKEN_OVER in entry["error"]):
         name, runs = id_in(entry["arguments"]), _runs(books, entry)
         own = [run for run in runs if id_in(run["arguments"]) == name and (name or run["code"])]
-        rivals = [rival for rival in _takeovers_of(own, runs) if rival["start_s"] < entry["end_s"]]
+        rivals = [
+            rival for rival in _takeovers_of(own, runs, _done_s(own)) if rival["start_s"] < entry["end_s"]
+        ]
         if not rivals or any(run["code"] == 0 for run in own):
             yield Violation("takeover", f"{name_of(entry)} blames a takeover that cannot have ended it")
         for payment in (books.payments[row] for row in _rows(entry)):
@@ -45,8 +47,11 @@ def corrections(books: Books) -> Violations:
             blamed = [run for run in runs if id_in(run["arguments"]) == name]
             sheets = {_rows(run) for run in blamed if not _rows(run) & _rows(entry)}
             payouts = [[run for run in blamed if _rows(run) == sheet] for sheet in sheets]
-            if not any(_payees(own[0]) & _payees(entry) and _takeovers_of(own, runs) for own in payouts):
+            payouts = [own for own in payouts if _payees(own[0]) & _payees(entry)]
+            if not any(_takeovers_of(own, runs, math.inf) for own in payouts):
                 yield Violation("takeover", f"{name_of(entry)} has no cause to blame {name!r}")
+            elif not any(_takeovers_of(own, runs, _done_s(own)) for own in payouts):
+                yield Violation("late_takeover", f"{name_of(entry)} takes {name!r} for cut short")
 
 
 def wages(books: Books) -> Violations:
@@ -60,11 +65,14 @@ def wages(books: Books) -> Violations:
             yield Violation("row_unpaid", f"{name_of(entry)} lacks {lacking} rows")
 
 
-def _takeovers_of(payout: list[Entry], runs: list[Entry]) -> list[Entry]:
-    """The runs with leave to end it, and a row like one of its own, while it may have been unfinished."""
+def _done_s(payout: list[Entry]) -> float:
+    """A run that had something to remark may not have reached the archive."""
+    return min((run["end_s"] for run in payout if not run["code"] and not run["error"]), default=math.inf)
+
+
+def _takeovers_of(payout: list[Entry], runs: list[Entry], done_s: float) -> list[Entry]:
+    """The runs with leave to end it, and a row like one of its own, between its start and `done_s`."""
     began_s = min(run["start_s"] for run in payout)
-    # A run that had something to remark may not have reached the archive.
-    done_s = min((run["end_s"] for run in payout if not run["code"] and not run["error"]), default=math.inf)
     payees = {payee for run in payout for payee in _payees(run)}
     amounts = {row["amount"] for run in payout for row in run["about"].get("pays", [])}
     return [

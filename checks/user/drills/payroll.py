@@ -1,6 +1,6 @@
 """A payout of several batches to one address is stopped, and finished in each way that the manual gives.
 
-Equal rows cannot be traced, so these wallets are outside the books. `payouts.wages` counts their rows.
+Equal rows cannot be traced, so a `Payroll` is outside the books. `payouts.wages` counts its rows.
 """
 
 import itertools
@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 
 from user.drills.aim import Aim
 from user.fleet import NETWORK
-from user.people import Row
+from user.people import Row, paying, tokens
 from user.program import PATIENCE_S, Entry, StuckError, wait_for
 from user.stage import Stage
 
@@ -129,6 +129,20 @@ def paused(stage: Stage) -> None:
     aim = Aim(0.3, 1.4)
     payrolls = (Payroll(stage, name, MANY_ROWS, has_memos=True) for name in _names("paused"))
     next(it for it in payrolls if it.is_taken_over_while_paused(aim)).count()
+
+
+def finished_elsewhere(stage: Stage) -> None:
+    """A folder with a waiting order pays new rows, after the other folder has finished a payout."""
+    for number in range(6):
+        (waiter, other), payee = stage.open(f"waiter{number}"), stage.open_empty(f"paid{number}").owner
+        name = f"waiting{number}"
+        with stage.cut_off(waiter):
+            arguments = [payee.address, tokens(1), f"--id={name}", f"--memo={name}", "--timeout=2"]
+            waiter.wallet("send", *arguments, pays=paying([(name, payee, 1)]))
+        for holder in (other, waiter):
+            name = f"{holder.folder}-payout"
+            holder.save(name, rows := [(f"{name}-row", payee, holder.new_amount() + 1)], ",")
+            holder.insist("payout", f"{name}.csv", f"--id={name}", "--ignore-unfinished", pays=paying(rows))
 
 
 def _names(prefix: str) -> Iterator[str]:
