@@ -255,6 +255,11 @@ impl Handover {
         self.territory.at(position).filter(|patch| patch.is_sealed()).map(|patch| &patch.group)
     }
 
+    /// The view at `position`, if this node is sealed in it.
+    pub fn sealed_view(&self, position: Position) -> Option<&View> {
+        self.territory.at(position).filter(|patch| patch.is_sealed()).map(|patch| &*patch.duty.view)
+    }
+
     /// When it last sealed any cell.
     pub fn sealed_at(&self) -> Time {
         self.sealed_at

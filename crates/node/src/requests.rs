@@ -303,6 +303,12 @@ fn serve_sealed(
             shared.records.add_rival(&address, signed)?;
             Reply::Done
         }
+        (Request::Read(_), _) if shared.abstains(&address, None)? => {
+            Reply::Refused(Refusal::NotSealed)
+        }
+        (Request::ReadSpend(_, tx), _) if shared.abstains(&address, Some(tx))? => {
+            Reply::Refused(Refusal::NotSealed)
+        }
         (Request::Read(_), _) => Reply::Record(shared.records.spend(&address)?.map(Box::new)),
         (Request::ReadSpend(_, tx), _) => {
             Reply::Record(shared.records.spend_of(&address, tx)?.map(Box::new))

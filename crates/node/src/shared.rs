@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use thistle_crypto::{PublicKey, SecretKey};
+use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
-use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
+use thistle_protocol::{
+    Message, Network, Refusal, Reply, Request, ShortId, Subnet, Time, position_of,
+};
 
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
@@ -17,7 +19,7 @@ use crate::records::Records;
 use crate::replication::Flows;
 use crate::reply_shares::ReplyShares;
 use crate::strain::Strain;
-use crate::{Config, Counters};
+use crate::{Config, Counters, Result};
 
 pub(crate) struct Shared {
     pub now: Time,
@@ -67,6 +69,23 @@ impl Shared {
     /// The group at `address`, if this node may mark and answer there now.
     pub fn sealed_group(&self, address: &Address) -> Option<Arc<Group>> {
         self.handover.as_ref()?.sealed_group(position_of(address)).cloned()
+    }
+
+    /// The digest of the view at `address`, if this node is sealed there.
+    pub fn sealed_view(&self, address: &Address) -> Option<Hash> {
+        self.handover.as_ref()?.sealed_view(position_of(address)).map(|view| view.digest())
+    }
+
+    /// Whether it must not deny the spend of `tx`, which an earlier group may have saved. With no
+    /// `tx` that is the key's only spend, since a burn is always shown.
+    pub fn abstains(&mut self, address: &Address, tx: Option<ShortId>) -> Result<bool> {
+        let own = match tx {
+            Some(tx) => self.records.version_of(address, tx)?.filter(|it| ShortId::of(it.tx) == tx),
+            None => self.records.spend_version(address)?.filter(|it| !it.is_burnt),
+        };
+        let Some(own) = own.filter(|own| !own.is_marked()) else { return Ok(false) };
+        let view = self.sealed_view(address);
+        self.records.question_words(address, ShortId::of(own.tx), view)
     }
 
     pub fn is_member(&self, address: &Address) -> bool {

@@ -8,6 +8,7 @@ mod backing;
 mod cells;
 mod chunks;
 mod foreign;
+mod hearsay;
 mod log;
 mod memo;
 mod migration;
@@ -18,6 +19,7 @@ mod spends;
 mod witnesses;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
@@ -31,6 +33,7 @@ pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
 pub use self::foreign::holds_foreign_spends;
+pub(crate) use self::hearsay::WordName;
 use self::log::Log;
 use self::memo::Memo;
 pub use self::row::{read as stored_item, write as stored_row};
@@ -52,6 +55,7 @@ pub(crate) const DOUBTS: Table = Table(6);
 pub(crate) const PAST_VIEWS: Table = Table(7);
 pub(crate) const KEPT_SPENDS: Table = Table(8);
 pub(crate) const STRAYS: Table = Table(12);
+const HEARSAY: Table = Table(13);
 
 /// An address, a kind and an id.
 const INBOX_KEY_BYTES: usize = 32 + 1 + 16;
@@ -82,6 +86,7 @@ pub(crate) struct Records {
     /// What the chunk that is being taken says of the item that is being merged.
     in_chunk: Option<Entry>,
     tickets: admissions::Tickets,
+    questioned: BTreeSet<WordName>,
     pub witnesses: Witnesses,
 }
 
@@ -119,6 +124,7 @@ impl Records {
             changes: Vec::new(),
             in_chunk: None,
             tickets: Default::default(),
+            questioned: BTreeSet::new(),
             witnesses: Witnesses::default(),
         };
         records.load_tickets()?;

@@ -18,7 +18,7 @@ use thistle_rules::{Grant, backs};
 use thistle_store::{StoreExt, decode};
 
 use crate::Result;
-use crate::records::{DOUBTS, Records};
+use crate::records::{DOUBTS, Records, WordName as Name};
 use crate::shared::Shared;
 
 const RETRIED_AT_ONCE: usize = 128;
@@ -46,8 +46,15 @@ struct Doubt {
     tries: u8,
 }
 
-/// The speaker, and the spend.
-type Name = (PublicKey, Address, ShortId);
+impl Doubt {
+    /// The word, as its speaker's log would list it.
+    fn entry(&self, &(_, address, tx): &Name) -> Entry {
+        Entry {
+            key: Key { address, kind: Kind::Marked(tx) },
+            version: Version::Spend(self.version),
+        }
+    }
+}
 
 fn encode((speaker, address, tx): &Name) -> Vec<u8> {
     [&speaker.0[..], &address.0.0, &tx.0].concat()
@@ -198,10 +205,15 @@ impl Doubts {
         };
         // A first denial may only be early, so it takes a retry to find a word lone.
         // With enough backers, neighbours may yet confirm that they were one group.
-        let is_lone = !has_news
-            && backing.backers.len() < quorum.witnesses()
-            && backing.most_in_one_group(may_back) < quorum.witnesses();
+        let is_short = backing.backers.len() < quorum.witnesses();
+        let is_lone =
+            !has_news && is_short && backing.most_in_one_group(may_back) < quorum.witnesses();
+        // An evicted member that does not answer is one of the `f` faults, like one that denies its mark.
+        let may_yet_back = |key: &PublicKey| may_back(key) && !shared.membership.is_evicted(key);
+        let is_ruled_out = is_short && backing.most_in_one_group(may_yet_back) < quorum.witnesses();
+        let view = shared.sealed_view(address);
         for name in words.iter().map(|(speaker, _)| (*speaker, *address, ShortId::of(claim.tx))) {
+            shared.records.note_word(&name, view, is_ruled_out)?;
             if !is_lone {
                 self.lone.remove(&name);
             } else if self.lone.len() < MAX_LONE {
@@ -287,10 +299,14 @@ impl Doubts {
         let overdue =
             self.first_tried_at.iter().filter(|(_, at)| shared.now - **at >= LONGEST_WAIT);
         self.overdue = overdue.map(|(speaker, _)| *speaker).collect();
+        for name in shared.records.take_questioned() {
+            let doubt: Option<Doubt> = shared.records.store().load(DOUBTS, &encode(&name))?;
+            standing.entry(name.0).or_default().extend(doubt.map(|doubt| doubt.entry(&name)));
+        }
         if shared.now < self.retry_at {
             return Ok(standing);
         }
-        for (name @ (speaker, address, tx), mut doubt) in self.next_rows(shared)? {
+        for (name @ (speaker, address, _), mut doubt) in self.next_rows(shared)? {
             let own = shared.records.spend_version(&address)?;
             let is_held = held.iter().any(|cell| cell.contains(position_of(&address)));
             let is_spent = doubt.tries >= MAX_TRIES;
@@ -302,6 +318,7 @@ impl Doubts {
             {
                 self.lone.remove(&name);
                 shared.records.store_mut().delete(DOUBTS, &encode(&name));
+                shared.records.forget_word(&name);
                 continue;
             }
             if !is_spent && shared.sealed_group(&address).is_some() {
@@ -322,11 +339,10 @@ impl Doubts {
             if let Some(own) = own.filter(|own| !is_spent && !own.is_burnt && !own.is_marked()) {
                 shared.records.revisit(Entry { key, version: Version::Spend(own) });
             }
-            let key = Key { address, kind: Kind::Marked(tx) };
-            standing
-                .entry(speaker)
-                .or_default()
-                .push(Entry { key, version: Version::Spend(doubt.version) });
+            let entries = standing.entry(speaker).or_default();
+            if !entries.contains(&doubt.entry(&name)) {
+                entries.push(doubt.entry(&name));
+            }
         }
         Ok(standing)
     }

@@ -292,6 +292,9 @@ impl Replicator {
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
+        if self.retries.hasten(shared) {
+            self.due = Some(shared.now);
+        }
         shared.pacer.begin_turn(shared.now);
         self.common.idle_pacer.begin_turn(shared.now);
         self.common.round_pacer.begin_turn(shared.now);

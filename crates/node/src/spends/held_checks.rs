@@ -93,6 +93,9 @@ impl HeldChecks {
 impl Waiter {
     fn answer(mut self, shared: &mut Shared, address: &Address) -> Result {
         let Some(group) = shared.sealed_group(address) else { return Ok(()) };
+        if shared.abstains(address, None)? {
+            return Ok(());
+        }
         let state = shared.records.spend_state(address)?;
         shared.correct(&mut self.asker, address, group.id());
         shared.answer(&self.asker, address, group.id(), Reply::State(state));
