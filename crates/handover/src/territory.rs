@@ -77,6 +77,13 @@ impl Duty {
         self.is_released = false;
     }
 
+    /// A node that starts owes its last view, so that it catches up before it answers.
+    fn restarted(&self) -> Self {
+        let owed = if self.owed.is_empty() { vec![self.view.clone()] } else { self.owed.clone() };
+        let say = if self.say == Say::Ready { Say::Spoken } else { self.say };
+        Self { owed, say, view: self.view.clone(), ..*self }
+    }
+
     pub fn seal(&mut self) {
         self.owed.clear();
         self.say = Say::Spoken;
@@ -152,6 +159,8 @@ pub(crate) struct Territory {
     /// What the patches were laid out for.
     layout: Option<Layout>,
     is_unsaved: bool,
+    /// What a restart would begin with.
+    saved: Duties,
     scopes: Scopes,
     are_scopes_unsaved: bool,
     /// Grows with every change of a patch.
@@ -178,21 +187,15 @@ impl Territory {
         territory.duties()
     }
 
-    /// A node that starts owes its last view, so that it catches up before it answers.
     pub fn restart(mut resting: Duties, mut scopes: Scopes) -> Self {
         let mut are_scopes_unsaved = false;
         for (_, duty) in &mut resting {
             for view in duty.owed.iter().chain([&duty.view]) {
                 are_scopes_unsaved |= scopes.note(view.scope());
             }
-            if duty.owed.is_empty() {
-                duty.owed.push(duty.view.clone());
-            }
-            if duty.say == Say::Ready {
-                duty.say = Say::Spoken;
-            }
+            *duty = duty.restarted();
         }
-        Self { resting, scopes, are_scopes_unsaved, ..Self::default() }
+        Self { saved: resting.clone(), resting, scopes, are_scopes_unsaved, ..Self::default() }
     }
 
     /// Must come before any seal, release or report.
@@ -258,8 +261,20 @@ impl Territory {
         awake.chain(self.resting.iter().cloned()).collect()
     }
 
+    /// The duties, if a restart would not come to the same from those on the disk. Each write makes
+    /// earlier copies of the disk old ones, which a mere restart and its seal must not.
     pub fn take_unsaved(&mut self) -> Option<Duties> {
-        std::mem::take(&mut self.is_unsaved).then(|| self.duties())
+        let duties = std::mem::take(&mut self.is_unsaved).then(|| self.duties())?;
+        let restarted = Vec::from_iter(duties.iter().map(|(cell, duty)| (*cell, duty.restarted())));
+        let is_saved = |(cell, duty): &(Cell, Duty)| {
+            let touching = self.saved.iter().filter(|(old, _)| old.intersection(*cell).is_some());
+            cell.without(touching.filter(|(_, old)| old == duty).map(|(old, _)| *old)).is_empty()
+        };
+        if restarted.iter().all(is_saved) {
+            return None;
+        }
+        self.saved = restarted;
+        Some(duties)
     }
 
     pub fn scopes(&self) -> &Scopes {

@@ -7,7 +7,6 @@ use thistle_world::World;
 use crate::{SOON, Scene};
 
 #[test]
-#[should_panic(expected = "the group stays shut")] // Known bug: old-disks-void-the-real-ones
 fn a_group_reopens_when_the_real_disks_replace_exposed_ones_one_at_a_time() {
     let mut scene = Scene::new(7);
     let nodes = scene.world.nodes();
@@ -21,7 +20,7 @@ fn a_group_reopens_when_the_real_disks_replace_exposed_ones_one_at_a_time() {
     let real = Vec::from_iter(wrong.iter().map(|id| world.snapshot(*id)));
 
     wrong.iter().zip(old).for_each(|(id, disk)| world.rollback(*id, disk));
-    // Each start seals, which raises the old disks' counters.
+    // Each start seals, which must not raise the old disks' counters past the real ones.
     for _ in 0..14 {
         world.run_for(Duration::from_secs(3));
         wrong.iter().for_each(|id| world.crash(*id));
