@@ -24,7 +24,7 @@ use thistle_overlay::{Peer, Seat};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, replace};
 use thistle_program::home;
 use thistle_protocol::{Network, Rules};
-use thistle_store::{DiskStore, damaged};
+use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_ticket::Admission;
 
 use crate::files::{self, Version};
@@ -162,15 +162,22 @@ impl NodeDirectory {
     }
 
     /// Whether the node has founded or joined a network. It fails if only the store shows that,
-    /// since founding or joining again would void the store or pay for nothing.
+    /// since founding or joining again would void the store or pay for nothing. It also fails on
+    /// another node's store.
     pub fn has_seat(&self) -> Result<bool, DaemonError> {
         if files::exists(&self.path.join(NETWORK_FILE))? {
             return Ok(true);
         }
-        if DiskStore::exists(&self.store_path())? {
-            return Err(DaemonError::NoNetworkFile(self.path.clone()));
+        if !DiskStore::exists(&self.store_path())? {
+            return Ok(false);
         }
-        Ok(false)
+        // One that is in use or damaged shows no owner, and may be this node's.
+        let is_anothers = DiskStore::open(self.store_path())
+            .and_then(|store| thistle_node::is_anothers(&store, self.secret.public()));
+        Err(match is_anothers {
+            Ok(true) => StoreError::Foreign.into(),
+            _ => DaemonError::NoNetworkFile(self.path.clone()),
+        })
     }
 
     /// The store in which a join keeps its progress.

@@ -59,7 +59,7 @@ pub use commons::Commons;
 pub use departed::Departed;
 pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
 pub use membership::{Membership, found};
-pub use provenance::{has_run, is_own_life};
+pub use provenance::{has_run, is_own_life, lacks_seat};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {

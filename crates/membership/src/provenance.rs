@@ -1,6 +1,6 @@
 //! What a store's life shows of where it comes from.
 
-use thistle_crypto::SecretKey;
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{Position, Stage};
 use thistle_store::{Store, StoreError};
@@ -39,4 +39,11 @@ pub fn is_own_life(
         }
     })?;
     Ok(is_own)
+}
+
+/// Whether `store` has had an incarnation in a network in which `key` has no seat.
+pub fn lacks_seat(store: &dyn Store, key: PublicKey) -> Result<bool, StoreError> {
+    let mut is_lacking = Record::load(store)?.is_some_and(|record| record.held.is_some());
+    tables::for_each(store, tables::FACTS, |Fact { seat, .. }| is_lacking &= seat.key != key)?;
+    Ok(is_lacking)
 }

@@ -42,7 +42,9 @@ mod toll;
 pub use config::{Config, Setup};
 pub use holdings::STANDBY_SLACK;
 pub use node::{Node, found};
-pub use records::{holds_foreign_spends, plant, plant_sorted, stored_item, stored_row};
+pub use records::{
+    holds_foreign_spends, is_anothers, plant, plant_sorted, stored_item, stored_row,
+};
 pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
 pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};

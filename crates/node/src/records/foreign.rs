@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use thistle_crypto::SecretKey;
+use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_store::{Store, StoreError, StoreExt, decode};
@@ -25,6 +25,14 @@ pub(crate) fn claim(store: &mut dyn Store, network: NetworkId, secret: &SecretKe
     }
     store.save(META, b"owner", &owner);
     Ok(())
+}
+
+/// Whether `store` is plainly not that of the node with `key`, for a caller that knows no network.
+pub fn is_anothers(store: &dyn Store, key: PublicKey) -> Result<bool> {
+    match store.load::<(NetworkId, PublicKey)>(META, b"owner")? {
+        Some((_, owner)) => Ok(owner != key),
+        None => thistle_membership::lacks_seat(store, key),
+    }
 }
 
 /// Whether the store's first spend was signed for another network.

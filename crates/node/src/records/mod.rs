@@ -32,7 +32,7 @@ use self::backing::Backing;
 pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
-pub use self::foreign::holds_foreign_spends;
+pub use self::foreign::{holds_foreign_spends, is_anothers};
 pub(crate) use self::hearsay::WordName;
 use self::log::Log;
 use self::memo::Memo;

@@ -10,7 +10,7 @@ use crate::old_files::copy;
 use crate::operator::{NETWORK, found, start_all};
 use crate::support::{Folder, free_address, wait_until};
 
-const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
+pub const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 
 fn rows(path: &Path) -> Vec<(u8, Vec<u8>, Vec<u8>)> {
     let (store, mut rows) = (DiskStore::open(path).unwrap(), Vec::new());
