@@ -62,6 +62,8 @@ struct Member {
     is_busy: Option<bool>,
     /// It was asked something else than the exchange's own request.
     is_redirected: bool,
+    /// Its last answer did not suffice. A zone that trails that answer is no new one.
+    is_asked_again: bool,
     zone: Option<Box<Zone>>,
     /// The size of its last answer.
     bytes: usize,
@@ -208,8 +210,11 @@ impl Exchange {
     }
 
     /// Asks a member again after a pause, although its answer counts.
-    pub fn ask_again(&self, key: &PublicKey) {
-        self.members.iter().filter(|it| it.peer.key == *key).for_each(|it| it.call.repeat_later());
+    pub fn ask_again(&mut self, key: &PublicKey) {
+        for member in self.members.iter_mut().filter(|member| member.peer.key == *key) {
+            member.is_asked_again = true;
+            member.call.repeat_later();
+        }
     }
 
     /// Replaces the request, for all who have not answered it yet.
@@ -261,6 +266,7 @@ impl Exchange {
                     named,
                     is_busy: None,
                     is_redirected: false,
+                    is_asked_again: false,
                     zone: None,
                     bytes: 0,
                 });
@@ -416,10 +422,11 @@ impl Exchange {
             _ => {}
         }
         member.bytes = borsh::object_length(&reply).unwrap_or(0);
+        member.is_asked_again &= matches!(reply, Reply::Zone(_));
         let from = member.peer;
         if is_busy {
             return None;
-        } else if member.named != self.group.id() {
+        } else if member.named != self.group.id() || member.is_asked_again {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
             self.client.routes().working = Some((Rc::clone(&self.group), self.client.now()));

@@ -2,6 +2,7 @@
 //!
 //! "No" takes a majority just as "yes" does. A saved spend is sure of only `f+1` honest marks, so `2f`
 //! members may deny it. Between the two, a read asks those again who lack the mark, until time runs out.
+//! A later group is sure of less, so its members abstain while they have heard of a mark.
 
 use std::rc::Rc;
 
@@ -63,16 +64,30 @@ struct Records {
     is_enough: bool,
 }
 
+/// How many members have answered, and how many of those abstain.
+#[derive(Clone, Copy)]
+struct Heard {
+    all: usize,
+    doubting: usize,
+}
+
+impl Heard {
+    /// How many deny what so many `back`.
+    fn denials(self, back: usize) -> usize {
+        (self.all - back).saturating_sub(self.doubting)
+    }
+}
+
 impl Client {
     /// A quorum read. The only error is [`Error::Unavailable`].
     pub async fn read(&self, key: OneTimeKey) -> Result<Reading, Error> {
         let start = self.now();
         let majority = self.quorum().majority();
-        let is_enough = |held: &[&Record], heard: usize| {
+        let is_enough = |held: &[&Record], heard: Heard| {
             let marks = held.iter().filter(|record| record.is_marked()).count();
             let is_burnt =
                 held.iter().any(|record| record.rival.is_some() || record.tx != held[0].tx);
-            is_burnt || marks >= majority || heard - marks >= majority
+            is_burnt || marks >= majority || heard.denials(marks) >= majority
         };
         let (result, records) =
             match self.gather(key, Request::Read(key.address()), is_enough).await {
@@ -90,8 +105,9 @@ impl Client {
     pub async fn is_disputed(&self, key: OneTimeKey) -> Result<bool, Error> {
         let (witnesses, majority) = (self.quorum().witnesses(), self.quorum().majority());
         let marks = |held: &[&Record]| held.iter().filter(|record| record.is_marked()).count();
-        let is_enough =
-            |held: &[&Record], heard| heard - marks(held) >= witnesses || marks(held) >= majority;
+        let is_enough = |held: &[&Record], heard: Heard| {
+            heard.all - marks(held) >= witnesses || marks(held) >= majority
+        };
         let records = self.gather(key, Request::Read(key.address()), is_enough).await?;
         Ok(records.is_enough && marks(&Vec::from_iter(&records.held)) < majority)
     }
@@ -208,12 +224,12 @@ impl Client {
         &self,
         key: OneTimeKey,
         request: Request,
-        is_enough: impl Fn(&[&Record], usize) -> bool,
+        is_enough: impl Fn(&[&Record], Heard) -> bool,
     ) -> Result<Records, Error> {
         let quorum = self.quorum();
         let mut exchange = Exchange::start(self, request).await?;
         let mut answers: Tally<Option<Box<Record>>> = Tally::new();
-        let (mut so_far, mut unmarked) = (None, Vec::new());
+        let (mut so_far, mut unmarked, mut doubters) = (None, Vec::new(), Tally::new());
         loop {
             let answer = match exchange.next().await {
                 Ok(answer) => answer,
@@ -224,7 +240,13 @@ impl Client {
                     if !record.as_ref().is_some_and(|record| record.is_marked()) {
                         unmarked.push(from.key);
                     }
+                    doubters.remove(&from.key);
                     answers.insert(from.key, group, record)
+                }
+                Some(Answer { from, group, reply: Reply::Doubted(record) }) => {
+                    unmarked.push(from.key);
+                    doubters.insert(from.key, group, ());
+                    answers.insert(from.key, group, Some(record))
                 }
                 Some(answer) => exchange.reject(&answer.from.key),
                 None => {}
@@ -241,6 +263,7 @@ impl Client {
                 *record == agreed || record.as_ref().is_none_or(|record| self.is_sound(key, record))
             };
             for liar in answers.remove_unless(is_sound) {
+                doubters.remove(&liar);
                 exchange.reject(&liar);
             }
             let count = answers.count(&group);
@@ -248,7 +271,8 @@ impl Client {
                 continue;
             }
             let held: Vec<&Record> = answers.of(&group).flatten().map(Box::as_ref).collect();
-            let is_enough = is_enough(&held, count);
+            let is_enough =
+                is_enough(&held, Heard { all: count, doubting: doubters.count(&group) });
             let records = Records { held: held.into_iter().cloned().collect(), group, is_enough };
             if is_enough {
                 return Ok(records);
@@ -269,9 +293,9 @@ impl Client {
     ) -> Result<Option<(T, Vec<Record>)>, Error> {
         let (witnesses, majority) = (self.quorum().witnesses(), self.quorum().majority());
         let alike = |held: &[&Record]| commonest(held.iter().filter_map(|record| says(record)));
-        let is_enough = |held: &[&Record], heard: usize| {
+        let is_enough = |held: &[&Record], heard: Heard| {
             let count = alike(held).map_or(0, |(_, count)| count);
-            count >= witnesses || heard - count >= majority
+            count >= witnesses || heard.denials(count) >= majority
         };
         let records = self.gather(key, request, is_enough).await?;
         if !records.is_enough {

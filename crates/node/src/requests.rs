@@ -8,7 +8,7 @@ use thistle_money::{Address, Checked, SpendError};
 use thistle_overlay::GroupId;
 use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{Recent, Refusal, Reply, Request, Time, position_of};
+use thistle_protocol::{Recent, Record, Refusal, Reply, Request, ShortId, Time, position_of};
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
@@ -303,16 +303,8 @@ fn serve_sealed(
             shared.records.add_rival(&address, signed)?;
             Reply::Done
         }
-        (Request::Read(_), _) if shared.abstains(&address, None)? => {
-            Reply::Refused(Refusal::NotSealed)
-        }
-        (Request::ReadSpend(_, tx), _) if shared.abstains(&address, Some(tx))? => {
-            Reply::Refused(Refusal::NotSealed)
-        }
-        (Request::Read(_), _) => Reply::Record(shared.records.spend(&address)?.map(Box::new)),
-        (Request::ReadSpend(_, tx), _) => {
-            Reply::Record(shared.records.spend_of(&address, tx)?.map(Box::new))
-        }
+        (Request::Read(_), _) => read(shared, &address, None)?,
+        (Request::ReadSpend(_, tx), _) => read(shared, &address, Some(tx))?,
         (Request::Prepare { owner, promise, nonce }, _) => {
             slots::offer(shared, Slot { owner, promised: Some(promise), accepted: None }, nonce)?
         }
@@ -335,4 +327,17 @@ fn serve_sealed(
         reply => shared.reply(&asker, group, reply),
     }
     Ok(())
+}
+
+/// The spend of `tx` if it is held, and otherwise the key's record.
+fn read(shared: &mut Shared, address: &Address, tx: Option<ShortId>) -> Result<Reply> {
+    let records = &shared.records;
+    let record = tx.map_or_else(|| records.spend(address), |tx| records.spend_of(address, tx))?;
+    let is_marked = |it: &Record| it.is_marked() && tx.is_none_or(|tx| ShortId::of(it.tx) == tx);
+    Ok(match record {
+        Some(record) if !is_marked(&record) && shared.abstains(address)? => {
+            Reply::Doubted(Box::new(record))
+        }
+        record => Reply::Record(record.map(Box::new)),
+    })
 }

@@ -9,9 +9,7 @@ use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
-use thistle_protocol::{
-    Message, Network, Refusal, Reply, Request, ShortId, Subnet, Time, position_of,
-};
+use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
@@ -76,16 +74,10 @@ impl Shared {
         self.handover.as_ref()?.sealed_view(position_of(address)).map(|view| view.digest())
     }
 
-    /// Whether it must not deny the spend of `tx`, which an earlier group may have saved. With no
-    /// `tx` that is the key's only spend, since a burn is always shown.
-    pub fn abstains(&mut self, address: &Address, tx: Option<ShortId>) -> Result<bool> {
-        let own = match tx {
-            Some(tx) => self.records.version_of(address, tx)?.filter(|it| ShortId::of(it.tx) == tx),
-            None => self.records.spend_version(address)?.filter(|it| !it.is_burnt),
-        };
-        let Some(own) = own.filter(|own| !own.is_marked()) else { return Ok(false) };
+    /// Whether it lacks a mark at `address` that an earlier group may have saved, and so must not deny it.
+    pub fn abstains(&mut self, address: &Address) -> Result<bool> {
         let view = self.sealed_view(address);
-        self.records.question_words(address, ShortId::of(own.tx), view)
+        self.records.question_words(address, view)
     }
 
     pub fn is_member(&self, address: &Address) -> bool {

@@ -90,7 +90,7 @@ pub enum Request {
     },
     /// Writes a burn back. Gets [`Reply::Done`], or [`Refusal::NoRecord`].
     Burn(Box<BurnProof>),
-    /// Gets [`Reply::Record`].
+    /// Gets [`Reply::Record`] or [`Reply::Doubted`].
     Read(Address),
     /// The same for one spend of a burnt key, of which a member may have marked several.
     ReadSpend(Address, ShortId),
@@ -279,6 +279,8 @@ pub enum Reply {
     HasSeat(bool),
     /// The seats that were asked for.
     Seats(Vec<Seat>),
+    /// A [`Reply::Record`] that is no denial: the sender lacks a mark that an earlier group may have had.
+    Doubted(Box<Record>),
 }
 
 /// Why bytes are not a message.

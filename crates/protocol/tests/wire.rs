@@ -281,6 +281,8 @@ impl Samples {
         messages.push(Message::Reply { id: 1, group, body: Reply::HasSeat(true) });
         messages.push(Message::request(1, group, Request::StandingAside(Position(2))));
         messages.push(Message::Reply { id: 1, group, body: Reply::Seats(Vec::new()) });
+        let doubted = Reply::Doubted(Box::new(self.record.clone()));
+        messages.push(Message::Reply { id: 1, group, body: doubted });
         messages
     }
 }

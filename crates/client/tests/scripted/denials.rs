@@ -40,6 +40,18 @@ fn five_denials_do_and_silence_is_no_denial() {
 }
 
 #[test]
+fn nor_is_a_doubt() {
+    let (mut stage, spend, _) = warm();
+    each(&mut stage, 0..2, |member| member.hold(&spend, true));
+    let doubted = Reply::Doubted(Box::new(crate::member::record(&spend, false)));
+    each(&mut stage, 6..7, |member| {
+        let doubted = doubted.clone();
+        member.lie(move |_, _| vec![doubted.clone()])
+    });
+    assert_eq!(read(&mut stage, &spend), Ok(Reading::Undecided(spend.compact())));
+}
+
+#[test]
 fn a_saved_spend_whose_key_has_burnt_is_not_called_unsaved() {
     let (mut stage, spend, rival) = warm();
     write(&mut stage, &spend).0.unwrap();

@@ -39,26 +39,23 @@ impl Records {
         self.store.delete(HEARSAY, &key(name));
     }
 
-    /// Whether the spend may have been saved before `view`. The words that leave that open are
-    /// asked about again.
-    pub fn question_words(
-        &mut self,
-        address: &Address,
-        tx: ShortId,
-        view: Option<Hash>,
-    ) -> Result<bool> {
-        let (prefix, mut rows) = (encode(&(address, tx)), Vec::new());
+    /// Whether a spend at `address` that is unmarked here may have been saved before `view`. The words
+    /// that leave that open are asked about again.
+    pub fn question_words(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
+        let (prefix, mut rows) = (encode(address), Vec::new());
         self.store.scan(HEARSAY, &prefix, &mut |key, value| {
-            let Some(speaker) = key.strip_prefix(&*prefix) else { return ControlFlow::Break(()) };
-            rows.push((decode(HEARSAY, speaker), decode::<Option<Hash>>(HEARSAY, value)));
+            let Some(rest) = key.strip_prefix(&*prefix) else { return ControlFlow::Break(()) };
+            rows.push((decode(HEARSAY, rest), decode::<Option<Hash>>(HEARSAY, value)));
             ControlFlow::Continue(())
         })?;
         let mut is_open = false;
-        for (speaker, noted) in rows {
-            if noted? != view {
+        for (rest, noted) in rows {
+            let (tx, speaker) = rest?;
+            let own = self.version_of(address, tx)?;
+            if noted? != view && !own.is_some_and(|it| ShortId::of(it.tx) == tx && it.is_marked()) {
                 is_open = true;
                 if self.questioned.len() < MAX_QUESTIONED {
-                    self.questioned.insert((speaker?, *address, tx));
+                    self.questioned.insert((speaker, *address, tx));
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Reply, Time};
+use thistle_protocol::{Reply, SpendState, Time};
 
 use crate::Result;
 use crate::outbox::Asker;
@@ -93,10 +93,10 @@ impl HeldChecks {
 impl Waiter {
     fn answer(mut self, shared: &mut Shared, address: &Address) -> Result {
         let Some(group) = shared.sealed_group(address) else { return Ok(()) };
-        if shared.abstains(address, None)? {
+        let state = shared.records.spend_state(address)?;
+        if state == SpendState::Pending && shared.abstains(address)? {
             return Ok(());
         }
-        let state = shared.records.spend_state(address)?;
         shared.correct(&mut self.asker, address, group.id());
         shared.answer(&self.asker, address, group.id(), Reply::State(state));
         Ok(())

@@ -224,7 +224,7 @@ impl Spends {
         let is_open = matches!(state, SpendState::Absent | SpendState::Pending);
         let is_held = is_open && self.held_checks.hold(shared.now, address, asker, wait);
         let is_pending = state == SpendState::Pending;
-        let abstains = is_pending && shared.abstains(&address, None)?;
+        let abstains = is_pending && shared.abstains(&address)?;
         if !(is_held && wait || abstains) {
             shared.answer(&asker, &address, group, Reply::State(state));
         }

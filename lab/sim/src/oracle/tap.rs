@@ -83,7 +83,7 @@ impl Tap {
                 (Reply::State(SpendState::Marked(tx)), Some((asked, _))) if asked.len() == 1 => {
                     Word::Vouches(Subject::Spend(asked[0], *tx), *group)
                 }
-                (Reply::Record(Some(record)), _) => {
+                (Reply::Record(Some(record)) | Reply::Doubted(record), _) => {
                     Word::Shows(record.held.key().address(), SpendVersion::of(record), *group)
                 }
                 _ => return,
