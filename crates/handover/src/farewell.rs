@@ -14,6 +14,7 @@ use thistle_protocol::Time;
 use thistle_protocol::handover::{Farewell, Message};
 use thistle_protocol::limits::MAX_CELLS;
 
+use crate::asking::Asking;
 use crate::closure::Debt;
 use crate::scopes::narrowest;
 use crate::territory::{Patch, Territory};
@@ -22,7 +23,7 @@ use crate::{Action, Context, Me};
 /// How many farewells a node keeps. An old one is not missed: by then its views are excused.
 const MAX_KEPT: usize = 64;
 const RESEND: Duration = Duration::from_millis(500);
-/// How long a leaver waits for cells in which it holds nothing, and then for the neighbours there.
+/// How long a leaver waits for cells that are not known to need it, and then for the neighbours there.
 /// A cell that keeps it waiting is stalled or cut off, and those are the ones that may need it.
 const COURTESY: Duration = Duration::from_secs(120);
 /// After this long it leaves a farewell for the other cells, in case it is stopped while it waits.
@@ -183,6 +184,7 @@ impl Farewells {
         context: Context,
         me: Me,
         territory: &Territory,
+        asking: &Asking,
         actions: &mut VecDeque<Action>,
     ) {
         let now = context.now;
@@ -210,7 +212,10 @@ impl Farewells {
             leaving.resend_at = now + RESEND;
         }
         let (has_parted, waited) = (patches.iter().all(Patch::has_parted), now - leaving.since);
-        let is_last = !leaving.is_last && (has_parted || waited >= COURTESY);
+        let is_awaited =
+            |it: &Patch| asking.awaits_leaver(context.roster.quorum(), it, me.position);
+        let is_spared = || waited >= COURTESY && !patches.iter().any(is_awaited);
+        let is_last = !leaving.is_last && (has_parted || is_spared());
         let is_new = is_last || leaving.farewell.is_none() && waited >= FIRST_DRAFT;
         if is_new {
             let since = me.since.unwrap_or(left);

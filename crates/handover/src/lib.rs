@@ -216,7 +216,7 @@ impl Handover {
         territory.begin_turn(context.roster.quorum());
         self.asking.advance(context, *me, territory, farewells, actions);
         self.answering.advance(context, *me, territory, &self.asking, actions);
-        farewells.advance(context, *me, territory, actions);
+        farewells.advance(context, *me, territory, &self.asking, actions);
         if actions.contains(&Action::Sealed) {
             self.sealed_at = context.now;
         }
@@ -349,7 +349,8 @@ impl Handover {
         let status = |patch: &Patch| {
             let is_named = patch.group.members().iter().any(|it| it.position == self.me.position);
             let is_missed = self.wants_old_disk(patch) || is_named && !patch.is_member;
-            let is_listed = patch.is_member || patch.duty.is_custodian || is_missed;
+            let is_awaited = self.asking.awaits_leaver(self.quorum, patch, self.me.position);
+            let is_listed = patch.is_member || patch.duty.is_custodian || is_missed || is_awaited;
             is_listed.then(|| status::of(now, self.quorum, patch, &self.asking, is_missed))
         };
         self.territory.patches().iter().filter_map(status).collect()

@@ -250,6 +250,39 @@ fn nor_does_one_that_offers_the_deciding_voice_and_never_binds_it() {
     });
 }
 
+/// One disk is lost, and one member sleeps. A third node joins the stalled group and retires.
+#[test]
+fn a_leaver_stays_for_a_stalled_cell_that_owes_a_view_with_it() {
+    let [_lost, sleeper, stayer, leaver] = [0, 1, 2, 7];
+    let mut world = found(&[0, 0x10, 0x20, 0x90, 0xa0, 0xb0, 0xc0, 0x80], 7);
+    save(&mut world, &[0, sleeper, stayer]);
+    let awake = Vec::from_iter(stayer..=leaver);
+    let joined = world.enter(leaver);
+    convene(&mut world, &awake, &[joined]);
+    let facts = [joined, world.leave(leaver, true)];
+    (0..100).for_each(|_| convene(&mut world, &awake, &facts));
+
+    convene(&mut world, &Vec::from_iter(sleeper..=leaver), &facts);
+    let has_reopened = |node: usize| world.nodes[node].is_sealed(ADDRESS);
+    assert!([sleeper, stayer, 3].into_iter().all(has_reopened), "the cell stays shut");
+    (0..3).for_each(|_| convene(&mut world, &Vec::from_iter(sleeper..=leaver), &[]));
+    assert!(world.nodes[leaver].is_gone, "it stays for ever");
+}
+
+/// The evictions of a lost machine draw two liars into one group, and they say nothing.
+#[test]
+#[should_panic(expected = "the cell stays shut")] // Known bug: silent-liars-in-an-owed-view
+fn a_cell_reopens_when_the_machine_whose_eviction_drew_in_silent_liars_returns() {
+    let mut world = found(&[0, 0x10, 0x20, 0x30, 0x40, 0x50], 6);
+    world.liars.extend([4, 5]);
+    world.liars_talk = false;
+    let mut facts = vec![world.leave(0, false), world.leave(1, false)];
+    convene(&mut world, &[2, 3], &facts);
+    facts.extend([world.enter(0), world.enter(1)]);
+    convene(&mut world, &[0, 1, 2, 3], &facts);
+    assert!(world.unsealed(ADDRESS).is_none(), "the cell stays shut");
+}
+
 /// A join came before an eviction, so no group ever had both liars. The laggards hear only of the eviction.
 #[test]
 #[should_panic(expected = "both spends are saved")] // Known bug: laggard-believes-in-three-liars
