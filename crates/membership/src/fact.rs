@@ -1,5 +1,7 @@
 //! One seat's state, and the proof that its jury agreed to it.
 
+use std::net::SocketAddr;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, Signature, hash};
 use thistle_money::NetworkId;
@@ -31,8 +33,12 @@ impl Fact {
     /// Whether this replaces `held`, the fact at the same position. The order is total, so jurors
     /// need no agreement: whichever rival facts are made, every roster ends with the same one.
     pub fn supersedes(&self, held: &Self) -> bool {
-        let rank = |fact: &Self| (fact.seat.stage, fact.moves, fact.seat.address);
-        self.seat.key == held.seat.key && rank(self) > rank(held)
+        self.seat.key == held.seat.key && self.rank() > held.rank()
+    }
+
+    /// Its place in that order.
+    pub fn rank(&self) -> (Stage, u32, SocketAddr) {
+        (self.seat.stage, self.moves, self.seat.address)
     }
 
     /// Whether it says that an incarnation left.

@@ -39,7 +39,11 @@ pub fn check(context: &mut Context, peer: Peer, nonce: u64) {
 /// Takes [`Message::Ask`].
 pub fn oblige(context: &mut Context, from: Peer, run: u64, address: SocketAddr) {
     context.send_aside(from, Message::Seen { run, address: from.address });
-    if may_name(from, address) {
+    // The asker may not know that a copy has moved its seat, and no other message of its gets past that copy's.
+    let seat = context.book.roster().get(&from.key).filter(|seat| seat.stage.is_live());
+    let elsewhere =
+        seat.map(|seat| seat.address).filter(|it| ![address, from.address].contains(it));
+    for address in may_name(from, address).then_some(address).into_iter().chain(elsewhere) {
         let reason = Reason::Asked { run, asker: from.address };
         context.send_aside(Peer { address, ..from }, Message::Knock { address, reason });
     }

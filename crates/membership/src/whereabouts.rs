@@ -9,11 +9,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rand::RngExt;
-use thistle_crypto::{Hash, PublicKey};
-use thistle_overlay::{Peer, Position, Seat};
+use thistle_crypto::PublicKey;
+use thistle_overlay::{Peer, Position, Seat, Stage};
 use thistle_protocol::Time;
 use thistle_protocol::pace::Retry;
-use thistle_protocol::reach::{Message, Reason};
+use thistle_protocol::reach::{Message, Occupancy, Reason};
 
 use crate::context::Context;
 use crate::watch::LONGEST_KNOCK_GAP_TICKS;
@@ -68,9 +68,12 @@ pub struct Locator {
     displaced_by: Option<SocketAddr>,
 }
 
-/// What a process at `address` says to the process `run`, if that is not itself.
-fn occupancy_proof(context: &Context, run: u64, address: SocketAddr) -> Hash {
-    context.secret.derive("thistle/occupied", &(context.network, run, address))
+/// What the process that `fact` names says to the process `run`, if that is not itself.
+fn occupancy(context: &Context, run: u64, fact: (Stage, u32, SocketAddr)) -> Occupancy {
+    Occupancy {
+        fact,
+        seal: context.secret.derive("thistle/occupied", &(context.network, run, fact)),
+    }
 }
 
 impl Locator {
@@ -286,7 +289,8 @@ impl Locator {
         let is_here = self.seated_at == Some(Some(address)) && context.address == address;
         let juror = context.book.roster().get(&from).map(|seat| seat.peer());
         let Some(juror) = juror.filter(|_| is_here && self.reach == Reach::Reached) else { return };
-        let proof = occupancy_proof(context, run, address);
+        let Some(own) = context.book.get(&context.key) else { return };
+        let proof = occupancy(context, run, own.rank());
         context.send_aside(juror, Message::Occupied { asker, proof });
         if self.is_asked(context, &from) {
             self.copies.insert(from, (asker, 0));
@@ -298,11 +302,16 @@ impl Locator {
         }
     }
 
-    /// Takes [`Message::Taken`], and returns whether this process must stop.
-    pub fn taken(&mut self, context: &Context, proof: Hash) -> bool {
-        let is_proved =
-            |address: &SocketAddr| occupancy_proof(context, context.run, *address) == proof;
-        self.displaced_by = self.displaced_by.or(self.seated_at.flatten().filter(is_proved));
+    /// Takes [`Message::Taken`], and returns whether this process must stop. It does if the other is
+    /// at the seat's address, by this one's roster or by a later fact.
+    pub fn taken(&mut self, context: &Context, proof: Occupancy) -> bool {
+        let (.., address) = proof.fact;
+        let is_later = context.book.get(&context.key).is_some_and(|own| proof.fact > own.rank());
+        if (is_later || self.seated_at == Some(Some(address)))
+            && proof == occupancy(context, context.run, proof.fact)
+        {
+            self.displaced_by.get_or_insert(address);
+        }
         self.is_displaced()
     }
 

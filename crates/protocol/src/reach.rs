@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
+use thistle_overlay::Stage;
 
 /// One message. A `run` is random, and names one start of the asker's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,9 +21,18 @@ pub enum Message {
     /// have arrived too.
     Knock { address: SocketAddr, reason: Reason },
     /// Your knock reached me, but another process with my key asked for it. Pass this on to it.
-    Occupied { asker: SocketAddr, proof: Hash },
+    Occupied { asker: SocketAddr, proof: Occupancy },
     /// Another process with your key runs at your seat's address. Only it could make `proof`.
-    Taken { proof: Hash },
+    Taken { proof: Occupancy },
+}
+
+/// A process's word to another with the same key, that it has their seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Occupancy {
+    /// The seat's stage, moves and address in its roster. They order the facts about a seat.
+    pub fact: (Stage, u32, SocketAddr),
+    /// On that and the other's run, under the key's secret.
+    pub seal: Hash,
 }
 
 /// Why a member knocks.

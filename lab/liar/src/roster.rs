@@ -56,7 +56,9 @@ impl Scene<'_> {
                     address,
                     reason: reach::Reason::Asked { run, asker: address },
                 };
-                let taken = reach::Message::Taken { proof: Hash::default() };
+                let fact = (thistle_overlay::Stage(u64::MAX), 0, address);
+                let proof = reach::Occupancy { fact, seal: Hash::default() };
+                let taken = reach::Message::Taken { proof };
                 for lie in [reach::Message::Seen { run, address }, knock(run), knock(!run), taken] {
                     self.answer(thistle_protocol::Message::Reach(lie));
                 }

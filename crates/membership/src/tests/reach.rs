@@ -4,11 +4,16 @@ use std::net::SocketAddr;
 
 use thistle_crypto::Hash;
 use thistle_overlay::{Peer, Stage};
-use thistle_protocol::reach::{Message, Reason};
+use thistle_protocol::reach::{Message, Occupancy, Reason};
 
 use super::fleet::Fleet;
 use super::wire::{Event, address, millis, seconds};
 use crate::{Action, Reach, Standing};
+
+/// It names a later fact than any.
+pub fn forged_occupancy() -> Occupancy {
+    Occupancy { fact: (Stage(u64::MAX), 0, address(600)), seal: Hash([1; 32]) }
+}
 
 /// The node's router gets another address, and nobody tells the node.
 fn renumber(fleet: &mut Fleet, number: usize, to: SocketAddr) {
@@ -116,7 +121,7 @@ fn two_liars_can_neither_move_nor_stop_nor_reassure_a_node_and_three_can_move_it
         for _ in 0..100 {
             for &liar in &liars[..count] {
                 forge(&mut fleet, liar, 4, Message::Seen { run, address: relay });
-                forge(&mut fleet, liar, 4, Message::Taken { proof: Hash([liar as u8; 32]) });
+                forge(&mut fleet, liar, 4, Message::Taken { proof: forged_occupancy() });
                 // A liar's own traffic gets through the wall.
                 let (from, mut disk) = (fleet.nodes[liar].peer, fleet.nodes[4].disk.clone());
                 let knock =

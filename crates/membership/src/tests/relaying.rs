@@ -2,11 +2,12 @@
 
 use std::net::SocketAddr;
 
-use thistle_crypto::{Hash, PublicKey, hash};
+use thistle_crypto::{PublicKey, hash};
 use thistle_overlay::Peer;
 use thistle_protocol::reach::{Message as Aside, Reason};
 
 use super::fleet::Fleet;
+use super::reach::forged_occupancy;
 use crate::Action;
 use crate::message::Message;
 
@@ -55,7 +56,7 @@ fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
         let asides = [
             (stranger(0), Aside::Ask { run: 0, address }),
             (stranger(0), check(address)),
-            (member, Aside::Occupied { asker: address, proof: Hash([0; 32]) }),
+            (member, Aside::Occupied { asker: address, proof: forged_occupancy() }),
         ];
         let mut moved = fleet.fact(1);
         (moved.seat.address, moved.moves) = (address, 1);
@@ -83,7 +84,7 @@ fn a_copy_at_a_private_address_is_still_told_that_its_seat_is_taken() {
     let (copy, public) = (at(1, inside), PUBLIC.parse().unwrap());
     let [original, other] = [at(1, public), at(2, public)];
     sent_to(&mut fleet, inside, &[(copy, Aside::Ask { run: 0, address: public })], &[]);
-    let occupied = Aside::Occupied { asker: inside, proof: Hash([0; 32]) };
+    let occupied = Aside::Occupied { asker: inside, proof: forged_occupancy() };
     assert_eq!(sent_to(&mut fleet, inside, &[(other, occupied)], &[]), 0);
     assert_eq!(sent_to(&mut fleet, inside, &[(original, occupied)], &[]), 1, "it is not told");
 }

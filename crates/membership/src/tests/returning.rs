@@ -58,6 +58,27 @@ fn a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its
     }
 }
 
+/// The transport keeps one address for a key, so only its asides get past the copy's traffic.
+#[test]
+fn so_does_one_whose_ordinary_messages_get_no_answer() {
+    for seed in 0..4 {
+        let mut fleet = Fleet::found(9, seed);
+        fleet.run_for(seconds(5));
+        let copy = fleet.copy(8);
+        oversleep(&mut fleet, |fleet| {
+            fleet.start(copy);
+            fleet.run_until(seconds(30), |fleet| fleet.is_member(copy));
+        });
+        fleet.filter = Some(Box::new(|_, to, message| {
+            // The filter sees each aside as a pong.
+            (to != 8 || matches!(message, Message::Pong { .. })).then_some(message)
+        }));
+        let has_stopped = |fleet: &Fleet| fleet.node(8).whereabouts().displaced_by.is_some();
+        assert!(is_within(&mut fleet, seconds(120), has_stopped), "both run");
+        assert_eq!(fleet.node(copy).whereabouts().displaced_by, None);
+    }
+}
+
 #[test]
 fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
     let mut fleet = Fleet::found(40, 1);
