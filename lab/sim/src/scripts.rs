@@ -31,8 +31,8 @@ use crate::ticket_scripts::{
 };
 use crate::trial::Trial;
 use crate::vouch_scripts::{
-    denied_spend, false_copies, half_vouched, late_child, repeated_vouch, split_vouches,
-    strangers_vouch, unsynced_vouch,
+    denied_spend, false_copies, half_vouched, inherited_denial, late_child, repeated_vouch,
+    split_vouches, strangers_vouch, unsynced_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -85,6 +85,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "split-vouches", cast: 5, liar: 2, play: split_vouches },
     Script { name: "late-child", cast: 4, liar: 3, play: late_child },
     Script { name: "denied-spend", cast: 4, liar: 3, play: denied_spend },
+    Script { name: "inherited-denial", cast: 5, liar: 3, play: inherited_denial },
     Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
     Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },
     Script { name: "unsynced-vouch", cast: 4, liar: 3, play: unsynced_vouch },

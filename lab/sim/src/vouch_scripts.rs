@@ -51,10 +51,24 @@ pub fn denied_spend(trial: &mut Trial) -> Checked {
     trial.silence(vec![one, other]);
     [one, other].into_iter().for_each(|id| trial.offer(id, &spend));
     trial.run_for(SCENE)?;
-    let readings = trial.readings(spend.key)?;
-    let is_open = matches!(readings, (Ok(Reading::Undecided(_)), Err(Error::Unavailable)));
-    require!("false_reading", is_open, "a saved spend reads as {readings:?}");
-    Ok(())
+    trial.expect_undecided(spend.key)
+}
+
+/// The same, and then one of the two is evicted. The new group has only its word for the mark.
+pub fn inherited_denial(trial: &mut Trial) -> Checked {
+    let [leaver, other, _, _liar, _] = trial.cast();
+    let spend = trial.scripted_purse().pay(1).0;
+    trial.set_tactic(Tactic::Deny);
+    trial.silence(vec![other]);
+    let gag = trial.silence(vec![leaver]);
+    [leaver, other].into_iter().for_each(|id| trial.offer(id, &spend));
+    trial.run_for(SCENE)?;
+    // It forgets the witness, with which the others could mark the spend themselves.
+    trial.restart(leaver);
+    trial.world.lift(gag);
+    let left = trial.eviction(leaver);
+    trial.announce(&[left], &[])?;
+    trial.expect_undecided(spend.key)
 }
 
 /// Of a transaction's two inputs, only the first is saved.
@@ -123,6 +137,13 @@ pub fn late_child(trial: &mut Trial) -> Checked {
 }
 
 impl Trial {
+    fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
+        let readings = self.readings(key)?;
+        let is_open = matches!(readings, (Ok(Reading::Undecided(_)), Err(Error::Unavailable)));
+        require!("false_reading", is_open, "a saved spend reads as {readings:?}");
+        Ok(())
+    }
+
     fn vouch_short(&mut self, markers: &[Id]) -> Checked {
         let (parent, coin) = self.scripted_purse().pay(1);
         self.silence(markers.to_vec());
