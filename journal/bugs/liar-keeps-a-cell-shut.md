@@ -15,5 +15,13 @@
 **Still open.** If liars belong to the base, and their voices are just those that it lacks, they can report in each view and never bind themselves. Honest members then rightly see that they could seal.
 `nor_does_one_that_offers_the_deciding_voice_and_never_binds_it` shows it, and is marked as expected to fail. It takes a group with more than `f` members down or lying for the length of the stall.
 
-We considered making those who had failed to bind themselves go first from then on. But a liar can bind itself to one honest member alone. That member really seals, the others cannot tell how many
-did, and the view is rightly owed. To rule that out the group would have to agree on whether a view was sealed, which is consensus.
+**Why the rest cannot be fixed.** A view that may have been in use, and has lost `f+1` members for good, can never be ruled out. The test's views all end so. The only way out is for none of them to be one that may have been in use.
+
+1. Let the liar be honest. The base can then be heard, so the cell must reopen in that view, and may save spends there. So the honest members must bind themselves.
+2. The last of the needed voices to bind itself may be the liar's, and it can do so towards some members only: those that later vanish. They seal, and save a spend with `f` liars of the new group.
+3. The survivors see the same whether it did or not. So they must keep the cell shut in both cases.
+
+| Idea | Why it fails |
+|---|---|
+| Those who failed to bind themselves go first from then on | One such view is enough, and step 2 still works. |
+| Hear each view in the next one, and then forget it | It takes `2f+1` members of that view. With one of them away and the next gone, as in the test, there are too few. |

@@ -1,11 +1,15 @@
-# A node that never joined is told that it has a seat (open)
+# A node that never joined was told that it has a seat
 
 **Found by** an independent tester (a model) of the core.
 
-**How it shows.** With another node's volume at `store/`, `node join` says that the new node has a seat. An empty volume avoids it.
+**How it showed.** With another node's volume at `store/`, `node join` and `node run` said that the new node had a seat, and only lacked `network.toml`.
 
-**Cause.** `NodeDirectory::has_seat` takes any store for this node's.
+**Cause.** `NodeDirectory::has_seat` took any store for this node's.
 
-**Fix.** None has been tried. The first to try: read the store's owner there, and refuse another's as `node run` does.
+**Fix.** It reads the store's owner, and refuses another's. A store of 0.1.0 to 0.3.0 is another's if it has had an incarnation and its roster lacks this node's key.
 
-**Test.** `reused_volumes` in `crates/thistle`, expected to fail.
+**Tests.** `reused_volumes` in `crates/thistle`, also with the stores that those releases left.
+
+**Cost.** None.
+
+**What remains.** An older store of a neighbour is not told from the node's own until `network.toml` is back. The node then refuses it.

@@ -65,7 +65,7 @@ pub fn inherited_denial(trial: &mut Trial) -> Checked {
     trial.run_for(SCENE)?;
     // It forgets the witness, with which the others could mark the spend themselves.
     trial.restart(leaver);
-    trial.world.lift(gag);
+    trial.lift(gag);
     let left = trial.eviction(leaver);
     trial.announce(&[left], &[])?;
     trial.expect_undecided(spend.key)

@@ -1,0 +1,13 @@
+# Evictions can draw silent liars into a view that stays owed (open: no fix is possible)
+
+**Found by** reading the manual, which states it. A test shows it.
+
+**How it shows.** A machine is lost, and its nodes are evicted. That draws `f+1` liars into one group, and they say nothing. The machine returns, and the cell stays shut.
+
+**Cause.** The honest members reported in that view, so they owe it a hearing, and only `2f` of its members answer.
+
+**Why nothing can fix it.** Take a second run in which the `f+1` silent nodes are honest and only cut off, and `f` of the members that answer are liars. That group is within the premise, so it
+must work once its members have reported, and the `f+1` save a spend with those liars. The honest nodes that are left hear the same in both runs. If they reopened the cell in the first, they would
+in the second, and save a rival. Withholding their reports until the others have answered does not help, since liars can answer once and then fall silent.
+
+**Test.** `a_cell_reopens_when_the_machine_whose_eviction_drew_in_silent_liars_returns` in `crates/handover`, marked as expected to fail.
