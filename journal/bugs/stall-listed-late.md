@@ -10,4 +10,6 @@
 
 **Test.** `a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed`, in `crates/node/tests/node/lasting_holes.rs`.
 
+On 10 real processes with 3 killed, wallets now knew after 45, 47 and 47 s.
+
 **Cost.** 3 more messages from each node for each change of the list.
