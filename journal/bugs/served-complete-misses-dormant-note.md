@@ -12,4 +12,4 @@ By reading, a watch-only server had a like gap: it archives nothing, so its dorm
 
 **Tests.** `an_online_wallets_look_asks_after_dormant_notes` and `so_does_a_look_for_receipts_with_or_without_their_memo`, in `crates/wallet/tests/wallet/dormant.rs`.
 
-**Cost.** Two more round trips for a look while there are dormant notes, and they count in the rest between looks.
+**Cost.** At least one more round trip for a look while there are dormant notes, and they count in the rest between looks.

@@ -13,5 +13,5 @@ Each memo has its own rest, so junk with one invoice's memo holds up no other.
 
 **Cost.** A memo in memory for each waiting note. An invoice with a waiting note of its own takes the two steps one after the other.
 
-**What is left.** The balance and the list of invoices speak of every memo, so their look must read each waiting note's parent. Above about 1,250 notes, a served wallet calls them `complete` only for callers who come seldom enough, and not at all once a look takes over 2 s.
+**What is left.** The balance and the list of invoices speak of every memo, so their look must read each waiting note's parent. Above about 1,250 notes, a served wallet calls them `complete` only once in each rest, and not at all once a look takes over 2 s.
 A note may have been paid and settled elsewhere since its last reading, so no earlier answer can stand in.

@@ -56,6 +56,9 @@ struct Looks {
     begun: Cell<u64>,
     ended: Cell<u64>,
     rest_until: Cell<Option<Time>>,
+    /// How long the last one took.
+    took: Cell<Duration>,
+    has_task: Cell<bool>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -247,18 +250,24 @@ impl Wallet {
         self.client().timeout(patience, confirm).await == Some(true) && is_confirmed()
     }
 
-    /// Waits for the end of a look that begins after this call. False at once if none can begin by `deadline`.
+    /// Waits for the end of a look that begins after this call. In a long pause, a caller asks for no look that
+    /// would end too late for it, since that would only put the next caller off by another pause.
     async fn look_by(&self, scope: &Scope, deadline: Time) -> bool {
         let looks =
             Rc::clone(self.0.freshness.looks.borrow_mut().entry(scope.clone()).or_default());
-        if looks.rest_until.get().is_some_and(|time| time > deadline) {
+        let number = looks.begun.get() + 1;
+        let _ = self.until(|| Ok(looks.ended.get() + 1 >= number)).await;
+        let is_too_late =
+            |time: Time| time > self.now() + LOOK_GAP && time + looks.took.get() * 5 / 4 > deadline;
+        if looks.wanted.get() < number && looks.rest_until.get().is_some_and(is_too_late) {
             return false;
         }
-        let number = looks.begun.get() + 1;
-        if looks.wanted.replace(number) == 0 {
+        looks.wanted.update(|wanted| wanted.max(number));
+        if !looks.has_task.replace(true) {
             let (scope, looks) = (scope.clone(), Rc::clone(&looks));
             self.spawn(async move |wallet| {
                 wallet.keep_looking(&scope, &looks).await;
+                looks.has_task.set(false);
                 wallet.0.freshness.looks.borrow_mut().remove(&scope);
                 Ok(())
             });
@@ -269,9 +278,11 @@ impl Wallet {
     async fn keep_looking(&self, scope: &Scope, looks: &Looks) {
         while looks.ended.get() < looks.wanted.get() {
             looks.begun.update(|count| count + 1);
+            let began = self.now();
             let items = self.look_once(scope).await.inspect_err(|_| self.0.freshness.doubt());
             let excess = items.unwrap_or(0).saturating_sub(FREE_ITEMS);
             let gap = LOOK_GAP + LOOK_GAP_PER_ITEM * u32::try_from(excess).unwrap_or(u32::MAX);
+            looks.took.set(self.since(began));
             looks.rest_until.set(Some(self.now() + gap));
             looks.ended.set(looks.begun.get());
             self.0.progress.notify_all();

@@ -18,17 +18,8 @@ impl Memos {
         self.0.remove(id);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// False only if a memo is asked for, and the claim is known not to have it.
     pub fn may_bear(&self, id: &Hash, memo: Option<&str>) -> bool {
         memo.is_none() || self.0.get(id).is_none_or(|it| it.as_deref() == memo)
-    }
-
-    /// The known claims that have this memo, or all of them.
-    pub fn bearing(&self, memo: Option<&str>) -> impl Iterator<Item = Hash> {
-        self.0.keys().copied().filter(move |id| self.may_bear(id, memo))
     }
 }

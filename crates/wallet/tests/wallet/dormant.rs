@@ -1,14 +1,19 @@
 //! Nothing is called complete that lacks a payment whose note was dormant when it was paid.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_money::Spend;
+use thistle_money::{Input, Spend};
+use thistle_protocol::Request;
+use thistle_world::Verdict;
 
 use crate::completeness::{has_all_receipts, has_receipts_with, look};
 use crate::holes::lasting;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{parked, visit};
-use crate::town::{Holder, Town, settled};
+use crate::town::{Holder, Town, request, settled};
+use crate::troubling_notes::{promise_of, unheard_of};
 use crate::unread_pages::silence;
 
 /// A shop after a sync on each of `junk_days` days that met one empty promise, and `more_syncs` beyond
@@ -117,4 +122,60 @@ fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
         town.sync(&shop);
         assert_eq!(shop.wallet.balance(), settled(0));
     }
+}
+
+/// A served shop with 3,000 dormant notes, which name so many different parents.
+fn served_under_dormant_junk(parents: u32) -> (Town, Holder) {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, mut shop) = (town.create(1), town.create(2));
+    let lead = loosen(&mut town, &payer, 100).coin.input;
+    let junk = |index| {
+        let input = Input { key: unheard_of(index % parents), index, ..lead };
+        promise_of(&town, &shop, vec![input]).1
+    };
+    let notes = (0..3000).map(junk).collect();
+    post(&mut town, &shop, notes);
+    for day in [0, 1, 40] {
+        shop = visit(&mut town, &shop, day);
+    }
+    assert_eq!(parked(&shop), 0, "every note is dormant");
+    town.go_online(&shop);
+    town.world.run_for(Duration::from_secs(10));
+    (town, shop)
+}
+
+#[test]
+fn dormant_notes_cost_a_served_wallets_look_one_read_for_each_parent_and_no_page() {
+    let (mut town, shop) = served_under_dormant_junk(3);
+    let (reads, id) = (Rc::new(Cell::new(0)), shop.id);
+    let (count, page) = (Rc::clone(&reads), lasting(&town, 2, (1u8, 0u64)));
+    town.world.filter(move |envelope| {
+        if let Some(request) = request(envelope).filter(|_| envelope.from == id) {
+            assert_ne!(request.address(), page, "it reads a page again");
+            count.update(|it| {
+                it + u32::from(matches!(request, Request::Read(_) | Request::Check { .. }))
+            });
+        }
+        Verdict::Pass
+    });
+    for _ in 0..5 {
+        assert_eq!(look(&mut town, &shop), settled(0));
+    }
+    assert!(reads.get() <= 5 * 3 * 7, "{} reads", reads.get());
+}
+
+#[test]
+fn a_caller_who_keeps_asking_gets_a_complete_answer_from_each_look() {
+    let (mut town, shop) = served_under_dormant_junk(1500);
+    let (wallet, client) = (shop.wallet.clone(), town.world.client(shop.id));
+    let complete_answers = town.world.block_on(shop.id, async move {
+        let (end, mut count) = (client.now() + Duration::from_secs(40), 0);
+        while client.now() < end {
+            count += u32::from(wallet.has_all_receipts(Duration::from_secs(2)).await);
+            client.sleep(Duration::from_millis(50)).await;
+        }
+        count
+    });
+    // Each look takes 1.2 s, and is followed by a rest of 2.5 s.
+    assert!(complete_answers >= 9, "{complete_answers} complete answers");
 }

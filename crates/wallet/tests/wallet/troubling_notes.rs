@@ -16,13 +16,13 @@ use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
 use crate::restoring::{watch_only, watch_only_on};
 use crate::town::{Holder, Town, named, request, settled};
 
-fn unheard_of(number: u32) -> OneTimeKey {
+pub fn unheard_of(number: u32) -> OneTimeKey {
     OneTimeKey(SecretKey::from_seed(&hash("unheard of", &number).0).public())
 }
 
 /// A transaction of `inputs` that pays 100 to the shop, and the rest to nobody. Its paid key depends on the
 /// first input alone.
-fn promise_of(town: &Town, shop: &Holder, inputs: Vec<Input>) -> (Assembled, Note) {
+pub fn promise_of(town: &Town, shop: &Holder, inputs: Vec<Input>) -> (Assembled, Note) {
     let (to, source) = (shop.wallet.view_keys().public(), Source::Lead(inputs[0].key));
     let delivery = Delivery::with_memo(&to, &hash("secret", &0), source, 0, Amount(100), "cheat");
     let delivery = delivery.unwrap();
