@@ -147,6 +147,8 @@ impl Status {
         };
         let stalled: Vec<_> = cells.iter().filter(is_stalled).collect();
         let awaits_old_disk = !stalled.is_empty() && duties.awaits_old_disk(shared);
+        // Room on its machine would not bring it back.
+        let gives_way_to = if awaits_old_disk { &[] } else { duties.gives_way_to() };
         let stall =
             |cell: &CellStatus| Stall { cell: cell.name.clone(), silent: cell.unheard.clone() };
         let count = |state| cells.iter().filter(|cell| cell.state == state).count();
@@ -156,7 +158,7 @@ impl Status {
                 Some(_) if has_retired => Phase::Retired,
                 Some(_) if shared.records.is_retiring() => Phase::Retiring,
                 Some(_) if duties.is_live(shared) => Phase::Member,
-                Some(_) if !duties.gives_way_to().is_empty() => Phase::Aside,
+                Some(_) if !gives_way_to.is_empty() => Phase::Aside,
                 Some(_) => Phase::Joining,
             },
             waiting_for: shared.membership.waiting_for().map(|wait| wait.to_string()),
@@ -169,7 +171,7 @@ impl Status {
             awaits_old_disk,
             unreleased: count(CellState::Releasing),
             crowded: Crowding::of(shared, &cells),
-            gives_way_to: duties.gives_way_to().to_vec(),
+            gives_way_to: gives_way_to.to_vec(),
             repair_backlog: duties.repair_backlog(),
             writes_in_flight,
             counters: shared.counters,

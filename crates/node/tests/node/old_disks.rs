@@ -209,3 +209,21 @@ fn a_wish_to_retire_on_an_empty_disk_leaves_the_real_one_its_seat() {
     };
     assert!(world.run_until(6 * SOON, is_open), "the real disk is shut out");
 }
+
+#[test]
+fn an_empty_disk_that_a_cell_waits_for_does_not_say_that_it_stands_aside() {
+    for first in 0..5 {
+        let mut scene = Scene::of(Plan { machines: 4, ..plan(12) });
+        let world = &mut scene.world;
+        world.run_for(6 * SOON);
+        let wiped = &world.group(world.purse(0).key().address())[first..first + 3];
+        wiped.iter().for_each(|id| world.wipe(*id));
+        world.run_for(6 * SOON);
+        let mut waiting = Vec::from_iter(wiped.iter().map(|id| world.node(*id).unwrap().status()));
+        waiting.retain(|status| status.awaits_old_disk);
+        assert!(!waiting.is_empty());
+        let is_plain =
+            waiting.iter().all(|it| it.phase == Phase::Joining && it.gives_way_to.is_empty());
+        assert!(is_plain, "it says that it stands aside");
+    }
+}

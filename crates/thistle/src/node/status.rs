@@ -59,7 +59,7 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
         Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
         Phase::Joining if status.traffic.received_messages == 0 => {}
-        Phase::Joining if status.node.awaits_old_disk => advice.push(
+        _ if status.node.awaits_old_disk => advice.push(
             "This store is empty or old, and a stalled cell needs the one that the node had before. \
              Stop the node and put that back: is its volume mounted? If it is lost for good, see \
              `thistle node give-up-store --help`."
