@@ -10,6 +10,7 @@ mod market;
 mod orders;
 mod page;
 mod page_orders;
+mod page_outcomes;
 mod payees;
 mod proxy;
 mod storm;
