@@ -2,7 +2,7 @@
 
 /**
  * What the page reads of the API's answers, by path.
- * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, last_event: number, complete: boolean }} Status
+ * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, run: string, last_event: number, complete: boolean }} Status
  * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
  * @typedef {Transfer & { type: "received" | "matched" | "sent" | "lost", key: string, payment_id?: string | null }} WalletEvent

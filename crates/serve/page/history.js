@@ -16,6 +16,8 @@ const SIGNS = { received: "+", matched: "", sent: "−", lost: "−" };
 const newView = (search) => ({ search, newest: 0, next: null, rows: PAGE_ROWS, isLoaded: false });
 
 let view = newView("");
+/** The server's run. Between two, its books may be rebuilt, and then number their events otherwise. */
+let run = "";
 let lastEvent = 0;
 let isComplete = false;
 /** Changes of the list run one after another. */
@@ -87,7 +89,7 @@ function change(work) {
 async function addNewer(target) {
   const [list, newest] = [element("history"), lastEvent];
   if (target.isLoaded && newest === target.newest) return;
-  // A page that stays open at a busy till starts afresh now and then, as it does for other books.
+  // A page that stays open at a busy till starts afresh now and then.
   const keeps = target.isLoaded && newest > target.newest && list.childElementCount < target.rows + 10 * PAGE_ROWS;
   const { rows, next } = await load(target, keeps ? target.newest : 0, newest + 1);
   if (target !== view) return;
@@ -112,7 +114,8 @@ async function addOlder(target) {
 export async function showHistory(status) {
   isComplete = Boolean(status?.complete);
   if (!status) return showNote();
-  lastEvent = status.last_event;
+  if (status.run !== run) view = newView(view.search);
+  [run, lastEvent] = [status.run, status.last_event];
   await change(addNewer);
 }
 

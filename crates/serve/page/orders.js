@@ -1,8 +1,8 @@
 // The orders that are under way, and those that ended unpaid, above the history.
 
 import { toTokens } from "./amounts.js";
-import { cancelPayment, sentence } from "./api.js";
-import { element, make, say } from "./elements.js";
+import { cancelPayment, findPayment, sentence } from "./api.js";
+import { element, failure, make, say } from "./elements.js";
 import { row } from "./history.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
@@ -12,6 +12,18 @@ let lists = { orders: [], count: 0, refused: [] };
 let shown = "";
 /** The order whose cancel is said to have no outcome yet. */
 let unconfirmedId = "";
+/** The order that is said to be cancelled. A request may be paid later under the same id. */
+let cancelledId = "";
+/**
+ * The orders that this tab has handed over, by id, until the wallet's own lists tell their outcomes.
+ * @type {Map<string, import("./api.js").Order>}
+ */
+const followed = new Map();
+/**
+ * Those of them that the wallet has lost, and whether it says that they have not paid.
+ * @type {Map<import("./api.js").Order, boolean>}
+ */
+const lost = new Map();
 
 /**
  * When an order was made, and a checksum of its id. The browser's next user sees no payee, amount or id.
@@ -45,11 +57,12 @@ const factsOf = ({ recipients, id }) => ({ Recipients: recipients > 1 ? String(r
 /** @param {import("./api.js").Order} order */
 async function cancel({ id, amount }) {
   const what = `the payment of ${toTokens(amount)} tokens`;
-  unconfirmedId = id;
+  [unconfirmedId, cancelledId] = [id, ""];
   say("order-result", `Cancelling ${what}…`, "hint");
   const outcome = await cancelPayment(id).catch(() => null);
   if (outcome) {
     if (unconfirmedId === id) unconfirmedId = "";
+    cancelledId = outcome.paid ? "" : id;
     say("order-result", outcome.paid ? `Too late to cancel ${what}: it was sent.` : `Cancelled ${what}. Nothing was paid.`, "hint");
   } else if (unconfirmedId === id) {
     say("order-result", `The cancellation is not confirmed, so ${what} may still be sent.`);
@@ -74,6 +87,44 @@ function refusedRow(order) {
   });
 }
 
+/** @param {import("./api.js").Order} order */
+function unfollow(order) {
+  followed.delete(order.id);
+  lost.delete(order);
+}
+
+/** @param {[import("./api.js").Order, boolean]} entry */
+function lostRow([order, isUnpaid]) {
+  const details = row("refused", isUnpaid ? "Not sent" : "Unknown", toTokens(order.amount), order, factsOf(order));
+  const note = `The wallet no longer has this payment, and ${isUnpaid ? "has not paid it" : "cannot yet say whether it was paid"}.`;
+  return withButton(details, note, "Dismiss", () => {
+    unfollow(order);
+    showOrders(lists);
+  });
+}
+
+/** @param {import("./api.js").Order} order */
+export function followOrder(order) {
+  if (!followed.has(order.id)) followed.set(order.id, order);
+}
+
+/**
+ * Asks after the followed orders that have left the lists.
+ * @param {Lists} current
+ */
+export async function findLostOrders({ orders, count, refused }) {
+  const find = async (/** @type {import("./api.js").Order} */ order) => {
+    if (orders.some(({ id }) => id === order.id)) return lost.delete(order);
+    if (refused.some(({ id }) => id === order.id)) return unfollow(order);
+    const found = await findPayment(order.id).catch(failure);
+    if (!(found instanceof Error)) return unfollow(order);
+    const isUnpaid = found.code === "not_found" || found.code === "cancelled";
+    if (followed.has(order.id) && (isUnpaid || (found.code && count === orders.length))) lost.set(order, isUnpaid);
+  };
+  await Promise.all([...followed.values()].map(find));
+  showOrders(lists);
+}
+
 /** @param {Lists} current */
 export function showOrders(current) {
   lists = current;
@@ -83,11 +134,16 @@ export function showOrders(current) {
     unconfirmedId = "";
     say("order-result", "");
   }
+  if (cancelledId && !lists.refused.some(({ id }) => id === cancelledId)) {
+    cancelledId = "";
+    say("order-result", "");
+  }
   const refused = lists.refused.filter((order) => !gone.includes(markOf(order)));
-  const summary = JSON.stringify([count, [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]))]);
+  const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
+  const summary = JSON.stringify([count, listed, [...lost].map(([{ id }, isUnpaid]) => [id, isUnpaid])]);
   if (summary === shown) return;
   shown = summary;
   element("orders").replaceChildren(...orders.map(waitingRow));
   if (count > orders.length) element("orders").append(make("p", "hint", `${count - orders.length} more are waiting.`));
-  element("refused").replaceChildren(...refused.map(refusedRow));
+  element("refused").replaceChildren(...[...lost].map(lostRow), ...refused.map(refusedRow));
 }

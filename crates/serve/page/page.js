@@ -4,7 +4,7 @@ import { toTokens } from "./amounts.js";
 import { get, lock } from "./api.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { showHistory } from "./history.js";
-import { showOrders } from "./orders.js";
+import { findLostOrders, showOrders } from "./orders.js";
 import { showRequest } from "./receive.js";
 import { followAttempt, startSending } from "./send.js";
 
@@ -45,7 +45,7 @@ async function refreshOrders() {
   showOrders(underWay);
   const counted = underWay.count === 1 ? "A payment is" : `${underWay.count} payments are`;
   say("waiting", underWay.count ? `${counted} already waiting to be sent: see the history.` : "", "hint");
-  await followAttempt(underWay);
+  await Promise.all([followAttempt(underWay), findLostOrders(underWay)]);
 }
 
 /** @param {Status} unlocked */

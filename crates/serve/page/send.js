@@ -6,8 +6,9 @@
 import { toTokens, toUnits } from "./amounts.js";
 import { cancelPayment, findPayment, get, mintId, pay, sentence } from "./api.js";
 import { element, failure, onSubmit, say } from "./elements.js";
+import { followOrder } from "./orders.js";
 
-/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, after_refusal?: string }} Attempt */
+/** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string }} Attempt */
 
 const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
 /**
@@ -17,6 +18,7 @@ const FIELDS = /** @type {const} */ (["to", "amount", "memo"]);
 const REFUSALS = new Set(["invalid", "forbidden", "conflict", "insufficient_funds", "burnt", "expired", "cancelled", "stalled"]);
 const UNKNOWN = "This payment may or may not have gone through. Trying again cannot pay twice.";
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
+const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
 
 let wallet = "";
@@ -29,6 +31,8 @@ let isBusy = false;
 let isFilledFromRequest = false;
 /** The last refusal that the wallet has answered. A request keeps its id, so paying it later must name that. */
 let lastRefused = { id: "", refusal: "" };
+/** The order for whose sake the payment in the form was held back. */
+let twinId = "";
 
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
@@ -50,6 +54,14 @@ function clearForm() {
   isFilledFromRequest = false;
 }
 
+/** @param {Attempt} open */
+function reopen(open) {
+  isHandedOver = false;
+  for (const field of FIELDS) element(field).value = open[field];
+  isFilledFromRequest = open.to.includes("?");
+  say("send-result", UNKNOWN);
+}
+
 /**
  * @param {string} text
  * @param {"error" | "hint" | "done"} style
@@ -58,6 +70,26 @@ function conclude(text, style) {
   if (style !== "error" && !isHandedOver) clearForm();
   remember(null);
   say("send-result", text, style);
+}
+
+/**
+ * The attempt's id has paid. All payments of a request share one, so that may have been another's doing.
+ * @param {Attempt} paid
+ * @param {bigint} units
+ * @param {string} verb
+ */
+function concludePaid({ isRequest }, units, verb = "Sent") {
+  const tokens = `${toTokens(units)} tokens`;
+  if (isRequest) conclude(`This request has been paid once, with ${tokens}. The history shows whether by this payment or an earlier one.`, "hint");
+  else conclude(`${verb} ${tokens}.`, "done");
+}
+
+/** @param {import("./api.js").Order[]} orders */
+function askAboutTwin(orders) {
+  const isWaiting = orders.some(({ id }) => id === twinId);
+  const ended = "The same payment was waiting, so this one was not sent. The history shows what became of that one.";
+  say("send-result", isWaiting ? "The same payment is already waiting, so this one was not sent." : ended);
+  element("twice").hidden = false;
 }
 
 /** @param {() => Promise<unknown>} work */
@@ -88,12 +120,13 @@ async function fillFromRequest() {
 /** What was said of one payment must not stand under the next. The history goes on with it. */
 function forgetLastPayment() {
   if (isHandedOver) remember(null);
+  twinId = "";
   say("send-result", "");
   element("twice").hidden = true;
 }
 
 /**
- * Null if the same payment is waiting, since that may be this one, entered again.
+ * Null if its request is paid, or if the same payment is waiting, since that may be this one, entered again.
  * @param {boolean} isMeantTwice
  */
 async function newAttempt(isMeantTwice) {
@@ -104,18 +137,23 @@ async function newAttempt(isMeantTwice) {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
   const id = request.payment_id ?? minted.id;
-  const isWaiting = orders.some((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
+  const twin = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
   if (orders.some((it) => it.id === id)) {
-    conclude("This request is already waiting, and is paid only once.", "hint");
+    conclude("This request was waiting already, so nothing more was sent. It is paid only once.", "hint");
     return null;
   }
-  if (isWaiting && !isMeantTwice) {
-    say("send-result", "The same payment is already waiting, so this one was not sent.");
-    element("twice").hidden = false;
+  const isRequest = Boolean(request.payment_id);
+  if (isRequest && (await findPayment(id).catch(() => null))) {
+    conclude(PAID_BEFORE, "hint");
+    return null;
+  }
+  twinId = isMeantTwice ? "" : (twin?.id ?? twinId);
+  if (twinId) {
+    askAboutTwin(orders);
     return null;
   }
   const after_refusal = [...refused, lastRefused].find((it) => it.id === id)?.refusal ?? undefined;
-  return { wallet, id, to, amount, memo, after_refusal };
+  return { wallet, id, to, amount, memo, isRequest, after_refusal };
 }
 
 /** @param {boolean} isMeantTwice */
@@ -128,7 +166,8 @@ async function send(isMeantTwice) {
   say("send-result", "Sending…", "hint");
   try {
     const { amount, repeated } = await pay(current, toUnits(current.amount));
-    if (isFresh && repeated) conclude("This request was paid before. Nothing more was sent.", "hint");
+    if (isFresh && repeated) conclude(PAID_BEFORE, "hint");
+    else if (repeated) concludePaid(current, amount);
     else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
   } catch (error) {
     const { code, message, refusal } = failure(error);
@@ -140,11 +179,11 @@ async function send(isMeantTwice) {
 }
 
 async function giveUp() {
-  const { id, amount } = /** @type {Attempt} */ (attempt);
+  const open = /** @type {Attempt} */ (attempt);
   say("send-result", "Cancelling…", "hint");
-  const outcome = await cancelPayment(id).catch(() => null);
+  const outcome = await cancelPayment(open.id).catch(() => null);
   if (!outcome) say("send-result", UNKNOWN);
-  else if (outcome.paid) conclude(`Too late to cancel: sent ${toTokens(toUnits(amount))} tokens.`, "done");
+  else if (outcome.paid) concludePaid(open, toUnits(open.amount), "Too late to cancel: sent");
   else conclude("Cancelled. Nothing was paid.", "hint");
 }
 
@@ -152,24 +191,31 @@ async function giveUp() {
  * Finds out what has become of the attempt.
  * @param {import("./api.js").Answers["payments"]} lists
  */
-export async function followAttempt({ orders, refused }) {
+export async function followAttempt({ orders, count, refused }) {
   const asked = attempt;
+  if (twinId && !isBusy) askAboutTwin(orders);
   if (!asked || isBusy) return;
   // The refusal that the attempt follows is an earlier order's.
   const ended = refused.find((order) => order.id === asked.id && order.refusal !== asked.after_refusal);
+  const waiting = orders.find((order) => order.id === asked.id);
   if (ended) {
     conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
-  } else if (orders.some((order) => order.id === asked.id)) {
+  } else if (waiting) {
+    followOrder(waiting);
     if (!isHandedOver) clearForm();
     isHandedOver = true;
     say("send-result", WAITING, "hint");
   } else {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked) return;
-    if (!(found instanceof Error)) conclude(`Sent ${toTokens(found.amount)} tokens.`, "done");
+    if (!(found instanceof Error)) concludePaid(asked, found.amount);
     else if (found.code === "cancelled") conclude(CANCELLED, "error");
     else if (REFUSALS.has(found.code)) conclude(found.message, "error");
-    else if (found.code === "not_found" && !isHandedOver) say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+    else if (found.code === "not_found" || (isHandedOver && count === orders.length)) {
+      // A wallet loses its orders with its store.
+      if (isHandedOver) reopen(asked);
+      if (found.code === "not_found") say("send-result", "The wallet has not got this payment. Trying again cannot pay twice.");
+    }
   }
   showControls();
 }
@@ -180,11 +226,7 @@ export function startSending(address) {
   /** @type {Attempt | null} */
   const earlier = JSON.parse(sessionStorage.attempt ?? "null");
   remember(earlier?.wallet === address ? earlier : null);
-  if (attempt) {
-    for (const field of FIELDS) element(field).value = attempt[field];
-    isFilledFromRequest = attempt.to.includes("?");
-    say("send-result", UNKNOWN);
-  }
+  if (attempt) reopen(attempt);
   showControls();
 }
 

@@ -34,7 +34,6 @@ fn paste(browser: &Browser, request: &str, memo: &str) {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "is called sent")] // Known bug: page-says-sent-for-unpaid-request
 fn another_payment_of_a_request_is_not_taken_for_one_that_was_lost() {
     let market = Market::open(None);
     let ((browser, proxy), request) = (till(&market), request(&market));
@@ -61,7 +60,6 @@ fn escaped(text: &str) -> String {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "is said to wait")] // Known bug: page-says-waiting-for-lost-order
 fn orders_that_were_lost_with_the_store_are_shown_as_not_sent() {
     let mut market = Market::open(None);
     let (browser, proxy) = till(&market);
@@ -101,7 +99,6 @@ fn orders_that_were_lost_with_the_store_are_shown_as_not_sent() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "the rows are not")] // Known bug: page-history-hides-payment-after-rebuild
 fn the_history_follows_books_that_number_their_events_otherwise() {
     let market = Market::open(None);
     let ((browser, proxy), to) = (till(&market), address(&market.shop));
@@ -134,7 +131,6 @@ fn the_history_follows_books_that_number_their_events_otherwise() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "is called cancelled")] // Known bug: page-says-cancelled-above-its-payment
 fn a_cancelled_request_that_is_sent_again_is_no_longer_called_cancelled() {
     let market = Market::open(None);
     let ((browser, _proxy), request) = (till(&market), request(&market));
@@ -156,7 +152,6 @@ fn a_cancelled_request_that_is_sent_again_is_no_longer_called_cancelled() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-#[should_panic(expected = "is said to wait")] // Known bug: page-says-cancelled-above-its-payment
 fn a_payment_that_was_held_back_still_needs_a_word_once_its_twin_is_paid() {
     let market = Market::open(None);
     let (browser, _proxy) = till(&market);
