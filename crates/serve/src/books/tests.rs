@@ -90,6 +90,17 @@ fn terms_of_the_first_format_that_come_late_complete_the_invoice_unless_their_bo
     }
 }
 
+#[test]
+#[should_panic(expected = "no event completes it")] // Known bug: old-books-never-complete
+fn books_that_have_an_old_payment_get_an_event_that_completes_its_invoice() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    books.record(received(0, 10, "invoice:a")).unwrap();
+    books.adopt_completed("a", terms(10)).unwrap();
+    let completes = field(&books.page(0, 9, true).unwrap(), "completes_invoice");
+    assert!(completes.as_array().unwrap().contains(&json!(true)), "no event completes it");
+}
+
 /// What the books would archive of invoice `a`, beside its terms.
 fn past(books: &Books) -> Option<Past> {
     let value = books.to_archive(&books.invoice("a").unwrap().unwrap()).unwrap();

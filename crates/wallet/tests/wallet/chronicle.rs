@@ -110,6 +110,39 @@ fn an_old_watch_only_store_keeps_its_own_values_and_reads_the_archives_again() {
     assert_eq!(upgraded.history(), watcher.history());
 }
 
+/// A watcher has read a payment's page and the next, and is upgraded once the cell of `place` has stalled.
+fn upgrade_watcher_beside_a_hole(place: u64, attached: &[&str]) {
+    let mut town = Town::new(1, 100, &[(2, 1000)]);
+    let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
+    town.send(&payer, named("paid", &shop, 1)).unwrap();
+    town.sync(&shop);
+    for name in attached {
+        town.attach(&shop, name, 1);
+    }
+    town.send(&payer, named("later", &shop, 1)).unwrap();
+    town.sync(&shop);
+    town.sync(&watcher);
+    let disk = in_first_format(&watcher, attached);
+    town.make_hole(lasting(&town, 1, (1u8, place)));
+
+    let upgraded = watch_only_on(&mut town, 1, disk);
+    town.sync(&upgraded);
+    assert!(!upgraded.wallet.balance().has_stalled_records, "it lacks a page that it had");
+    assert_eq!(names(&upgraded), names(&watcher));
+}
+
+#[test]
+#[should_panic(expected = "lacks a page that it had")] // Known bug: watch-only-loses-pages
+fn an_old_watch_only_store_without_values_needs_no_page_again() {
+    upgrade_watcher_beside_a_hole(0, &[]);
+}
+
+#[test]
+#[should_panic(expected = "lacks a page that it had")] // Known bug: watch-only-loses-pages
+fn an_old_watch_only_store_keeps_a_value_whose_page_is_stalled() {
+    upgrade_watcher_beside_a_hole(1, &["terms"]);
+}
+
 #[test]
 fn a_copy_that_lacks_a_page_still_chronicles_new_invoices_and_their_payments() {
     let mut town = Town::new(1, 100, &[(2, 1000)]);

@@ -1,0 +1,19 @@
+# Old books that have a payment and lack its invoice get no event that completes it
+
+**Open.**
+
+**Found by** an independent tester (a model) of upgrades.
+
+**How it showed.** A standby of 0.2.0 had made `received` for a payment, with no invoice. The main server had completed the invoice, and archived that at its upgrade. At the standby the invoice is then `paid`, and no event completes it.
+
+**Cause.** [Terms that were completed elsewhere make no `matched`](old-invoice-never-completes-at-standby.md), and the payment's event exists already.
+
+**Why no fix works.** The main server has given the completion under the id `received-KEY`. Whether the shop has handled that is in neither the archive nor these books.
+
+- A `matched` event has another id, so a shop that has handled the first would deliver twice. That is the usual shop, and it would do so for all its old orders.
+- A second event with the id `received-KEY` is skipped by every shop that has read the first, so it completes nothing.
+- Rewriting the stored event gives one id two bodies in one list, and reaches no shop or webhook that is past it.
+
+Books that are rebuilt after the main server's upgrade have the main server's event. The manual says so.
+
+**Test.** `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice`, which is expected to fail.
