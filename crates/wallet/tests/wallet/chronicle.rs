@@ -110,6 +110,32 @@ fn an_old_watch_only_store_keeps_its_own_values_and_reads_the_archives_again() {
     assert_eq!(upgraded.history(), watcher.history());
 }
 
+#[test]
+fn an_old_watch_only_store_reads_its_bookings_again() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
+    for memo in ["first", "second"] {
+        town.send(&payer, named(memo, &shop, 1)).unwrap();
+        town.sync(&shop);
+    }
+    town.sync(&watcher);
+    let mut disk = in_first_format(&watcher, &[]);
+    // From a page that lost its place.
+    disk.save(Table(41), &1_u64.to_be_bytes(), &vec![9_u8]);
+    let wallet = shop.wallet.clone();
+    let book = async move { wallet.extend_register(wallet.register()?.1, vec![1]).await };
+    town.world.block_on(shop.id, book).unwrap().unwrap();
+    town.sync(&watcher);
+    let later = in_first_format(&watcher, &[]);
+
+    for disk in [disk, later] {
+        let upgraded = watch_only_on(&mut town, 1, disk);
+        town.sync(&upgraded);
+        assert_eq!(upgraded.wallet.register().unwrap().0, [[1]]);
+        assert_eq!(names(&upgraded), ["first", "second"]);
+    }
+}
+
 /// A watcher has read a payment's page and the next, and is upgraded once the cell of `place` has stalled.
 fn upgrade_watcher_beside_a_hole(place: u64, attached: &[&str]) {
     let mut town = Town::new(1, 100, &[(2, 1000)]);
@@ -132,7 +158,6 @@ fn upgrade_watcher_beside_a_hole(place: u64, attached: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "lacks a page that it had")] // Known bug: watch-only-loses-pages
 fn an_old_watch_only_store_without_values_needs_no_page_again() {
     upgrade_watcher_beside_a_hole(0, &[]);
 }
