@@ -1,11 +1,15 @@
 //! A proof passes only for the address that was paid.
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, Delivery, Paid, Payee, PublicKeys, Source, Steering, WalletAddress};
+use thistle_money::{
+    Amount, Coin, Delivery, Effect, Input, Output, Paid, Payee, PublicKeys, Source, Steering,
+    Transaction, WalletAddress, WalletKeys,
+};
 use thistle_wallet::{Payment, PaymentProof, ProofError};
 
 use crate::hostile::{loosen, write};
-use crate::town::Town;
+use crate::town::{Town, seed};
+use crate::troubling_notes::unheard_of;
 
 /// What a proof holds after its version, and the address that it names.
 type Claim = (String, WalletAddress);
@@ -81,4 +85,36 @@ fn a_proof_of_an_earlier_release_passes_for_the_expected_address_only() {
     assert_eq!(check(&mut town, &true_proof, None), Err(ProofError::NeedsAddress));
     assert_eq!(check(&mut town, &true_proof, Some(paid)), Ok(false));
     assert_eq!(check(&mut town, &forged, Some(shop)), Err(ProofError::OtherAddress));
+}
+
+#[test]
+#[should_panic(expected = "it was never paid")] // Known bug: proof-of-a-transaction-that-never-finished
+fn a_spend_of_another_coin_at_the_paid_key_makes_no_proof_final() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (forger, network) = (town.create(1), town.world.network().id());
+    let (lead, dust) = (loosen(&mut town, &forger, 1), loosen(&mut town, &forger, 2));
+    let pay = |inputs, key, units| {
+        let effect = Effect::Pay(vec![Output { key, amount: Amount(units) }]);
+        Transaction { inputs, effect }.assemble(network).unwrap()
+    };
+    let (keys, shown) = (WalletKeys::from_seed(&seed(1).0), hash("secret", &0));
+    let (to, source) = (keys.view().public(), Source::Lead(lead.coin.input.key));
+    let secret = Delivery::bind(&shown, &to);
+    let delivery = Delivery::with_memo(&to, &secret, source, 0, Amount(5001), "big").unwrap();
+    let (output, key) = (delivery.input(), delivery.input().key);
+    let missing = Input { key: unheard_of(1), amount: Amount(5000), ..lead.coin.input };
+    let unfinished = pay(vec![lead.coin.input, missing], key, 5001);
+    assert!(write(&mut town, unfinished.spend(&lead.secret, lead.coin.origin.clone()).unwrap()));
+
+    let small = pay(vec![dust.coin.input], key, 2);
+    assert!(write(&mut town, small.spend(&dust.secret, dust.coin.origin.clone()).unwrap()));
+    let note = delivery.note(unfinished.output(0).unwrap().1, "big").unwrap();
+    let opened = keys.view().open(&note, town.world.network().genesis()).unwrap();
+    let (input, origin) = small.output(0).unwrap();
+    let coin = Coin { input, origin, ..opened.coin };
+    assert!(write(&mut town, keys.sign(&pay(vec![input], unheard_of(2), 2), &coin).unwrap()));
+
+    let proof = hex::encode(borsh::to_vec(&(to.address(network), output, shown, "big")).unwrap());
+    let checked = check(&mut town, &format!("thistleproof3:{proof}"), None);
+    assert_eq!(checked, Err(ProofError::Unpaid), "it was never paid");
 }

@@ -13,6 +13,7 @@ use thistle_world::Verdict;
 
 use crate::completeness::{are_apart, has_receipts_with, look, records};
 use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
+use crate::junk::visit;
 use crate::restoring::{watch_only, watch_only_on};
 use crate::town::{Holder, Town, named, request, settled};
 
@@ -147,13 +148,21 @@ fn an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete() {
     assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
 }
 
-/// As with a settle, the same replies can come for a spend that is saved.
 #[test]
-#[should_panic(expected = "it is never complete")] // Known bug: lone-mark-keeps-a-wallet-incomplete
+#[should_panic(expected = "it is never complete")] // Known bug: undecided-junk-stops-a-shop
 fn an_undecided_parent_alone_leaves_a_wallet_complete() {
-    let (mut town, shop) = with_an_undecided_parent(false);
+    let (mut town, mut shop) = with_an_undecided_parent(false);
+    town.try_sync(&shop).unwrap();
     town.try_sync(&shop).unwrap();
     assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+    for day in [1, 40] {
+        shop = visit(&mut town, &shop, day);
+        assert_eq!(look(&mut town, &shop), settled(0));
+    }
+    let restored = town.restore(2);
+    town.go_online(&restored);
+    assert_eq!(look(&mut town, &restored), settled(0));
+    assert!(has_receipts_with(&mut town, &restored, "cheat"));
 }
 
 /// A payment that was final before the stall, at a copy that was then lost, looks the same.
