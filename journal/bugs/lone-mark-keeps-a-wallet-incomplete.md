@@ -14,9 +14,8 @@ Before the fix the wallet gave that answer.
 unknown notes, and no more of them than there are such settles. It counts those from the nodes' own records: the payer's key is burnt, 1 to `f` honest members
 have the mark, and with the group's liars they are more than `f`. The amounts must be exact, as before.
 
-**The same on a parent.** A junk note can name a parent with 1 mark and 4 denials. The members leave its settle's write unanswered too. The paid key's group can rule out that the payment is final, so the wallet could call the note unpaid.
-That was not taken: the same replies come for a saved spend beside two liars and two slow members, and `balance` would then be complete without a payment that its payer was told is sent.
+A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the paid key then has a plain answer.
 
 **What it no longer holds up.** Invoices with other memos [are answered](waiting-notes-make-invoices-unknown.md), once the copy has been up to date since its restore.
 
-**Tests.** `a_lone_mark_on_a_settle_leaves_a_wallet_complete` and `an_undecided_parent_alone_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, are expected to fail.
+**Test.** `a_lone_mark_on_a_settle_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail.

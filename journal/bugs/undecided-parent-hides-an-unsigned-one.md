@@ -10,4 +10,4 @@
 
 **Test.** `an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`.
 
-**Cost.** None. The reading still waits out the undecided parent, so a sync is complete and a look of 5 s is not. A note whose only doubtful parent is undecided is [still open](lone-mark-keeps-a-wallet-incomplete.md).
+**Cost.** None. The reading still waits out the undecided parent, so a sync is complete and a look of 5 s is not. A note whose only doubtful parent is undecided has [a fix of its own](undecided-junk-stops-a-shop.md).

@@ -7,9 +7,10 @@ use futures_util::future::try_join_all;
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source,
+    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source, TxId,
     WalletAddress,
 };
+use thistle_protocol::ShortId;
 
 use crate::finality::{Finality, finality};
 use crate::history::{Cause, Direction};
@@ -133,7 +134,7 @@ impl PaymentProof {
             _ => {}
         }
         let (_, assembled) = self.find(client).await?;
-        if self.is_final(client).await? {
+        if self.is_final(client, assembled.id()).await? {
             return Ok(true);
         }
         let inputs = &assembled.transaction().inputs;
@@ -146,19 +147,35 @@ impl PaymentProof {
             Err(ProofError::Unpaid)
         } else if parents.iter().any(|(_, is_burnt)| *is_burnt) {
             // It may have become final between the first question and the burn.
-            if self.is_final(client).await? { Ok(true) } else { Err(ProofError::Burnt) }
+            if self.is_final(client, assembled.id()).await? {
+                Ok(true)
+            } else {
+                Err(ProofError::Burnt)
+            }
         } else {
             Ok(false)
         }
     }
 
-    async fn is_final(&self, client: &Client) -> Result<bool, ProofError> {
+    async fn is_final(&self, client: &Client, paying: TxId) -> Result<bool, ProofError> {
         match finality(client, self.output.key).await {
-            Finality::Final(_) => Ok(true),
+            Finality::Final(_) => self.is_what_was_spent(client, paying).await,
             Finality::NotYet => Ok(false),
             Finality::Forfeited => Err(ProofError::Forfeited),
             Finality::Unknown => Err(ProofError::Unavailable),
         }
+    }
+
+    /// Whether the paid key's saved spend is of this payment. Anyone can pay the same key another coin, and
+    /// its spend shows nothing about a transaction that was never finished.
+    async fn is_what_was_spent(&self, client: &Client, paying: TxId) -> Result<bool, ProofError> {
+        let key = self.output.key;
+        if let Some(parent) = client.parent_of(key).await.map_err(|_| ProofError::Unavailable)? {
+            return Ok(parent == ShortId::of(paying));
+        }
+        // Marks from before release 0.3.0 name no parent, nor do those of genesis coins.
+        let spend = read(client, key).await?.0.ok_or(ProofError::Unavailable)?;
+        Ok(spend.transaction().is_some_and(|it| it.inputs.first() == Some(&self.output)))
     }
 
     fn delivery(&self, to: &PublicKeys) -> Option<Delivery> {

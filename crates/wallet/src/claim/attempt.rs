@@ -9,7 +9,7 @@ use thistle_client::{Error, Peeked, Reading};
 use thistle_money::{NoteError, NoteVersion, OneTimeKey, Received, Settle, TxId};
 
 use super::Cue;
-use super::state::Finding;
+use super::state::{Claim, Finding};
 use crate::archive::{Arrival, Chore, Record};
 use crate::finality::{Finality, finality};
 use crate::freshness::Outlook;
@@ -18,12 +18,15 @@ use crate::{Wallet, WalletError};
 
 /// How long a group has to show that it is there, after it has left a write unanswered.
 const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a parent has to show a majority, once a whole reading has left it undecided.
+const UNDECIDED_PATIENCE: Duration = Duration::from_millis(500);
 
 struct Attempt<'a> {
     wallet: &'a Wallet,
     received: &'a Received,
     settle: Settle,
     may_write: bool,
+    was_undecided: bool,
 }
 
 /// An attempt to make, or the finding that needs none.
@@ -34,6 +37,7 @@ enum Begun<'a> {
 
 fn begin<'a>(
     wallet: &'a Wallet,
+    &Claim { was_undecided, .. }: &Claim,
     opened: &'a Result<Received, NoteError>,
     may_write: bool,
 ) -> Result<Begun<'a>, WalletError> {
@@ -47,7 +51,9 @@ fn begin<'a>(
         return Ok(Begun::Found(Finding::Credited));
     }
     Ok(match keys.view.settle(keys.network, &received.coin, received.version) {
-        Ok(settle) => Begun::Asking(Attempt { wallet, received, settle, may_write }.into()),
+        Ok(settle) => {
+            Begun::Asking(Attempt { wallet, received, settle, may_write, was_undecided }.into())
+        }
         Err(_) => Begun::Found(Finding::Dead),
     })
 }
@@ -55,9 +61,10 @@ fn begin<'a>(
 /// What reading finds, and whether the books have all that an attempt would bring. It changes nothing.
 pub(super) async fn glance(
     wallet: &Wallet,
+    claim: &Claim,
     opened: Result<Received, NoteError>,
 ) -> Result<(Finding, Outlook), WalletError> {
-    let attempt = match begin(wallet, &opened, false)? {
+    let attempt = match begin(wallet, claim, &opened, false)? {
         Begun::Asking(attempt) => attempt,
         Begun::Found(finding) => return Ok((finding, Outlook::Complete)),
     };
@@ -67,6 +74,8 @@ pub(super) async fn glance(
     let outlook = match finding {
         Finding::Stalled { may_be_final: true, .. } => Outlook::Hidden,
         Finding::Credited | Finding::Unknown => Outlook::Behind,
+        Finding::Undecided if claim.was_undecided => Outlook::Complete,
+        Finding::Undecided => Outlook::Behind,
         Finding::Paid if !wallet.is_watch_only() => Outlook::Behind,
         _ if finding != Finding::Unpaid && finding.is_pending() != is_pending => Outlook::Behind,
         _ => Outlook::Complete,
@@ -77,11 +86,12 @@ pub(super) async fn glance(
 /// Credits the payment if it is final or can be made so. `answers` is how many a parked claim has had.
 pub(super) async fn attempt(
     wallet: &Wallet,
+    claim: &Claim,
     answers: Option<u32>,
     opened: &Result<Received, NoteError>,
     cue: Cue,
 ) -> Result<Finding, WalletError> {
-    let attempt = match begin(wallet, opened, !wallet.is_watch_only())? {
+    let attempt = match begin(wallet, claim, opened, !wallet.is_watch_only())? {
         Begun::Asking(attempt) => attempt,
         Begun::Found(finding) => return Ok(finding),
     };
@@ -126,7 +136,7 @@ pub(super) async fn attempt(
     wallet.0.pool.borrow_mut().take_early(&coin.input.key);
     match finding {
         Finding::Credited => return credit_by_archive(wallet, received).await,
-        Finding::Unknown | Finding::Unpaid => {}
+        Finding::Unknown | Finding::Unpaid | Finding::Undecided => {}
         _ => wallet.write(|books| {
             books.set_unsettled(&paid.input.output(), attempt.transaction(), finding.is_pending())
         })?,
@@ -247,17 +257,27 @@ impl Attempt<'_> {
         Ok(finding)
     }
 
+    async fn read_parent(&self, key: OneTimeKey) -> Result<Reading, Error> {
+        let client = self.wallet.client();
+        if self.was_undecided
+            && let Ok(reading) = client.with_patience(UNDECIDED_PATIENCE).read(key).await
+        {
+            return Ok(reading);
+        }
+        client.read(key).await
+    }
+
     /// Reads before it writes, so a note that leads nowhere costs one read.
     async fn investigate(&self) -> Result<Finding, WalletError> {
         let (client, keys) = (self.wallet.client(), &self.wallet.0.keys);
         let (transaction, parents) =
             self.received.parents.as_ref().expect("genesis needs no settle");
-        let mut readings = match client.read(parents[0]).await {
+        let mut readings = match self.read_parent(parents[0]).await {
             Ok(Reading::Absent) => return Ok(Finding::Unpaid),
             Err(_) => return Ok(Finding::Unknown),
             lead => vec![lead],
         };
-        readings.extend(join_all(parents[1..].iter().map(|key| client.read(*key))).await);
+        readings.extend(join_all(parents[1..].iter().map(|key| self.read_parent(*key))).await);
         let pays = |reading: &Result<Reading, Error>| match reading {
             Ok(Reading::Valid(spend)) => Some(spend.signed(keys.network).tx == *transaction),
             Ok(Reading::Burnt { .. }) => Some(false),
@@ -271,8 +291,11 @@ impl Attempt<'_> {
         if !is_paid && renegade.is_none() {
             let is_unsaved =
                 |it: &Result<_, _>| matches!(it, Ok(Reading::Absent | Reading::Unsaved(_)));
-            let is_ruled_out = readings.iter().any(is_unsaved);
-            return Ok(if is_ruled_out { Finding::Unpaid } else { Finding::Unknown });
+            if readings.iter().any(is_unsaved) {
+                return Ok(Finding::Unpaid);
+            } else if readings.iter().any(Result::is_err) {
+                return Ok(Finding::Unknown);
+            }
         }
         // A burn does not undo a settle that was final before it.
         let paid = &self.received.coin.input;
@@ -280,7 +303,8 @@ impl Attempt<'_> {
             (Finality::Final(id), _) if id == self.settle.assembled.id() => Finding::Credited,
             (Finality::Final(_) | Finality::Forfeited, _) => Finding::Dead,
             (Finality::Unknown, _) => Finding::Unknown,
-            (Finality::NotYet, None) => Finding::Paid,
+            (Finality::NotYet, None) if is_paid => Finding::Paid,
+            (Finality::NotYet, None) => Finding::Undecided,
             // No member can ever have passed a parent that a majority marks for something else.
             (Finality::NotYet, Some(position)) => {
                 match finality(&client, parents[position]).await {

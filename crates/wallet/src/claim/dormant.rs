@@ -149,7 +149,7 @@ impl Collector<'_> {
         let (wallet, pages) = (self.0, &self.claims().dormant.pages);
         let standings = Standings { wallet, reads: RefCell::default() };
         let ask = async |page: u64, (claim, since_unix_ms): (Claim, u64)| {
-            match attempt::glance(wallet, self.open(&claim, None)).await? {
+            match attempt::glance(wallet, &claim, self.open(&claim, None)).await? {
                 (_, Outlook::Behind) => return on_news(claim, since_unix_ms).await,
                 (Finding::Credited | Finding::Dead, _) => {
                     pages.borrow_mut().entry(page).and_modify(|it| _ = it.remove(&claim.id()));

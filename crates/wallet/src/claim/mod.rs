@@ -122,7 +122,7 @@ impl Claims {
 
     /// How many parked notes are not paid, and may yet be.
     pub fn count_waiting(&self) -> u64 {
-        self.count(|it| matches!(it, Finding::Unpaid | Finding::Unreadable))
+        self.count(|it| matches!(it, Finding::Unpaid | Finding::Undecided | Finding::Unreadable))
     }
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
@@ -217,9 +217,10 @@ impl Collector<'_> {
     /// What a sync would make of the `listed` notes, the parked ones and the dormant.
     pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
         let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
-        let claims = parked.into_iter().map(|(_, claim)| claim).chain(listed);
+        let claims = listed.into_iter().chain(parked.into_iter().map(|(_, claim)| claim));
         let claims = BTreeMap::from_iter(claims.map(|claim| (claim.id(), claim)));
-        let glance = async |claim: Claim| attempt::glance(self.0, self.open(&claim, None)).await;
+        let glance =
+            async |claim: Claim| attempt::glance(self.0, &claim, self.open(&claim, None)).await;
         let mut outlooks =
             stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
         while let Some((_, outlook)) = outlooks.try_next().await? {
@@ -311,7 +312,7 @@ impl Collector<'_> {
         }
         claims.memos.borrow_mut().learn(id, &opened);
         let note = (claim.address_number, NoteId::of(&claim.note));
-        let finding = Box::pin(attempt::attempt(wallet, answers, &opened, cue)).await?;
+        let finding = Box::pin(attempt::attempt(wallet, &claim, answers, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;

@@ -6,7 +6,7 @@
 //!    ▼            no answer: nothing changes, and the wallet is not up to date
 //! in its inbox ───────────────────────────────────────────────┐
 //!    │ not payable after 32 answers or an hour;               │ final ───► credited
-//!    ▼ at once if burnt or unreadable                         ├─ dead ───► gone
+//!    ▼ at once if burnt, undecided or unreadable              ├─ dead ───► gone
 //! in the archive ─────────────────────────────────────────────┘
 //!    │ not payable after 30 days       ▲ a look finds it changed
 //!    ▼                                 │
@@ -37,8 +37,8 @@ pub(crate) struct Claim {
     pub answers: u32,
     /// The archive has the note, or soon will.
     pub archived: bool,
-    /// The last answer was that a parent is burnt.
-    pub is_burnt: bool,
+    /// The last answer was that a parent is undecided. Releases before 0.4.0 set it for a burnt one.
+    pub was_undecided: bool,
 }
 
 /// What one attempt showed.
@@ -52,6 +52,9 @@ pub(crate) enum Finding {
     Unknown,
     /// Not all of the payer's spends are saved.
     Unpaid,
+    /// The payment is not final, and a parent has no majority either way. A payer can bring that about for
+    /// as long as one member is silent.
+    Undecided,
     /// The payer's spends are saved, and only a settle is lacking, which this attempt could not write.
     Paid,
     /// A parent has signed something else, and the settle is not final. It still may become so: one
@@ -90,7 +93,13 @@ pub(crate) enum Next {
 
 impl Claim {
     pub fn new(address_number: u32, note: Note) -> Self {
-        Self { address_number, note: Box::new(note), answers: 0, archived: false, is_burnt: false }
+        Self {
+            address_number,
+            note: Box::new(note),
+            answers: 0,
+            archived: false,
+            was_undecided: false,
+        }
     }
 
     /// Anyone can copy a note to another address's inbox. That is another claim, and ends alone.
@@ -104,13 +113,14 @@ impl Claim {
             Finding::Credited | Finding::Dead => return Next::End,
             Finding::Unknown => return Next::Wait,
             Finding::Unpaid | Finding::Paid | Finding::Stalled { .. } => true,
-            Finding::Burnt | Finding::Unreadable => false,
+            Finding::Burnt | Finding::Undecided | Finding::Unreadable => false,
         };
         self.answers = self.answers.saturating_add(1);
-        self.is_burnt = finding == Finding::Burnt;
+        self.was_undecided = finding == Finding::Undecided;
         if self.archived {
-            // It is no junk, and ends when a copy with the seed has synced.
-            return if age >= TIME_AWAKE && finding != Finding::Paid {
+            // One is no junk, and ends when a copy with the seed has synced. The other would forget that it
+            // is undecided, which takes a whole time-out to learn.
+            return if age >= TIME_AWAKE && !matches!(finding, Finding::Paid | Finding::Undecided) {
                 Next::Sleep
             } else {
                 Next::Wait

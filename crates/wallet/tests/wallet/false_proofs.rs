@@ -88,7 +88,6 @@ fn a_proof_of_an_earlier_release_passes_for_the_expected_address_only() {
 }
 
 #[test]
-#[should_panic(expected = "it was never paid")] // Known bug: proof-of-a-transaction-that-never-finished
 fn a_spend_of_another_coin_at_the_paid_key_makes_no_proof_final() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (forger, network) = (town.create(1), town.world.network().id());

@@ -149,7 +149,6 @@ fn an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete() {
 }
 
 #[test]
-#[should_panic(expected = "it is never complete")] // Known bug: undecided-junk-stops-a-shop
 fn an_undecided_parent_alone_leaves_a_wallet_complete() {
     let (mut town, mut shop) = with_an_undecided_parent(false);
     town.try_sync(&shop).unwrap();
