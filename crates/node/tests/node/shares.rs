@@ -31,16 +31,22 @@ fn flood(scene: &mut Scene, flooder: Id, node: Id, requests: impl Iterator<Item 
     }
 }
 
-#[test]
-fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
-    let mut scene = Scene::new(7);
-    let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
+/// Returns the peek at a slot of the largest size.
+fn fill_a_slot(scene: &mut Scene, flooder: Id) -> Request {
     let (client, owner) = (scene.world.client(flooder), Purse::secret(1000));
     let peek = Request::Peek(owner.public());
     let stored = scene.world.block_on(flooder, async move {
         client.accept(&owner, client.author_ballot(), &vec![1; MAX_SLOT_VALUE_BYTES]).await
     });
     assert_eq!(stored, Ok(Accepted::Decided));
+    peek
+}
+
+#[test]
+fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
+    let mut scene = Scene::new(7);
+    let (flooder, node) = (scene.world.add_client(), scene.world.nodes()[0]);
+    let peek = fill_a_slot(&mut scene, flooder);
     let sent =
         sum(&mut scene, move |it| if it.to == flooder { it.message.encode().len() } else { 0 });
     flood(&mut scene, flooder, node, std::iter::repeat_n(peek.clone(), 2000));
@@ -53,6 +59,28 @@ fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
     flood(&mut scene, other, node, std::iter::once(peek));
     scene.world.run_for(Duration::from_millis(20));
     assert!(before > MAX_SLOT_VALUE_BYTES && served.get() > MAX_SLOT_VALUE_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "they fill the link")] // Known bug: peeks-stop-payments
+fn small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit() {
+    let mut scene = Scene::new(7);
+    let (flooders, node) = ([(); 3].map(|()| scene.world.add_client()), scene.world.nodes()[0]);
+    let peek = fill_a_slot(&mut scene, flooders[0]);
+    let sent =
+        sum(
+            &mut scene,
+            move |it| {
+                if flooders.contains(&it.to) { it.message.encode().len() } else { 0 }
+            },
+        );
+    for id in 1..=500 {
+        for flooder in flooders {
+            scene.world.send(flooder, node, Message::request(id, GroupId::NONE, peek.clone()));
+        }
+        scene.world.run_for(Duration::from_millis(4));
+    }
+    assert!(sent.get() * 8 / 2 < 100_000_000, "they fill the link: {} bytes in 2 s", sent.get());
 }
 
 #[test]

@@ -24,14 +24,14 @@ impl Town {
         self.world.block_on(copy.id, async move { wallet.read_archive().await })
     }
 
-    fn served(&mut self) -> Holder {
+    pub fn served(&mut self) -> Holder {
         let copy = self.restore(1);
         self.go_online(&copy);
         copy
     }
 
     /// Has the copy archive one value after another for good, and keeps the longest that one took.
-    fn keep_busy(&mut self, copy: &Holder) -> Rc<Cell<Duration>> {
+    pub fn keep_busy(&mut self, copy: &Holder) -> Rc<Cell<Duration>> {
         let (wallet, client, id) = (copy.wallet.clone(), self.world.client(copy.id), copy.id);
         let longest = Rc::<Cell<Duration>>::default();
         let kept = Rc::clone(&longest);
@@ -48,7 +48,7 @@ impl Town {
     }
 
     /// Makes the copy's round trip `times` as long as the others'.
-    fn move_away(&mut self, copy: &Holder, times: u32) {
+    pub fn move_away(&mut self, copy: &Holder, times: u32) {
         let (id, delay) = (copy.id, Verdict::Delay(ROUND_TRIP * (times - 1)));
         self.world.filter(move |it| if it.from == id { delay } else { Verdict::Pass });
     }

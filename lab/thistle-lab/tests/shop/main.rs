@@ -3,9 +3,11 @@
 mod api;
 mod browser;
 mod copies;
+mod derived_ids;
 mod example;
 mod holes;
 mod invoices;
+mod lost_payers;
 mod market;
 mod orders;
 mod page;

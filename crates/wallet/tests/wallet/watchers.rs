@@ -1,0 +1,83 @@
+//! What may keep a watch-only copy from being complete.
+
+use thistle_money::{Amount, Input};
+use thistle_protocol::Request;
+use thistle_wallet::Balance;
+use thistle_world::Verdict;
+
+use crate::completeness::{are_apart, look};
+use crate::holes::lasting;
+use crate::hostile::{loosen, post, write};
+use crate::restoring::{watch_only, watch_only_on};
+use crate::town::{ROUND_TRIP, Town, request, settled};
+use crate::troubling_notes::{promise_of, unheard_of};
+use crate::unread_pages::page;
+
+#[test]
+#[should_panic(expected = "it stays incomplete")] // Known bug: watch-only-never-complete
+fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let is_apart = |name: &u32| {
+        let others = [0, 1, 3, 4].map(|number| page(&town, *name, number));
+        let flags = (0..3u32).map(|it| lasting(&town, *name, (2u8, it)));
+        are_apart(&town, &[page(&town, *name, 2)], &Vec::from_iter(flags.chain(others)))
+    };
+    let name = (2..).find(is_apart).unwrap();
+    let writer = town.create(name);
+    let stale = town.open(name, writer.disk.snapshot());
+    town.attach(&writer, "a", 1);
+    town.attach(&writer, "b", 1);
+    let from = stale.id;
+    town.world.filter(move |it| match request(it) {
+        Some(Request::Accept { .. }) if it.from == from => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    stale.wallet.prepare_archive();
+    town.world.run_for(ROUND_TRIP * 12);
+    town.crash(&stale);
+    let (lost, _) = town.make_hole(page(&town, name, 2));
+    town.attach(&writer, "c", 1);
+    town.reopen(&lost);
+    town.sync(&writer);
+
+    let watcher = watch_only(&mut town, name);
+    town.sync(&watcher);
+    let before = look(&mut town, &watcher);
+    town.restore(name);
+    town.sync(&watcher);
+    assert_eq!(look(&mut town, &watcher), settled(0), "a restore is no remedy");
+    assert_eq!(before, settled(0), "it stays incomplete");
+}
+
+/// Whoever holds a payment's proof can make such a note.
+#[test]
+fn a_note_with_a_false_origin_keeps_no_watcher_behind() {
+    for has_true_note in [true, false] {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let loose = loosen(&mut town, &payer, 100);
+        let lead = loose.coin.input;
+        let (paying, note) = promise_of(&town, &shop, vec![lead]);
+        let forge = |town: &Town, number| {
+            promise_of(town, &shop, vec![lead, Input { key: unheard_of(number), ..lead }]).1
+        };
+        let expect = |town: &mut Town, balance: Balance| {
+            let watcher = watch_only(town, 2);
+            town.sync(&watcher);
+            watcher.wallet.flush().unwrap();
+            let command = watch_only_on(town, 2, watcher.disk.snapshot());
+            assert_eq!((watcher.wallet.balance(), look(town, &command)), (balance, balance));
+        };
+        let forged = forge(&town, 1);
+        post(&mut town, &shop, vec![forged]);
+        expect(&mut town, settled(0));
+        assert!(write(&mut town, paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap()));
+        let units = if has_true_note { 100 } else { 0 };
+        post(&mut town, &shop, Vec::from_iter(has_true_note.then_some(note)));
+        expect(&mut town, Balance { pending: Amount(units), ..settled(0) });
+        town.sync(&shop);
+        let forged = forge(&town, 2);
+        post(&mut town, &shop, vec![forged]);
+        expect(&mut town, settled(units));
+    }
+}
