@@ -132,7 +132,7 @@ impl Handle {
             {
                 return Err(Error::Expired);
             }
-            Ok(wallet.send_after(payment, refusal).await?)
+            Ok(wallet.send_chosen(payment, refusal).await?)
         })
     }
 

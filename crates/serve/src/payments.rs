@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Path, Query, State};
 use axum::http::request::Parts;
+use futures_util::future::join;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_client::Client;
@@ -129,18 +130,24 @@ pub(crate) async fn send(
 async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Value>, Failure> {
     let ask_network = async {
         let slot = wallet.peek_id(id).await?;
-        if slot == IdPeek::MayBePaid {
-            // It may bring the receipt. The slot has said whether there is one.
-            let _ = wallet.read_archive().await;
+        if slot != IdPeek::MayBePaid {
+            return Ok((slot, None));
         }
-        Ok::<_, WalletError>(slot)
+        // The archive may bring the payee too, for a proof. The answer does not need it.
+        let archive = client.timeout(NETWORK_PATIENCE / 2, wallet.read_archive());
+        let (found, _) = join(wallet.find_receipt(id), archive).await;
+        Ok::<_, WalletError>((slot, found.ok().flatten()))
     };
-    let slot = match wallet.order(id)? {
+    let (slot, found) = match wallet.order(id)? {
         OrderState::Paid(_)
         | OrderState::UnderWay(_)
         | OrderState::Refused(SendError::IdClosed) => None,
         _ => client.timeout(NETWORK_PATIENCE, ask_network).await.and_then(Result::ok),
-    };
+    }
+    .unzip();
+    if let Some(receipt) = found.flatten() {
+        return Ok(describe(id, &receipt));
+    }
     let unknown = |why: &str| {
         Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
     };
@@ -154,7 +161,7 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
         }
         (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Err(error.into()),
         (_, Some(IdPeek::MayBePaid)) => {
-            Err(unknown("another copy of the wallet has paid this id, or begun to"))
+            Err(unknown("another copy of the wallet has begun to pay this id"))
         }
         // It may have been asked for again since, and an order on another copy's disk leaves no trace.
         (OrderState::Refused(error), Some(IdPeek::Unpaid)) => Err(Code::NotFound.because(format!(

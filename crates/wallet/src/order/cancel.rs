@@ -11,7 +11,7 @@ use thistle_crypto::{PublicKey, hash};
 use super::fate::{IdSlot, Standing, Stop};
 use crate::intent::Intent;
 use crate::pursuits::Pursuits;
-use crate::{PaymentUri, Wallet, WalletError};
+use crate::{Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError};
 
 /// Whether the id has the form of one that is derived from a payment request, a payout's file or a
 /// node's key. Their users cannot take another, so no cancel closes one.
@@ -22,6 +22,18 @@ fn is_derived(id: &str) -> bool {
             <[u8; 16]>::from_hex(digest).is_ok() && number.parse::<usize>().is_ok()
         })
         || id.strip_prefix("ticket:").is_some_and(|key| key.parse::<PublicKey>().is_ok())
+}
+
+/// Whether `id` is that of a request for this payment. A payer may add a memo to a request that has none.
+fn is_of_request(id: &str, payment: &Payment) -> bool {
+    let [Recipient { payee: Payee::Address(address), amount, memo }] = &payment.recipients[..]
+    else {
+        return false;
+    };
+    [memo.clone(), String::new()].into_iter().any(|memo| {
+        let request = PaymentUri { address: *address, amount: Some(*amount), memo, expires: None };
+        request.payment_id().as_deref() == Some(id)
+    })
 }
 
 #[derive(Default)]
@@ -38,6 +50,31 @@ impl Wallet {
     pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
         let stop = if is_derived(&id) { Stop::Refuse } else { Stop::Close };
         self.stop_id(id, stop).await
+    }
+
+    /// Like [`Wallet::send_after`], for an id that a user has chosen. If that only looks like a derived
+    /// one, a cancel has left it open and passes for any other refusal. So each refusal closes it.
+    pub async fn send_chosen(
+        &self,
+        payment: Payment,
+        refusal: Option<String>,
+    ) -> Result<Receipt, SendError> {
+        let lookalike =
+            payment.id.clone().filter(|id| is_derived(id) && !is_of_request(id, &payment));
+        let Some(id) = lookalike else { return self.send_after(payment, refusal).await };
+        let error = match self.send_after(payment.clone(), None).await {
+            Err(
+                error @ (SendError::Withdrawn
+                | SendError::Insufficient { .. }
+                | SendError::Frozen { .. }
+                | SendError::Stalled),
+            ) => error,
+            answer => return answer,
+        };
+        if self.close_id(id).await? {
+            return self.send_after(payment, None).await;
+        }
+        Err(if error == SendError::Withdrawn { SendError::IdClosed } else { error })
     }
 
     /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on

@@ -1,12 +1,13 @@
 //! What an id has been used for, by looks that change nothing.
 
-use thistle_client::Peeked;
+use futures_util::future::try_join_all;
+use thistle_client::{Peeked, Reading};
 use thistle_money::{Amount, OneTimeKey};
 
 use super::fate::{IdSlot, Shown};
 use super::machine::read_transaction;
 use crate::intent::{Pointer, SlotValue};
-use crate::{Wallet, WalletError};
+use crate::{Receipt, Wallet, WalletError};
 
 /// What an id's slot held when [`Wallet::peek_id`] was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +63,43 @@ impl Wallet {
         .await
     }
 
+    /// The receipt of the id's payment, if the network shows all its spends saved. It needs nothing of
+    /// the copy that paid, and changes nothing. It has no origins, and does not say who was paid.
+    pub async fn find_receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
+        let Shown::Pointer(pointer) = IdSlot::peek(self, id).await? else { return Ok(None) };
+        let (client, lead) = (self.client(), self.lead_key(&pointer));
+        let is_saved = async |key| {
+            Ok::<_, WalletError>(matches!(
+                client.read(key).await?,
+                Reading::Valid(spend) if spend.signed(self.0.keys.network).tx == pointer.transaction
+            ))
+        };
+        if !is_saved(lead).await? {
+            return Ok(None);
+        }
+        let assembled = read_transaction(self, lead, pointer.transaction).await?;
+        let transaction = assembled.transaction();
+        let others = transaction.inputs[1..].iter().map(|input| is_saved(input.key));
+        if try_join_all(others).await?.contains(&false) {
+            return Ok(None);
+        }
+        let (_, indices) = pointer.order.ok_or(WalletError::NewerFormat)?;
+        let output = |index| assembled.output(index).map(|(output, _)| output);
+        let outputs = indices.into_iter().map(output).collect::<Option<_>>();
+        Ok(Some(Receipt {
+            transaction: pointer.transaction,
+            repeated: true,
+            outputs: outputs.ok_or(WalletError::NewerFormat)?,
+            origins: Vec::new(),
+        }))
+    }
+
+    fn lead_key(&self, pointer: &Pointer) -> OneTimeKey {
+        self.0.keys.view.receiver(pointer.lead_address_number).key(&pointer.lead_tweak)
+    }
+
     async fn use_behind(&self, id: &str, pointer: &Pointer) -> Result<IdUse, WalletError> {
-        let lead = self.lead_of(pointer)?.public();
+        let lead = self.lead_key(pointer).0;
         Ok(match self.client().peek(lead).await? {
             Peeked::Spent(signed) if signed.tx == pointer.transaction => {
                 let (_, indices) = pointer.order.as_ref().ok_or(WalletError::NewerFormat)?;

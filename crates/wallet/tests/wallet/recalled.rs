@@ -1,8 +1,12 @@
 //! A payment whose maker was lost before it archived whom it paid.
 
-use thistle_wallet::{Kind, OrderState};
+use thistle_protocol::Request;
+use thistle_wallet::{Kind, OrderState, Receipt};
+use thistle_world::Verdict;
 
-use crate::town::{Town, named};
+use crate::orders::ask_and_give_up;
+use crate::restoring::watch_only;
+use crate::town::{Holder, Town, named, request};
 
 #[test]
 fn a_repeat_that_recalls_a_payment_archives_its_payee() {
@@ -28,5 +32,33 @@ fn a_repeat_that_recalls_a_payment_archives_its_payee() {
         let order = copy.wallet.order("order").unwrap();
         assert!(matches!(order, OrderState::Paid(it) if it.outputs == receipt.outputs));
         assert!(copy.wallet.prove(&key).unwrap().is_some());
+    }
+}
+
+fn find_receipt(town: &mut Town, copy: &Holder) -> Option<Receipt> {
+    let wallet = copy.wallet.clone();
+    town.world.block_on(copy.id, async move { wallet.find_receipt("order").await }).unwrap()
+}
+
+#[test]
+fn a_receipt_is_found_without_the_archive_once_every_spend_is_saved() {
+    for unsaved in 0..2 {
+        let mut town = Town::new(1, 7, &[(1, 600), (1, 400)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let copies = [town.seed_only(1), watch_only(&mut town, 1)];
+        assert_eq!(find_receipt(&mut town, &copies[0]), None);
+        let key = payer.wallet.coins().unwrap()[unsaved].key;
+        let lost = town.world.filter(move |it| match request(it) {
+            Some(Request::Write { spend, .. }) if spend.key == key => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        ask_and_give_up(&mut town, &payer, named("order", &shop, 900));
+        assert_eq!(find_receipt(&mut town, &copies[0]), None);
+        town.world.lift(lost);
+        let receipt = town.send(&payer, named("order", &shop, 900)).unwrap();
+        town.crash(&payer);
+        for copy in &copies {
+            assert_eq!(find_receipt(&mut town, copy).as_ref(), Some(&receipt));
+        }
     }
 }

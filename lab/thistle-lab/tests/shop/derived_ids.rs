@@ -1,10 +1,17 @@
 //! Only an id that really comes from its payment request can pay after a cancel.
 
 use serde_json::{Value, json};
+use thistle_bench::Served;
 use thistle_money::Amount;
 use thistle_wallet::PaymentUri;
 
 use crate::market::{Market, address};
+
+/// The id of the payee's request for 7 units.
+pub fn request_id(payee: &Served, memo: &str) -> String {
+    let (address, memo) = (address(payee).as_str().unwrap().parse().unwrap(), memo.into());
+    PaymentUri { address, amount: Some(Amount(7)), memo, expires: None }.payment_id().unwrap()
+}
 
 /// Cancels the id, sends it, and asks again after that refusal. Returns the last status.
 fn revive(market: &Market, id: &str, memo: &str) -> u16 {
@@ -18,7 +25,6 @@ fn revive(market: &Market, id: &str, memo: &str) -> u16 {
 }
 
 #[test]
-#[should_panic(expected = "it paid after its cancel")] // Known bug: own-id-with-reserved-prefix-pays-after-cancel
 fn a_cancelled_id_of_the_users_own_never_pays_whatever_its_form() {
     let market = Market::open(None);
     let digits = "0123456789abcdef".repeat(2);
@@ -28,11 +34,12 @@ fn a_cancelled_id_of_the_users_own_never_pays_whatever_its_form() {
         assert_eq!(revive(&market, &id, ""), 422, "it paid after its cancel: {id}");
         assert_eq!(market.customer.full.call(&format!("/v1/payments/{id}"), None).unwrap().0, 422);
     }
-    let address = address(&market.shop).as_str().unwrap().parse().unwrap();
+    let id = format!("request-{}", "1".repeat(32));
+    let payment = json!({ "id": id, "to": address(&market.customer), "amount": 7 });
+    let (_, short) = market.shop.full.call("/v1/payments", Some(&payment)).unwrap();
+    assert_eq!((&short["code"], short.get("refusal")), (&json!("insufficient_funds"), None));
     for (asked, sent) in [("tea", "tea"), ("", "added by the payer")] {
-        let request =
-            PaymentUri { address, amount: Some(Amount(7)), memo: asked.into(), expires: None };
-        assert_eq!(revive(&market, &request.payment_id().unwrap(), sent), 200);
+        assert_eq!(revive(&market, &request_id(&market.shop, asked), sent), 200);
     }
     market.await_balance(&market.shop, 14);
 }

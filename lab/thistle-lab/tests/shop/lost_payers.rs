@@ -42,7 +42,6 @@ fn pay_unarchived(disk: &MemoryStore) -> (Market, Receipt) {
 }
 
 #[test]
-#[should_panic(expected = "it stays unknown")] // Known bug: paid-id-stays-unknown
 fn an_id_whose_payer_lost_its_disk_is_told_as_paid() {
     let (market, Receipt { transaction, outputs, .. }) = pay_unarchived(&MemoryStore::new());
     let mut answer = (0, Value::Null);

@@ -53,7 +53,8 @@ fn a_request_that_arrives_after_its_cancel_pays_nothing_at_either_copy() {
     let market = Market::open(None);
     let second = market.restore_shop("second");
     market.pay("deposit", &address(&market.shop), 10, "");
-    for id in ["late", "request-0123456789abcdef0123456789abcdef"] {
+    let derived = crate::derived_ids::request_id(&market.customer, "");
+    for id in ["late", &derived] {
         let (path, to) = (format!("/v1/payments/{id}"), address(&market.customer));
         let cancelled = second.full.post(&format!("{path}/cancel"), &json!({})).unwrap();
         assert_eq!(cancelled["paid"], false);

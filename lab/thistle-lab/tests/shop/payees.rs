@@ -21,7 +21,10 @@ fn a_payment_that_ends_in_the_background_is_archived_before_it_is_told() {
     let api = &market.shop.full;
     market.wait_until("it is paid", || api.call("/v1/payments/w", None).unwrap().0 == 200);
     // The answer waits only 2 s for the archive, and a batch would wait 40 s or more.
-    let is_known = |_: &_| other.full.call("/v1/payments/w", None).unwrap().0 == 200;
+    let is_known = |_: &_| {
+        let events = market.events(&other.full, 0);
+        events.iter().any(|event| event["payment_id"] == "w" && event["to"] == to)
+    };
     let known =
         market.fleet.wait_until(std::time::Duration::from_secs(20), "it is known", is_known);
     known.expect("its payee is not in the archive");
