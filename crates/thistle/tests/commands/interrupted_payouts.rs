@@ -209,3 +209,64 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     let is_waiting = folder.run("wallet --dir alice history").contains("waiting");
     assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }
+
+/// Leaves Alice's payout "march", of 30 and 40 tokens to Bob, waiting. The office is a copy of her wallet.
+fn waiting_payout() -> Scene {
+    let scene = scene();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    folder.write("pay.csv", &format!("address,amount\n{bob},30\n{bob},40"));
+    assert!((1..MAX_SYNCS).any(|sync| {
+        interrupt(&scene, "pay.csv --id march", Signal::KILL, sync).unwrap().wait().unwrap();
+        folder.run("wallet --dir alice history").contains("waiting")
+    }));
+    scene
+}
+
+#[test]
+#[should_panic(expected = "it paid after the cancel")] // Known bug: payout-paid-after-cancel-by-its-shown-id
+fn a_payout_is_cancelled_by_its_name_at_any_copy() {
+    for copy in ["alice", "office"] {
+        let scene = waiting_payout();
+        let folder = &scene.folder;
+        let history = folder.run("wallet --dir alice history");
+        let cancel = format!("wallet --dir {copy} cancel march");
+        folder.run(&cancel);
+        folder.run("wallet --dir alice sync");
+        assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
+        assert!(history.contains("id \"payout-"), "{history}");
+        folder.run("wallet --dir alice payout pay.csv --id march");
+        assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+        folder.refuses(&cancel, "too late");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it kept quiet")] // Known bug: sync-drops-refused-payout-silently
+fn a_sync_tells_of_the_waiting_rows_that_it_could_not_pay() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    folder.run(&format!("wallet --dir office send {bob} 50"));
+    let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
+    assert!(told.contains("NOT PAID") && told.contains("\"march\""), "it kept quiet: {told}");
+    assert_eq!(folder.synced_balance("bob"), 50 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "it spoke for the whole run")] // Known bug: payout-says-nothing-paid-after-paying
+fn the_refusal_of_one_batch_is_not_told_as_that_of_the_run() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    let history = folder.json("wallet --dir alice history");
+    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    folder.run(&format!("wallet --dir office cancel {id}"));
+    let carol = folder.create_wallet("carol", "net/network.toml");
+    folder.write("pay.csv", &format!("address,amount\n{bob},30\n{bob},40\n{carol},1"));
+    let payout = "wallet --dir alice payout pay.csv --id march";
+    let told = String::from_utf8(folder.output(payout).stderr).unwrap();
+    assert_eq!(folder.synced_balance("carol"), TOKEN);
+    assert!(told.contains("is unfinished"), "{told}");
+    assert!(!told.contains("Nothing was paid"), "it spoke for the whole run: {told}");
+    folder.run(payout);
+    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+}

@@ -274,3 +274,35 @@ fn history_says_that_a_cancel_is_waiting() {
     }
     assert!(folder.run("wallet --dir alice history").contains("is being cancelled"));
 }
+
+#[test]
+#[should_panic(expected = "--memo rent --id a")] // Known bug: request-with-memo-retyped-pays-twice
+fn a_request_that_waits_is_not_paid_again_with_a_memo_or_an_id_added_or_left_out() {
+    let (folder, _, bob) = outage();
+    let cases = [
+        ("REQUEST --memo rent", "REQUEST --memo rent --id a"),
+        ("REQUEST", "REQUEST --memo rent --id b"),
+        ("REQUEST --memo rent --id c", "REQUEST"),
+        ("REQUEST", "REQUEST --memo rent"),
+        ("REQUEST", "ADDRESS --id d"),
+        ("ADDRESS --id e", "ADDRESS --id e --memo rent"),
+    ];
+    let send = |tokens: u64, typed: &str| {
+        let request = folder.run(&format!("wallet --dir bob address --amount {tokens}"));
+        let typed = typed.replace("ADDRESS", &format!("{bob} {tokens}"));
+        format!("wallet --dir alice send {}", typed.replace("REQUEST", request.trim()))
+    };
+    for (tokens, (first, _)) in (1..).zip(cases) {
+        folder.refuses(&format!("{} --timeout 1", send(tokens, first)), "may or may not");
+    }
+    let _devnet = heal(&folder);
+    for (tokens, (_, retyped)) in (1..).zip(cases) {
+        folder.refuses(&send(tokens, retyped), "still under way");
+    }
+    folder.run("wallet --dir alice sync");
+    for (tokens, (_, retyped)) in (1..).zip(cases) {
+        folder.refuses(&send(tokens, retyped), "has already been paid");
+    }
+    folder.refuses(&send(4, "REQUEST --memo again"), "this request has already been paid");
+    assert_eq!(folder.synced_balance("bob"), 21 * TOKEN);
+}

@@ -158,3 +158,22 @@ fn send_all_pays_nothing_until_what_0_3_0_left_half_done_has_been_told() {
     folder.run(&send);
     assert_eq!(folder.synced_balance("alice"), 0);
 }
+
+#[test]
+#[should_panic(expected = "it does not wait")] // Known bug: old-half-done-send-unseen
+fn what_0_2_0_left_half_done_waits_like_any_payment() {
+    for (left, place) in [("0.2.0", "alice/store"), ("0.2.0-payout", "alice")] {
+        let (_, folder, _) = &resume("0.2.0");
+        std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+        copy(&Path::new(RELEASED).join("cut-short").join(left), &folder.path(place));
+        let history = folder.run("wallet --dir alice history");
+        assert!(history.contains("waiting"), "it does not wait: {history}");
+        folder.refuses("wallet --dir alice verify --to-genesis", "needs a sync");
+        let bob = folder.run("wallet --dir bob address");
+        folder.refuses(&format!("wallet --dir alice send {} 3", bob.trim()), "still under way");
+        assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
+        folder.run("wallet --dir alice sync");
+        assert!(!folder.run("wallet --dir alice history").contains("waiting"));
+        assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+    }
+}

@@ -478,3 +478,29 @@ fn a_row_that_0_3_0_took_over_is_not_paid_beside_its_correction() {
     treasury.past.closed.clear();
     treasury.refuses("march", &[(1, 100)], "its address was paid by the payout with --id \"fix");
 }
+
+#[test]
+#[should_panic(expected = "it was not refused")] // Known bug: takeover-pays-corrected-address-beside-paid-row
+fn a_takeover_refuses_a_corrected_address_whose_row_was_paid_meanwhile() {
+    for memo in ["", "March"] {
+        let mut treasury = Treasury { memo, ..Treasury::default() };
+        treasury.pay("march", &[(1, 10)]);
+        treasury.pay("bonus", &[(2, 5)]);
+        let error = treasury.try_refusal("fix", &[(3, 10)], IGNORE);
+        assert!(error.contains("another address was paid"), "{error}");
+    }
+    // One batch is paid, and the other is not.
+    let mut treasury = Treasury::default();
+    treasury.run("march", &many(600), Leave::default(), 1).unwrap();
+    let (paid, unpaid) = (treasury.paid[0].1, treasury.past.bookings[1].rows[0].0.units);
+    let error = treasury.try_refusal("fix", &[(250, paid), (251, unpaid)], IGNORE);
+    assert!(error.contains("1 of its rows") && error.contains("row 2: the same row"), "{error}");
+}
+
+#[test]
+fn a_takeover_corrects_an_address_among_rows_of_one_amount() {
+    let mut treasury = Treasury::default();
+    treasury.pay("payroll", &[(2, 10)]);
+    treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
+    assert_eq!(treasury.run("fix", &[(3, 10)], IGNORE, 9).unwrap(), 1);
+}
