@@ -10,4 +10,4 @@
 
 **Test.** `a_send_that_0_2_0_left_half_done_is_paid_once` in `crates/thistle/tests/commands/upgrade.rs`, on a store that 0.2.0 left.
 
-**Cost.** None. Such a payment still shows in `history` only once it is paid, since it has no id to show or to cancel.
+**Cost.** None. Such a payment has no id to cancel.

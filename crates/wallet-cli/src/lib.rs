@@ -1,5 +1,6 @@
 //! The `thistle wallet` commands: a [`Wallet`](thistle_wallet::Wallet) with a folder and a socket.
 
+mod cancel;
 mod cells;
 pub mod decoders;
 mod passphrase;
@@ -65,7 +66,7 @@ enum Command {
     /// Pay an address or a payment request
     Send(send::Args),
     /// Stop a payment that has not finished, on every copy of the wallet
-    Cancel(send::CancelArgs),
+    Cancel(cancel::Args),
     /// Pay every row of a CSV file, exactly once
     Payout(payout::Args),
     /// Run the HTTP API and its page
@@ -114,7 +115,7 @@ pub fn run(args: Args) -> Result<()> {
         }
         Command::History(args) => report::history(&Session::open_in(directory?)?, &args, format),
         Command::Send(args) => send::run(directory?, args, format),
-        Command::Cancel(args) => send::cancel(directory?, &args, format),
+        Command::Cancel(args) => cancel::run(directory?, &args, format),
         Command::Payout(args) => payout::run(directory?, &args, format),
         Command::Prove(args) => proofs::prove(&Session::open_in(directory?)?, &args, format),
         Command::Verify(args) => proofs::verify(&mut Session::open_in(directory?)?, args, format),

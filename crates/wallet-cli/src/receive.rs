@@ -11,7 +11,7 @@ use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport, WalletError};
 
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
-use crate::untold::{Untold, tell_unpaid};
+use crate::untold::{Batches, Untold, tell_unpaid};
 use crate::{Session, report};
 
 #[derive(clap::Args)]
@@ -69,7 +69,7 @@ pub fn address(directory: &Directory, args: AddressArgs, format: Format) -> Resu
 
 /// Prints what it knows even if the sync fails. Counts that it could not learn are `null`.
 pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Result<()> {
-    let earlier = Untold::list(session)?;
+    let (earlier, batches) = (Untold::list(session)?, Batches::list(session)?);
     let synced = session.sync(patience.for_sync());
     let report = synced.as_ref().ok();
     let mut balance = session.wallet.balance();
@@ -100,6 +100,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     value["waiting_notes"] = json!(report.map(|report| report.waiting_notes));
     value["unknown_notes"] = json!(report.map(|report| report.unknown_notes));
     value["stalled_notes"] = json!(report.map(|report| report.stalled_notes));
+    batches.tell_unpaid(session, |_| true)?;
     format.print(&value, text)?;
     tell_unpaid(session, &earlier)?;
     ensure!(

@@ -136,7 +136,7 @@ impl Row {
                 Payee::Key(_) => None,
             },
             memo: recipient.memo.clone(),
-            id: Some(order.id.clone()),
+            id: Some(order.id.clone()).filter(|id| !id.is_empty()),
             key: None,
             transaction: None,
             payout: None,
@@ -177,12 +177,17 @@ impl Row {
         }
         if let Some(payout) = &self.payout {
             line += &format!("  payout {payout:?}");
-        } else if let Some(id) = &self.id {
+        }
+        if let Some(id) = &self.id
+            && (self.payout.is_none() || self.sequence.is_none())
+        {
             line += &format!("  id {id:?}");
         }
         if self.is_being_cancelled {
             line +=
                 "  (it is being cancelled: `cancel ID` or `sync` finds out if that was in time)";
+        } else if self.sequence.is_none() && self.id.is_none() {
+            line += "  (unfinished: `sync` goes on with it)";
         } else if self.sequence.is_none() {
             line += "  (unfinished: `sync` goes on with it, and `cancel ID` tries to stop it)";
         }
@@ -199,7 +204,7 @@ fn each_row(
     let mut visit = |row: Row| {
         visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })
     };
-    let orders = if after.is_none() { session.wallet.orders()? } else { Vec::new() };
+    let orders = if after.is_none() { session.waiting()? } else { Vec::new() };
     let mut after = after.unwrap_or(0);
     loop {
         let entries = session.wallet.history(after, ENTRIES_PER_READ)?;

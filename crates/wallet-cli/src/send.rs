@@ -1,4 +1,4 @@
-//! `send` and `cancel`.
+//! `send`.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::Timestamp;
@@ -8,14 +8,15 @@ use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::{
-    IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payment, PaymentUri, Receipt, SendError,
-    Wallet, WalletError,
+    IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
+    Recipient, SendError,
 };
 
 use crate::Session;
+use crate::cancel::in_time;
 use crate::patience::Patience;
 use crate::report::STALLED_RECORDS;
-use crate::untold::{Untold, tell_unpaid};
+use crate::untold::{Batches, Untold, tell_unpaid};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,14 +35,6 @@ pub struct Args {
     patience: Patience,
 }
 
-#[derive(clap::Args)]
-pub struct CancelArgs {
-    /// The payment's id, as `history` shows it
-    id: String,
-    #[command(flatten)]
-    patience: Patience,
-}
-
 /// Where a payment's id comes from. Every payment has one, so that any command can be repeated.
 enum Naming {
     Given(String),
@@ -51,9 +44,39 @@ enum Naming {
     Minted,
 }
 
-/// The request with the arguments merged in. No amount means the whole balance.
-fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
-    let mut request = PaymentUri::parse(&args.address, network)?;
+/// What the command was given to pay.
+struct Asked {
+    /// The address or the request, as the recipient made it.
+    given: PaymentUri,
+    /// With the arguments merged in. No amount means the whole balance.
+    request: PaymentUri,
+    naming: Naming,
+}
+
+impl Asked {
+    /// Whether this may be a repeat of a send with the same address and amount.
+    ///
+    /// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
+    /// two ids of the user's own, or a request with other terms, show that the amount is meant twice.
+    fn may_repeat(&self, untold: &Untold) -> bool {
+        let is_request = PaymentUri::is_payment_id(&untold.id);
+        let has_terms = untold.memo == self.request.memo
+            || match is_request {
+                true => self.given.payment_id().is_none_or(|id| id == untold.id),
+                false => self.given.memo.is_empty() || untold.memo.is_empty(),
+            };
+        untold.is_minted
+            || match &self.naming {
+                Naming::Given(id) => *id == untold.id || (is_request && has_terms),
+                Naming::Request(_) => has_terms,
+                Naming::Minted => true,
+            }
+    }
+}
+
+fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
+    let given = PaymentUri::parse(&args.address, network)?;
+    let mut request = given.clone();
     let naming = args.id.clone().map(Naming::Given);
     let naming = naming.or(request.payment_id().map(Naming::Request)).unwrap_or(Naming::Minted);
     let amount = match args.amount.as_deref() {
@@ -68,26 +91,41 @@ fn request(args: &Args, network: NetworkId) -> Result<(PaymentUri, Naming)> {
         ensure!(request.memo.is_empty(), "the request has a memo of its own; leave out --memo");
         request.memo.clone_from(memo);
     }
-    Ok((PaymentUri { amount, ..request }, naming))
+    Ok(Asked { given, request: PaymentUri { amount, ..request }, naming })
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
-    let (request, naming) =
-        request(&args, directory.network()?.id()).context("this command paid nothing")?;
-    let patience = &args.patience;
-    let mut session = Session::open_for_network(patience.bound(directory), Some(request.address))?;
-    let mut earlier = Untold::list(&session)?;
-    let this = match find_repeat(&mut session, &earlier, &request, &naming, patience)? {
+    let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
+    let directory = args.patience.bound(directory);
+    let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
+    let batches = Batches::list(&session)?;
+    let outcome = pay(&mut session, &asked, &args.patience, began_unix_ms, format);
+    // Nothing may fail a command whose payment is made.
+    let _ = batches.tell_unpaid(&session, |_| true);
+    outcome
+}
+
+fn pay(
+    session: &mut Session,
+    asked: &Asked,
+    patience: &Patience,
+    began_unix_ms: u64,
+    format: Format,
+) -> Result<()> {
+    let Asked { request, naming, .. } = asked;
+    let has_own_id = matches!(naming, Naming::Given(_));
+    let mut earlier = Untold::list(session)?;
+    let this = match find_repeat(session, &earlier, asked, patience)? {
         Some(repeat) => repeat,
-        None => begin(&mut session, &request, &naming, patience)?,
+        None => begin(session, request, naming, patience)?,
     };
     earlier.retain(|untold| untold.id != this.id);
     let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
     if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
-        let is_paid = is_paid(&mut session, &this.id, patience, Wallet::is_paid)?;
+        let is_paid = in_time(session, patience, async |it| it.is_paid(this.id.clone()).await)?;
         let expired = anyhow!("the request has expired. Nothing was paid; ask for a new one");
-        ensure!(is_paid, this.fail(&session, &expired));
+        ensure!(is_paid, this.fail(session, &expired));
     }
     // The seed must lead to a genesis coin before it can lead to that coin's change.
     session.try_to_archive()?;
@@ -97,23 +135,23 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     }
     // A named id that has an order or a receipt may have had it for other terms.
     if this.is_minted || !(was_under_way || is_paid) {
-        this.keep(&session)?;
+        this.keep(session)?;
     }
     let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
-    let failure = match send(&mut session, &this.payment(), refusal, patience)? {
-        Ok(receipt) if receipt.repeated && !was_under_way && args.id.is_none() => {
+    let failure = match send(session, &this.payment(), refusal, patience)? {
+        Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
             session.archive_payments()?;
-            already_paid(&naming, Some(&receipt))
+            already_paid(naming, Some(&receipt))
         }
         Ok(receipt) => {
-            print(&request, &this.id, &receipt, was_under_way, format)?;
+            print(request, &this.id, &receipt, was_under_way, format)?;
             session.archive_payments()?;
             // This payment is made, so nothing that follows may fail the command.
-            let _ = tell_unpaid(&mut session, &earlier);
-            this.release(&session);
+            let _ = tell_unpaid(session, &earlier);
+            this.release(session);
             return Ok(());
         }
-        Err(SendError::IdReused) if this.is_minted => already_paid(&naming, None),
+        Err(SendError::IdReused) if !has_own_id => already_paid(naming, None),
         Err(short @ (SendError::Insufficient { .. } | SendError::Frozen { .. }))
             if session.wallet.balance().has_stalled_records =>
         {
@@ -121,29 +159,30 @@ pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
         }
         Err(refusal) => refusal.into(),
     };
-    Err(this.fail(&session, &failure))
+    Err(this.fail(session, &failure))
 }
 
 /// The untold send that this command repeats, if there is one.
-///
-/// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only two
-/// ids of the user's own, or two requests, show that the same amount to the same address is meant twice.
 fn find_repeat(
     session: &mut Session,
     earlier: &[Untold],
-    request: &PaymentUri,
-    naming: &Naming,
+    asked: &Asked,
     patience: &Patience,
 ) -> Result<Option<Untold>> {
+    let Asked { request, naming, .. } = asked;
+    let is_twin = |it: &Recipient| {
+        it.payee == Payee::Address(request.address)
+            && request.amount.is_none_or(|amount| amount == it.amount)
+    };
+    ensure!(
+        !session.wallet.unnamed_orders()?.iter().flat_map(|it| &it.recipients).any(is_twin),
+        "an earlier payment of this amount to this address is still under way, so this command \
+         began no other. Finish that one with `sync`"
+    );
     let mut earlier = earlier.to_vec();
     if let Some(amount) = request.amount {
         let mut old = untold(request, String::new(), amount, true);
         let terms = Payment { id: None, ..old.payment() };
-        ensure!(
-            !session.wallet.has_unnamed_order(&terms)?,
-            "an earlier payment of this amount to this address is still under way, so this command \
-             began no other. Finish that one with `sync`"
-        );
         if let Some(id) = session.wallet.minted_id(&terms)?
             && earlier.iter().all(|untold| untold.id != id)
         {
@@ -164,18 +203,11 @@ fn find_repeat(
     for untold in alike {
         let has_memo = untold.memo == request.memo;
         let state = session.wallet.order(&untold.id)?;
-        let may_be_meant = match naming {
-            Naming::Given(_) => {
-                untold.is_minted || request.payment_id().as_ref() == Some(&untold.id)
-            }
-            Naming::Request(_) => untold.is_minted || has_memo,
-            Naming::Minted => true,
-        };
         match state {
             OrderState::Refused(_) if is_this(untold) => untold.release(session),
             OrderState::Refused(_) => {}
             _ if is_this(untold) && has_memo => return Ok(Some(untold.clone())),
-            _ if may_be_meant => refuse_twin(session, untold, state, patience)?,
+            _ if asked.may_repeat(untold) => refuse_twin(session, untold, state, patience)?,
             _ => {}
         }
     }
@@ -355,7 +387,7 @@ fn send(
     let id = payment.id.as_deref().expect("a command's payment has an id");
     let attempt =
         session.handle().with_patience(patience.for_payment()).send_after(payment.clone(), refusal);
-    let why = match session.block_on(attempt)? {
+    let why = match session.block_on(attempt).unwrap_or_else(|error| Err(error.into())) {
         Ok(receipt) => return Ok(Ok(receipt)),
         Err(Error::Send(refusal)) if refusal.is_refusal() || refusal == SendError::WatchOnly => {
             return Ok(Err(refusal));
@@ -365,47 +397,11 @@ fn send(
             format!("the payment did not finish in time{why}, so it")
         }
         Err(Error::Stopped(cause)) => format!("{cause}. The payment"),
+        Err(Error::Other(cause)) => format!("{cause:#}. The payment"),
         Err(error) => return Err(error.into()),
     };
     bail!(
         "{why} may or may not go through. No money is lost. Run the same command again: that never \
          pays twice. Any `sync` or `send` also goes on with it, unless you `cancel` its id, {id:?}"
     )
-}
-
-/// "No" binds every copy of the wallet.
-fn is_paid(
-    session: &mut Session,
-    id: &str,
-    patience: &Patience,
-    stop: impl AsyncFnOnce(&Wallet, String) -> Result<bool, WalletError>,
-) -> Result<bool> {
-    ensure!((1..=MAX_ID_BYTES).contains(&id.len()), SendError::Invalid(InvalidPayment::Id));
-    let (wallet, client) = (session.wallet.clone(), session.client());
-    match session.block_on(client.timeout(patience.for_payment(), stop(&wallet, id.to_owned())))? {
-        None => bail!(
-            "too few nodes answered in time, so a payment with this id may or may not go through; \
-             run the same command again"
-        ),
-        Some(answer) => Ok(answer?),
-    }
-}
-
-pub fn cancel(directory: Directory, args: &CancelArgs, format: Format) -> Result<()> {
-    let (session, id) = (&mut Session::open_in(args.patience.bound(directory))?, &args.id);
-    let earlier = Untold::list(session)?;
-    ensure!(
-        !is_paid(session, id, &args.patience, Wallet::cancel)?,
-        "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
-    );
-    let outlook = match session.wallet.last_refusal(id)? {
-        Some(_) => "No copy will pay it, unless it is sent again.",
-        None => "No copy ever will; to pay after all, use a new id.",
-    };
-    format.print(
-        &json!({ "id": id, "cancelled": true }),
-        format_args!("The id {id:?} has not paid. {outlook}"),
-    )?;
-    earlier.iter().filter(|untold| untold.id == *id).for_each(|untold| untold.release(session));
-    Ok(())
 }

@@ -9,7 +9,7 @@ use indicatif::{ProgressBar, ProgressFinish};
 use thistle_embed::local::{self, Directory};
 use thistle_money::WalletAddress;
 use thistle_program::output::notice;
-use thistle_wallet::SyncReport;
+use thistle_wallet::{OpenOrder, SyncReport};
 
 use crate::passphrase::ask_passphrase;
 
@@ -41,10 +41,15 @@ impl Session {
         local::Session::open_for_network(directory, ask_passphrase, payee).map(Session)
     }
 
+    /// The payments that a sync would go on with.
+    pub(crate) fn waiting(&self) -> Result<Vec<OpenOrder>> {
+        Ok([self.wallet.unnamed_orders()?, self.wallet.orders()?].concat())
+    }
+
     /// Refuses a `command` that would sync and is not meant to pay.
     pub(crate) fn ensure_nothing_waits(&self, command: &str) -> Result<()> {
         ensure!(
-            self.wallet.orders()?.is_empty(),
+            self.waiting()?.is_empty(),
             "`{command}` needs a sync, which would go on with the payments that `history` shows as \
              waiting. First finish them with `sync`, or `cancel` them"
         );

@@ -13,7 +13,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{self, notice};
-use thistle_wallet::{Entry, Kind, OrderState, Payee, Payment, Recipient, SendError};
+use thistle_wallet::{Entry, Kind, OpenOrder, OrderState, Payee, Payment, Recipient, SendError};
 
 use crate::Session;
 use crate::report::ENTRIES_PER_READ;
@@ -53,11 +53,10 @@ impl Untold {
             }
         }
         for order in session.wallet.orders()? {
-            if let [Recipient { payee: Payee::Address(address), amount, memo }] =
-                &order.recipients[..]
+            if let Some((address, Recipient { amount, memo, .. })) = sole_recipient(&order)
                 && found.iter().all(|untold| untold.id != order.id)
             {
-                let (address, amount, memo) = (*address, *amount, memo.clone());
+                let (amount, memo) = (*amount, memo.clone());
                 let (id, is_minted, is_all) = (order.id, false, false);
                 let mut untold = Untold { id, is_minted, address, amount, is_all, memo };
                 untold.is_minted = untold.is_minted_in_store(session)?;
@@ -130,6 +129,46 @@ impl Untold {
             }
             Err(error) => error.into(),
         }
+    }
+}
+
+fn sole_recipient(order: &OpenOrder) -> Option<(WalletAddress, &Recipient)> {
+    match &order.recipients[..] {
+        [sole @ Recipient { payee: Payee::Address(address), .. }] => Some((*address, sole)),
+        _ => None,
+    }
+}
+
+/// The orders under way that are not [`Untold`], such as a payout's.
+pub(crate) struct Batches(Vec<OpenOrder>);
+
+impl Batches {
+    pub fn list(session: &Session) -> Result<Batches> {
+        let orders = session.wallet.orders()?.into_iter();
+        Ok(Batches(orders.filter(|order| sole_recipient(order).is_none()).collect()))
+    }
+
+    /// Tells of each that has ended unpaid since, if its id is `wanted`. It wakes no order.
+    pub fn tell_unpaid(&self, session: &Session, wanted: impl Fn(&str) -> bool) -> Result<()> {
+        for OpenOrder { id, recipients, .. } in self.0.iter().filter(|order| wanted(&order.id)) {
+            let (verdict, why) = match session.wallet.order(id)? {
+                OrderState::UnderWay(_) | OrderState::Paid(_) => continue,
+                OrderState::Refused(refusal) => ("NOT PAID", refusal.to_string()),
+                OrderState::Unknown => {
+                    ("UNKNOWN", "this copy's attempt has ended unpaid".to_owned())
+                }
+            };
+            let whose = match crate::payout::names(&session.wallet)?.get(id) {
+                Some(name) => format!("of the payout with --id {name:?}"),
+                None => format!("with the id {id:?}"),
+            };
+            let rows = recipients.len();
+            writeln!(
+                io::stderr(),
+                "{verdict}: the earlier payment of {rows} rows {whose}: {why}."
+            )?;
+        }
+        Ok(())
     }
 }
 

@@ -63,15 +63,20 @@ impl Wallet {
         self.until(|| Ok(self.is_awake())).await
     }
 
-    /// The plans of our transactions that are proposed, or not yet saved.
+    /// The plans of our transactions that are proposed and may yet be decided, or are not yet saved.
     pub(crate) fn unfinished_plans(&self) -> Result<Vec<Plan>, WalletError> {
-        let proposed = self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))?;
+        let mut proposed = Vec::new();
+        for (_, intent) in self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))? {
+            if !self.is_outlived(&intent)? {
+                proposed.push(intent.plan);
+            }
+        }
         let decided = self.read(|books| books.range(SIGNING, &[], usize::MAX))?;
         let decided = decided.into_iter().filter_map(|(_, transfer)| match transfer {
             Transfer::Planned(plan) => Some(plan),
             Transfer::Seen(_) => None,
         });
-        Ok(proposed.into_iter().map(|(_, intent)| intent.plan).chain(decided).collect())
+        Ok(proposed.into_iter().chain(decided).collect())
     }
 
     /// Picks up the transactions that an earlier run left unfinished.

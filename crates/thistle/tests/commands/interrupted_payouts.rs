@@ -224,7 +224,6 @@ fn waiting_payout() -> Scene {
 }
 
 #[test]
-#[should_panic(expected = "it paid after the cancel")] // Known bug: payout-paid-after-cancel-by-its-shown-id
 fn a_payout_is_cancelled_by_its_name_at_any_copy() {
     for copy in ["alice", "office"] {
         let scene = waiting_payout();
@@ -242,7 +241,6 @@ fn a_payout_is_cancelled_by_its_name_at_any_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it kept quiet")] // Known bug: sync-drops-refused-payout-silently
 fn a_sync_tells_of_the_waiting_rows_that_it_could_not_pay() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
@@ -253,7 +251,6 @@ fn a_sync_tells_of_the_waiting_rows_that_it_could_not_pay() {
 }
 
 #[test]
-#[should_panic(expected = "it spoke for the whole run")] // Known bug: payout-says-nothing-paid-after-paying
 fn the_refusal_of_one_batch_is_not_told_as_that_of_the_run() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;

@@ -276,7 +276,6 @@ fn history_says_that_a_cancel_is_waiting() {
 }
 
 #[test]
-#[should_panic(expected = "--memo rent --id a")] // Known bug: request-with-memo-retyped-pays-twice
 fn a_request_that_waits_is_not_paid_again_with_a_memo_or_an_id_added_or_left_out() {
     let (folder, _, bob) = outage();
     let cases = [

@@ -160,7 +160,6 @@ fn send_all_pays_nothing_until_what_0_3_0_left_half_done_has_been_told() {
 }
 
 #[test]
-#[should_panic(expected = "it does not wait")] // Known bug: old-half-done-send-unseen
 fn what_0_2_0_left_half_done_waits_like_any_payment() {
     for (left, place) in [("0.2.0", "alice/store"), ("0.2.0-payout", "alice")] {
         let (_, folder, _) = &resume("0.2.0");
@@ -168,7 +167,8 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
         copy(&Path::new(RELEASED).join("cut-short").join(left), &folder.path(place));
         let history = folder.run("wallet --dir alice history");
         assert!(history.contains("waiting"), "it does not wait: {history}");
-        folder.refuses("wallet --dir alice verify --to-genesis", "needs a sync");
+        let verify = "wallet --dir alice verify --to-genesis --genesis launch/genesis.bin";
+        folder.refuses(verify, "needs a sync");
         let bob = folder.run("wallet --dir bob address");
         folder.refuses(&format!("wallet --dir alice send {} 3", bob.trim()), "still under way");
         assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);

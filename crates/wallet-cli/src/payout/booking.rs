@@ -109,9 +109,7 @@ impl<'a> Run<'a> {
 
     /// The ids of this copy's orders that a sync would finish.
     pub(super) fn under_way(&self) -> Result<BTreeSet<String>> {
-        let wallet = &self.session.wallet;
-        let orders = wallet.orders()?.into_iter().map(|order| order.id);
-        Ok(orders.chain(wallet.unfinished_ids()?).collect())
+        Ok(self.session.wallet.orders()?.into_iter().map(|order| order.id).collect())
     }
 
     /// With `--ignore-unfinished`, the batches that other payouts have under way here.

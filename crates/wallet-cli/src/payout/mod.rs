@@ -51,7 +51,7 @@ use self::results::{Outcome, Results, Status};
 use self::sheet::Sheet;
 use crate::Session;
 use crate::patience::Patience;
-use crate::untold::{Untold, tell_unpaid};
+use crate::untold::{Batches, Untold, tell_unpaid};
 
 /// Enough to keep the network busy while the next batches are built.
 const BATCHES_IN_FLIGHT: usize = 16;
@@ -171,19 +171,33 @@ impl<'a> Run<'a> {
     fn pay(mut self, results: &Results) -> Result<()> {
         self.session.ensure_can_pay().context("nothing was paid")?;
         let mut sends = Untold::list(&self.session).context("nothing was paid")?;
-        let outcome = self.pay_rows(results);
+        let batches = Batches::list(&self.session).context("nothing was paid")?;
+        let plan = self.book();
+        let own = plan.iter().flat_map(|plan| &plan.batches).map(|it| it.booking.id.clone());
+        let own: BTreeSet<_> = own.collect();
+        let outcome = plan.and_then(|plan| self.pay_rows(plan, results));
+        // The run has told of its own batches, and of those that it has taken over.
+        let is_news = |id: &str| match self.session.wallet.order(id) {
+            Ok(OrderState::Refused(SendError::IdClosed)) if self.args.leave.ignore_unfinished => {
+                false
+            }
+            Ok(OrderState::Refused(_)) => {
+                !own.contains(id) && Digest::in_id(id) != Some(self.file.digest)
+            }
+            _ => false,
+        };
+        let _ = batches.tell_unpaid(&self.session, is_news);
         // A look at the other sends would wake the orders that a refused run leaves alone.
-        sends.retain(|it| {
-            let order = self.session.wallet.order(&it.id);
-            Digest::in_id(&it.id).is_none() && matches!(order, Ok(OrderState::Refused(_)))
+        sends.retain(|it| match Digest::in_id(&it.id) {
+            Some(_) => is_news(&it.id),
+            None => matches!(self.session.wallet.order(&it.id), Ok(OrderState::Refused(_))),
         });
         // The next sync tells of them if this fails.
         let _ = tell_unpaid(&mut self.session, &sends);
         outcome
     }
 
-    fn pay_rows(&mut self, results: &Results) -> Result<()> {
-        let plan = self.book()?;
+    fn pay_rows(&mut self, plan: Plan<'a>, results: &Results) -> Result<()> {
         if self.foreign_marker().is_some() {
             self.remove_marker()?;
         }
@@ -198,7 +212,22 @@ impl<'a> Run<'a> {
         let cause = match failure {
             None => return self.remove_marker().and(printed).and(self.archive_if_late()),
             Some(Failure::Send(SendError::IdClosed)) => bail!(repeats::taken_over(&payout)),
-            Some(Failure::Send(error)) => error.to_string(),
+            Some(Failure::Send(SendError::Withdrawn)) => {
+                "some rows were cancelled or refused, here or at another copy of the wallet"
+                    .to_owned()
+            }
+            Some(Failure::Send(SendError::Insufficient { needed, available })) => {
+                format!("a batch of its rows needs {needed} tokens, but the wallet has {available}")
+            }
+            Some(Failure::Send(SendError::Frozen { frozen, .. })) => {
+                format!(
+                    "some rows need part of the {frozen} tokens that are frozen in a stalled cell"
+                )
+            }
+            Some(Failure::Send(SendError::Stalled)) => {
+                "some rows cannot be kept out of the network's stalled cells for now".to_owned()
+            }
+            Some(Failure::Send(error)) => format!("for a batch of its rows, {error}"),
             Some(Failure::Silence) => "too few nodes answered in time".to_owned(),
         };
         bail!("the payout is unfinished: {cause}. Run the same command again; no row is paid twice")
@@ -284,13 +313,11 @@ impl<'a> Run<'a> {
 
     /// The batches that have rows in the file, each with what this copy knows of it.
     fn outcomes(&self, plan: Plan<'a>) -> Result<Vec<Outcome<'a>>> {
-        let under_way = self.under_way()?;
         let outcome = |batch: Batch<'a>| {
             let status = match self.session.wallet.order(&batch.booking.id)? {
                 OrderState::Paid(receipt) => Status::Paid(receipt),
                 _ if batch.is_paid => Status::PaidElsewhere,
                 OrderState::UnderWay(_) => Status::Unknown,
-                OrderState::Unknown if under_way.contains(&batch.booking.id) => Status::Unknown,
                 OrderState::Refused(_) | OrderState::Unknown => Status::Unpaid,
             };
             Ok(Outcome { batch, status })

@@ -12,6 +12,7 @@ use super::sheet::{Row, list_problems};
 
 /// The least that a row can share with a paid one.
 const ADDRESS: &str = "its address";
+const ANOTHER_ADDRESS: &str = "the same row with another address";
 
 /// What the user has said is meant.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -208,12 +209,16 @@ impl<'a> Due<'a> {
             |it: &&Other| it.rows(|_| true).any(|it| self.by_payee.contains_key(&it.payee));
         let meant = others.all.iter().rfind(shares).map(|it| it.name);
         let meant = meant.filter(|_| is_takeover && !self.past.end.may_be_hidden);
+        let readdressed = self.readdressed(others, is_ended);
+        let readdressed = readdressed.filter(|_| is_takeover && !self.past.end.may_be_hidden);
         let mut problems = BTreeMap::new();
         for other in &others.all {
             let lines =
                 excuses.iter().filter(|it| it.0.contains(other.name)).map(|it| it.1.as_ref());
             let Some(excused) = lines.collect::<Option<Vec<_>>>() else { continue };
             let found = is_takeover.then(|| self.found_paid_by(other)).into_iter().flatten();
+            let moved = readdressed.iter().filter(|it| it.0 == other.name).flat_map(|it| &it.1);
+            let found = found.chain(moved.map(|line| (*line, ANOTHER_ADDRESS)));
             let alike = self.paid_by(other, is_ended, meant == Some(other.name));
             for (line, shared) in found.chain(self.overtaken_by(other)).chain(alike) {
                 let says_less = shared == ADDRESS && problems.contains_key(&line);
@@ -254,11 +259,38 @@ impl<'a> Due<'a> {
         let mut closed = Tally::of(other.rows(|id| !self.past.paid.contains(id)));
         let problem = |(mark, row): (Mark, &Row)| match payees.contains(&mark.payee) {
             true => Some((row.line, ADDRESS)),
-            false => terms
-                .contains(&(mark.units, mark.memo))
-                .then_some((row.line, "the same row with another address")),
+            false => {
+                terms.contains(&(mark.units, mark.memo)).then_some((row.line, ANOTHER_ADDRESS))
+            }
         };
         self.rows().filter(|(mark, _)| !closed.take(mark)).filter_map(problem).collect()
+    }
+
+    /// The latest payout that has the amount and memo of a row, and the lines that may be its paid rows
+    /// with another address: those that correct no row which it, or a later one, has left unpaid.
+    fn readdressed<'o>(
+        &self,
+        others: &Others<'o>,
+        is_ended: impl Fn(&String) -> bool + Copy,
+    ) -> Option<(&'o Name, Vec<u64>)> {
+        let terms = |mark: Mark| (mark.units, mark.memo);
+        let ours: HashSet<_> = self.rows().map(|(mark, _)| terms(mark)).collect();
+        let shares = |it: &Other| it.rows(|_| true).any(|mark| ours.contains(&terms(mark)));
+        let since = &others.all[others.all.iter().rposition(shares)?..];
+        let paid = since[0].rows(|id| self.past.paid.contains(id));
+        let (paid_terms, paid_payees): (HashSet<_>, HashSet<_>) =
+            paid.map(|it| (terms(it), it.payee)).unzip();
+        let unpaid = since.iter().flat_map(|it| it.rows(is_ended));
+        let (unpaid_terms, unpaid_payees): (HashSet<_>, HashSet<_>) =
+            unpaid.map(|it| (terms(it), it.payee)).unzip();
+        let is_moved = |mark: Mark| {
+            paid_terms.contains(&terms(mark))
+                && !unpaid_terms.contains(&terms(mark))
+                && !paid_payees.contains(&mark.payee)
+                && !unpaid_payees.contains(&mark.payee)
+        };
+        let lines = self.rows().filter(|(mark, _)| is_moved(*mark)).map(|(_, row)| row.line);
+        Some((since[0].name, lines.collect()))
     }
 
     /// The booked lines whose addresses `other` has booked and paid since. It took them over, under

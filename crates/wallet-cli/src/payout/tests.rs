@@ -480,7 +480,6 @@ fn a_row_that_0_3_0_took_over_is_not_paid_beside_its_correction() {
 }
 
 #[test]
-#[should_panic(expected = "it was not refused")] // Known bug: takeover-pays-corrected-address-beside-paid-row
 fn a_takeover_refuses_a_corrected_address_whose_row_was_paid_meanwhile() {
     for memo in ["", "March"] {
         let mut treasury = Treasury { memo, ..Treasury::default() };

@@ -1,28 +1,30 @@
 //! Orders: payments that the wallet has been asked for. Each has one fate, on every copy.
 //!
 //! ```text
-//! mod      what callers can ask, and how a repeat joins the order that is under way
-//! machine  the stages of one order
-//! fate     the id's slot, in which it is paid or refused for all copies
-//! cancel   ending an id unpaid, at a caller's word
-//! again    asking for a refused id again
-//! used     what an id has paid, by looks that change nothing
-//! early    ids whose slots are opened before their orders come
-//! rivals   what the queue does when another copy pays the same ids
-//! state    what callers are told about an order
+//! mod        what callers can ask, and how a repeat joins the order that is under way
+//! machine    the stages of one order
+//! fate       the id's slot, in which it is paid or refused for all copies
+//! cancel     ending an id unpaid, at a caller's word
+//! again      asking for a refused id again
+//! used       what an id has paid, by looks that change nothing
+//! early      ids whose slots are opened before their orders come
+//! rivals     what the queue does when another copy pays the same ids
+//! half_done  payments that are under way with no order
+//! state      what callers are told about an order
 //! ```
 
 mod again;
 mod cancel;
 mod early;
 mod fate;
+mod half_done;
 mod machine;
 mod rivals;
 mod state;
 mod used;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -60,6 +62,7 @@ pub(crate) struct Orders {
     early: early::EarlyIds,
     cancels: cancel::Cancels,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
+    half_done: RefCell<BTreeSet<String>>,
 }
 
 impl Orders {
@@ -152,6 +155,9 @@ impl Wallet {
         if let Some(placed) = self.read(|books| books.placed(id))? {
             return Ok(OrderState::UnderWay(self.describe(placed)));
         }
+        if let Some(order) = self.half_done_orders(Some(id))?.pop() {
+            return Ok(OrderState::UnderWay(order));
+        }
         let refusal = self.read(|books| books.refusal(id))?;
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
     }
@@ -159,7 +165,10 @@ impl Wallet {
     /// This copy's orders that have an id and are under way, oldest first.
     pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
         let placed = self.read(|books| books.placed_orders())?;
-        Ok(placed.into_iter().map(|placed| self.describe(placed)).collect())
+        let mut orders = self.half_done_orders(None)?;
+        orders.extend(placed.into_iter().map(|placed| self.describe(placed)));
+        orders.sort_by_key(|order| order.unix_ms);
+        Ok(orders)
     }
 
     /// This copy's last refused orders, newest first, but for ids that have been ordered or paid since.
@@ -221,20 +230,6 @@ impl Wallet {
         }
     }
 
-    /// Whether an order with no id, as releases up to 0.2.0 left them, is under way for these payees and amounts.
-    pub fn has_unnamed_order(&self, payment: &Payment) -> Result<bool, SendError> {
-        let terms = self.terms_of(payment)?;
-        let plans = self.unfinished_plans()?;
-        let mut orders = plans.iter().flat_map(|plan| &plan.orders);
-        Ok(orders.any(|order| order.id.is_none() && Self::terms(order) == terms))
-    }
-
-    /// The ids of the transfers that a sync would finish. Releases up to 0.2.0 kept no order for them.
-    pub fn unfinished_ids(&self) -> Result<Vec<String>, WalletError> {
-        let orders = self.unfinished_plans()?.into_iter().flat_map(|plan| plan.orders);
-        Ok(orders.filter_map(|order| order.id).collect())
-    }
-
     /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released.
     pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
         let terms = self.terms_of(payment)?;
@@ -292,6 +287,7 @@ impl Wallet {
                 handle.withdraw();
             }
         }
+        self.reload_half_done()?;
         self.reload_cancels()
     }
 }

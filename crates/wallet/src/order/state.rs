@@ -10,7 +10,8 @@ use crate::{Receipt, Recipient, SendError};
 /// What one copy of the wallet knows of an id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OrderState {
-    /// It will be paid or refused with no further request.
+    /// It will be paid or refused with no further request. One that release 0.2.0 or earlier left may
+    /// also become unknown.
     UnderWay(OpenOrder),
     /// Its spends are saved.
     Paid(Receipt),
