@@ -306,3 +306,24 @@ fn a_spend_that_only_a_silent_witness_holds_is_finished_from_its_intent() {
     town.world.lift(filter);
     town.drain(&shop, 30);
 }
+
+#[test]
+#[should_panic(expected = "the history lacks it")] // Known bug: finished-payout-taken-for-cut-short
+fn the_history_has_what_a_reading_of_the_archive_has_just_found() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, payee) = (town.create(1), town.create(2));
+    town.sync(&payer);
+    let copy = town.restore(1);
+    town.send(&payer, named("rent", &payee, 10)).unwrap();
+    town.sync(&payer);
+    // The reading ends sooner than the wallet next writes to its disk.
+    let (delay, jitter) = (Duration::from_micros(100), Duration::ZERO);
+    town.world.set_links(Links { delay, jitter, ..Links::default() });
+    let wallet = copy.wallet.clone();
+    let history = town.world.block_on(copy.id, async move {
+        wallet.flush().unwrap();
+        wallet.read_archive().await.unwrap();
+        wallet.history(0, 100).unwrap()
+    });
+    assert!(history.iter().any(|it| matches!(it.kind, Kind::Sent { .. })), "the history lacks it");
+}
