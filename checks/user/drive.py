@@ -51,9 +51,6 @@ def _drilled(name: str, nodes: int, *drills: Drill, is_founded_by_hand: bool = F
     return Session(name, nodes, 0, 0, 0, drills=drills, is_founded_by_hand=is_founded_by_hand)
 
 
-KNOWN_BUGS = ("late_takeover",)
-"""Rules that the programs are known to break by chance. The short runs count those, and the others fail."""
-
 SHORT = [
     Session("users", nodes=10, owners=3, rounds=1, outage_s=1),
     Session("partitions", nodes=10, owners=3, rounds=1, outage_s=1, partition_s=3),
@@ -138,10 +135,7 @@ def _play(session: Session, path: Path, released: Path | None, folder: Path, see
     finally:
         market.close()
         fleet.close()
-    verdict = check(program.record)
-    spared = KNOWN_BUGS if session in SHORT else ()
-    judged = [violation for violation in verdict.violations if violation.rule not in spared]
-    return Verdict(judged, verdict.counts | {"known_bugs": len(verdict.violations) - len(judged)})
+    return check(program.record)
 
 
 def _open_wallets(stage: Stage, prefix: str, count: int, kind: type[Holder] = Holder) -> list[Holder]:

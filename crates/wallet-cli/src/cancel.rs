@@ -34,11 +34,14 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         try_join(own, count_paid(wallet, batches.iter())).await
     })?;
     // Another copy may have booked a payout of this name.
-    if earlier.iter().all(|untold| untold.id != *id) {
+    if !is_paid && earlier.iter().all(|untold| untold.id != *id) {
         in_time(session, patience, async |wallet| match wallet.read_archive().await {
             Err(WalletError::UnreadPages | WalletError::UndecidedPage) => Ok(()),
             read => read,
-        })?;
+        })
+        .context(
+            "a payout with this --id may be unfinished elsewhere; run the same command again",
+        )?;
         let known = std::mem::replace(&mut batches, batches_of(session, id)?);
         let new = batches.difference(&known);
         paid += in_time(session, patience, async |wallet| count_paid(wallet, new).await)?;

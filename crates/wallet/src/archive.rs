@@ -389,6 +389,8 @@ impl Wallet {
     /// every page that can be read.
     pub async fn read_archive(&self) -> Result<(), WalletError> {
         self.catch_up_wholly().await?;
+        // The history shows only what is on disk.
+        self.durable().await?;
         self.check_archive()
     }
 

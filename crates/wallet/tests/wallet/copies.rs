@@ -308,7 +308,6 @@ fn a_spend_that_only_a_silent_witness_holds_is_finished_from_its_intent() {
 }
 
 #[test]
-#[should_panic(expected = "the history lacks it")] // Known bug: finished-payout-taken-for-cut-short
 fn the_history_has_what_a_reading_of_the_archive_has_just_found() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, payee) = (town.create(1), town.create(2));

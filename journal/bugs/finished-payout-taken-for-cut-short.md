@@ -1,0 +1,13 @@
+# finished-payout-taken-for-cut-short
+
+**Found by** a developer (a model), with the rule `late_takeover` of `checks/run`.
+
+**How it showed.** A folder with a waiting order refused new rows under `--ignore-unfinished`, because of a payout that another copy had finished. It recorded a takeover of that payout, so the refusal lasted.
+
+**Cause.** The history shows only what is on disk, and `read_archive` did not wait for that. The run saw the booking, and not its payment.
+
+**Fix.** `read_archive` waits for the disk, for all its callers.
+
+**Test.** `the_history_has_what_a_reading_of_the_archive_has_just_found` in `crates/wallet/tests/wallet/copies.rs`, and the drill `finished-payout`. The short runs no longer spare the rule.
+
+**Cost.** Up to 10 ms and one flush for a reading, if the wallet has unwritten changes.
