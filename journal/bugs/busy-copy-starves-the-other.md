@@ -14,3 +14,6 @@ Two near copies could pass one hand between them and keep a third out, so there 
 **Cost.** Two peeks beside each page after a run's first, which the page does not wait for. Up to two more lasting slots for a wallet whose copies have met. A writer that dies with its hand up holds the others back once, for 3 s, or 13 s with both hands.
 
 **What is left.** Writers that have raised the same hand still race each other. A hand in a stalled cell does nothing.
+`many_busy_copies_let_a_far_one_write` in `crates/wallet/tests/wallet/crowds.rs` shows the first, and is expected to fail: five near copies keep a far one out for all of 30 s.
+
+**An attempt that failed.** With a third hand, raised after eight losses, the far copy was still out after 30 s. A fix needs a queue with a place for each writer.

@@ -13,3 +13,4 @@
 **Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node.
 
 **What stays.** Three subnets together can still fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.
+`small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit` shows the first, and is expected to fail: they draw 26 MB in 2 s. A node does not know its link's speed, so a limit on all subnets together would hold every node to the slowest link.

@@ -13,3 +13,5 @@
 **Cost.** The event of another copy's payment waits for that copy's page.
 
 **What is left.** If a whole reading 2 minutes later still lacks the page, the event comes bare, and stays so. Otherwise money would leave with no event when a payer's disk is lost.
+`a_payment_that_is_archived_minutes_late_is_named_by_an_event` in `lab/thistle-lab/tests/shop/lost_payers.rs` shows it, and is expected to fail.
+An event never changes, and nothing on the network leads from a transaction to its ids, so a fix needs a new kind of event. `GET /v1/payments/ID` gives the keys that tie an id to its bare events.

@@ -143,6 +143,31 @@ fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_t
     assert_eq!(folder.synced_balance("bob"), 34 * TOKEN);
 }
 
+/// The store cannot show whether its user had typed the amount, or `all`.
+fn send_all_after_0_2_0_was_cut_short(has_synced: bool) {
+    let (_, folder, _) = &resume("0.2.0");
+    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+    copy(&Path::new(RELEASED).join("cut-short/0.2.0"), &folder.path("alice/store"));
+    if has_synced {
+        folder.run("wallet --dir alice sync");
+    }
+    let bob = folder.run("wallet --dir bob address");
+    folder.output(&format!("wallet --dir alice send {} all", bob.trim()));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 33 * TOKEN, "it paid again");
+}
+
+#[test]
+fn send_all_pays_nothing_while_what_0_2_0_left_half_done_waits() {
+    send_all_after_0_2_0_was_cut_short(false);
+}
+
+#[test]
+#[should_panic(expected = "it paid again")] // Known bug: old-send-all-repeat-pays-again
+fn send_all_pays_nothing_after_a_sync_has_finished_what_0_2_0_left() {
+    send_all_after_0_2_0_was_cut_short(true);
+}
+
 /// That release did not record whether its user had typed the amount, or `all`.
 #[test]
 fn send_all_pays_nothing_until_what_0_3_0_left_half_done_has_been_told() {

@@ -439,6 +439,18 @@ proptest! {
 }
 
 #[test]
+#[should_panic(expected = "both are paid")] // Known bug: takeover-leaves-wrong-address-open
+fn a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row() {
+    let mut treasury = Treasury { memo: "Marhc", ..Treasury::default() };
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    treasury.memo = "March";
+    let corrected = treasury.run("fix", &[(2, 11)], IGNORE, 9);
+    treasury.memo = "Marhc";
+    let wrong = treasury.run("march", &[(1, 10)], Leave::default(), 9);
+    assert!(corrected.is_err() || wrong.is_err(), "both are paid");
+}
+
+#[test]
 fn a_takeover_that_corrects_an_address_ends_the_payout_of_the_wrong_one() {
     for (memo, units) in [("", 10), ("March", 10), ("March", 11)] {
         let mut treasury = Treasury { memo: "Bonus", ..Treasury::default() };
