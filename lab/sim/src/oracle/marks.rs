@@ -15,7 +15,7 @@ use super::Sight;
 struct Mark {
     /// The honest nodes that have shown the mark, on the disks that they still have.
     markers: BTreeSet<Id>,
-    /// All that ever have.
+    /// Those, and the ones whose disks were lost since the network was last whole.
     speakers: BTreeSet<Id>,
     /// The groups in which they did.
     groups: BTreeSet<Vec<Id>>,
@@ -59,12 +59,66 @@ impl Marks {
     }
 
     /// Every member has every mark that is due, so none depends on its first markers any more.
+    /// Lost disks no longer count against `f`, so their words must not add to those of later liars.
     pub fn make_firm(&mut self, quorum: Quorum) {
-        self.0.values_mut().for_each(|mark| mark.is_firm = mark.is_due(quorum));
+        for mark in self.0.values_mut() {
+            mark.is_firm = mark.is_due(quorum);
+            mark.speakers.clone_from(&mark.markers);
+        }
     }
 
     /// The spends that every honest member must come to mark.
     pub fn due(&self, quorum: Quorum) -> impl Iterator<Item = (Address, TxId)> {
         self.0.iter().filter(move |(_, mark)| mark.is_due(quorum)).map(|(spend, _)| *spend)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::hash;
+    use thistle_world::{Plan, World};
+
+    use super::*;
+    use crate::mounts::Mounts;
+    use crate::premise::Premise;
+
+    #[derive(Clone, Copy)]
+    enum Step {
+        Shows(usize),
+        LosesDisk(usize),
+        Lies(usize),
+        Whole,
+    }
+    use Step::{Lies, LosesDisk, Shows, Whole};
+
+    /// Whether a mark must spread after `steps`, which name places in a group of 4.
+    fn is_due_after(steps: &[Step]) -> bool {
+        let world = World::found(Plan { nodes: 4, faults: 1, ..Plan::default() });
+        let (group, quorum) = (world.nodes(), world.network().quorum());
+        let (mut premise, mounts) = (Premise::new(&world), Mounts::default());
+        let (mut marks, spend) =
+            (Marks::default(), (Address(hash("key", &0)), TxId(hash("tx", &0))));
+        for step in steps {
+            let sight = Sight { world: &world, premise: &premise, mounts: &mounts };
+            match *step {
+                Shows(place) => marks.hear(sight, group[place], spend, &group),
+                LosesDisk(place) => marks.absolve(group[place]),
+                Lies(place) => premise.add_liar(group[place]),
+                Whole => marks.make_firm(quorum),
+            }
+        }
+        marks.due(quorum).count() == 1
+    }
+
+    #[test]
+    fn a_forgiven_loss_and_a_later_liar_make_no_majority() {
+        assert!(!is_due_after(&[Shows(0), Shows(1), LosesDisk(1), Whole, Lies(2), Shows(0)]));
+    }
+
+    #[test]
+    fn no_loss_excuses_a_mark_that_had_a_majority_or_had_to_spread() {
+        assert!(is_due_after(&[Lies(2), Shows(0), Shows(1), LosesDisk(1), Whole]));
+        assert!(is_due_after(&[Shows(0), Shows(1), Whole, LosesDisk(1)]));
+        assert!(is_due_after(&[Shows(1), LosesDisk(1), Lies(2), Shows(0)]));
     }
 }
