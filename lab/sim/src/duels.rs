@@ -121,15 +121,22 @@ impl Trial {
     pub fn undecidable_baits(&self, owner: usize) -> u64 {
         let (faults, burnt) = (self.world.network().quorum().faults(), self.conflicts());
         let is_undecidable = |address: Address| {
-            let is_marker = |id: &&Id| {
-                let held = self.world.node(**id).and_then(|node| record(node, address));
-                !self.premise.is_liar(**id) && held.is_some_and(|held| held.is_marked())
+            let is_marked = |id: Id| {
+                let held = self.world.node(id).and_then(|node| record(node, address));
+                held.is_some_and(|held| held.is_marked())
             };
-            let markers = self.world.group(address).iter().filter(is_marker).count();
-            (1..=faults).contains(&markers) && markers + self.liars_at(address) > faults
+            let is_marker = |id: &&Id| !self.premise.is_liar(**id) && is_marked(**id);
+            // One that the premise counts as a liar for its old disk or its copy answers truly.
+            let may_not_deny = |id: &&Id| {
+                self.world.is_lying(**id) || !self.world.is_running(**id) || is_marked(**id)
+            };
+            let group = self.world.group(address);
+            (1..=faults).contains(&group.iter().filter(is_marker).count())
+                && group.iter().filter(may_not_deny).count() > faults
         };
         let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
-        let baits = duels.flat_map(|duel| &duel.halves).filter_map(|half| half.bait);
+        let posted = duels.flat_map(|duel| &duel.halves).filter(|half| half.note.is_none());
+        let baits = posted.filter_map(|half| half.bait);
         baits.filter(|(to, key)| *to == owner && is_undecidable(key.address())).count() as u64
     }
 

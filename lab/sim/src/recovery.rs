@@ -202,16 +202,20 @@ impl Trial {
             let (id, node) = trial.world.honest_nodes().find(|(_, it)| !it.holes().is_empty())?;
             Some(format!("{id:?} lists {:?} as stalled", node.holes()))
         })?;
-        // A host that was told of a stall tries that cell once in 3 s, until it hears better.
-        if !self.world.client(self.duels.honest_client).holes().is_empty() {
-            self.duels.honest_client = self.world.add_client();
-            self.journal.follow(&self.world, self.duels.honest_client);
-        }
         let client = self.world.client(self.duels.honest_client).cold();
         let keys: Vec<OneTimeKey> = self.duels.open.iter().map(|duel| duel.key).collect();
         let read = |key: &OneTimeKey| {
             let (client, key) = (client.clone(), *key);
-            client.clone().spawn(async move { client.read(key).await })
+            client.clone().spawn(async move {
+                // A host that was told of a stall tries that cell once in 3 s, until it hears better.
+                loop {
+                    let was_listed = client.holes().contains(&key.address());
+                    match client.read(key).await {
+                        Err(_) if was_listed => client.sleep(Duration::from_secs(1)).await,
+                        reading => return reading,
+                    }
+                }
+            })
         };
         let reads: Vec<_> = keys.iter().map(read).collect();
         self.wait_until("unavailable", BURN_LIMIT, |_| {

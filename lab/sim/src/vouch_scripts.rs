@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use thistle_client::{Error, Reading, Standing};
+use thistle_client::{Error, Reading};
 use thistle_liar::Tactic;
 use thistle_money::{Amount, Effect, OneTimeKey, Spend, Transaction};
 use thistle_protocol::replication::{self, Answer};
@@ -137,13 +137,6 @@ pub fn late_child(trial: &mut Trial) -> Checked {
 }
 
 impl Trial {
-    fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
-        let readings = self.readings(key)?;
-        let is_open = matches!(readings, (Ok(Reading::Undecided(_)), Err(Error::Unavailable)));
-        require!("false_reading", is_open, "a saved spend reads as {readings:?}");
-        Ok(())
-    }
-
     fn vouch_short(&mut self, markers: &[Id]) -> Checked {
         let (parent, coin) = self.scripted_purse().pay(1);
         self.silence(markers.to_vec());
@@ -154,26 +147,21 @@ impl Trial {
         // Nor is it saved for a reader, although the liar has it too.
         self.offer(self.cast_liar(), &parent);
         self.run_for(SCENE / 5)?;
-        let readings = self.readings(parent.key)?;
-        let is_saved = matches!(readings, (Ok(Reading::Valid(_)), _) | (_, Ok(Standing::Saved(_))));
-        let is_shown = matches!(readings.0, Ok(Reading::Unsaved(_) | Reading::Undecided(_)));
-        require!("false_reading", is_shown && !is_saved, "an unsaved spend reads as {readings:?}");
-        Ok(())
+        self.expect_undecided(parent.key)
     }
 
-    /// What the full read and the short one say of `key`.
-    fn readings(
-        &mut self,
-        key: OneTimeKey,
-    ) -> Checked<(Result<Reading, Error>, Result<Standing, Error>)> {
+    /// No majority has the mark at `key`, and none denies it. Both kinds of read must say so.
+    fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
         let client = self.world.client(self.duels.honest_client).with_patience(SCENE / 2);
         let mut reads = client
             .clone()
             .spawn(async move { (client.read(key).await, client.standing(key).await) });
         self.run_for(2 * SCENE)?;
         let readings = reads.try_take();
-        require!("stuck", readings.is_some(), "a read has outlasted its patience");
-        Ok(readings.expect("just required"))
+        let is_open =
+            matches!(readings, Some((Ok(Reading::Undecided(_)), Err(Error::Unavailable))));
+        require!("false_reading", is_open, "an undecided spend reads as {readings:?}");
+        Ok(())
     }
 
     pub fn cast_liar(&self) -> Id {

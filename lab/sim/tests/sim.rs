@@ -58,6 +58,13 @@ fn no_promise_breaks_when_left_facts_go_straight_to_disk() {
 }
 
 #[test]
+fn no_promise_breaks_when_left_facts_grow_old() {
+    let report = run(Args { aged: true, ..args(0..20, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    assert!(report.events.0["roster_changes"] > 0);
+}
+
+#[test]
 fn no_promise_breaks_when_whole_machines_are_lost() {
     let report = run(Args { machines: true, ..args(0..160, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
@@ -88,6 +95,13 @@ fn every_script_breaks_no_promise() {
         assert_eq!(report.violations, 0, "{script}: {:#?}", report.failures);
         assert_eq!(report.seeds_safety_only + report.seeds_dropped, 0, "{script}");
     }
+}
+
+/// The seed picks one of three victims, so two seeds would leave some out.
+#[test]
+fn a_recent_rollback_is_seen_whoever_its_victim_is() {
+    let report = search(0..20, Some("recent-rollback"));
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
 }
 
 #[test]

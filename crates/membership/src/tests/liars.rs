@@ -170,14 +170,15 @@ fn two_lying_seeds_can_neither_add_nor_hide_a_seat() {
 
 #[test]
 fn two_seeds_alone_are_not_believed() {
-    let mut fleet = Fleet::found(12, 8);
-    fleet.cut(|from, to| to == 10 && from >= 2);
-    fleet.wipe(10);
-    fleet.run_for(seconds(20));
-    assert!(fleet.node(10).roster().live().is_empty());
-    fleet.cut(|from, to| to == 10 && from >= 3);
-    // It has been evicted meanwhile.
-    fleet.run_until(seconds(3), |fleet| fleet.node(10).roster().live().len() == 11);
+    // With quick eviction the wiped node loses its seat meanwhile.
+    for (mut fleet, live) in [(Fleet::found_patient(12, 8), 12), (Fleet::found(12, 8), 11)] {
+        fleet.cut(|from, to| to == 10 && from >= 2);
+        fleet.wipe(10);
+        fleet.run_for(seconds(20));
+        assert!(fleet.node(10).roster().live().is_empty());
+        fleet.cut(|from, to| to == 10 && from >= 3);
+        fleet.run_until(seconds(3), |fleet| fleet.node(10).roster().live().len() == live);
+    }
 }
 
 #[test]

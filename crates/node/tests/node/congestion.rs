@@ -87,34 +87,45 @@ fn a_calm_node_soon_asks_again_for_a_lost_answer() {
     assert!(scene.world.run_until(Duration::from_secs(1), is_marked));
 }
 
-/// With two members down, each of the other five is needed. A timeout would add 400 ms or more here.
+/// How long a write takes if the first message that `is_lost` picks is lost, in one-way delays.
+/// With two members down, each of the other five is needed. A timeout would add 10 or more.
+fn delays_of_a_write(is_lost: fn(&Message) -> bool) -> f64 {
+    let mut scene = Scene::new(7);
+    let delay = Duration::from_millis(40);
+    scene.world.set_links(Links { delay, jitter: Duration::ZERO, ..Links::default() });
+    let spend = scene.paid(100).pay(1000).0;
+    scene.world.run_for(Duration::from_secs(1));
+    let down = scene.world.nodes()[..2].to_vec();
+    down.iter().for_each(|node| scene.world.crash(*node));
+    let mut is_first = true;
+    scene.world.filter(move |envelope| {
+        let may_be_lost = is_lost(&envelope.message) && !down.contains(&envelope.to);
+        if may_be_lost && std::mem::take(&mut is_first) { Verdict::Drop } else { Verdict::Pass }
+    });
+    let start = scene.world.now();
+    scene.write(&spend).unwrap();
+    (scene.world.now() - start).div_duration_f64(delay)
+}
+
 #[test]
-fn a_lost_write_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
-    let losses: [fn(&Message) -> bool; 3] = [
-        |message| matches!(message, Message::Request { body: Request::Write { .. }, .. }),
+fn a_lost_vouch_or_acknowledgement_costs_little_more_than_a_round_trip() {
+    let losses: [fn(&Message) -> bool; 2] = [
         |message| matches!(message, Message::Reply { body: Reply::State(_), .. }),
         |message| matches!(message, Message::Reply { body: Reply::Acknowledged(_), .. }),
     ];
-    for (case, is_lost) in losses.into_iter().enumerate() {
-        let mut scene = Scene::new(7);
-        let delay = Duration::from_millis(40);
-        scene.world.set_links(Links { delay, jitter: Duration::ZERO, ..Links::default() });
-        let spend = scene.paid(100).pay(1000).0;
-        scene.world.run_for(Duration::from_secs(1));
-        let down = scene.world.nodes()[..2].to_vec();
-        down.iter().for_each(|node| scene.world.crash(*node));
-        let mut is_first = true;
-        scene.world.filter(move |envelope| {
-            let may_be_lost = is_lost(&envelope.message) && !down.contains(&envelope.to);
-            if may_be_lost && std::mem::take(&mut is_first) { Verdict::Drop } else { Verdict::Pass }
-        });
-        let start = scene.world.now();
-        scene.write(&spend).unwrap();
-        let took = scene.world.now() - start;
-        // With no loss it takes 4. A lost write loses its parent check too.
-        let least = delay * [9, 6, 7][case];
-        assert!(took > least && took < least + delay, "case {case} took {took:?}");
-    }
+    let unharmed = delays_of_a_write(|_| false);
+    assert!((4.0..4.1).contains(&unharmed), "{unharmed}");
+    let costs = losses.map(|is_lost| delays_of_a_write(is_lost) - unharmed);
+    assert!((2.0..3.0).contains(&costs[0]) && (3.0..3.5).contains(&costs[1]), "{costs:?}");
+}
+
+/// A member may check the parents only once it has the write.
+#[test]
+fn a_lost_write_costs_its_parent_check_too() {
+    let is_write =
+        |it: &Message| matches!(it, Message::Request { body: Request::Write { .. }, .. });
+    let cost = delays_of_a_write(is_write) - delays_of_a_write(|_| false);
+    assert!((5.0..5.5).contains(&cost), "{cost}");
 }
 
 #[test]

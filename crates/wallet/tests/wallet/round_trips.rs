@@ -139,7 +139,7 @@ fn a_recipient_that_starts_with_the_payment_and_knows_only_the_seeds_takes_five(
         town.crash(&person);
         taken
     });
-    assert!(times.iter().all(|taken| *taken <= 5.0), "{times:?}");
+    assert_eq!(times, [5.0; 8]);
 }
 
 #[test]
@@ -211,7 +211,7 @@ fn a_served_wallet_archives_in_one_round_trip() {
 
 #[test]
 fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_with_few() {
-    for (learns_zones, most) in [(true, 4.5), (false, 5.5)] {
+    for (learns_zones, round_trips) in [(true, 4.5), (false, 5.5)] {
         let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
         let (mut payer, shop) = (town.create(1), town.create(2));
         town.go_online(&shop);
@@ -221,7 +221,8 @@ fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_wi
             let requests = count_requests(&mut town, payer.id);
             payer.wallet.prepare_archive();
             let taken = pay(&mut town, &payer, &shop, id);
-            assert!(taken <= most, "{taken}");
+            // A genesis coin has no parent.
+            assert_eq!(taken, if id == "a" { round_trips - 0.5 } else { round_trips });
             let (wallet, start) = (payer.wallet.clone(), town.world.now());
             town.world.block_on(payer.id, async move { wallet.archive().await.unwrap() });
             assert_eq!(in_round_trips(town.world.now() - start), 1.0);
@@ -248,7 +249,7 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
         town.crash(&command);
         taken
     });
-    assert!(times.iter().all(|taken| *taken <= 5.5), "{times:?}");
+    assert_eq!(times, [5.0, 5.5, 5.5, 5.5]);
 }
 
 #[test]
@@ -340,6 +341,7 @@ fn nor_one_that_has_been_silent() {
         town.world.run_for(Duration::from_secs(5));
         second.wallet.prepare_archive();
         let taken = pay_units(&mut town, &second, &shop, 10);
-        assert!(taken <= 4.5, "seed {seed}: {taken}");
+        // Unless it has paid, it still spends the genesis coin, which has no parent.
+        assert_eq!(taken, if has_paid { 4.5 } else { 4.0 }, "seed {seed}");
     }
 }
