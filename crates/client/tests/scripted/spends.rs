@@ -247,6 +247,23 @@ fn two_liars_do_not_hide_the_parent_of_a_saved_spend_whether_its_holders_are_slo
     assert_eq!(ask(&mut stage), Err(Error::Unavailable));
 }
 
+/// A wallet may credit a coin by it, and the history must show why.
+#[test]
+fn a_short_read_that_finds_a_spend_saved_is_reported() {
+    let (mut stage, spend, _) = warm();
+    each(&mut stage, 0..7, |member| member.hold(&spend, true));
+    let reports = Rc::new(RefCell::new(Vec::new()));
+    let kept = Rc::clone(&reports);
+    stage.host.observe(move |report| {
+        if let Operation::Saved { tx } = report.operation {
+            kept.borrow_mut().push((report.key, tx));
+        }
+    });
+    let key = spend.key();
+    stage.run(async move |client| client.standing(key).await).unwrap();
+    assert_eq!(*reports.borrow(), [(key, spend.signed().unwrap().tx)]);
+}
+
 #[test]
 fn a_dropped_write_is_reported_as_unknown() {
     let (mut stage, spend, _) = warm();

@@ -243,3 +243,19 @@ fn two_liars_that_leave_at_once_cannot_take_the_fleet_below_one_group() {
     assert!(fleet.agrees());
     assert_eq!(fleet.roster().live().len(), 7);
 }
+
+#[test]
+fn a_pong_cancels_no_word_of_absence_that_it_was_sent_with() {
+    let mut fleet = Fleet::found_patient(7, 1);
+    fleet.run_for(seconds(20));
+    let key = fleet.seat(1).key;
+    let is_missing_after = |fleet: &mut Fleet, message: Message| {
+        fleet.forge(1, 0, &message);
+        fleet.run_for(millis(100));
+        fleet.node(0).is_missing(fleet.wire.now, &key)
+    };
+    assert!(is_missing_after(&mut fleet, Message::Absent));
+    assert!(is_missing_after(&mut fleet, Message::Pong { nonce: 0 }));
+    fleet.run_for(millis(500));
+    assert!(!is_missing_after(&mut fleet, Message::Pong { nonce: 0 }));
+}

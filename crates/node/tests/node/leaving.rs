@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_money::Address;
 use thistle_overlay::Position;
-use thistle_protocol::{Message, Record, Request, position_of, replication};
+use thistle_protocol::{Message, Record, Reply, Request, position_of, replication};
 use thistle_ticket::{DrawRequest, draw_secret};
 use thistle_world::{Envelope, Filter, Id, Plan, Purse, Verdict, World};
 
@@ -219,4 +219,18 @@ fn members_that_restarted_check_again_when_one_has_a_mark() {
     scene.world.run_for(Duration::from_secs(1));
     scene.world.lift(hush);
     scene.await_records(&nodes, spend.address(), Record::is_marked);
+}
+
+/// Or a wallet that renews its seeds during a handover would keep the leaver as one.
+#[test]
+fn a_leaver_that_still_answers_does_not_offer_itself_as_a_seed() {
+    let mut scene = Scene::new(10);
+    let leaver = scene.world.nodes()[0];
+    let says = |is_member| Reply::Introduced { other: None, is_member };
+    assert_eq!(scene.ask(leaver, Request::Introduce), says(true));
+    scene.world.cut(&[leaver], &scene.world.nodes()[1..]);
+    scene.world.retire(leaver);
+    assert_eq!(scene.ask(leaver, Request::Introduce), says(false));
+    let key = scene.world.peer(leaver).key;
+    assert!(scene.world.roster().get(&key).unwrap().stage.is_live(), "the test needs its seat");
 }

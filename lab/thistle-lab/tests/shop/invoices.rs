@@ -116,6 +116,26 @@ fn two_copies_agree_on_an_invoice_and_an_early_payment_counts() {
 }
 
 #[test]
+fn a_new_invoice_never_asks_for_what_another_copy_has_just_shown_as_paid() {
+    let market = Market::open(None);
+    let (to, second) = (address(&market.shop), market.restore_shop("second"));
+    let copies = [&market.shop.full, &second.full];
+    for round in 0..10 {
+        let (reference, [shows, bills]) =
+            (round.to_string(), [0, 1].map(|it| copies[(round + it) % 2]));
+        let memo = format!("invoice:{reference}");
+        market.pay(&reference, &to, 5, &memo);
+        market.wait_until("the half is final", || {
+            let events = shows.get("/v1/events").unwrap()["events"].take();
+            events.as_array().unwrap().iter().any(|event| event["memo"] == memo)
+        });
+        let invoice = bill(bills, json!({ "reference": reference, "amount": 10 }));
+        assert!(invoice["status"] == "unknown" || invoice["received"] == 5, "{invoice}");
+        assert_eq!(known(&market, bills, &reference)["received"], 5);
+    }
+}
+
+#[test]
 fn in_an_outage_what_cannot_be_known_is_unknown_and_no_two_copies_take_one_reference() {
     let market = Market::open(None);
     let api = &market.shop.full;
@@ -128,6 +148,7 @@ fn in_an_outage_what_cannot_be_known_is_unknown_and_no_two_copies_take_one_refer
     assert_eq!(api.get("/v1/invoices").unwrap()["complete"], false);
     assert_eq!(market.customer.full.get("/v1/balance").unwrap()["complete"], false);
     let other = market.restore_shop("restored");
+    assert_fails(&other.full, "/v1/invoices/before", None, 503, "could not read");
     let terms = |amount| json!({ "reference": "during", "amount": amount });
     let requests = [
         (api, terms(10)),
