@@ -78,7 +78,7 @@ All three failures from 5,000,000 on were the oracle's, but a range that was use
 
 ## Seeds 7000000 to 7100000
 
-At `64e7d17` three of 100,000 fail. Their traces have been glanced at, and none is diagnosed.
+At `64e7d17` three of 100,000 fail. The table has our first impressions. The causes were found later: [7048606](bugs/cell-stays-shut-with-five-disks-back.md), [7058484](bugs/sleeper-never-asks-the-seeds.md) and [7087694](bugs/oracle-counts-a-forgiven-loss.md), whose spend was in fact never saved.
 
 | Seed | What the trace shows |
 |---|---|

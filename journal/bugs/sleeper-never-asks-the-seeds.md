@@ -12,7 +12,7 @@ eviction, or was asking for nothing, never did. The copy in the seed was of the 
 It pings its own group half-way, so that mere quiet does not count. With the roster mended, the usual rules bring it back or stop the copy.
 
 **Tests.** In `crates/membership`, `returning::a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds` and
-`returning::a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its_seat`. The seed itself was not run again, since schedules have changed.
+`returning::a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its_seat`. [A reviewer](../loosened-tests.md#seeds) ran the seed again on 0.3.0 with this fix.
 
 **Cost.** A member that is cut off from every group for a grace period now trusts its seeds, as it would after a restart. An idle node
 that is no member pings its group up to every 25 s.

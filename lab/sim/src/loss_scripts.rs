@@ -76,17 +76,26 @@ pub fn flapper(trial: &mut Trial) -> Checked {
 
 /// The members of a group are each cut off until they are evicted, or for a moment longer than that takes.
 pub fn forced_out(trial: &mut Trial) -> Checked {
+    force_out(trial, |trial, id| trial.world.isolate(id), |trial, id| trial.world.reconnect(id))
+}
+
+/// The same, by crashes.
+pub fn crashed_out(trial: &mut Trial) -> Checked {
+    force_out(trial, |trial, id| trial.world.crash(id), Trial::restart)
+}
+
+fn force_out(trial: &mut Trial, strike: fn(&mut Trial, Id), mend: fn(&mut Trial, Id)) -> Checked {
     let [one, other, third, _liar, fourth, fifth] = trial.cast();
     trial.calm_down()?;
     let mut evicted = 0;
     for id in [one, other, third, fourth, fifth].repeat(2) {
         let end = trial.world.now() + QUICKLY;
-        trial.world.isolate(id);
+        strike(trial, id);
         while trial.is_live(id) && trial.world.now() < end {
             trial.run_for(QUICKLY / 60)?;
         }
         evicted += usize::from(!trial.is_live(id));
-        trial.world.reconnect(id);
+        mend(trial, id);
         trial.run_for(QUICKLY / 3)?;
     }
     require!("hasty_eviction", evicted < 10, "{evicted} were forced out in about a minute");

@@ -22,7 +22,8 @@ use crate::excuse_scripts::{DETOUR_PLACES, NARROW_DETOUR, narrow_detour};
 use crate::failure::{Checked, require};
 use crate::half_scripts::{crowded_half, orphaned_half};
 use crate::loss_scripts::{
-    busy_and_deaf, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster, short_outage,
+    busy_and_deaf, crashed_out, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster,
+    short_outage,
 };
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
@@ -77,6 +78,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "busy-and-deaf", cast: 6, liar: 3, play: busy_and_deaf },
     Script { name: "flapper", cast: 6, liar: 3, play: flapper },
     Script { name: "forced-out", cast: 6, liar: 3, play: forced_out },
+    Script { name: "crashed-out", cast: 6, liar: 3, play: crashed_out },
     Script { name: "late-starter", cast: 6, liar: 3, play: late_starter },
     Script { name: "long-copy", cast: 6, liar: 3, play: long_copy },
     Script { name: "no-roster", cast: 6, liar: 3, play: no_roster },
