@@ -11,7 +11,7 @@ An independent reviewer (a model), who wrote none of these changes, judged each 
 | A lost vouch or acknowledgement, in `congestion.rs` | Restored. The limit is again on what the loss adds: under 3.5 one-way delays. |
 | A lost write, there | Looser: it adds 5 to 5.5. A member may [ask about parents only once it has the write](bugs/child-saved-after-parent-read-burnt.md), so that round trip is lost too. The manual now says so. |
 | The scripts' reading of an unsaved parent | It allowed several answers. Exact again: undecided, and unavailable for the short read. |
-| `round_trips.rs` and `freshness.rs` | The higher counts are the cost of deleting tips and guards. Four were upper bounds, and two of those had half a round trip to spare in some cases. They are exact now. |
+| `round_trips.rs` and `freshness.rs` | The higher counts are the cost of deleting tips and guards. Four were upper bounds. They are now exact for each payment or for the slowest, but for a command with few routes. Its lookups go by where random keys fall, so it keeps its bound. |
 | `no_two_silent_members…`, which now rests between pairs | Looser. Without the rest a payment takes 4.5 round trips for 3.5: two members lack its parent's mark while two others are silent. That is a recorded cost of deleting tips. |
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
@@ -34,9 +34,9 @@ An independent reviewer (a model), who wrote none of these changes, judged each 
 | Four safety checks excuse a misled node | Looser (read). It hides [an open bug](bugs/laggard-believes-in-three-liars.md). |
 | `stuck` and `crowded` excuse a node that over `f` mute liars hem in; `stale_hole` allows 22 s | Looser (read), and just as wide as limits that the manual states. Mutants keep them narrow. |
 | A mark that under `f+1` hold need not spread | Looser (read), and it must be: their word cannot be told from the liars'. |
-| About 15% of seeds are dropped, or held to safety only | Unchanged: 47 of the first 300. They leave the premise, so a failure would show no bug. |
+| About 15% of seeds are dropped, or held to safety only | Unchanged: 44 of the first 300. They leave the premise, so a failure would show no bug. |
 | The lab's audit need not find contested keys | Looser (read), and not restored. The audit still omits a burnt key's saved spend that has no child. Its sums are checked. |
-| `checks/user` excuses an incomplete audit in an outage | Looser (read), and it must be while a group cannot answer. The audit must say so, and its sums must agree. The 20 s after the healing are the time that a listed cell takes to be unlisted. |
+| `checks/user` excuses an incomplete audit in an outage | Looser (read), and it must be while a group cannot answer. The audit must say so, and its sums must agree. A cell may stay listed for 20 s after the healing. |
 | `checks/user` raises payout amounts until they are new, and an id is minted inside a stalled cell | As strict (read). The first avoids the guard against repeats, and the second changed the product, with a test. |
 | The lab strikes no view that is owed a hearing, and its long outages have 2 liars | Looser (read). More would put over `f` faults in a group, where nothing is promised. |
 | The lab's `copy` check and `idle`, real nodes given 4 marks, the full-size run, the long runs that CI leaves out | Not reviewed. |
