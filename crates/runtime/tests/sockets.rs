@@ -1,17 +1,20 @@
 //! Drivers on loopback sockets.
 
+mod foreigner;
+
 use std::{
     collections::VecDeque,
     net::{SocketAddr, UdpSocket},
     time::Duration,
 };
 
-use aegis::aegis128l::Aegis128L;
-use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
+use thistle_crypto::{Hash, SecretKey};
 use thistle_money::{Address, Amount, Genesis, NetworkId};
 use thistle_overlay::Quorum;
 use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Rules, Time};
 use thistle_runtime::{Driver, RuntimeError, now, random_seed};
+
+use crate::foreigner::Foreigner;
 
 const NETWORK: NetworkId = NetworkId(Hash([3; 32]));
 /// Only a broken driver waits this long.
@@ -224,49 +227,14 @@ fn block_on_runs_timers_tasks_and_wakes_from_other_threads() {
     assert!(sum.unwrap() == 3 && now() >= start + 5 * TICK);
 }
 
-/// A peer of another wire version, which seals as `docs/transport.md` says.
-struct Foreigner {
-    secret: SecretKey,
-    socket: UdpSocket,
-}
-
-impl Foreigner {
-    fn new() -> Self {
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Self { secret: SecretKey::from_seed(&random_seed().unwrap()), socket }
-    }
-
-    fn peer(&self) -> Peer {
-        Peer { key: self.secret.public(), address: self.socket.local_addr().unwrap() }
-    }
-
-    fn say(&self, version: u8, network: NetworkId, to: Peer, frames: &[u8]) {
-        let (own, shared) = (self.secret.public(), self.secret.shared(&to.key).unwrap());
-        let key = hash("thistle/transport/key", &(version, network.0, shared, own, to.key));
-        let header = [&[version], &own.0[..], &[9; 16]].concat();
-        let cipher = Aegis128L::<16>::new(key.0.first_chunk().unwrap(), &[9; 16]);
-        let (sealed, tag) = cipher.encrypt(frames, &header);
-        self.socket.send_to(&[&header, &sealed, &tag[..]].concat(), to.address).unwrap();
-    }
-
-    /// Ignores all but the first datagram in the version `heard`, and answers that.
-    fn answer(&self, heard: u8, version: u8, network: NetworkId) {
-        let mut datagram = [0; 1_500];
-        loop {
-            let (_, address) = self.socket.recv_from(&mut datagram).unwrap();
-            if datagram[0] == heard {
-                let key = PublicKey(*datagram[1..].first_chunk().unwrap());
-                return self.say(version, network, Peer { key, address }, &[]);
-            }
-        }
-    }
+fn foreigner() -> Foreigner {
+    Foreigner::new(SecretKey::from_seed(&random_seed().unwrap()), "127.0.0.1:0")
 }
 
 #[test]
 fn a_client_names_an_older_or_newer_network_but_not_on_the_word_of_one_liar() {
     for (heard, version, count) in [(1, 1, 2), (2, 2, 2), (4, 3, 2), (4, 5, 2), (4, 5, 1)] {
-        let seeds = [(); 4].map(|()| Foreigner::new());
+        let seeds = [(); 4].map(|()| foreigner());
         let network = network_of(seeds.iter().map(Foreigner::peer).collect());
         let (mut driver, mut host) = Driver::host(&network).unwrap();
         let client = host.client().with_patience(if count == 1 { 4_000 * TICK } else { PATIENCE });
@@ -287,7 +255,7 @@ fn a_client_names_an_older_or_newer_network_but_not_on_the_word_of_one_liar() {
 
 #[test]
 fn a_node_names_a_member_of_another_version_and_only_counts_a_stranger() {
-    let (member, stranger, mut server) = (Foreigner::new(), Foreigner::new(), Side::new(false));
+    let (member, stranger, mut server) = (foreigner(), foreigner(), Side::new(false));
     server.machine.member = Some(member.peer().address);
     let to = Peer { key: server.driver.key(), address: server.driver.local_address() };
     member.say(2, NETWORK, to, &[1, 0, 0]);

@@ -11,6 +11,9 @@ mod embedded;
 mod folders;
 mod foreign_stores;
 #[cfg(target_os = "linux")]
+#[path = "../../../runtime/tests/foreigner/mod.rs"]
+mod foreigner;
+#[cfg(target_os = "linux")]
 mod hardships;
 mod holder;
 #[cfg(target_os = "linux")]
@@ -22,6 +25,8 @@ mod machines;
 mod old_files;
 mod operator;
 mod orders;
+#[cfg(target_os = "linux")]
+mod other_versions;
 #[cfg(target_os = "linux")]
 mod reach;
 mod refusals;

@@ -16,7 +16,7 @@ use crate::support::{Devnet, Folder, TOKEN, wait_until};
 const NETWORK: &str = "net/network.toml";
 
 /// Alice has 100 tokens, and the network is down. Gives Alice's address and Bob's.
-fn outage() -> (Folder, String, String) {
+pub fn outage() -> (Folder, String, String) {
     let folder = Folder::new();
     let _devnet = folder.devnet("net");
     let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
