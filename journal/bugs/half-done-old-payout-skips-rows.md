@@ -11,3 +11,6 @@
 **Test.** `a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it`, `the_marker_alone_shows_that_0_2_0_began_a_file` and `what_0_2_0_paid_after_it_began_a_file_is_not_paid_again` in `crates/wallet-cli/src/payout/tests.rs`.
 
 **Cost.** The marker has no date. A file that it marks, and that has paid nothing, counts as younger than all of 0.2.0's payouts.
+
+**What is left.** An independent tester (a model) of upgrades ran such a file again from a restored wallet, which has no marker. It paid 1 of 1,101 rows, with exit 0. If no batch was paid, the network holds nothing of the run,
+so that copy sees exactly what it sees when a late row is added to the earlier file. Paying every row would pay that case twice. `a_copy_without_the_marker_finishes_a_file_that_0_2_0_began` is expected to fail.

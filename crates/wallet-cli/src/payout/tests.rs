@@ -348,6 +348,14 @@ fn the_marker_alone_shows_that_0_2_0_began_a_file() {
 }
 
 #[test]
+#[should_panic(expected = "rows are skipped")] // Known bug: half-done-old-payout-skips-rows
+fn a_copy_without_the_marker_finishes_a_file_that_0_2_0_began() {
+    let mut treasury = Treasury::default();
+    treasury.pay_as_0_2_0("", &[(1, 10)], 1);
+    assert_eq!(treasury.pay("", &[(1, 10), (2, 20)]), 2, "rows are skipped");
+}
+
+#[test]
 fn what_0_2_0_paid_after_it_began_a_file_is_not_paid_again() {
     let (mut treasury, all) = (Treasury::default(), many(600));
     treasury.pay_as_0_2_0("march", &all, 1);
