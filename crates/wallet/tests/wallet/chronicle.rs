@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use thistle_store::{MemoryStore, Store, StoreExt, Table};
-use thistle_wallet::{Attachment, Fact};
-use thistle_world::Verdict;
+use thistle_wallet::{Attachment, Fact, Payment};
+use thistle_world::{Id, Verdict};
 
 use crate::holes::lasting;
 use crate::restoring::{watch_only, watch_only_on};
@@ -198,4 +198,40 @@ fn copies_agree_on_the_order_although_a_hole_hid_a_page_from_one() {
         assert_eq!(names(copy).len(), 2);
     }
     assert_eq!(names(&one), names(&other), "the copies' orders differ");
+}
+
+/// The first page, which has the terms of `invoice:old`, is hidden from a copy that is restored after
+/// that invoice was paid. Returns the payer, the first copy, the restored one and the lost nodes.
+fn restore_beside_hidden_terms(town: &mut Town) -> (Holder, Holder, Holder, Vec<Id>) {
+    let (payer, first) = (town.create(2), town.restore(1));
+    town.attach(&first, "invoice:old", 1);
+    pay(town, &payer, &first, "invoice:old");
+    let (lost, _) = town.make_hole(lasting(town, 1, (1u8, 0u64)));
+    town.go_online(&payer);
+    town.world.run_for(Duration::from_secs(60));
+    let restored = town.restore(1);
+    assert!(restored.wallet.balance().has_stalled_records);
+    (payer, first, restored, lost)
+}
+
+fn pay(town: &mut Town, payer: &Holder, copy: &Holder, memo: &str) {
+    town.send(payer, Payment { id: None, ..named(memo, copy, 1) }).unwrap();
+    town.sync(copy);
+}
+
+#[test]
+#[should_panic(expected = "before its terms")] // Known bug: hidden-terms-deliver-twice
+fn a_restored_copy_puts_no_payment_before_terms_that_a_hole_hid() {
+    let mut town = Town::new(1, 100, &[(2, 1000); 4]);
+    let (payer, first, restored, lost) = restore_beside_hidden_terms(&mut town);
+    let watcher = watch_only(&mut town, 1);
+    pay(&mut town, &payer, &restored, "invoice:old");
+    town.sync(&watcher);
+    let restored = town.run_again(&restored);
+    town.reopen(&lost);
+    for copy in [&first, &restored, &watcher] {
+        town.sync(copy);
+        assert_eq!(copy.wallet.chronicle(0, 9), first.wallet.chronicle(0, 9), "before its terms");
+    }
+    assert_eq!(names(&first).len(), 3);
 }
