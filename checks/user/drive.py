@@ -58,7 +58,7 @@ SHORT = [
     Session(
         "early-ids", nodes=10, owners=1, rounds=1, outage_s=1, partition_s=3, shops=3, has_early_ids=True
     ),
-    _drilled("drills", 10, *cancels.ALL, *unnamed.ALL, *standbys.ALL),
+    _drilled("drills", 10, *cancels.ALL, *unnamed.ALL, *standbys.ALL, payroll.finished_elsewhere),
     _drilled("proofs", 7, partial(proofs.beside_liars, 20)),
 ]
 LONG = [
@@ -87,7 +87,6 @@ LONG = [
     _drilled("proofs-many", 7, partial(proofs.beside_liars, 120)),
     _drilled("proofs-lone-member", 7, proofs.beside_a_lone_member),
     _drilled("equal-rows", 7, payroll.killed),
-    _drilled("finished-payout", 7, payroll.finished_elsewhere),
     _drilled("paused-payout", 7, payroll.paused),
     _drilled("first-disks", 7, outages.power_on_with_old_disks, is_founded_by_hand=True),
     _drilled("dead-cell", 24, outages.restart_beside_a_dead_cell),

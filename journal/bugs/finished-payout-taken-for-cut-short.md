@@ -8,6 +8,6 @@
 
 **Fix.** `read_archive` waits for the disk, for all its callers.
 
-**Test.** `the_history_has_what_a_reading_of_the_archive_has_just_found` in `crates/wallet/tests/wallet/copies.rs`, and the drill `finished-payout`. The short runs no longer spare the rule.
+**Test.** `the_history_has_what_a_reading_of_the_archive_has_just_found` in `crates/wallet/tests/wallet/copies.rs`, and the drill `finished_elsewhere`, in `drills`. The short runs no longer spare the rule.
 
 **Cost.** Up to 10 ms and one flush for a reading, if the wallet has unwritten changes.

@@ -5,8 +5,9 @@ This is open. It is what is left of [invoice-completed-twice-or-never](invoice-c
 **Found by.** The developer (a model) who fixed that, by reading.
 
 **How it shows.** A copy that cannot read a page goes on to later ones, and takes that page in when its cell reopens. Its chronicle then has another order than that of the copy which wrote the page.
-If the page has a part payment, the two give `completes_invoice` to different events. If it has an invoice's terms, payments meanwhile have `"invoice":null`, and a `matched` event follows later.
-The copy says `has_stalled_records` throughout.
+If the page has a payment to an invoice, the two may give `completes_invoice` to different events. A shop that skips known ids then misses a delivery if it had heard only some of the parts,
+and makes a second one if the invoice is paid again. It also does if it makes an invoice again whose terms are hidden. Hidden terms alone [no longer do this](hidden-terms-deliver-twice.md).
+The copy says `has_stalled_records` from the moment that it passes the page until it has read it. A partition of 55 s is enough, if a copy is restored meanwhile.
 
 **The attempt.** A decided page's lines were held in a table of their own while any earlier place was unread, and went to the chronicle in the order of their pages. The order was then the same on both copies, and the test below passed.
 But a copy with an unread place then made no invoice and chronicled no payment. On real processes, `POST /v1/invoices` answered 503, and `a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not` failed.

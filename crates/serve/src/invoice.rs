@@ -4,18 +4,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use thistle_money::Amount;
 use thistle_store::StoreError;
-use thistle_wallet::Attachment;
-
-/// A payment belongs to an invoice if its memo is this and then the invoice's reference.
-pub(crate) const MEMO_PREFIX: &str = "invoice:";
+use thistle_wallet::{Attachment, INVOICE_PREFIX};
 
 /// The memo that pays an invoice. It is also the name of the attachment that holds its terms.
 pub(crate) fn memo_of(reference: &str) -> String {
-    format!("{MEMO_PREFIX}{reference}")
+    format!("{INVOICE_PREFIX}{reference}")
 }
 
 pub(crate) fn reference_in(memo: &str) -> Option<&str> {
-    memo.strip_prefix(MEMO_PREFIX).filter(|reference| !reference.is_empty())
+    memo.strip_prefix(INVOICE_PREFIX).filter(|reference| !reference.is_empty())
 }
 
 /// The archive keeps these for ever, so their encoding must not change.

@@ -11,18 +11,18 @@ use axum::http::StatusCode;
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
-use thistle_wallet::{Attachment, InvalidPayment, PaymentUri, Wallet, WalletError};
+use thistle_wallet::{Attachment, INVOICE_PREFIX, InvalidPayment, PaymentUri, Wallet, WalletError};
 use tokio::sync::Mutex;
 
 use crate::access::Access;
 use crate::failure::{Code, Failure};
-use crate::invoice::{Invoice, MEMO_PREFIX, Status, Terms, memo_of};
+use crate::invoice::{Invoice, Status, Terms, memo_of};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
 const MAX_REFERENCE_BYTES: usize = 64;
 
-const _: () = assert!(MEMO_PREFIX.len() + MAX_REFERENCE_BYTES <= MAX_MEMO_BYTES);
+const _: () = assert!(INVOICE_PREFIX.len() + MAX_REFERENCE_BYTES <= MAX_MEMO_BYTES);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]

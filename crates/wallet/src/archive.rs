@@ -358,15 +358,15 @@ impl Wallet {
 
     /// Every decided page comes through here.
     fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {
-        let now_unix_ms = self.unix_ms();
+        let (now_unix_ms, is_watch_only) = (self.unix_ms(), self.is_watch_only());
         self.write(|books| {
             books.mark_read(number);
             books.index_page(number, records, now_unix_ms);
-            for record in records {
+            for (index, record) in (0..).zip(records) {
                 if let Record::Attachment(name, value) = record {
                     books.record_attachment(number, name.clone(), value.clone())?;
                 } else if let Some(arrival) = record.arrival(&self.0.keys.view) {
-                    books.chronicle_payment(arrival.posting())?;
+                    books.index_payment((number, index), arrival.posting(), is_watch_only)?;
                 }
             }
             Ok(())

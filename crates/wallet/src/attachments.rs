@@ -34,7 +34,16 @@ impl Books {
         self.store.load(ATTACHMENTS, name.as_bytes())
     }
 
-    fn show_attachment(&mut self, new: &Attachment) -> Result<(), StoreError> {
+    pub(crate) fn shown_attachment(
+        &self,
+        name: &str,
+        is_watch_only: bool,
+    ) -> Result<Option<Attachment>, StoreError> {
+        Ok(self.attachment(name)?.filter(|it| it.is_archived || is_watch_only))
+    }
+
+    fn show_attachment(&mut self, place: u64, new: &Attachment) -> Result<(), StoreError> {
+        self.release_payments_to(&new.name, place)?;
         self.store.save(ATTACHMENTS, new.name.as_bytes(), new);
         self.chronicle_name(&new.name)
     }
@@ -61,7 +70,7 @@ impl Books {
             return Ok(());
         }
         self.store.save(PLACES, name.as_bytes(), &place);
-        self.show_attachment(&Attachment { name, value, is_archived: true })
+        self.show_attachment(place, &Attachment { name, value, is_archived: true })
     }
 }
 
@@ -79,7 +88,7 @@ impl Wallet {
         let offer = Attachment { name: name.clone(), value, is_archived: false };
         self.write(|books| {
             if self.is_watch_only() {
-                return books.show_attachment(&offer);
+                return books.show_attachment(u64::MAX, &offer);
             }
             books.store.save(ATTACHMENTS, name.as_bytes(), &offer);
             books.add_chore(&Chore::Archive(Record::Attachment(offer.name, offer.value)));
@@ -93,8 +102,7 @@ impl Wallet {
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.
     pub fn attachment(&self, name: &str) -> Result<Option<Attachment>, WalletError> {
-        let known = self.read(|books| books.attachment(name))?;
-        Ok(known.filter(|it| it.is_archived || self.is_watch_only()))
+        self.read(|books| books.shown_attachment(name, self.is_watch_only()))
     }
 
     /// Waits until `name` is archived, for as long as the network is unavailable.

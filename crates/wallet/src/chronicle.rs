@@ -1,7 +1,8 @@
 //! The chronicle: incoming payments and attachments, in the order in which decided pages first have them.
 //!
 //! The history has them in the order in which this copy met them. The chronicle's order is the same on every
-//! copy and after a restore, unless a stalled cell has hidden a page for a while.
+//! copy and after a restore, unless a stalled cell has hidden a page for a while. Even then no payment goes
+//! ahead of its invoice's terms: see `unmatched`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::OneTimeKey;

@@ -55,6 +55,7 @@ mod tight;
 mod transfer;
 mod turns;
 mod undecided;
+mod unmatched;
 mod uri;
 mod wallet;
 
@@ -74,5 +75,6 @@ pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipie
 pub use proof::{PaymentProof, ProofError};
 pub use register::{MAX_REGISTER_PAGE_BYTES, RegisterEnd};
 pub use sync::SyncReport;
+pub use unmatched::INVOICE_PREFIX;
 pub use uri::{PaymentUri, UriError};
 pub use wallet::{Config, Wallet};

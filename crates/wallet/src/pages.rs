@@ -251,7 +251,7 @@ impl Wallet {
         for number in passed.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
             self.read_passed_place(number).await?;
         }
-        Ok(())
+        self.release_payments()
     }
 
     async fn read_new_pages(&self, until: Until) -> Result<(), WalletError> {

@@ -220,7 +220,6 @@ fn pay(town: &mut Town, payer: &Holder, copy: &Holder, memo: &str) {
 }
 
 #[test]
-#[should_panic(expected = "before its terms")] // Known bug: hidden-terms-deliver-twice
 fn a_restored_copy_puts_no_payment_before_terms_that_a_hole_hid() {
     let mut town = Town::new(1, 100, &[(2, 1000); 4]);
     let (payer, first, restored, lost) = restore_beside_hidden_terms(&mut town);
@@ -234,4 +233,39 @@ fn a_restored_copy_puts_no_payment_before_terms_that_a_hole_hid() {
         assert_eq!(copy.wallet.chronicle(0, 9), first.wallet.chronicle(0, 9), "before its terms");
     }
     assert_eq!(names(&first).len(), 3);
+}
+
+#[test]
+fn a_copy_that_lacks_a_page_holds_back_only_payments_whose_terms_it_lacks() {
+    let mut town = Town::new(1, 100, &[(2, 1000); 6]);
+    let (payer, _, restored, lost) = restore_beside_hidden_terms(&mut town);
+    town.attach(&restored, "invoice:new", 1);
+    for memo in ["invoice:new", "gift", "invoice:early", "invoice:never"] {
+        pay(&mut town, &payer, &restored, memo);
+    }
+    assert_eq!(names(&restored), ["invoice:new", "invoice:new", "gift"]);
+    town.attach(&restored, "invoice:early", 1);
+    let early = restored.wallet.chronicle(3, 9).unwrap();
+    assert!(matches!(early[..], [Fact::Received(_), Fact::Attached(_)]), "{early:?}");
+
+    town.reopen(&lost);
+    town.sync(&restored);
+    assert_eq!(names(&restored)[5..], ["invoice:old", "invoice:old", "invoice:never"]);
+}
+
+#[test]
+fn a_payment_waits_no_longer_for_a_place_that_reopens_empty() {
+    let mut town = Town::new(1, 100, &[(2, 1000); 4]);
+    let (payer, shop, watcher) = (town.create(2), town.restore(1), watch_only(&mut town, 1));
+    let (lost, _) = town.make_hole(lasting(&town, 1, (1u8, 0u64)));
+    town.go_online(&payer);
+    town.world.run_for(Duration::from_secs(60));
+    pay(&mut town, &payer, &shop, "invoice:never");
+    town.sync(&watcher);
+    assert_eq!((names(&shop), names(&watcher)), (vec![], vec![]));
+    town.reopen(&lost);
+    for copy in [&watcher, &shop] {
+        town.sync(copy);
+        assert_eq!(names(copy), ["invoice:never"]);
+    }
 }

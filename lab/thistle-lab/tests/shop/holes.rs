@@ -1,6 +1,6 @@
-//! What the API says while a cell is stalled for good.
+//! What the API says while a cell is stalled.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use thistle_bench::Served;
 use thistle_crypto::PublicKey;
 use thistle_history::FaultKind;
@@ -23,26 +23,55 @@ fn records_of(market: &Market, wallet: u8) -> Vec<Address> {
     [inbox].into_iter().chain((0..PAGES).map(page)).map(|key| Address::of(&key)).collect()
 }
 
-#[test]
-fn a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not() {
-    let market = Market::with_nodes(30, None);
+/// Two wallets, and three nodes whose loss stalls only the first page of one and the inbox of the other.
+fn scene(market: &Market) -> (u8, u8, Vec<PublicKey>) {
     let roster = market.fleet.roster();
     let group = |address: Address| roster.group(position_of(&address));
     let hit = |wallet, lost: &[PublicKey]| -> Vec<usize> {
         let is_hit = |address| lost.iter().all(|node| group(address).contains(node));
-        let records = records_of(&market, wallet).into_iter().enumerate();
+        let records = records_of(market, wallet).into_iter().enumerate();
         records.filter_map(|(at, address)| is_hit(address).then_some(at)).collect()
     };
     let scene = (2..=u8::MAX).find_map(|paged| {
-        let members = group(records_of(&market, paged)[1]);
+        let members = group(records_of(market, paged)[1]);
         let lost = Vec::from_iter(members.members()[..3].iter().map(|seat| seat.key));
         let boxed = (2..=u8::MAX).find(|wallet| hit(*wallet, &lost) == [0])?;
         (hit(paged, &lost) == [1]).then_some((paged, boxed, lost))
     });
-    let (paged, boxed, lost) = scene.unwrap();
-    let bill = |served: &Served, reference: &str| {
-        served.full.post("/v1/invoices", &json!({ "reference": reference, "amount": 10 })).unwrap()
-    };
+    scene.unwrap()
+}
+
+fn bill(served: &Served, reference: &str) -> Value {
+    served.full.post("/v1/invoices", &json!({ "reference": reference, "amount": 10 })).unwrap()
+}
+
+#[test]
+fn a_server_that_is_restored_beside_hidden_terms_completes_their_invoice_with_the_same_event() {
+    let market = Market::with_nodes(30, None);
+    let (paged, _, lost) = scene(&market);
+    let first = market.restore(paged, "first");
+    let invoice = bill(&first, "old");
+    market.pay("old", &invoice["address"], 10, "invoice:old");
+    let told = market.events(&first.full, 1);
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+
+    let restored = market.restore(paged, "restored");
+    market.wait_until("the restored server has the payment, and lacks the terms", || {
+        let balance = restored.full.get("/v1/balance").unwrap();
+        balance["has_stalled_records"] == true
+            && ["spendable", "frozen"].iter().any(|part| balance[part] == 10)
+    });
+    market.fleet.strike(FaultKind::Restart, &lost).unwrap();
+    market.wait_until("the invoice is paid", || {
+        restored.full.call("/v1/invoices/old", None).unwrap().1["status"] == "paid"
+    });
+    assert_eq!(market.events(&restored.full, 1), told);
+}
+
+#[test]
+fn a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not() {
+    let market = Market::with_nodes(30, None);
+    let (paged, boxed, lost) = scene(&market);
     let writer = market.restore(paged, "writer");
     bill(&writer, "hidden");
     let mut payment = market.pay("any", &crate::market::address(&market.shop), 1, "");
