@@ -21,4 +21,5 @@ On real processes, `a_server_that_is_restored_beside_hidden_terms_completes_thei
 - Having each page say what its writer concluded. Every writer, also the command line, would have to keep invoices' totals, older pages say nothing, and a writer may lack a page itself.
 - Holding a payment back although its invoice is made again. The new invoice would ask the customer for money that has come.
 
-**What is left.** [Hidden payments can still move the flag](stalled-page-reorders-events.md).
+**What is left.** [Hidden payments can still move the flag](stalled-page-reorders-events.md). With the fix, one run of `early-ids-evictions` with seed 2 had no `delivery` violation and 12 of `event_meaning`:
+in six invoices a restored copy read the first part last, and flagged it. The shop knew all those ids.
