@@ -267,3 +267,54 @@ fn the_refusal_of_one_batch_is_not_told_as_that_of_the_run() {
     folder.run(payout);
     assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
 }
+
+#[test]
+#[should_panic(expected = "it paid after the cancel")] // Known bug: cancel-misses-unbooked-run
+fn a_cancel_stops_a_run_that_has_yet_to_book() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    let carol = folder.create_wallet("carol", "net/network.toml");
+    let payout = "wallet --dir alice payout pay.csv --id march";
+    // The second run has one batch that is booked, and one that is not.
+    for (payee, rows) in [("bob", format!("{bob},3")), ("carol", format!("{bob},3\n{carol},4"))] {
+        folder.write("pay.csv", &format!("address,amount\n{rows}"));
+        let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
+        lock.lock().unwrap();
+        let mut late = folder.start(payout, &format!("{payee}.log"));
+        late.wait_for_line("Waiting for another command");
+        folder.run("wallet --dir office cancel march");
+        drop(lock);
+        let is_success = late.end().success();
+        assert_eq!(folder.synced_balance(payee), 0, "it paid after the cancel");
+        assert!(!is_success && late.log().contains("cancelled"), "{}", late.log());
+    }
+    folder.run(payout);
+    assert_eq!(["bob", "carol"].map(|it| folder.synced_balance(it)), [3 * TOKEN, 4 * TOKEN]);
+}
+
+#[test]
+#[should_panic(expected = "it paid after the cancel")] // Known bug: cancel-skips-payout-named-like-a-send
+fn a_cancel_stops_a_payout_whose_name_has_also_paid_as_a_send() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    // The office has not read the booking.
+    scene.copy("office", "backup");
+    folder.run(&format!("wallet --dir backup send {bob} 1 --id march"));
+    folder.refuses("wallet --dir office cancel march", "too late");
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), TOKEN, "it paid after the cancel");
+}
+
+#[test]
+#[should_panic(expected = "was taken over")] // Known bug: send-by-id-closes-a-cancelled-request
+fn a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    let history = folder.json("wallet --dir alice history");
+    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    folder.run(&format!("wallet --dir alice cancel {id}"));
+    folder.refuses(&format!("wallet --dir alice send {bob} 30 --id {id}"), "was cancelled");
+    folder.run("wallet --dir alice payout pay.csv --id march");
+    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+}

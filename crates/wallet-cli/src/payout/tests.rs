@@ -523,3 +523,21 @@ fn a_takeover_corrects_an_address_among_rows_of_one_amount() {
     treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
     assert_eq!(treasury.run("fix", &[(3, 10)], IGNORE, 9).unwrap(), 1);
 }
+
+#[test]
+#[should_panic(expected = "it would pay")] // Known bug: takeover-pays-swapped-addresses-twice
+fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addresses() {
+    // Person 2 has a row of their own, which is paid, or left unpaid.
+    for batches in [9, 0] {
+        let mut treasury = Treasury { memo: "Ann", ..Treasury::default() };
+        treasury.pay("march", &[(1, 5)]);
+        let mut sheet = rows(&[(1, 5), (2, 6)]);
+        (sheet[0].memo, sheet[1].memo) = ("Ann".to_owned(), "Bob".to_owned());
+        let file = File::new(&sheet, Some("march"));
+        let added = Plan::new(&file, &treasury.past).to_register(&treasury.past);
+        treasury.past.paid.extend(added.iter().take(batches).map(|it| it.id.clone()));
+        treasury.past.bookings.extend(added);
+        let error = treasury.run("fix", &[(2, 5)], IGNORE, 9).expect_err("it would pay");
+        assert!(format!("{error:#}").contains("another address was paid"), "{error:#}");
+    }
+}
