@@ -10,6 +10,6 @@
 
 **Test.** `a_payout_is_cancelled_by_its_name_at_any_copy` in `crates/thistle/tests/commands/interrupted_payouts.rs`.
 
-**Cost.** A reading of the archive, unless the id is that of a `send` of this folder.
+**Cost.** A reading of the archive.
 
-**What is left.** A payout has a name only once it is booked. So this stops no run that has yet to book, none whose booking a stalled cell hides, and none of 0.2.0, whose rows `history` shows by their ids.
+**What is left.** This stops no waiting order whose booking a stalled cell hides, and no payout of 0.2.0, whose rows `history` shows by their ids.

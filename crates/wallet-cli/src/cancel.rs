@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{try_join, try_join_all};
 use serde_json::json;
 use thistle_embed::local::Directory;
-use thistle_program::output::Format;
+use thistle_program::output::{Format, notice};
 use thistle_wallet::{InvalidPayment, MAX_ID_BYTES, SendError, Wallet, WalletError};
 
 use crate::patience::Patience;
@@ -30,21 +30,29 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     ensure!(is_id || !batches.is_empty(), SendError::Invalid(InvalidPayment::Id));
     // All that this copy knows by the name is stopped on disk before any node answers.
     let (is_paid, mut paid) = in_time(session, patience, async |wallet| {
-        let own = async { Ok(is_id && wallet.cancel(id.clone()).await?) };
-        try_join(own, count_paid(wallet, batches.iter())).await
+        try_join(wallet.cancel(id.clone()), count_paid(wallet, batches.iter())).await
     })?;
-    // Another copy may have booked a payout of this name.
-    if !is_paid && earlier.iter().all(|untold| untold.id != *id) {
-        in_time(session, patience, async |wallet| match wallet.read_archive().await {
-            Err(WalletError::UnreadPages | WalletError::UndecidedPage) => Ok(()),
-            read => read,
-        })
-        .context(
-            "a payout with this --id may be unfinished elsewhere; run the same command again",
-        )?;
-        let known = std::mem::replace(&mut batches, batches_of(session, id)?);
-        let new = batches.difference(&known);
-        paid += in_time(session, patience, async |wallet| count_paid(wallet, new).await)?;
+    // Another copy may have booked a payout of this name. A run that books later finds it cancelled.
+    let is_read = in_time(session, patience, async |wallet| match wallet.read_archive().await {
+        Err(WalletError::UnreadPages | WalletError::UndecidedPage) => Ok(false),
+        read => read.map(|()| true),
+    })
+    .context("a payout with this --id may be unfinished elsewhere; run the same command again")?;
+    let known = std::mem::replace(&mut batches, batches_of(session, id)?);
+    let new = batches.difference(&known);
+    paid += in_time(session, patience, async |wallet| count_paid(wallet, new).await)?;
+    let is_send = earlier.iter().any(|untold| untold.id == *id);
+    if !is_read {
+        ensure!(
+            batches.is_empty(),
+            "the rows that this copy knows of the payout with --id {id:?} are stopped, unless they \
+             have paid. But part of the archive cannot be read, where more may be booked. Cancel it \
+             in every copy that has run it"
+        );
+        notice!(
+            "Part of the archive cannot be read. If another copy has booked a payout with this \
+             --id there, that is not stopped: cancel it in that copy."
+        );
     }
     ensure!(
         !is_paid,
@@ -63,6 +71,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         (_, Some(_)) => {
             format!("The id {id:?} has not paid. No copy will pay it, unless it is sent again.")
         }
+        (_, None) if !is_send => format!(
+            "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id. If it \
+             is a payout's --id, no run that has begun will pay."
+        ),
         (_, None) => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id."
         ),

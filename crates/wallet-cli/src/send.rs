@@ -121,6 +121,7 @@ fn pay(
         None => begin(session, request, naming, patience)?,
     };
     earlier.retain(|untold| untold.id != this.id);
+    spare_derived_id(session, &this, patience)?;
     let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
     if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
         let is_paid = in_time(session, patience, async |it| it.is_paid(this.id.clone()).await)?;
@@ -160,6 +161,21 @@ fn pay(
         Err(refusal) => refusal.into(),
     };
     Err(this.fail(session, &failure))
+}
+
+/// Fails where sending would close a refused id that a payment request or a payout may still need.
+fn spare_derived_id(session: &mut Session, this: &Untold, patience: &Patience) -> Result<()> {
+    if this.payment().has_lookalike_id() && session.wallet.last_refusal(&this.id)?.is_some() {
+        let stopped = anyhow!(
+            "this id was cancelled or refused, and has the form of a payment request's or a \
+             payout's. Nothing was paid; send that request or run that payout again, or use a new id"
+        );
+        ensure!(
+            id_use(session, &this.id, patience)? != IdUse::Unpaid,
+            this.fail(session, &stopped)
+        );
+    }
+    Ok(())
 }
 
 /// The untold send that this command repeats, if there is one.

@@ -269,7 +269,6 @@ fn the_refusal_of_one_batch_is_not_told_as_that_of_the_run() {
 }
 
 #[test]
-#[should_panic(expected = "it paid after the cancel")] // Known bug: cancel-misses-unbooked-run
 fn a_cancel_stops_a_run_that_has_yet_to_book() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
@@ -294,7 +293,6 @@ fn a_cancel_stops_a_run_that_has_yet_to_book() {
 }
 
 #[test]
-#[should_panic(expected = "it paid after the cancel")] // Known bug: cancel-skips-payout-named-like-a-send
 fn a_cancel_stops_a_payout_whose_name_has_also_paid_as_a_send() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
@@ -307,7 +305,6 @@ fn a_cancel_stops_a_payout_whose_name_has_also_paid_as_a_send() {
 }
 
 #[test]
-#[should_panic(expected = "was taken over")] // Known bug: send-by-id-closes-a-cancelled-request
 fn a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
@@ -317,4 +314,16 @@ fn a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable() {
     folder.refuses(&format!("wallet --dir alice send {bob} 30 --id {id}"), "was cancelled");
     folder.run("wallet --dir alice payout pay.csv --id march");
     assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+}
+
+#[test]
+#[should_panic(expected = "was taken over")] // Known bug: send-by-id-closes-a-cancelled-request
+fn a_send_under_a_cancelled_batchs_id_at_another_copy_leaves_the_payout_payable() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    let history = folder.json("wallet --dir alice history");
+    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    folder.run(&format!("wallet --dir alice cancel {id}"));
+    folder.refuses(&format!("wallet --dir office send {bob} 30 --id {id}"), "was cancelled");
+    folder.run("wallet --dir alice payout pay.csv --id march");
 }

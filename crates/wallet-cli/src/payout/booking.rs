@@ -11,7 +11,7 @@ use thistle_program::output::notice;
 use thistle_wallet::{IdUse, OrderState, RegisterEnd, Wallet, WalletError};
 
 use super::plan::Plan;
-use super::register::{self, Digest, Past};
+use super::register::{self, Digest, Name, Past};
 use super::{READS_IN_FLIGHT, Run, results};
 
 /// What a run has done on its way to a plan.
@@ -102,9 +102,29 @@ impl<'a> Run<'a> {
             let mut pages = register::takeover_pages(&progress.closed)?;
             pages.extend(register::pages(&plan.to_register(&past))?);
             if rivals.is_empty() && self.register(past.end, pages)? {
+                self.heed_cancel(&plan)?;
                 return Ok(plan);
             }
         }
+    }
+
+    /// A `cancel` of the payout's name stops that name as an id, and then the batches that it finds
+    /// booked. A run books, and then looks at the name, so one of the two sees the other. If the name
+    /// may be cancelled, this refuses each batch that had no refusal when the run began.
+    fn heed_cancel(&mut self, plan: &Plan) -> Result<()> {
+        let Name::Given(name) = &plan.payout else { return Ok(()) };
+        let mut ids = Vec::new();
+        for id in plan.batches.iter().filter(|it| !it.is_paid).map(|it| &it.booking.id) {
+            if self.session.wallet.last_refusal_before(id, self.began_unix_ms)?.is_none() {
+                ids.push(id.clone());
+            }
+        }
+        self.ask(async |wallet| {
+            if !ids.is_empty() && !matches!(wallet.may_be_cancelled(name).await, Ok(false)) {
+                try_join_all(ids.into_iter().map(|id| wallet.is_paid(id))).await?;
+            }
+            Ok(())
+        })
     }
 
     /// The ids of this copy's orders that a sync would finish.

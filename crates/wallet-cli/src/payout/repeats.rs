@@ -278,16 +278,16 @@ impl<'a> Due<'a> {
         let shares = |it: &Other| it.rows(|_| true).any(|mark| ours.contains(&terms(mark)));
         let since = &others.all[others.all.iter().rposition(shares)?..];
         let paid = since[0].rows(|id| self.past.paid.contains(id));
-        let (paid_terms, paid_payees): (HashSet<_>, HashSet<_>) =
-            paid.map(|it| (terms(it), it.payee)).unzip();
+        let (paid_terms, paid_rows): (HashSet<_>, HashSet<_>) =
+            paid.map(|it| (terms(it), it)).unzip();
         let unpaid = since.iter().flat_map(|it| it.rows(is_ended));
-        let (unpaid_terms, unpaid_payees): (HashSet<_>, HashSet<_>) =
-            unpaid.map(|it| (terms(it), it.payee)).unzip();
+        let (unpaid_terms, unpaid_dues): (HashSet<_>, HashSet<_>) =
+            unpaid.map(|it| (terms(it), (it.payee, it.memo))).unzip();
         let is_moved = |mark: Mark| {
             paid_terms.contains(&terms(mark))
                 && !unpaid_terms.contains(&terms(mark))
-                && !paid_payees.contains(&mark.payee)
-                && !unpaid_payees.contains(&mark.payee)
+                && !paid_rows.contains(&mark)
+                && !unpaid_dues.contains(&(mark.payee, mark.memo))
         };
         let lines = self.rows().filter(|(mark, _)| is_moved(*mark)).map(|(_, row)| row.line);
         Some((since[0].name, lines.collect()))

@@ -525,7 +525,6 @@ fn a_takeover_corrects_an_address_among_rows_of_one_amount() {
 }
 
 #[test]
-#[should_panic(expected = "it would pay")] // Known bug: takeover-pays-swapped-addresses-twice
 fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addresses() {
     // Person 2 has a row of their own, which is paid, or left unpaid.
     for batches in [9, 0] {

@@ -24,6 +24,11 @@ fn is_derived(id: &str) -> bool {
         || id.strip_prefix("ticket:").is_some_and(|key| key.parse::<PublicKey>().is_ok())
 }
 
+/// What a cancel does to the id.
+fn cancel_of(id: &str) -> Stop {
+    if is_derived(id) { Stop::Refuse } else { Stop::Close }
+}
+
 /// Whether `id` is that of a request for this payment. A payer may add a memo to a request that has none.
 fn is_of_request(id: &str, payment: &Payment) -> bool {
     let [Recipient { payee: Payee::Address(address), amount, memo }] = &payment.recipients[..]
@@ -34,6 +39,13 @@ fn is_of_request(id: &str, payment: &Payment) -> bool {
         let request = PaymentUri { address: *address, amount: Some(*amount), memo, expires: None };
         request.payment_id().as_deref() == Some(id)
     })
+}
+
+impl Payment {
+    /// Whether its id has the form of a derived one, and is not that of a request for these terms.
+    pub fn has_lookalike_id(&self) -> bool {
+        self.id.as_ref().is_some_and(|id| is_derived(id) && !is_of_request(id, self))
+    }
 }
 
 #[derive(Default)]
@@ -48,8 +60,13 @@ impl Wallet {
     /// [closed](Wallet::close_id), unless it is derived from a payment request, a payout or a ticket:
     /// such an id is [refused](Wallet::is_paid).
     pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
-        let stop = if is_derived(&id) { Stop::Refuse } else { Stop::Close };
+        let stop = cancel_of(&id);
         self.stop_id(id, stop).await
+    }
+
+    /// False means that no copy had [cancelled](Wallet::cancel) the id in time when the call began.
+    pub async fn may_be_cancelled(&self, id: &str) -> Result<bool, WalletError> {
+        IdSlot::may_be_stopped(self, id, cancel_of(id)).await
     }
 
     /// Like [`Wallet::send_after`], for an id that a user has chosen. If that only looks like a derived
@@ -59,8 +76,7 @@ impl Wallet {
         payment: Payment,
         refusal: Option<String>,
     ) -> Result<Receipt, SendError> {
-        let lookalike =
-            payment.id.clone().filter(|id| is_derived(id) && !is_of_request(id, &payment));
+        let lookalike = payment.id.clone().filter(|_| payment.has_lookalike_id());
         let Some(id) = lookalike else { return self.send_after(payment, refusal).await };
         let error = match self.send_after(payment.clone(), None).await {
             Err(

@@ -120,6 +120,25 @@ impl<'a> IdSlot<'a> {
         Ok((decision == Decision::Decided(ours)).then_some(next))
     }
 
+    /// False means that no such stop had been decided when the call began. It changes nothing.
+    pub async fn may_be_stopped(
+        wallet: &Wallet,
+        id: &str,
+        stop: Stop,
+    ) -> Result<bool, WalletError> {
+        let owner = wallet.0.keys.public_owner(&Lasting::Id(id));
+        let (generation, value) = match wallet.client().peek(owner).await? {
+            Peeked::Empty { generation } => (Generation(generation), SlotValue::Void),
+            Peeked::Value { generation, value, .. } => {
+                (Generation(generation), wallet.0.keys.unseal(&owner, &value)?)
+            }
+            Peeked::Spent(_) => return Err(WalletError::NewerFormat),
+        };
+        let is_closed = generation.is_last_life() || matches!(value, SlotValue::Closed);
+        let is_refused = generation.life() > 0 || matches!(value, SlotValue::Refused { .. });
+        Ok(is_closed || (stop == Stop::Refuse && is_refused))
+    }
+
     /// It changes nothing, and so also needs no spending key.
     pub async fn peek(wallet: &Wallet, id: &str) -> Result<Shown, WalletError> {
         let owner = wallet.0.keys.public_owner(&Lasting::Id(id));
