@@ -7,6 +7,7 @@ use thistle_store::{MemoryStore, Store, StoreExt, Table};
 use thistle_wallet::{Attachment, Fact, Payment};
 use thistle_world::{Id, Verdict};
 
+use crate::completeness::look;
 use crate::holes::lasting;
 use crate::restoring::{watch_only, watch_only_on};
 use crate::town::{Holder, Town, named, request};
@@ -134,6 +135,25 @@ fn an_old_watch_only_store_reads_its_bookings_again() {
         assert_eq!(upgraded.wallet.register().unwrap().0, [[1]]);
         assert_eq!(names(&upgraded), ["first", "second"]);
     }
+}
+
+#[test]
+#[should_panic(expected = "it skips the payment")] // Known bug: upgraded-watcher-skips-a-payment
+fn an_old_watch_only_store_chronicles_a_payment_that_it_met_just_before_its_page() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
+    town.go_online(&shop);
+    town.go_online(&watcher);
+    town.send(&payer, named("paid", &shop, 1)).unwrap();
+    town.wait_for(&watcher, 1);
+    town.sync(&shop);
+    look(&mut town, &watcher);
+    assert_eq!(names(&watcher), ["paid"]);
+    let disk = in_first_format(&watcher, &[]);
+
+    let upgraded = watch_only_on(&mut town, 1, disk);
+    town.sync(&upgraded);
+    assert_eq!(names(&upgraded), ["paid"], "it skips the payment");
 }
 
 /// A watcher has read a payment's page and the next, and is upgraded once the cell of `place` has stalled.

@@ -124,6 +124,29 @@ fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the page is still taken for stalled")] // Known bug: dormant-page-stays-stalled
+fn a_page_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let (payer, mut shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    let (_, note) = loose.promise(&town, &shop, 0);
+    post(&mut town, &shop, vec![note]);
+    for day in [0, 1, 40] {
+        shop = visit(&mut town, &shop, day);
+    }
+    town.go_online(&shop);
+    let needed = [lasting(&town, 2, (1u8, 0u64)), loose.coin.input.key.address()];
+    let lost = needed.map(|address| town.make_hole(address).0).concat();
+    assert!(look(&mut town, &shop).has_stalled_records);
+    town.reopen(&lost);
+    assert_eq!(look(&mut town, &shop), settled(0));
+
+    let (_, holes) = town.make_hole(unheard_of(0).address());
+    assert!(!needed.iter().any(|address| holes.contains(address)));
+    assert_eq!(look(&mut town, &shop), settled(0), "the page is still taken for stalled");
+}
+
 /// A served shop with 3,000 dormant notes, which name so many different parents.
 fn served_under_dormant_junk(parents: u32) -> (Town, Holder) {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
