@@ -36,16 +36,11 @@ impl Books {
         self.store.save(REGISTER, &place.to_be_bytes(), page);
     }
 
-    /// Returns the place of its first page.
-    pub fn forget_register(&mut self) -> Result<Option<u64>, StoreError> {
-        let pages = self.range::<Vec<u8>>(REGISTER, &[], usize::MAX)?;
-        for (place, _) in &pages {
-            self.store.delete(REGISTER, place);
+    pub fn forget_register(&mut self) -> Result<(), StoreError> {
+        for (place, _) in self.range::<Vec<u8>>(REGISTER, &[], usize::MAX)? {
+            self.store.delete(REGISTER, &place);
         }
-        Ok(pages
-            .first()
-            .and_then(|(place, _)| place.first_chunk())
-            .map(|it| u64::from_be_bytes(*it)))
+        Ok(())
     }
 
     fn register_end(&self) -> Result<RegisterEnd, StoreError> {

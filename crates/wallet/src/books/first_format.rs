@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use thistle_money::ViewKeys;
 use thistle_store::{StoreError, Table};
 
 use super::{Books, CHORES, Fate, OUTBOX};
@@ -26,34 +27,26 @@ impl Books {
             self.keep_letter(&letter.into());
         }
         self.store.delete(CHANGES, b"last");
-        let mut has_forgotten = false;
         for (serial, name) in self.range::<String>(CHANGES, &[], usize::MAX)? {
             self.store.delete(CHANGES, &serial);
-            if keys.is_watch_only() && self.forget_archived(&name)? {
-                has_forgotten = true;
-            } else {
+            if !(keys.is_watch_only() && self.forget_archived(&name)?) {
                 self.chronicle_name(&name)?;
             }
         }
-        // A watcher's values and bookings may be from pages that lost their places, so it reads them again.
-        if keys.is_watch_only() {
-            let first_booking = self.forget_register()?.unwrap_or(u64::MAX);
-            self.totals.next_page = self.totals.next_page.min(first_booking);
+        if !keys.is_watch_only() {
+            return self.chronicle_history(&keys.view);
         }
-        if has_forgotten {
-            // Only the pages tell which payments came before a value.
-            self.totals.next_page = 0;
-            return Ok(());
-        }
-        self.chronicle_history(keys)
+        // It may have taken in pages that lost their places, so it reads the archive again.
+        self.totals.next_page = 0;
+        self.forget_register()
     }
 
     /// The order of the pages is not known, so all payments follow all attachments.
-    fn chronicle_history(&mut self, keys: &Keyring) -> Result<(), StoreError> {
+    fn chronicle_history(&mut self, view: &ViewKeys) -> Result<(), StoreError> {
         let mut unarchived = BTreeSet::new();
         for (_, chore) in self.range(CHORES, &[], usize::MAX)? {
             if let Chore::Archive(record) = chore {
-                unarchived.extend(record.arrival(&keys.view).map(|arrival| arrival.output.key));
+                unarchived.extend(record.arrival(view).map(|arrival| arrival.output.key));
             }
         }
         for after in (0..self.totals.last_sequence).step_by(POSTINGS_AT_ONCE) {
@@ -63,7 +56,7 @@ impl Books {
                         self.chronicle_payment(posting)?;
                     }
                     Cause::Sent { transaction, id: Some(_), .. }
-                        if !keys.is_watch_only() && self.fate(transaction)? == Some(Fate::Seen) =>
+                        if self.fate(transaction)? == Some(Fate::Seen) =>
                     {
                         self.archive_recalled(posting)?;
                     }

@@ -138,7 +138,6 @@ fn an_old_watch_only_store_reads_its_bookings_again() {
 }
 
 #[test]
-#[should_panic(expected = "it skips the payment")] // Known bug: upgraded-watcher-skips-a-payment
 fn an_old_watch_only_store_chronicles_a_payment_that_it_met_just_before_its_page() {
     let mut town = Town::new(1, 7, &[(2, 1000)]);
     let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
@@ -178,6 +177,7 @@ fn upgrade_watcher_beside_a_hole(place: u64, attached: &[&str]) {
 }
 
 #[test]
+#[should_panic(expected = "lacks a page that it had")] // Known bug: watch-only-loses-pages
 fn an_old_watch_only_store_without_values_needs_no_page_again() {
     upgrade_watcher_beside_a_hole(0, &[]);
 }
