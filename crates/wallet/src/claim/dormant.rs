@@ -183,7 +183,9 @@ impl Collector<'_> {
         standings: &Standings<'_>,
     ) -> Result<Vec<(Claim, u64)>, WalletError> {
         let dormant = &self.claims().dormant;
-        let is_known = dormant.pages.borrow().contains_key(&page);
+        // Only a reading shows that a page which was hidden no longer is.
+        let is_known =
+            dormant.pages.borrow().contains_key(&page) && !dormant.stalled.borrow().contains(&page);
         let read = if is_known { None } else { Some(self.read_page(page).await?) };
         let stirs = async |(id, sleeper): (Hash, Rc<Sleeper>)| {
             let is_parked = self.0.read(|books| books.parked(&id))?.is_some();

@@ -125,7 +125,6 @@ fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
 }
 
 #[test]
-#[should_panic(expected = "the page is still taken for stalled")] // Known bug: dormant-page-stays-stalled
 fn a_page_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
