@@ -20,7 +20,7 @@ let cancelledId = "";
  */
 const followed = new Map();
 /**
- * Those of them that the wallet has lost, and whether it says that they have not paid.
+ * Those of them that the wallet has lost, and whether their ids are closed unpaid. Until then another copy may pay them.
  * @type {Map<import("./api.js").Order, boolean>}
  */
 const lost = new Map();
@@ -54,7 +54,10 @@ function withButton(details, note, label, action) {
 /** @param {import("./api.js").Terms} order */
 const factsOf = ({ recipients, id }) => ({ Recipients: recipients > 1 ? String(recipients) : "", Id: id });
 
-/** @param {import("./api.js").Order} order */
+/**
+ * True if the id is closed, and has not paid.
+ * @param {import("./api.js").Order} order
+ */
 async function cancel({ id, amount }) {
   const what = `the payment of ${toTokens(amount)} tokens`;
   [unconfirmedId, cancelledId] = [id, ""];
@@ -67,6 +70,7 @@ async function cancel({ id, amount }) {
   } else if (unconfirmedId === id) {
     say("order-result", `The cancellation is not confirmed, so ${what} may still be sent.`);
   }
+  return outcome?.paid === false;
 }
 
 /** @param {import("./api.js").Order} order */
@@ -93,11 +97,18 @@ function unfollow(order) {
   lost.delete(order);
 }
 
+/** @param {import("./api.js").Order} order */
+async function cancelLost(order) {
+  if ((await cancel(order)) && lost.has(order)) lost.set(order, true);
+  showOrders(lists);
+}
+
 /** @param {[import("./api.js").Order, boolean]} entry */
-function lostRow([order, isUnpaid]) {
-  const details = row("refused", isUnpaid ? "Not sent" : "Unknown", toTokens(order.amount), order, factsOf(order));
-  const note = `The wallet no longer has this payment, and ${isUnpaid ? "has not paid it" : "cannot yet say whether it was paid"}.`;
-  return withButton(details, note, "Dismiss", () => {
+function lostRow([order, isClosed]) {
+  const details = row("refused", isClosed ? "Not sent" : "Unknown", toTokens(order.amount), order, factsOf(order));
+  const unknown = "The wallet no longer has this payment, but another copy of it may pay it. Cancel it before you send it again.";
+  if (!isClosed) return withButton(details, unknown, "Cancel", () => cancelLost(order));
+  return withButton(details, "This payment was cancelled or refused. Nothing was paid.", "Dismiss", () => {
     unfollow(order);
     showOrders(lists);
   });
@@ -118,8 +129,9 @@ export async function findLostOrders({ orders, count, refused }) {
     if (refused.some(({ id }) => id === order.id)) return unfollow(order);
     const found = await findPayment(order.id).catch(failure);
     if (!(found instanceof Error)) return unfollow(order);
-    const isUnpaid = found.code === "not_found" || found.code === "cancelled";
-    if (followed.has(order.id) && (isUnpaid || (found.code && count === orders.length))) lost.set(order, isUnpaid);
+    const isClosed = found.code === "cancelled" || lost.get(order) === true;
+    const isLost = isClosed || found.code === "not_found" || (found.code && count === orders.length);
+    if (followed.has(order.id) && isLost) lost.set(order, isClosed);
   };
   await Promise.all([...followed.values()].map(find));
   showOrders(lists);
@@ -140,7 +152,7 @@ export function showOrders(current) {
   }
   const refused = lists.refused.filter((order) => !gone.includes(markOf(order)));
   const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
-  const summary = JSON.stringify([count, listed, [...lost].map(([{ id }, isUnpaid]) => [id, isUnpaid])]);
+  const summary = JSON.stringify([count, listed, [...lost].map(([{ id }, isClosed]) => [id, isClosed])]);
   if (summary === shown) return;
   shown = summary;
   element("orders").replaceChildren(...orders.map(waitingRow));

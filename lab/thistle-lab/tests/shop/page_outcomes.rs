@@ -60,7 +60,7 @@ fn escaped(text: &str) -> String {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
-fn orders_that_were_lost_with_the_store_are_shown_as_not_sent() {
+fn orders_that_were_lost_with_the_store_are_unknown_until_cancelled() {
     let mut market = Market::open(None);
     let (browser, proxy) = till(&market);
     let (folder, backups) = (market.shop_folder(), tempfile::tempdir().unwrap());
@@ -86,12 +86,17 @@ fn orders_that_were_lost_with_the_store_are_shown_as_not_sent() {
     }
     assert!(!browser.text("#send-result").contains("The wallet has this"), "it is said to wait");
     browser.await_text("#send-result", "has not got this payment");
-    browser.await_text("#refused", "Not sent 3");
-    browser.await_text("#refused", "Not sent 5");
+    market.wait_until("both have rows", || browser.count("#refused .order") == 2);
+    // The page cannot tell a backup from a standby, whose first copy may come back and pay.
+    assert!(!browser.text("#refused").contains("Not sent"), "an open id is called not sent");
+    browser.await_text("#refused", "Unknown 3");
+    browser.await_text("#refused", "Unknown 5");
 
     browser.click("#pay");
     browser.await_text("#send-result", "Sent 5 tokens");
     market.wait_until("one row is left", || browser.count("#refused .order") == 1);
+    browser.click("#refused button");
+    browser.await_text("#refused", "Not sent 3");
     browser.click("#refused button");
     assert_eq!(browser.text("#refused"), "");
     market.await_balance(&market.shop, 47_000_000);
