@@ -202,3 +202,18 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
         assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
     }
 }
+
+#[test]
+#[should_panic(expected = "it claimed")] // Known bug: cancel-misses-unbooked-run
+fn a_cancel_by_name_does_not_claim_to_have_stopped_a_payout_of_0_2_0() {
+    let (_, folder, _) = &resume("0.2.0");
+    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+    copy(&Path::new(RELEASED).join("cut-short/0.2.0-payout"), &folder.path("alice"));
+    let cancel = folder.output("wallet --dir alice cancel march");
+    assert!(!cancel.status.success(), "it claimed to have stopped it");
+    let told = String::from_utf8(cancel.stderr).unwrap();
+    let id = told.split('"').find(|it| it.starts_with("payout-")).unwrap();
+    folder.run(&format!("wallet --dir alice cancel {id}"));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
+}
