@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{try_join, try_join_all};
 use serde_json::json;
 use thistle_embed::local::Directory;
@@ -64,6 +64,15 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
          paid. All else of that name is stopped; `payout --status` lists the rows",
         batches.len()
     );
+    if !is_send
+        && let Some(batch) = payout::nameless_batch(session)?
+        && batch != *id
+    {
+        bail!(
+            "the id {id:?} is stopped, but a payout that release 0.2.0 began still waits, and its \
+             --id is not recorded. If you mean that one, `cancel` its id, {batch:?}"
+        );
+    }
     let text = match (batches.is_empty(), session.wallet.last_refusal(id)?) {
         (false, _) => format!(
             "The payout with --id {id:?} has not paid. No copy will pay it, unless it is run again."

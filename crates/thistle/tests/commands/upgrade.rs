@@ -204,7 +204,6 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
 }
 
 #[test]
-#[should_panic(expected = "it claimed")] // Known bug: cancel-misses-unbooked-run
 fn a_cancel_by_name_does_not_claim_to_have_stopped_a_payout_of_0_2_0() {
     let (_, folder, _) = &resume("0.2.0");
     std::fs::remove_dir_all(folder.path("alice/store")).unwrap();

@@ -123,6 +123,16 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     }
 }
 
+/// The id of a batch that waits from a payout of release 0.2.0, which recorded no `--id`.
+pub(crate) fn nameless_batch(session: &Session) -> Result<Option<String>> {
+    let Some(marker) = Marker::read(&session.directory.unfinished_payout())? else {
+        return Ok(None);
+    };
+    let names = names(&session.wallet)?;
+    let mut ids = session.wallet.orders()?.into_iter().map(|order| order.id);
+    Ok(ids.find(|id| Digest::in_id(id) == Some(marker.digest()) && !names.contains_key(id)))
+}
+
 /// Why a batch got no receipt.
 enum Failure {
     Send(SendError),
