@@ -196,6 +196,33 @@ fn a_node_that_wakes_to_find_its_seat_with_a_copy_stops_and_does_not_fight() {
 }
 
 #[test]
+#[should_panic(expected = "the wrong process stops")] // Known bug: waiting-copy-stops-the-real-disk
+fn a_copy_with_no_incarnation_keeps_the_seat_only_from_another_with_none() {
+    for (seed, is_first_wiped) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut fleet = Fleet::found(12, seed);
+        let copy = fleet.copy(4);
+        (fleet.nodes[4].is_eager, fleet.nodes[copy].is_eager) = (!is_first_wiped, false);
+        if is_first_wiped {
+            fleet.wipe(4);
+        }
+        fleet.run_for(seconds(2));
+        fleet.nodes[4].is_paused = true;
+        fleet.wipe(copy);
+        let key = fleet.nodes[4].peer.key;
+        fleet.run_until(seconds(10), |fleet| {
+            fleet.node(0).roster().get(&key).unwrap().address == address(copy)
+        });
+        fleet.run_for(seconds(2));
+        fleet.nodes[4].is_paused = false;
+        fleet.act(4, |_, _| {});
+        fleet.run_for(seconds(30));
+        let (stays, stops) = if is_first_wiped { (copy, 4) } else { (4, copy) };
+        let displaced_by = [stays, stops].map(|it| fleet.node(it).whereabouts().displaced_by);
+        assert_eq!(displaced_by, [None, Some(address(stays))], "the wrong process stops");
+    }
+}
+
+#[test]
 fn a_restart_is_never_taken_for_a_copy() {
     let mut fleet = Fleet::found(12, 7);
     for pause in 0..200 {

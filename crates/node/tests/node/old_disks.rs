@@ -227,3 +227,27 @@ fn an_empty_disk_that_a_cell_waits_for_does_not_say_that_it_stands_aside() {
         assert!(is_plain, "it says that it stands aside");
     }
 }
+
+/// Three members are cut off, and their backups, with no store, are started at other addresses.
+#[test]
+#[should_panic(expected = "a copy has stopped the real disk")] // Known bug: waiting-copy-stops-the-real-disk
+fn copies_that_await_the_old_disks_give_way_when_those_return() {
+    for (seed, wait) in [(0, 25), (1, 60), (2, 300)] {
+        let mut scene = Scene::of(Plan { seed, ..plan(7) });
+        let coin = scene.paid(100);
+        let world = &mut scene.world;
+        world.run_for(SOON);
+        let real = world.nodes()[4..].to_vec();
+        let copies = Vec::from_iter(real.iter().map(|id| world.start_copy(*id, false)));
+        let others = [&world.nodes()[..4], &copies].concat();
+        world.partition(&real, &others);
+        copies.iter().for_each(|id| world.wipe(*id));
+        world.run_for(Duration::from_secs(wait));
+        assert!(copies.iter().all(|id| world.node(*id).unwrap().status().awaits_old_disk));
+        world.heal();
+        world.run_for(Duration::from_secs(45));
+        assert!(real.iter().all(|id| world.is_running(*id)), "a copy has stopped the real disk");
+        assert!(!copies.iter().any(|id| world.is_running(*id)), "a copy runs on");
+        scene.write(&coin.pay(200).0).unwrap();
+    }
+}
