@@ -16,6 +16,7 @@ use thistle_protocol::pace::Retry;
 use thistle_protocol::reach::{Message, Occupancy, Reason};
 
 use crate::context::Context;
+use crate::life::Life;
 use crate::watch::LONGEST_KNOCK_GAP_TICKS;
 use crate::{Reach, Whereabouts};
 
@@ -66,14 +67,19 @@ pub struct Locator {
     copies: BTreeMap<PublicKey, (SocketAddr, u32)>,
     copy_at: Option<SocketAddr>,
     displaced_by: Option<SocketAddr>,
+    /// Whether this disk has, or has asked for, an incarnation. One that has none stops none that has.
+    is_incarnate: bool,
 }
 
 /// What the process that `fact` names says to the process `run`, if that is not itself.
-fn occupancy(context: &Context, run: u64, fact: (Stage, u32, SocketAddr)) -> Occupancy {
-    Occupancy {
-        fact,
-        seal: context.secret.derive("thistle/occupied", &(context.network, run, fact)),
-    }
+fn occupancy(
+    context: &Context,
+    run: u64,
+    fact: (Stage, u32, SocketAddr),
+    is_incarnate: bool,
+) -> Occupancy {
+    let sealed = (context.network, run, fact, is_incarnate);
+    Occupancy { fact, seal: context.secret.derive("thistle/occupied", &sealed) }
 }
 
 impl Locator {
@@ -93,6 +99,7 @@ impl Locator {
             copies: BTreeMap::new(),
             copy_at: None,
             displaced_by: None,
+            is_incarnate: false,
         }
     }
 
@@ -116,9 +123,11 @@ impl Locator {
     }
 
     /// Looks at the node's own seat, or at the position that its ticket drew.
-    pub fn follow_seat(&mut self, context: &mut Context, drawn: Option<Position>) {
+    pub fn follow_seat(&mut self, context: &mut Context, life: &Life) {
+        let is_incarnate = life.record.since.or(life.record.claim).is_some();
+        let is_exposed = std::mem::replace(&mut self.is_incarnate, is_incarnate) && !is_incarnate;
         let seat = context.seat();
-        let Some(position) = seat.map(|seat| seat.position).or(drawn) else { return };
+        let Some(position) = seat.map(|seat| seat.position).or(life.drawn()) else { return };
         let address = seat.map(|seat| seat.address);
         let before = self.seated_at.replace(address);
         self.position = position;
@@ -127,8 +136,10 @@ impl Locator {
         }
         // A seat that is new has no other process to wait for.
         self.has_started |= address.is_none();
-        // Only a process with this key can have moved the seat.
-        let is_moved = before != Some(address) && address.is_some_and(|it| it != context.address);
+        // Only a process with this key can have moved the seat. A disk that turns out to be old
+        // asks that process again, since it may have ignored its word.
+        let is_moved = (before != Some(address) || is_exposed)
+            && address.is_some_and(|it| it != context.address);
         if before.is_none() || is_moved {
             if let Some(address) = address {
                 let claimed = std::mem::replace(&mut context.address, address);
@@ -290,7 +301,7 @@ impl Locator {
         let juror = context.book.roster().get(&from).map(|seat| seat.peer());
         let Some(juror) = juror.filter(|_| is_here && self.reach == Reach::Reached) else { return };
         let Some(own) = context.book.get(&context.key) else { return };
-        let proof = occupancy(context, run, own.rank());
+        let proof = occupancy(context, run, own.rank(), self.is_incarnate);
         context.send_aside(juror, Message::Occupied { asker, proof });
         if self.is_asked(context, &from) {
             self.copies.insert(from, (asker, 0));
@@ -303,12 +314,15 @@ impl Locator {
     }
 
     /// Takes [`Message::Taken`], and returns whether this process must stop. It does if the other is
-    /// at the seat's address, by this one's roster or by a later fact.
+    /// at the seat's address, by this one's roster or by a later fact. But a disk with an incarnation
+    /// takes the seat back from one with none, whose groups may be waiting for it.
     pub fn taken(&mut self, context: &Context, proof: Occupancy) -> bool {
         let (.., address) = proof.fact;
         let is_later = context.book.get(&context.key).is_some_and(|own| proof.fact > own.rank());
+        let is_from =
+            |is_incarnate| proof == occupancy(context, context.run, proof.fact, is_incarnate);
         if (is_later || self.seated_at == Some(Some(address)))
-            && proof == occupancy(context, context.run, proof.fact)
+            && (is_from(true) || !self.is_incarnate && is_from(false))
         {
             self.displaced_by.get_or_insert(address);
         }

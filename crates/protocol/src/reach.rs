@@ -31,7 +31,7 @@ pub enum Message {
 pub struct Occupancy {
     /// The seat's stage, moves and address in its roster. They order the facts about a seat.
     pub fact: (Stage, u32, SocketAddr),
-    /// On that and the other's run, under the key's secret.
+    /// On that, the other's run and whether its own disk has an incarnation, under the key's secret.
     pub seal: Hash,
 }
 

@@ -76,7 +76,7 @@ impl Membership {
             self.stamper.forget_opening();
         }
         self.stamper.follow_jury(context);
-        self.locator.follow_seat(context, self.life.drawn());
+        self.locator.follow_seat(context, &self.life);
         if self.locator.may_plead() {
             self.life.plead(context, &mut self.votes, self.stamper.is_confirmed());
         } else {

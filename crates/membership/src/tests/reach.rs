@@ -196,7 +196,6 @@ fn a_node_that_wakes_to_find_its_seat_with_a_copy_stops_and_does_not_fight() {
 }
 
 #[test]
-#[should_panic(expected = "the wrong process stops")] // Known bug: waiting-copy-stops-the-real-disk
 fn a_copy_with_no_incarnation_keeps_the_seat_only_from_another_with_none() {
     for (seed, is_first_wiped) in (0..10).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut fleet = Fleet::found(12, seed);
