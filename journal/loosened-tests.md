@@ -15,6 +15,9 @@ An independent reviewer (a model), who wrote none of these changes, judged each 
 | `no_two_silent_members…`, which now rests between pairs | Looser. Without the rest a payment takes 4.5 round trips for 3.5: two members lack its parent's mark while two others are silent. That is a recorded cost of deleting tips. |
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
+| `forgotten-dealers`, which waited before it asked for the admission | Restored as far as a release promises: a majority of the group must hold it when the holders exit, and every honest member a scene later. |
+| `a_dead_cell_is_listed_half_a_minute…`, which asked one client | Restored. After 50 s every node must list the cell, and so must the client. |
+| `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excuses only a node that is still starting: one that has lost its jury has no list, and serves no client. |
 
 ## Changed in earlier releases
 

@@ -241,9 +241,13 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     trial.require_markers(&spend, &[one])?;
     trial.lift(hush);
     leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
-    // A majority has released them. The others can now get the admission only by copying it.
+    let (admission, group) = (trial.open(&ticket), [liar, next, second_next, third_next]);
+    let holders = group.iter().filter(|id| trial.keeps_admission(**id, &spend, &admission)).count();
+    let majority = trial.world.network().quorum().majority();
+    require!("lost_ticket", holders >= majority, "only {holders} members keep the admission");
+    // A release needs only a majority. The last member gets the admission by copying it.
     trial.run_for(SCENE)?;
-    trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
+    trial.require_admission(&group[1..], &spend, &admission)
 }
 
 fn is_about_draw(message: &Message) -> bool {
@@ -413,12 +417,16 @@ impl Trial {
         Ok(())
     }
 
-    fn require_admission(&self, members: &[Id], ticket: &Spend, admission: &Admission) -> Checked {
+    fn keeps_admission(&self, id: Id, ticket: &Spend, admission: &Admission) -> bool {
         let key =
             Key::of_admission(ticket.address(), ticket.signed().expect("it is well formed").tx);
+        let kept = self.world.node(id).and_then(|node| node.item(&key).ok().flatten());
+        kept == Some(Item::Admission(Box::new(admission.clone())))
+    }
+
+    fn require_admission(&self, members: &[Id], ticket: &Spend, admission: &Admission) -> Checked {
         for id in members {
-            let kept = self.world.node(*id).and_then(|node| node.item(&key).ok().flatten());
-            let is_kept = kept == Some(Item::Admission(Box::new(admission.clone())));
+            let is_kept = self.keeps_admission(*id, ticket, admission);
             require!("lost_ticket", is_kept, "{id:?} lacks the admission");
         }
         Ok(())

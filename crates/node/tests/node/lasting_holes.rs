@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Client;
 use thistle_money::{Address, OneTimeKey};
-use thistle_node::Status;
+use thistle_node::{Node, Phase, Status};
 use thistle_overlay::Prefix;
 use thistle_protocol::holes::{Holes, Message as Word};
 use thistle_protocol::{Message, position_of};
@@ -181,6 +181,7 @@ fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
         let address = OneTimeKey(Purse::secret(seed).public()).address();
         world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
         world.run_for(Duration::from_secs(50));
+        assert!(is_listed(world, address), "a node lists it late");
         let (client, key) = (world.client(scene.client), healthy_keys(world).next().unwrap());
         let list = world.block_on(scene.client, list_after_read(client, key));
         assert!(list.contains(&address), "it is listed late");
@@ -235,6 +236,13 @@ fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no
         for list in lists_shown(world, &dead, Duration::from_millis(gap)) {
             assert!(dead.iter().all(|it| list.contains(it)), "a dead cell came off a list");
         }
+        // A node that has lost its jury cannot finish starting. It has no list, and serves no client.
+        let is_kept = |node: &Node| {
+            dead.iter().all(|it| node.holes().contains(it))
+                || node.status().phase == Phase::Starting
+        };
+        let has_lapsed = comes_true(world, |it| !it.honest_nodes().all(|(_, node)| is_kept(node)));
+        assert!(!has_lapsed, "a dead cell came off a node's list");
     }
 }
 
