@@ -4,7 +4,7 @@ use thistle_client::{Error, Reading, Standing};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Spend;
 use thistle_protocol::{Message, ShortId, position_of};
-use thistle_world::{Filter, Id, Purse, Verdict, World};
+use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
 
@@ -91,4 +91,29 @@ fn two_lone_marks_are_ruled_out_once_a_dead_member_is_evicted() {
     scene.world.crash(members[6]);
     await_handover(&mut scene, &spend, &members, &members[..6]);
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
+}
+
+#[test]
+#[should_panic(expected = "a saved spend was ruled out")] // Known bug: evicted-marker-counts-as-a-denier
+fn a_marker_that_is_evicted_unheard_is_no_denier() {
+    let plan = Plan { nodes: 6, faults: 1, outputs: Purse::outputs(1), ..Plan::default() };
+    let mut scene = Scene::of(plan);
+    let spend = scene.paid(100).pay(101).0;
+    let members = scene.world.group(spend.address());
+    let (unheard, liar) = (members[0], members[3]);
+    scene.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
+    scene.hush(&members[..2]);
+    let cut = scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if envelope.from == unheard => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.write(&spend).unwrap();
+    scene.world.crash(unheard);
+    await_handover(&mut scene, &spend, &members, &members[1..3]);
+    assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
+
+    scene.world.lift(cut);
+    scene.world.restart(unheard);
+    scene.world.run_for(12 * SOON);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Valid(spend.compact())));
 }
