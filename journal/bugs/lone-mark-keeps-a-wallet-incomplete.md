@@ -14,6 +14,9 @@ Before the fix the wallet gave that answer.
 unknown notes, and no more of them than there are such settles. It counts those from the nodes' own records: the payer's key is burnt, 1 to `f` honest members
 have the mark, and with the group's liars they are more than `f`. The amounts must be exact, as before.
 
+The group may also be an earlier one that gave the mark, since its members' word outlives them: seeds 9011124 and 9016506, where the marker had left
+and a silent liar could second it. A member that has retired excuses nothing. `only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable` holds the rule to that.
+
 A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the paid key then has a plain answer.
 
 **What it no longer holds up.** Invoices with other memos [are answered](waiting-notes-make-invoices-unknown.md), once the copy has been up to date since its restore.

@@ -117,9 +117,13 @@ impl Trial {
 
     /// How many of a cheat's payments to `owner` no reader can tell from final ones. The payer's key is
     /// burnt, too few honest members have marked the settle for that to spread, and with the liars they
-    /// leave no majority to deny it.
+    /// leave no majority to deny it, in its present group or in one that gave the mark.
     pub fn undecidable_baits(&self, owner: usize) -> u64 {
-        let (faults, burnt) = (self.world.network().quorum().faults(), self.conflicts());
+        let (quorum, burnt) = (self.world.network().quorum(), self.conflicts());
+        // A node that has retired has said all that it had.
+        let is_unheard = |id: Id| {
+            self.world.is_lying(id) || !self.world.is_running(id) && !self.world.has_retired(id)
+        };
         let is_undecidable = |address: Address| {
             let is_marked = |id: Id| {
                 let held = self.world.node(id).and_then(|node| record(node, address));
@@ -130,9 +134,10 @@ impl Trial {
             let may_not_deny = |id: &&Id| {
                 self.world.is_lying(**id) || !self.world.is_running(**id) || is_marked(**id)
             };
-            let group = self.world.group(address);
+            let (group, faults) = (self.world.group(address), quorum.faults());
             (1..=faults).contains(&group.iter().filter(is_marker).count())
                 && group.iter().filter(may_not_deny).count() > faults
+                || self.oracle.marks.is_undecidable(address, quorum, is_unheard)
         };
         let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
         let posted = duels.flat_map(|duel| &duel.halves).filter(|half| half.note.is_none());

@@ -71,6 +71,21 @@ impl Marks {
     pub fn due(&self, quorum: Quorum) -> impl Iterator<Item = (Address, TxId)> {
         self.0.iter().filter(move |(_, mark)| mark.is_due(quorum)).map(|(spend, _)| *spend)
     }
+
+    /// Whether a mark at `address` need not spread, and yet may have been saved in a group that gave it,
+    /// for all that anyone can learn: `f+1` of that group have shown it, or are `unheard`.
+    pub fn is_undecidable(
+        &self,
+        address: Address,
+        quorum: Quorum,
+        is_unheard: impl Fn(Id) -> bool,
+    ) -> bool {
+        let mut marks = self.0.iter().filter(|((at, _), _)| *at == address);
+        marks.any(|(_, mark)| {
+            let may_back = |id: &Id| mark.speakers.contains(id) || is_unheard(*id);
+            !mark.is_due(quorum) && mark.most_in_one_group(may_back) >= quorum.witnesses()
+        })
+    }
 }
 
 #[cfg(test)]
@@ -91,8 +106,8 @@ mod tests {
     }
     use Step::{Lies, LosesDisk, Shows, Whole};
 
-    /// Whether a mark must spread after `steps`, which name places in a group of 4.
-    fn is_due_after(steps: &[Step]) -> bool {
+    /// The marks after `steps`, which name places in a group of 4.
+    fn play(steps: &[Step]) -> (Marks, Address, World) {
         let world = World::found(Plan { nodes: 4, faults: 1, ..Plan::default() });
         let (group, quorum) = (world.nodes(), world.network().quorum());
         let (mut premise, mounts) = (Premise::new(&world), Mounts::default());
@@ -107,7 +122,27 @@ mod tests {
                 Whole => marks.make_firm(quorum),
             }
         }
-        marks.due(quorum).count() == 1
+        (marks, spend.0, world)
+    }
+
+    fn is_due_after(steps: &[Step]) -> bool {
+        let (marks, _, world) = play(steps);
+        marks.due(world.network().quorum()).count() == 1
+    }
+
+    fn is_undecidable_after(steps: &[Step], unheard: &[usize]) -> bool {
+        let (marks, address, world) = play(steps);
+        let is_unheard = |id| unheard.iter().any(|place| world.nodes()[*place] == id);
+        marks.is_undecidable(address, world.network().quorum(), is_unheard)
+    }
+
+    #[test]
+    fn only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable() {
+        assert!(is_undecidable_after(&[Shows(0)], &[1]));
+        assert!(!is_undecidable_after(&[Shows(0)], &[]));
+        assert!(!is_undecidable_after(&[Shows(0)], &[0]));
+        assert!(!is_undecidable_after(&[], &[0, 1]));
+        assert!(!is_undecidable_after(&[Shows(0), Shows(1)], &[2]));
     }
 
     #[test]
