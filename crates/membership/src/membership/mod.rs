@@ -277,11 +277,6 @@ impl Membership {
         self.context.book.get(&self.context.key).is_some_and(|fact| fact.is_retired())
     }
 
-    /// Whether `key` is no member, although it has not given up its seat.
-    pub fn is_evicted(&self, key: &PublicKey) -> bool {
-        self.context.book.get(key).is_none_or(|it| !it.seat.stage.is_live() && !it.is_retired())
-    }
-
     /// The members, and the seats that may become members without a ticket.
     pub fn listing(&self) -> Listing {
         let (book, roster) = (&self.context.book, self.roster());

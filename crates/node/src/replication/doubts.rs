@@ -206,11 +206,9 @@ impl Doubts {
         // A first denial may only be early, so it takes a retry to find a word lone.
         // With enough backers, neighbours may yet confirm that they were one group.
         let is_short = backing.backers.len() < quorum.witnesses();
-        let is_lone =
-            !has_news && is_short && backing.most_in_one_group(may_back) < quorum.witnesses();
-        // An evicted member that does not answer is one of the `f` faults, like one that denies its mark.
-        let may_yet_back = |key: &PublicKey| may_back(key) && !shared.membership.is_evicted(key);
-        let is_ruled_out = is_short && backing.most_in_one_group(may_yet_back) < quorum.witnesses();
+        // An evicted member may hold the mark like any other: liars may have denied theirs.
+        let is_ruled_out = is_short && backing.most_in_one_group(may_back) < quorum.witnesses();
+        let is_lone = !has_news && is_ruled_out;
         let view = shared.sealed_view(address);
         for name in words.iter().map(|(speaker, _)| (*speaker, *address, ShortId::of(claim.tx))) {
             shared.records.note_word(&name, view, is_ruled_out)?;

@@ -3,7 +3,7 @@
 use thistle_client::{Error, Reading, Standing};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Spend;
-use thistle_protocol::{Message, ShortId, position_of};
+use thistle_protocol::{Message, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::{SOON, Scene};
@@ -80,40 +80,106 @@ fn nor_is_a_child_refused_for_it() {
     assert!(!matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
 }
 
-#[test]
-fn two_lone_marks_are_ruled_out_once_a_dead_member_is_evicted() {
+/// `markers` of a group of 7 mark a spend, and a member that has not is evicted for its silence.
+fn lone_marks_and_an_eviction(markers: usize) -> (Scene, Spend, Id) {
     let mut scene = Scene::new(8);
     let spend = scene.paid(100).pay(101).0;
     let members = scene.world.group(spend.address());
-    scene.hush(&members[..2]);
-    members[..2].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
+    scene.hush(&members[..markers]);
+    members[..markers].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
     scene.world.run_for(3 * SOON);
     scene.world.crash(members[6]);
     await_handover(&mut scene, &spend, &members, &members[..6]);
+    (scene, spend, members[6])
+}
+
+#[test]
+fn one_lone_mark_is_ruled_out_although_a_member_is_evicted_unheard() {
+    let (mut scene, spend, _) = lone_marks_and_an_eviction(1);
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
 }
 
 #[test]
-#[should_panic(expected = "a saved spend was ruled out")] // Known bug: evicted-marker-counts-as-a-denier
-fn a_marker_that_is_evicted_unheard_is_no_denier() {
+fn two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them() {
+    let (mut scene, spend, evicted) = lone_marks_and_an_eviction(2);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Undecided(spend.compact())));
+    scene.world.restart(evicted);
+    scene.world.run_for(12 * SOON);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
+}
+
+/// Reads two lone marks after a member has retired, and its farewell has reached all or all but one.
+fn read_lone_marks_after_a_farewell(is_missed: bool) -> Result<Reading, Error> {
+    let mut scene = Scene::new(8);
+    let spend = scene.paid(100).pay(101).0;
+    let members = scene.world.group(spend.address());
+    let (absent, leaver) = (members[5], members[6]);
+    scene.hush(&members[..2]);
+    members[..2].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
+    scene.world.run_for(3 * SOON);
+    let loss = scene.world.filter(move |envelope| match envelope.message {
+        Message::Handover(handover::Message::Farewell(_)) if is_missed && envelope.to == absent => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    scene.world.retire(leaver);
+    assert!(scene.world.run_until(60 * SOON, |world| world.has_retired(leaver)));
+    await_handover(&mut scene, &spend, &members, &members[..6]);
+    scene.world.lift(loss);
+    scene.world.run_for(12 * SOON);
+    read(&mut scene, &spend)
+}
+
+#[test]
+fn two_lone_marks_are_ruled_out_after_a_farewell() {
+    assert!(is_denied(read_lone_marks_after_a_farewell(false)));
+}
+
+#[test]
+#[should_panic(expected = "it stays undecided")] // Known bug: missed-farewell-leaves-a-spend-undecided
+fn two_lone_marks_are_ruled_out_by_a_member_that_missed_a_farewell() {
+    assert!(is_denied(read_lone_marks_after_a_farewell(true)), "it stays undecided");
+}
+
+/// A liar and two honest members of 4 save a spend. One of the two cannot tell its neighbours until the
+/// filter is lifted. Gives the group too, with that one first and the liar last.
+fn saved_by_one_unheard() -> (Scene, Spend, Vec<Id>, Filter) {
     let plan = Plan { nodes: 6, faults: 1, outputs: Purse::outputs(1), ..Plan::default() };
     let mut scene = Scene::of(plan);
     let spend = scene.paid(100).pay(101).0;
     let members = scene.world.group(spend.address());
-    let (unheard, liar) = (members[0], members[3]);
-    scene.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
+    let unheard = members[0];
+    scene.world.corrupt(members[3], Plot::new(1, Vec::new()).only(Tactic::Deny));
     scene.hush(&members[..2]);
     let cut = scene.world.filter(move |envelope| match envelope.message {
         Message::Replication(_) if envelope.from == unheard => Verdict::Drop,
         _ => Verdict::Pass,
     });
     scene.write(&spend).unwrap();
-    scene.world.crash(unheard);
+    (scene, spend, members, cut)
+}
+
+#[test]
+fn a_marker_that_is_evicted_unheard_is_no_denier() {
+    let (mut scene, spend, members, cut) = saved_by_one_unheard();
+    scene.world.crash(members[0]);
     await_handover(&mut scene, &spend, &members, &members[1..3]);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
 
     scene.world.lift(cut);
-    scene.world.restart(unheard);
+    scene.world.restart(members[0]);
     scene.world.run_for(12 * SOON);
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Valid(spend.compact())));
+}
+
+#[test]
+#[should_panic(expected = "a saved spend was ruled out")] // Known bug: wiped-marker-counts-as-a-denier
+fn nor_is_one_that_has_lost_its_disk() {
+    let (mut scene, spend, members, cut) = saved_by_one_unheard();
+    scene.hush(&members[1..2]);
+    scene.world.wipe(members[0]);
+    scene.world.lift(cut);
+    scene.world.run_for(12 * SOON);
+    assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
 }
