@@ -4,7 +4,7 @@
 
 **How it shows.** A payer burns its key when two members have marked the recipient's settle. Later one member is down while another retires.
 From then on the settle has 2 marks, 1 doubt and 4 denials. The wallet is never `complete`, and each `sync` takes 30 s and exits 1. No money is lost.
-It also happens once 64 later farewells have pushed the leaver's out.
+It also happens once 64 later farewells have pushed the leaver's out, and in the simulator's seed 9159324, where a newcomer lacks the farewell and the only word is a liar's.
 
 **Cause.** For a node that lacks a leaver's farewell, the leaver could still second the word. So that node abstains for good.
 
