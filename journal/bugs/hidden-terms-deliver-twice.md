@@ -23,3 +23,4 @@ On real processes, `a_server_that_is_restored_beside_hidden_terms_completes_thei
 
 **What is left.** [Hidden payments can still move the flag](stalled-page-reorders-events.md). With the fix, one run of `early-ids-evictions` with seed 2 had no `delivery` violation and 12 of `event_meaning`:
 in six invoices a restored copy read the first part last, and flagged it. The shop knew all those ids.
+Hidden terms still deliver twice [if a store is rebuilt](rebuilt-store-delivers-twice.md), and the fix can make a watcher [hold a payment for good](watcher-holds-payment-for-good.md).

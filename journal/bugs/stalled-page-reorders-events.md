@@ -6,7 +6,7 @@ This is open. It is what is left of [invoice-completed-twice-or-never](invoice-c
 
 **How it shows.** A copy that cannot read a page goes on to later ones, and takes that page in when its cell reopens. Its chronicle then has another order than that of the copy which wrote the page.
 If the page has a payment to an invoice, the two may give `completes_invoice` to different events. A shop that skips known ids then misses a delivery if it had heard only some of the parts,
-and makes a second one if the invoice is paid again. It also does if it makes an invoice again whose terms are hidden. Hidden terms alone [no longer do this](hidden-terms-deliver-twice.md).
+and makes a second one if the invoice is paid again. It also does if it makes an invoice again whose terms are hidden. Hidden terms alone [no longer do this](hidden-terms-deliver-twice.md), unless [a server's store is rebuilt](rebuilt-store-delivers-twice.md).
 The copy says `has_stalled_records` from the moment that it passes the page until it has read it. A partition of 55 s is enough, if a copy is restored meanwhile.
 
 **The attempt.** A decided page's lines were held in a table of their own while any earlier place was unread, and went to the chronicle in the order of their pages. The order was then the same on both copies, and the test below passed.
