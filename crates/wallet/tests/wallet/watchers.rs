@@ -2,30 +2,29 @@
 
 use thistle_money::{Amount, Input};
 use thistle_protocol::Request;
-use thistle_wallet::Balance;
+use thistle_wallet::{Balance, Fact};
 use thistle_world::Verdict;
 
 use crate::completeness::{are_apart, look};
 use crate::holes::lasting;
 use crate::hostile::{loosen, post, write};
 use crate::restoring::{watch_only, watch_only_on};
-use crate::town::{ROUND_TRIP, Town, request, settled};
+use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
 use crate::troubling_notes::{promise_of, unheard_of};
 use crate::unread_pages::page;
 
-#[test]
-#[should_panic(expected = "it stays incomplete")] // Known bug: watch-only-never-complete
-fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
-    let mut town = Town::new(1, 100, &[(1, 1000)]);
+/// Leaves a promise above the first page, which has `invoice:a`, and a page beyond a cell that has stalled
+/// and reopened. Returns the copy that wrote them.
+fn promise_and_then_stall(town: &mut Town) -> Holder {
     let is_apart = |name: &u32| {
-        let others = [0, 1, 3, 4].map(|number| page(&town, *name, number));
-        let flags = (0..3u32).map(|it| lasting(&town, *name, (2u8, it)));
-        are_apart(&town, &[page(&town, *name, 2)], &Vec::from_iter(flags.chain(others)))
+        let others = [0, 1, 3, 4].map(|number| page(town, *name, number));
+        let flags = (0..3u32).map(|it| lasting(town, *name, (2u8, it)));
+        are_apart(town, &[page(town, *name, 2)], &Vec::from_iter(flags.chain(others)))
     };
     let name = (2..).find(is_apart).unwrap();
     let writer = town.create(name);
     let stale = town.open(name, writer.disk.snapshot());
-    town.attach(&writer, "a", 1);
+    town.attach(&writer, "invoice:a", 1);
     town.attach(&writer, "b", 1);
     let from = stale.id;
     town.world.filter(move |it| match request(it) {
@@ -35,11 +34,18 @@ fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
     stale.wallet.prepare_archive();
     town.world.run_for(ROUND_TRIP * 12);
     town.crash(&stale);
-    let (lost, _) = town.make_hole(page(&town, name, 2));
+    let (lost, _) = town.make_hole(page(town, name, 2));
     town.attach(&writer, "c", 1);
     town.reopen(&lost);
     town.sync(&writer);
+    writer
+}
 
+#[test]
+#[should_panic(expected = "it stays incomplete")] // Known bug: watch-only-never-complete
+fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let name = promise_and_then_stall(&mut town).name;
     let watcher = watch_only(&mut town, name);
     town.sync(&watcher);
     let before = look(&mut town, &watcher);
@@ -47,6 +53,29 @@ fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
     town.sync(&watcher);
     assert_eq!(look(&mut town, &watcher), settled(0), "a restore is no remedy");
     assert_eq!(before, settled(0), "it stays incomplete");
+}
+
+#[test]
+#[should_panic(expected = "it holds them back")] // Known bug: watcher-holds-payment-for-good
+fn a_promise_above_an_old_page_keeps_no_payment_out_of_a_watchers_chronicle() {
+    let mut town = Town::new(1, 100, &[(1, 1000)]);
+    let writer = promise_and_then_stall(&mut town);
+    let (payer, watcher) = (town.create(1), watch_only(&mut town, writer.name));
+    for memo in ["invoice:a", "invoice:never"] {
+        town.send(&payer, named(memo, &writer, 1)).unwrap();
+        town.sync(&writer);
+    }
+    town.sync(&watcher);
+    assert_eq!(watcher.wallet.balance().spendable, Amount(2));
+    let payments = |copy: &Holder| {
+        let facts = copy.wallet.chronicle(0, usize::MAX).unwrap();
+        facts.iter().filter(|it| matches!(it, Fact::Received(_))).count()
+    };
+    let before = payments(&watcher);
+    town.restore(writer.name);
+    town.sync(&watcher);
+    assert_eq!(payments(&watcher), 2, "a restore is no remedy");
+    assert_eq!(before, 2, "it holds them back");
 }
 
 /// Whoever holds a payment's proof can make such a note.
