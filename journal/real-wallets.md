@@ -17,7 +17,7 @@ to 530, so targets that were set against the former became harder.
 
 ## Beside 0.2.0
 
-0.2.0 is `bec82f2` with `experiments/real-wallets/lab-on-0.2.0.patch`. Methods and today's figures are in [performance.md](../docs/performance.md). Both tables are of three alternating runs.
+0.2.0 is `bec82f2` with `experiments/real-wallets/lab-on-0.2.0.patch`. The methods are with [the earlier figures](earlier-figures.md). Both tables are of three alternating runs.
 
 | Real wallets, median ms | 0.2.0 | `09330bf` |
 |---|---|---|

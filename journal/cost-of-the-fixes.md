@@ -1,0 +1,99 @@
+# The cost of the fixes
+
+Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets it, at `c9cc480`, beside 0.3.0 (`5785a8d`). Fixes that came after `c9cc480` are not measured.
+
+## Method
+
+Both were built with `cargo build --release --locked`, and ran alternately, three times each with no warm-up, on one 32-core AMD EPYC VM that ran nothing else.
+A run is the four commands of [the manual](../docs/performance.md#payments), in the order Peak, Sparse, Shops and real wallets, with the same seeds each time. It takes 5 minutes.
+
+The host had other tenants. The VM's processors waited for the host's for 126 / 374 / 12 s in the runs of 0.3.0, and 289 / 27 / 13 s in those of 0.4.0.
+Each release had its highest p50 and p99 in Peak when that wait was longest, so the third pair is the fairest.
+
+## What changed
+
+- **Half a round trip for each payment.** Sparse's median rose by 40 ms, which is the stated cost of [the fix for a child that was saved after its parent read as burnt](bugs/child-saved-after-parent-read-burnt.md).
+- **More messages:** a fifth more in Sparse, 13% in Peak and 29% in Shops. The median run's node CPU rose by 7% in Sparse and 11% in Shops. Peak's ranges of CPU overlap.
+- **A shop hears of a payment 120 to 135 ms later.** The half round trip explains 40 of that. The rest fits [an invoice's event waiting for a page](bugs/invoice-completed-twice-or-never.md), which was not timed apart.
+- **With a minted id it hears 205 ms later,** since that id [is no longer prepared](bugs/cancel-offered-too-late.md).
+- **A sync's requests grow with the wallet's coins,** [by 7 for each](bugs/stuck-beside-a-hole.md). With up to 8 receipts it took no longer.
+
+No fix was timed alone. The loads with no delay, floods, repair of large stores, the shop's API at full rate and the full size were not run.
+
+## Every run
+
+**No run had a violation, and every payment became final.** Each cell has the three runs in order. Costs are for one payment, upkeep included.
+
+| Peak: 60,088 payments | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Slowest burn, s | 1.5 / 1.5 / 2.1 | 1.6 / 1.3 / 2.6 |
+| Slowest repair, s | 13.5 / 18.1 / 12.2 | 18.3 / 18.0 / 13.7 |
+| Final, ms: p50 | 284 / 296 / 267 | 344 / 323 / 319 |
+| p99 | 391 / 409 / 361 | 466 / 429 / 444 |
+| p99.9 | 490 / 510 / 447 | 570 / 529 / 610 |
+| Slowest | 1,281 / 1,191 / 1,254 | 1,350 / 1,275 / 1,261 |
+| Messages | 259 / 260 / 257 | 294 / 294 / 292 |
+| Datagrams | 251 / 251 / 252 | 300 / 302 / 302 |
+| KB | 114 / 115 / 114 | 113 / 113 / 113 |
+| fsyncs | 15.0 / 12.7 / 18.7 | 12.9 / 16.5 / 17.3 |
+| Node turns | 44 / 31 / 66 | 35 / 63 / 68 |
+| Node CPU, ms | 13.7 / 12.6 / 14.6 | 13.6 / 15.4 / 15.7 |
+| Wallet CPU, ms | 4.5 / 4.5 / 4.2 | 4.6 / 4.6 / 4.5 |
+
+| Sparse: 1,546 payments | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 285 / 285 / 285 |
+| p99 | 248 / 248 / 248 | 291 / 292 / 293 |
+| p99.9 | 251 / 249 / 251 | 325 / 325 / 325 |
+| Slowest | 307 / 309 / 308 | 348 / 348 / 348 |
+| Messages | 340 / 340 / 339 | 410 / 407 / 410 |
+| Datagrams | 328 / 327 / 326 | 402 / 398 / 401 |
+| KB | 105 / 103 / 104 | 109 / 107 / 109 |
+| fsyncs | 37.0 / 36.8 / 36.9 | 37.0 / 36.9 / 36.9 |
+| Node turns | 319 / 320 / 317 | 343 / 340 / 343 |
+| Node CPU, ms | 36.8 / 37.1 / 35.5 | 39.3 / 39.4 / 38.6 |
+| Wallet CPU, ms | 4.8 / 4.8 / 4.6 | 4.7 / 4.7 / 4.5 |
+
+| Shops: 70,094 payments | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Final, ms: p50 | 275 / 277 / 271 | 326 / 321 / 324 |
+| p99 | 360 / 392 / 353 | 441 / 436 / 440 |
+| p99.9 | 414 / 435 / 406 | 474 / 455 / 465 |
+| Slowest | 538 / 609 / 515 | 635 / 613 / 636 |
+| Messages | 224 / 224 / 224 | 290 / 290 / 290 |
+| Datagrams | 237 / 237 / 238 | 303 / 304 / 304 |
+| KB | 102 / 102 / 102 | 104 / 104 / 105 |
+| fsyncs | 15.7 / 15.0 / 17.2 | 14.9 / 16.0 / 15.2 |
+| Node turns | 40 / 37 / 46 | 45 / 50 / 44 |
+| Node CPU, ms | 11.7 / 11.5 / 12.0 | 12.8 / 13.1 / 13.1 |
+| Wallet CPU, ms | 3.9 / 3.9 / 3.8 | 3.9 / 3.9 / 4.0 |
+
+| Lab wallets beside the real ones: 1,572 payments | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 285 / 285 / 285 |
+| p99 | 247 / 247 / 246 | 287 / 287 / 287 |
+| p99.9 | 276 / 276 / 276 | 317 / 316 / 317 |
+| Slowest | 318 / 316 / 315 | 356 / 356 / 356 |
+| Messages | 357 / 356 / 356 | 429 / 429 / 430 |
+| Datagrams | 350 / 349 / 349 | 420 / 420 / 420 |
+| KB | 119 / 119 / 118 | 114 / 114 / 114 |
+| fsyncs | 40.8 / 40.9 / 40.9 | 41.2 / 41.2 / 41.2 |
+| Node turns | 313 / 314 / 312 | 334 / 334 / 334 |
+| Node CPU, ms | 38.8 / 37.4 / 35.8 | 40.4 / 40.9 / 42.5 |
+| Wallet CPU, ms | 5.0 / 4.8 / 4.5 | 4.8 / 4.8 / 5.1 |
+
+| Real wallets, ms | Count | Median: 0.3.0 | 0.4.0 | Slowest: 0.3.0 | 0.4.0 |
+|---|---|---|---|---|---|
+| Prepared id | 20 | 248 / 247 / 247 | 381 / 380 / 380 | 250 / 249 / 252 | 383 / 384 / 383 |
+| Minted id | 20 | 248 / 249 / 248 | 454 / 453 / 453 | 249 / 250 / 251 | 457 / 458 / 457 |
+| Caller's id, known shop | 20 | 329 / 328 / 329 | 451 / 452 / 452 | 331 / 330 / 330 | 457 / 455 / 454 |
+| Caller's id, new shop | 10 | 329 / 329 / 329 | 453 / 452 / 453 | 329 / 331 / 331 | 457 / 457 / 457 |
+| `send --id`, until the shop sees it | 8 | 332 / 325 / 328 | 457 / 462 / 463 | 362 / 364 / 336 | 493 / 489 / 511 |
+| `send --id`, until it exits | 8 | 379 / 363 / 369 | 420 / 412 / 418 | 418 / 401 / 389 | 465 / 424 / 451 |
+| `sync` | 8 | 505 / 486 / 489 | 497 / 496 / 496 | 527 / 519 / 506 | 529 / 508 / 510 |
+| Unlock | 16 | 122 / 132 / 118 | 118 / 117 / 122 | 170 / 163 / 138 | 153 / 141 / 180 |
+
+| Requests of a `send` and its `sync` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The first receipt | 151 / 144 / 214 | 141 / 197 / 134 |
+| The next seven, the same in every run | 137 each | 134, 141, 148, 155, 162, 169, 176 |
