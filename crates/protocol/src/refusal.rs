@@ -12,8 +12,10 @@ pub enum Refusal {
     /// A slot's or an inbox's request is not signed by its owner.
     #[error("the request is not signed by the owner of this slot or inbox")]
     BadSignature,
-    /// No member that answered has any spend of a parent.
-    #[error("a parent is missing: the transaction that would pay this key was never written")]
+    /// A majority of a parent's group has no spend of it. The others may.
+    #[error(
+        "a parent is missing from most of its group: write the transaction that pays this key first"
+    )]
     ParentMissing,
     /// A parent is present, but not saved.
     #[error("a parent is unsaved: finish writing the transaction that pays this key")]

@@ -90,6 +90,8 @@ fn an_unsaved_parent() {
     }
     assert!(matches!(rig.write(&conflict), Err(Error::Burnt(_))));
     rig.fleet.strike(FaultKind::Resume, &paused).unwrap();
+    // Only these five can deny it, and they may answer first. While none has it, it is missing.
+    rig.wait_for_record(&members[..5], &parent);
 
     assert_eq!(rig.read(&parent), Reading::Unsaved(parent.compact()));
     let spend = child(&rig, &unsaved);

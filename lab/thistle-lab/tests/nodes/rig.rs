@@ -1,7 +1,7 @@
 //! A fleet, a client of it, and the checks that end every test.
 
 use std::sync::mpsc::{self, Receiver};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use thistle_bench::Coin;
 use thistle_client::{Client, Error, Host, Marked, Reading, Written};
@@ -93,6 +93,17 @@ impl Rig {
     pub fn ask(&mut self, member: Peer, request: Request) -> Reply {
         let client = self.client();
         self.run(client.call(member, request)).unwrap()
+    }
+
+    /// Waits until one of `members` has a record of `spend`'s key.
+    pub fn wait_for_record(&mut self, members: &[Peer], spend: &Spend) {
+        let (start, request) = (Instant::now(), Request::Read(spend.address()));
+        for member in members.iter().cycle() {
+            if matches!(self.ask(*member, request.clone()), Reply::Record(Some(_))) {
+                return;
+            }
+            assert!(start.elapsed() < LIMIT, "the spend does not spread");
+        }
     }
 
     pub fn settle(&self) {
