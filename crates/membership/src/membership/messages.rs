@@ -200,7 +200,7 @@ impl Membership {
                     context.send(from, &page);
                 }
             }
-            Message::Sighted(peer) => sightings::sighted(context, from, peer),
+            Message::Sighted(peer) => self.sightings.sighted(context, from, peer),
             Message::Located { nonce, address } => {
                 if sightings::located(context, from.key, nonce, address) {
                     votes.roster_changed(context);

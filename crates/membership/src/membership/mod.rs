@@ -36,6 +36,7 @@ use crate::petitions::{Petitions, admit};
 use crate::provenance::founding_life;
 use crate::references::References;
 use crate::retention::Retention;
+use crate::sightings::Sightings;
 use crate::solitude::Solitude;
 use crate::spread::Spread;
 use crate::stagger::Stagger;
@@ -94,6 +95,7 @@ pub struct Membership {
     absences: Absences,
     locator: Locator,
     askers: Askers,
+    sightings: Sightings,
     budget: Budget,
     next_tick: Time,
     /// When to compare rosters out of turn, because this node has reason to think it is behind.
@@ -182,6 +184,7 @@ impl Membership {
             absences: Absences::default(),
             locator: Locator::new(context.address),
             askers: Askers::default(),
+            sightings: Sightings::default(),
             budget: Budget::default(),
             // Nodes that start together must not tick together.
             next_tick: now + context.tick.mul_f64(context.random.random()),
@@ -514,7 +517,7 @@ impl Membership {
         self.locator.tick(&mut self.context, is_unanswered);
         self.save_roster(store);
         self.is_unsettled |= self.life.tick(&mut self.context);
-        sightings::tick(&mut self.context);
+        self.sightings.tick(&mut self.context);
         seeking::concurrence(&mut self.context);
         if self.life.drawn().is_none() {
             seeking::own_seat(&mut self.context);

@@ -25,6 +25,13 @@ pub fn secret(number: usize) -> SecretKey {
 
 /// A network of `count` founders, of which the first few are its seeds.
 pub fn founding(count: usize, faults: u8, seed: u64) -> (Network, Vec<Seat>) {
+    founding_at(address, count, faults, seed)
+}
+
+/// Each node's address, by its number.
+type Addresses = fn(usize) -> SocketAddr;
+
+fn founding_at(address: Addresses, count: usize, faults: u8, seed: u64) -> (Network, Vec<Seat>) {
     let seat = |number: usize| Seat {
         position: Position::of(&hash("test-position", &(seed, number as u64))),
         key: secret(number).public(),
@@ -94,16 +101,22 @@ impl Fleet {
 
     /// One in which every eviction takes the grace period, as it does after a large loss.
     pub fn found_patient(count: usize, seed: u64) -> Self {
-        Self::found_on(Config { quick_eviction: None, ..Config::default() }, count, count, 2, seed)
+        let config = Config { quick_eviction: None, ..Config::default() };
+        Self::found_on(config, founding(count, 2, seed), count, seed)
     }
 
     /// A network of `count` founders, of which only the first few ever run.
     pub fn found_partly(count: usize, running: usize, faults: u8, seed: u64) -> Self {
-        Self::found_on(Config::default(), count, running, faults, seed)
+        Self::found_on(Config::default(), founding(count, faults, seed), running, seed)
     }
 
-    fn found_on(config: Config, count: usize, running: usize, faults: u8, seed: u64) -> Self {
-        let (network, seats) = founding(count, faults, seed);
+    /// One whose founders are not at the usual private addresses.
+    pub fn found_at(address: Addresses, count: usize, faults: u8, seed: u64) -> Self {
+        Self::found_on(Config::default(), founding_at(address, count, faults, seed), count, seed)
+    }
+
+    fn found_on(config: Config, founding: (Network, Vec<Seat>), running: usize, seed: u64) -> Self {
+        let (network, seats) = founding;
         let mut fleet = Self {
             network,
             nodes: Vec::new(),
@@ -115,8 +128,9 @@ impl Fleet {
             delivered_messages: 0,
             numbers: BTreeMap::new(),
         };
-        for _ in 0..count {
+        for seat in &seats {
             let number = fleet.add();
+            fleet.nodes[number].peer = seat.peer();
             fleet.nodes[number].config = config.clone();
         }
         for number in 0..running {

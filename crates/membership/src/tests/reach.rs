@@ -67,6 +67,20 @@ fn a_whole_group_whose_addresses_change_at_once_learns_them_from_other_groups() 
 }
 
 #[test]
+fn a_whole_group_that_moves_from_public_addresses_to_private_ones_finds_itself_again() {
+    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
+    for (count, faults, seed) in [(7, 1, 0), (7, 1, 1), (12, 2, 2), (40, 2, 3)] {
+        let mut fleet = Fleet::found_at(public, count, faults, seed);
+        let group = fleet.numbers_of(fleet.roster().group(fleet.seat(6).position).members());
+        group.iter().for_each(|&number| renumber(&mut fleet, number, address(500 + number)));
+        fleet.run_until(seconds(120), |fleet| {
+            group.iter().all(|&it| fleet.seat(it).address == address(500 + it))
+                && fleet.is_settled()
+        });
+    }
+}
+
+#[test]
 fn a_node_returns_to_its_operators_address_when_only_that_works() {
     let mut fleet = Fleet::found(12, 1);
     for to in [SocketAddr::new(address(500).ip(), 31_000), address(4)] {

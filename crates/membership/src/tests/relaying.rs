@@ -8,6 +8,7 @@ use thistle_protocol::reach::{Message as Aside, Reason};
 
 use super::fleet::Fleet;
 use super::reach::forged_occupancy;
+use super::wire::seconds;
 use crate::Action;
 use crate::message::Message;
 
@@ -66,6 +67,36 @@ fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
         ];
         let expected = if target == THIRD_PARTY { asides.len() + messages.len() } else { 0 };
         assert_eq!(sent_to(&mut fleet, address, &asides, &messages), expected, "sent to {target}");
+    }
+}
+
+#[test]
+fn public_members_can_point_a_node_at_a_private_address_only_if_it_has_moved_there_and_three_agree()
+{
+    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
+    for (moved_to, tellers, target, expected) in [
+        (Some("10.9.0.1:7000"), 3, "10.9.0.9:1", 1),
+        (Some("10.9.0.1:7000"), 2, "10.9.0.9:1", 0),
+        (Some("10.9.0.1:7000"), 3, "127.0.0.9:1", 0),
+        (Some(THIRD_PARTY), 3, "10.9.0.9:1", 0),
+        (None, 3, "10.9.0.9:1", 0),
+    ] {
+        let mut fleet = Fleet::found_at(public, 7, 2, 1);
+        if let Some(address) = moved_to {
+            fleet.kill(0);
+            // Its move is never decided.
+            fleet.filter = Some(Box::new(|_, _, message| {
+                (!matches!(message, Message::Petition { .. })).then_some(message)
+            }));
+            fleet.nodes[0].peer.address = address.parse().unwrap();
+            fleet.start(0);
+            fleet.run_for(seconds(3));
+        }
+        let address = target.parse().unwrap();
+        let sighted = Message::Sighted(Peer { address, ..fleet.nodes[6].peer });
+        let words = Vec::from_iter((1..=tellers).map(|it| (fleet.nodes[it].peer, sighted.clone())));
+        let sent = sent_to(&mut fleet, address, &[], &words);
+        assert_eq!(sent, expected, "at {moved_to:?}, {tellers} named {target}");
     }
 }
 
