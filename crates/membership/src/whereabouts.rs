@@ -137,9 +137,10 @@ impl Locator {
         // A seat that is new has no other process to wait for.
         self.has_started |= address.is_none();
         // Only a process with this key can have moved the seat. A disk that turns out to be old
-        // asks that process again, since it may have ignored its word.
+        // asks that process again, since it may have ignored its word. During a hold the seat's
+        // address is only borrowed.
         let is_moved = (before != Some(address) || is_exposed)
-            && address.is_some_and(|it| it != context.address);
+            && address.is_some_and(|it| it != context.address || self.hold.is_some());
         if before.is_none() || is_moved {
             if let Some(address) = address {
                 let claimed = std::mem::replace(&mut context.address, address);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use thistle_crypto::Hash;
-use thistle_overlay::{Peer, Stage};
+use thistle_overlay::{Peer, Prefix, Stage};
 use thistle_protocol::reach::{Message, Occupancy, Reason};
 
 use super::fleet::Fleet;
@@ -232,6 +232,41 @@ fn a_copy_with_no_incarnation_keeps_the_seat_only_from_another_with_none() {
         let (stays, stops) = if is_first_wiped { (copy, 4) } else { (4, copy) };
         let displaced_by = [stays, stops].map(|it| fleet.node(it).whereabouts().displaced_by);
         assert_eq!(displaced_by, [None, Some(address(stays))], "the wrong process stops");
+    }
+}
+
+/// The first has found its seat at the copy's address, and ignores a copy that has no incarnation.
+#[test]
+fn a_node_whose_copy_becomes_a_member_just_as_it_looks_for_it_stops_and_takes_no_incarnation() {
+    for delay in (0..1000).step_by(50) {
+        let mut fleet = Fleet::found(12, 11);
+        fleet.wire.delay = millis(2);
+        let (copy, key) = (fleet.copy(4), fleet.nodes[4].peer.key);
+        fleet.nodes[copy].is_eager = false;
+        fleet.nodes[4].is_paused = true;
+        fleet.wipe(copy);
+        let is_at_copy =
+            |fleet: &Fleet, it| fleet.node(it).roster().get(&key).unwrap().address == address(copy);
+        fleet.run_until(seconds(10), |fleet| is_at_copy(fleet, 0));
+        fleet.run_for(seconds(2));
+        fleet.nodes[4].is_paused = false;
+        fleet.act(4, |_, _| {});
+        while !is_at_copy(&fleet, 4) {
+            fleet.run_for(millis(5));
+        }
+        fleet.run_for(millis(delay));
+        fleet.step_in(copy);
+        // News of the seat goes to the copy, so the first hears of it by comparing.
+        fleet.run_for(millis(20));
+        for juror in fleet.jury(4) {
+            let juror = fleet.nodes[juror].peer;
+            fleet.act(4, |node, now| node.reconcile(now, juror, Prefix::ROOT));
+            fleet.run_for(millis(20));
+        }
+        fleet.run_for(seconds(30));
+        let has_stopped = |it| fleet.node(it).whereabouts().displaced_by.is_some();
+        assert_ne!(has_stopped(4), has_stopped(copy), "after {delay} ms");
+        assert!(fleet.stage_at(0, 4).incarnations() <= 2, "a third incarnation after {delay} ms");
     }
 }
 
