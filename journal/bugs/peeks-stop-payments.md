@@ -6,11 +6,14 @@
 
 **Cause.** A request was charged for its own bytes, and never for its reply's.
 
-**Fix.** A subnet may draw 1 MiB of replies in each 250 ms, of any kind. Beyond that a large reply becomes `Busy`, and small ones still go. A scan is also charged for the size of the items that it passes.
+**Fix.** Clients share 2 MiB of replies in each 250 ms, of any kind. A subnet may draw only as much as is left, so one alone gets half, and three leave a quarter for a newcomer. Each is assured of 8 KiB.
+Beyond that a large reply becomes `Busy`, and small ones still go. A scan is also charged for the size of the items that it passes.
 
-**Test.** `small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes`.
+The first fix gave each subnet 1 MiB and had no total. Three subnets then drew 26 MB in 2 s, which fills the same link.
 
-**Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node.
+**Tests.** `small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes`, `small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit` and
+`forty_subnets_neither_fill_that_link_nor_keep_a_modest_reply_from_another`.
 
-**What stays.** Three subnets together can still fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.
-`small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit` shows the first, and is expected to fail: they draw 26 MB in 2 s. A node does not know its link's speed, so a limit on all subnets together would hold every node to the slowest link.
+**Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node, and all together 8, however fast its link is.
+
+**What stays.** About 15 addresses can take all of that, and so hold up replies of over 8 KiB, such as a full archive page. The assured bytes of about 130 would fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.

@@ -8,14 +8,18 @@ use foldhash::HashMap;
 use thistle_protocol::{Refusal, Reply, Subnet, Time};
 
 const PERIOD: Duration = Duration::from_millis(250);
-/// 4 MiB a second, or a third of a link of 100 Mbit/s.
-const BYTES_PER_PERIOD: usize = 1 << 20;
+/// For all subnets together: 8 MiB a second, or two thirds of a link of 100 Mbit/s. None may draw more
+/// than it leaves, so one alone gets half, and a few leave as much for a newcomer as each has had.
+const BYTES_PER_PERIOD: usize = 2 << 20;
+/// What a subnet may draw whatever the others have, so that they cannot keep routes or a few notes from it.
+const ASSURED_BYTES: usize = 8 << 10;
 /// A reply no larger than this is never withheld, and so no ordinary payment's is.
 const FREE_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct ReplyShares {
     sent: HashMap<Subnet, usize>,
+    sent_in_all: usize,
     period_ends: Time,
 }
 
@@ -27,13 +31,14 @@ impl ReplyShares {
             return reply;
         }
         if self.period_ends <= now {
-            *self = Self { sent: HashMap::default(), period_ends: now + PERIOD };
+            *self = Self { period_ends: now + PERIOD, ..Self::default() };
         }
         let sent = self.sent.entry(subnet).or_default();
-        if *sent >= BYTES_PER_PERIOD {
+        if *sent + bytes > BYTES_PER_PERIOD.saturating_sub(self.sent_in_all).max(ASSURED_BYTES) {
             return Reply::Refused(Refusal::Busy);
         }
         *sent += bytes;
+        self.sent_in_all += bytes;
         reply
     }
 }

@@ -33,10 +33,14 @@ fn flood(scene: &mut Scene, flooder: Id, node: Id, requests: impl Iterator<Item 
 
 /// Returns the peek at a slot of the largest size.
 fn fill_a_slot(scene: &mut Scene, flooder: Id) -> Request {
-    let (client, owner) = (scene.world.client(flooder), Purse::secret(1000));
+    store_in_slot(scene, flooder, MAX_SLOT_VALUE_BYTES)
+}
+
+fn store_in_slot(scene: &mut Scene, writer: Id, bytes: usize) -> Request {
+    let (client, owner) = (scene.world.client(writer), Purse::secret(bytes as u64));
     let peek = Request::Peek(owner.public());
-    let stored = scene.world.block_on(flooder, async move {
-        client.accept(&owner, client.author_ballot(), &vec![1; MAX_SLOT_VALUE_BYTES]).await
+    let stored = scene.world.block_on(writer, async move {
+        client.accept(&owner, client.author_ballot(), &vec![1; bytes]).await
     });
     assert_eq!(stored, Ok(Accepted::Decided));
     peek
@@ -62,7 +66,6 @@ fn small_requests_for_a_large_slot_draw_only_their_subnets_share_of_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "they fill the link")] // Known bug: peeks-stop-payments
 fn small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit() {
     let mut scene = Scene::new(7);
     let (flooders, node) = ([(); 3].map(|()| scene.world.add_client()), scene.world.nodes()[0]);
@@ -81,6 +84,34 @@ fn small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit() {
         scene.world.run_for(Duration::from_millis(4));
     }
     assert!(sent.get() * 8 / 2 < 100_000_000, "they fill the link: {} bytes in 2 s", sent.get());
+}
+
+#[test]
+fn forty_subnets_neither_fill_that_link_nor_keep_a_modest_reply_from_another() {
+    const MODEST_BYTES: usize = 4000;
+    let mut scene = Scene::new(7);
+    let (flooders, node) = ([(); 40].map(|()| scene.world.add_client()), scene.world.nodes()[0]);
+    let other = scene.client;
+    // The smaller ones take whatever the largest leave.
+    let peeks =
+        [1, 4, 16, 64].map(|part| store_in_slot(&mut scene, other, MAX_SLOT_VALUE_BYTES / part));
+    let modest = store_in_slot(&mut scene, other, MODEST_BYTES);
+    scene.world.run_for(Duration::from_secs(1));
+    let bytes = |it: &Envelope| it.message.encode().len();
+    let sent = sum(&mut scene, move |it| if flooders.contains(&it.to) { bytes(it) } else { 0 });
+    let served = sum(&mut scene, move |it| usize::from(it.to == other && bytes(it) > MODEST_BYTES));
+    for round in 0..80 {
+        for flooder in flooders {
+            let peek = peeks[round % 10 % peeks.len()].clone();
+            scene.world.send(flooder, node, Message::request(round as u64, GroupId::NONE, peek));
+        }
+        if round % 20 == 9 {
+            flood(&mut scene, other, node, std::iter::once(modest.clone()));
+        }
+        scene.world.run_for(Duration::from_millis(25));
+    }
+    assert!(sent.get() * 8 / 2 < 100_000_000, "they fill the link: {} bytes in 2 s", sent.get());
+    assert_eq!(served.get(), 4, "another subnet goes without");
 }
 
 #[test]
