@@ -27,7 +27,7 @@ An independent reviewer (a model), who wrote none of these changes, judged each 
 | The oracle replaced a client that listed a stalled cell | Restored. The same client must now read every key within 60 s, and may repeat a read only while it lists that cell. |
 | CI ran no `--aged` seeds | It runs 20. |
 | `two_seeds_alone_are_not_believed` | Restored. It runs with and without quick eviction. |
-| `forced_out`, by cuts in place of crashes | Looser. The crashes are back as a test that is [expected to fail](bugs/restart-renews-a-jurors-trials.md). |
+| `forced_out`, by cuts in place of crashes | Restored by [the fix](bugs/restart-renews-a-jurors-trials.md). Both forms are played: the crashes as `crashed-out`. |
 | `a_copy_meets_a_guard…`, 8 or 9 round trips | Guards are gone. Its successor is exact. |
 | `stuck_merges_that_wrote_no_spend…` | As strict about what it tests. It checks the balance after each sync, and asks for 128 merges. The old form fails (64, 64), but nothing promises which sync begins them. |
 | `half_a_minute_of_downtime…` | Looser by design (read): [quick eviction](quick-eviction.md) withdrew that promise. The test still covers the grace period. |

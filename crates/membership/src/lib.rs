@@ -50,6 +50,7 @@ mod stamps;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod trials;
 mod votes;
 mod warnings;
 mod watch;

@@ -17,9 +17,9 @@ use thistle_protocol::Time;
 
 use crate::census::Census;
 use crate::context::Context;
-use crate::debt::Debt;
 use crate::knocks;
 use crate::message::Message;
+use crate::trials::Trials;
 use crate::votes::Votes;
 use crate::warnings::Warnings;
 use crate::watch::GRACE_TICKS;
@@ -48,9 +48,6 @@ const CENSUS_SIZE: usize = 64;
 const MOST_OTHERS_MISSING: usize = 1;
 /// How many other nodes of a large machine are pinged. One answer shows that the machine runs.
 const SIBLINGS_PINGED: usize = 3;
-/// A juror holds this many trials in a row, and as many in each further grace period. Beyond that it
-/// pings nobody, since many trials mean a wider fault, or full links that pings would only burden.
-const TRIALS_PER_GRACE: u32 = 3;
 
 struct Probe {
     due: Time,
@@ -139,18 +136,18 @@ pub struct Lookout {
     is_current: bool,
     /// Until then, a ward that was never heard may just be slower to start than this node.
     starting_until: Time,
-    trials: Debt,
+    pub trials: Trials,
     pub warnings: Warnings,
 }
 
 impl Lookout {
-    pub fn new(context: &Context, probe: Option<Duration>) -> Self {
+    pub fn new(context: &Context, probe: Option<Duration>, trials: Trials) -> Self {
         Self {
             beat: probe.map(|probe| (probe / VERDICT_AT).max(Duration::from_millis(1))),
             wards: Vec::new(),
             is_current: false,
             starting_until: context.now + context.tick * GRACE_TICKS,
-            trials: Debt::default(),
+            trials,
             warnings: Warnings::default(),
         }
     }
@@ -253,13 +250,12 @@ impl Lookout {
         let Ward { seat, state: State::Probed(probe), .. } = &mut self.wards[index] else {
             unreachable!("only a ward that is being probed has beats");
         };
-        let grace = context.tick * GRACE_TICKS;
-        let is_spent = self.trials.left(context.now) > grace - grace / TRIALS_PER_GRACE;
+        let is_spent = self.trials.are_spent(context);
         if probe.pings >= GIVES_UP_AT || is_spent && probe.pings <= TRIAL_AT {
             return false;
         }
         if probe.pings == TRIAL_AT {
-            self.trials.add(context.now, grace / TRIALS_PER_GRACE);
+            self.trials.hold_one(context);
         }
         if probe.raises_alarm && (TRIAL_AT..CENSUS_AT).contains(&probe.pings) {
             let alarm = Message::Silent { position: seat.position };

@@ -21,6 +21,8 @@ pub const DEPARTED_SYNCS: Table = Table(37);
 pub const OVERDUE_JURORS: Table = Table(41);
 /// The node's [`crate::retention::Retention`], under the empty key.
 pub const RETENTION: Table = Table(40);
+/// How many [`crate::trials`] the node owes, under the empty key.
+pub const TRIALS: Table = Table(42);
 
 /// Gives `visit` every value in `table`, in order of key.
 pub fn for_each<T: BorshDeserialize>(

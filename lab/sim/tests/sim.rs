@@ -90,7 +90,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn every_script_breaks_no_promise() {
-    for script in script_names().filter(|name| *name != "crashed-out") {
+    for script in script_names() {
         let report = search(0..2, Some(script));
         assert_eq!(report.violations, 0, "{script}: {:#?}", report.failures);
         assert_eq!(report.seeds_safety_only + report.seeds_dropped, 0, "{script}");
@@ -98,9 +98,8 @@ fn every_script_breaks_no_promise() {
 }
 
 #[test]
-#[should_panic(expected = "were forced out")] // Known bug: restart-renews-a-jurors-trials
 fn a_group_whose_members_crash_in_turn_is_not_all_evicted_quickly() {
-    let report = search(0..2, Some("crashed-out"));
+    let report = search(0..20, Some("crashed-out"));
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
 }
 

@@ -41,6 +41,7 @@ use crate::solitude::Solitude;
 use crate::spread::Spread;
 use crate::stagger::Stagger;
 use crate::stamps::{Keeper, Stamper};
+use crate::trials::Trials;
 use crate::votes::Votes;
 use crate::watch::{GRACE_TICKS, Watch};
 use crate::whereabouts::Locator;
@@ -180,7 +181,7 @@ impl Membership {
             watch: Watch::default(),
             patrol: Patrol::new(&context),
             solitude: Solitude::default(),
-            lookout: Lookout::new(&context, config.quick_eviction),
+            lookout: Lookout::new(&context, config.quick_eviction, Trials::load(&context, store)?),
             absences: Absences::default(),
             locator: Locator::new(context.address),
             askers: Askers::default(),
@@ -492,6 +493,7 @@ impl Membership {
             &mut self.votes,
             &(&self.absences, &self.petitions),
         );
+        self.lookout.trials.save(&self.context, store);
         self.keeper.save(&self.context, store);
         self.settle(store);
         self.context.book.end_loans();
