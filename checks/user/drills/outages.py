@@ -22,6 +22,7 @@ def power_on_with_old_disks(stage: Stage) -> None:
     payee, second = stage.open_empty("first-payee"), stage.open_empty("second-payee")
     nodes = fleet.shuffled()
     absent, old, late = nodes[:FAULTS], nodes[FAULTS:-FAULTS], nodes[-FAULTS:]
+    payer.back_up()
     time.sleep(STAMPED_S)
     with fleet.down(absent):
         payer.send("before-the-cut", payee.owner, STAKE)

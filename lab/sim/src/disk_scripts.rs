@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use thistle_membership::wire;
 use thistle_node::Phase;
 use thistle_protocol::{Message, position_of};
@@ -106,10 +105,10 @@ pub fn retired_backup(trial: &mut Trial) -> Checked {
 
 /// A node goes back to a disk that lacks a write of a second ago. Only jurors without a stamp of that
 /// write are heard, and by then the liar must be the only one.
-pub fn recent_rollback(trial: &mut Trial) -> Checked {
-    let [first, _liar, third, fourth] = trial.cast();
-    // Each has another juror whose turn comes last, and a stamp that the liar misses shows nothing.
-    let victim = [first, third, fourth][trial.random.random_range(0..3)];
+///
+/// Each honest `place` in the cast has another juror whose turn comes last, and a stamp that the liar misses shows nothing.
+pub fn recent_rollback(trial: &mut Trial, place: usize) -> Checked {
+    let victim = trial.cast::<4>()[place];
     trial.raise_siege()?;
     trial.run_for(WHILE)?;
     let (disk, mut later) = (trial.world.snapshot(victim), Vec::new());

@@ -246,7 +246,7 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     let majority = trial.world.network().quorum().majority();
     require!("lost_ticket", holders >= majority, "only {holders} members keep the admission");
     // A release needs only a majority. The last member gets the admission by copying it.
-    trial.run_for(SCENE)?;
+    trial.run_for(Duration::from_secs(1))?;
     trial.require_admission(&group[1..], &spend, &admission)
 }
 

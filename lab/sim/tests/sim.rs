@@ -103,11 +103,12 @@ fn a_group_whose_members_crash_in_turn_is_not_all_evicted_quickly() {
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
 }
 
-/// The seed picks one of three victims, so two seeds would leave some out.
 #[test]
 fn a_recent_rollback_is_seen_whoever_its_victim_is() {
-    let report = search(0..20, Some("recent-rollback"));
-    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    for script in ["recent-rollback", "recent-rollback-of-third", "recent-rollback-of-fourth"] {
+        let report = search(0..20, Some(script));
+        assert_eq!(report.violations, 0, "{script}: {:#?}", report.failures);
+    }
 }
 
 #[test]

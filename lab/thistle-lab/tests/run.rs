@@ -113,6 +113,19 @@ fn crashes_break_no_promise_on_a_path_that_drops_long_datagrams() {
     assert_eq!(report["payments_final"], report["payments_offered"], "{report}");
 }
 
+/// Nothing shows which spend of such a key was saved, so the history's check does not ask for one.
+#[test]
+fn the_audit_finds_every_key_that_was_burnt_after_its_spend_was_saved() {
+    let setup = json!({ "op": "setup", "wallets": 20, "balance": 1000 });
+    let cheats = (0..10).map(|from| {
+        let to = [[18, 1000], [19, 900]];
+        json!({ "op": "double_spend", "id": from, "at_ms": 0, "from": from, "to": to, "gap_ms": 1000 })
+    });
+    let lines = [setup].into_iter().chain(cheats).map(|line| format!("{line}\n"));
+    let report = run(String::from_iter(lines).as_bytes(), "--nodes 8");
+    assert_eq!(report["audit"]["burnt_keys"], 10, "{report}");
+}
+
 fn assert_timed(report: &Value, field: &str) {
     assert!(report[field].is_f64(), "{field} is missing from {report}");
 }

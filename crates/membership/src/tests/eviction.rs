@@ -4,11 +4,12 @@ use thistle_crypto::Hash;
 use thistle_money::{Address, TxId};
 use thistle_overlay::{GroupId, Stage};
 use thistle_protocol::{Acknowledgement, Statement};
+use thistle_store::MemoryStore;
 
 use super::fleet::{Fleet, secret};
 use super::wire::{millis, seconds};
-use crate::Standing;
 use crate::message::Message;
+use crate::{Standing, Wait};
 
 fn has_left(stage: Stage) -> bool {
     !stage.is_live()
@@ -177,15 +178,18 @@ fn only_a_true_equivocation_evicts() {
     fleet.run_until(millis(250), |fleet| fleet.all_see(4, has_left));
 }
 
+/// The news that a node has left, signed by its jury.
+fn departure(fleet: &Fleet, number: usize) -> Message {
+    let (fact, jury) = (fleet.fact(number).left(), fleet.jury(number));
+    let signers: Vec<_> = jury[..5].iter().map(|juror| fleet.seat(*juror)).collect();
+    Message::News { fact, certificate: fleet.certificate(&signers, &fact), relay: None }
+}
+
 #[test]
 fn a_fleet_that_fell_below_one_group_refills_with_two_members_down() {
     let mut fleet = Fleet::found(8, 10);
     // Two juries that each took its own departure for the last one allowed.
-    let departures = [6, 7].map(|number| {
-        let (fact, jury) = (fleet.fact(number).left(), fleet.jury(number));
-        let signers: Vec<_> = jury[..5].iter().map(|juror| fleet.seat(*juror)).collect();
-        Message::News { fact, certificate: fleet.certificate(&signers, &fact), relay: None }
-    });
+    let departures = [6, 7].map(|number| departure(&fleet, number));
     [0, 1, 6, 7].into_iter().for_each(|number| fleet.kill(number));
     departures.iter().for_each(|news| (2..6).for_each(|to| fleet.forge(0, to, news)));
     fleet.run_until(seconds(1), |fleet| fleet.agrees() && fleet.roster().live().len() == 6);
@@ -193,6 +197,25 @@ fn a_fleet_that_fell_below_one_group_refills_with_two_members_down() {
     fleet.start(7);
     let is_back = |fleet: &Fleet, number| fleet.seat(number).stage.incarnations() == 2;
     fleet.run_until(seconds(10), |fleet| fleet.agrees() && is_back(fleet, 6) && is_back(fleet, 7));
+}
+
+#[test]
+fn a_backup_from_before_a_retirement_stays_out_of_a_fleet_below_one_group() {
+    let mut fleet = Fleet::found(9, 10);
+    let backup = fleet.nodes[8].disk.snapshot();
+    fleet.act(8, |node, now| node.retire(now));
+    fleet.run_until(seconds(5), |fleet| fleet.agrees() && fleet.node(8).is_retired());
+    fleet.kill(8);
+    let departures = [6, 7].map(|number| departure(&fleet, number));
+    [6, 7].into_iter().for_each(|number| fleet.kill(number));
+    departures.iter().for_each(|news| (0..6).for_each(|to| fleet.forge(6, to, news)));
+    fleet.run_until(seconds(1), |fleet| fleet.agrees() && fleet.roster().live().len() == 6);
+    for disk in [backup, MemoryStore::new()] {
+        fleet.swap_disk(8, disk, 0);
+        fleet.run_for(seconds(300));
+        assert_eq!(fleet.node(8).waiting_for(), Some(Wait::Retired));
+        assert_eq!(fleet.roster().live().len(), 6);
+    }
 }
 
 #[test]

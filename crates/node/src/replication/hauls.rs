@@ -349,3 +349,36 @@ impl Hauls {
         self.under_way.iter().map(due).chain(next).chain(self.has_ended.then_some(shared.now)).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+    use std::time::Instant;
+
+    use thistle_overlay::Prefix;
+
+    use super::*;
+
+    /// The best of many tries, so that a busy machine cannot lengthen it.
+    fn quickest(ask: impl Fn() -> bool) -> Duration {
+        let time = |_| {
+            let start = Instant::now();
+            assert!(black_box(ask()));
+            start.elapsed()
+        };
+        (0..200).map(time).min().unwrap()
+    }
+
+    /// Virtual time charges nothing for a search, so this is timed, against a search on the same machine.
+    #[test]
+    fn a_waiting_scan_finds_its_running_part_without_a_search_of_all_parts() {
+        let cells = Vec::from_iter(Prefix::ROOT.parts(15).into_iter().map(Prefix::cell));
+        let mut hauls = Hauls::default();
+        cells.iter().for_each(|cell| assert!(hauls.start(*cell, None)));
+        let last = *cells.iter().max().unwrap();
+        let search =
+            quickest(|| cells.iter().any(|own| black_box(own).intersection(last).is_some()));
+        let lookup = quickest(|| black_box(&hauls).is_running_in(last));
+        assert!(lookup * 10 < search, "{lookup:?}, and {search:?} for a search");
+    }
+}

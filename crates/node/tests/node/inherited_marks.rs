@@ -108,8 +108,8 @@ fn two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them() {
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
 }
 
-/// Reads two lone marks after a member has retired, and its farewell has reached all or all but one.
-fn read_lone_marks_after_a_farewell(is_missed: bool) -> Result<Reading, Error> {
+/// Two lone marks, after a member has retired and its farewell has reached all or all but one.
+fn assert_unsaved_after_a_farewell(is_missed: bool) {
     let mut scene = Scene::new(8);
     let spend = scene.paid(100).pay(101).0;
     let members = scene.world.group(spend.address());
@@ -128,18 +128,20 @@ fn read_lone_marks_after_a_farewell(is_missed: bool) -> Result<Reading, Error> {
     await_handover(&mut scene, &spend, &members, &members[..6]);
     scene.world.lift(loss);
     scene.world.run_for(12 * SOON);
-    read(&mut scene, &spend)
+    let reading = read(&mut scene, &spend);
+    assert_ne!(reading, Ok(Reading::Undecided(spend.compact())), "it stays undecided");
+    assert_eq!(reading, Ok(Reading::Unsaved(spend.compact())));
 }
 
 #[test]
 fn two_lone_marks_are_ruled_out_after_a_farewell() {
-    assert!(is_denied(read_lone_marks_after_a_farewell(false)));
+    assert_unsaved_after_a_farewell(false);
 }
 
 #[test]
 #[should_panic(expected = "it stays undecided")] // Known bug: missed-farewell-leaves-a-spend-undecided
 fn two_lone_marks_are_ruled_out_by_a_member_that_missed_a_farewell() {
-    assert!(is_denied(read_lone_marks_after_a_farewell(true)), "it stays undecided");
+    assert_unsaved_after_a_farewell(true);
 }
 
 /// A liar and two honest members of 4 save a spend. One of the two cannot tell its neighbours until the

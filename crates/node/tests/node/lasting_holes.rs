@@ -222,6 +222,16 @@ fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes>
     reads.iter_mut().map(|read| read.try_take().expect("a client is never served")).collect()
 }
 
+/// Whether `id` runs, and too few of its jurors do for it to finish starting.
+fn lacks_jury(world: &World, id: Id) -> bool {
+    let Some(node) = world.node(id) else { return false };
+    let (roster, quorum, key) = (node.roster(), world.network().quorum(), world.peer(id).key);
+    let nearest = roster.nearest(roster.get(&key).unwrap().position, quorum.size() + 1);
+    let jurors = nearest.iter().filter(|seat| seat.key != key);
+    let running = jurors.filter(|seat| world.is_running(world.id_of(&seat.key).unwrap()));
+    running.count() < quorum.majority() - 1
+}
+
 #[test]
 fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no_list() {
     for (count, seed, gap) in [(3, 1, 0), (3, 2, 500), (5, 3, 0), (7, 4, 100), (12, 1, 0)] {
@@ -237,11 +247,13 @@ fn no_client_is_served_without_a_dead_cell_by_nodes_whose_last_release_stored_no
             assert!(dead.iter().all(|it| list.contains(it)), "a dead cell came off a list");
         }
         // A node that has lost its jury cannot finish starting. It has no list, and serves no client.
-        let is_kept = |node: &Node| {
+        let juryless =
+            Vec::from_iter(world.nodes().into_iter().filter(|it| lacks_jury(world, *it)));
+        let is_kept = |(id, node): (Id, &Node)| {
             dead.iter().all(|it| node.holes().contains(it))
-                || node.status().phase == Phase::Starting
+                || juryless.contains(&id) && node.status().phase == Phase::Starting
         };
-        let has_lapsed = comes_true(world, |it| !it.honest_nodes().all(|(_, node)| is_kept(node)));
+        let has_lapsed = comes_true(world, |it| !it.honest_nodes().all(is_kept));
         assert!(!has_lapsed, "a dead cell came off a node's list");
     }
 }

@@ -49,6 +49,26 @@ fn bytes_in_a_minute(scene: &mut Scene) -> u64 {
 }
 
 #[test]
+fn four_marks_pass_no_child_until_a_fifth_is_made() {
+    let mut scene = Scene::new(7);
+    let ((parent, coin), nodes) = (scene.paid(100).pay(101), scene.world.nodes());
+    let no_copies = scene.world.filter(|envelope| match envelope.message {
+        Message::Replication(_) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    nodes[..4].iter().for_each(|node| _ = scene.offer(*node, &parent));
+    let child = coin.pay(102).0;
+    assert!(scene.write(&child).is_err());
+    let both = [parent, child];
+    let counts = Vec::from_iter(nodes.iter().map(|node| marks(&scene, *node, &both)));
+    assert_eq!(counts, [1, 1, 1, 1, 0, 0, 0]);
+
+    scene.world.lift(no_copies);
+    scene.await_records(&nodes, both[0].address(), Record::is_marked);
+    scene.write(&both[1]).unwrap();
+}
+
+#[test]
 fn a_flood_of_lone_marks_does_not_spread_and_costs_little_once_it_is_given_up() {
     let mut scene = Scene::new(7);
     scene.world.run_for(MINUTE);

@@ -186,18 +186,32 @@ fn dormant_notes_cost_a_served_wallets_look_one_read_for_each_parent_and_no_page
     assert!(reads.get() <= 5 * 3 * 7, "{} reads", reads.get());
 }
 
-#[test]
-fn a_caller_who_keeps_asking_gets_a_complete_answer_from_each_look() {
-    let (mut town, shop) = served_under_dormant_junk(1500);
+/// How many complete answers a caller gets who asks for 40 s, and waits this long for each.
+fn complete_answers(parents: u32, patience: Duration) -> u32 {
+    let (mut town, shop) = served_under_dormant_junk(parents);
     let (wallet, client) = (shop.wallet.clone(), town.world.client(shop.id));
-    let complete_answers = town.world.block_on(shop.id, async move {
+    town.world.block_on(shop.id, async move {
         let (end, mut count) = (client.now() + Duration::from_secs(40), 0);
         while client.now() < end {
-            count += u32::from(wallet.has_all_receipts(Duration::from_secs(2)).await);
+            count += u32::from(wallet.has_all_receipts(patience).await);
             client.sleep(Duration::from_millis(50)).await;
         }
         count
-    });
+    })
+}
+
+#[test]
+fn a_caller_who_keeps_asking_gets_a_complete_answer_from_each_look() {
     // Each look takes 1.2 s, and is followed by a rest of 2.5 s.
-    assert!(complete_answers >= 9, "{complete_answers} complete answers");
+    let count = complete_answers(1500, Duration::from_secs(2));
+    assert!(count >= 9, "{count} complete answers");
+    // These take 2.1 s, and rest for 5.5 s.
+    let count = complete_answers(3000, Duration::from_secs(3));
+    assert!(count >= 5, "{count} complete answers with 3,000 parents");
+}
+
+#[test]
+#[should_panic(expected = "no answer is complete")] // Known bug: waiting-notes-make-invoices-unknown
+fn three_thousand_dormant_parents_leave_a_served_wallet_complete() {
+    assert!(complete_answers(3000, Duration::from_secs(2)) > 0, "no answer is complete");
 }

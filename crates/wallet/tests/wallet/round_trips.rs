@@ -155,11 +155,11 @@ fn a_served_wallet_learns_every_zone_with_about_one_lookup_for_two() {
     assert!(lookups <= 250 / 4, "{lookups}");
 }
 
-#[test]
-fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
+/// The round trips of one payment for each pair of silent members, with `rest` between two.
+fn pay_beside_each_silent_pair(rest: Duration) -> Vec<f64> {
     let (mut town, payer, shop) = served_pair(7);
     leave_genesis(&mut town, &payer);
-    let nodes = town.world.nodes();
+    let (nodes, mut times) = (town.world.nodes(), Vec::new());
     for (index, first) in nodes.iter().enumerate() {
         for second in &nodes[index + 1..] {
             let silent = [*first, *second];
@@ -167,12 +167,25 @@ fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
                 if silent.contains(&envelope.from) { Verdict::Drop } else { Verdict::Pass }
             });
             let id = prepared_id(&mut town, &payer);
-            assert_eq!(pay(&mut town, &payer, &shop, &id), 3.5, "{silent:?}");
+            times.push(pay(&mut town, &payer, &shop, &id));
             town.world.lift(filter);
-            // They could not ask about the parents, and the next payment needs their marks.
-            town.world.run_for(Duration::from_secs(2));
+            town.world.run_for(rest);
         }
     }
+    times
+}
+
+#[test]
+fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
+    assert_eq!(pay_beside_each_silent_pair(Duration::from_secs(2)), [3.5; 21]);
+}
+
+/// Those that return could not ask about the parents. This payment needs their marks, and so their next resend.
+#[test]
+fn two_that_fall_silent_as_two_others_return_make_it_wait_for_one_resend() {
+    let times = pay_beside_each_silent_pair(Duration::ZERO);
+    let longest_resend = in_round_trips(Duration::from_millis(1200));
+    assert!(slowest(&times) <= 3.5 + longest_resend, "{times:?}");
 }
 
 #[test]

@@ -23,6 +23,18 @@ fn known(market: &Market, api: &Api, reference: &str) -> Value {
     invoice
 }
 
+/// Repeats a request for as long as its outcome is unknown.
+fn until_answered(market: &Market, api: &Api, path: &str, body: &Value) -> Value {
+    let mut answer = Value::Null;
+    market.wait_until("the request is answered", || {
+        let status;
+        (status, answer) = api.call(path, Some(body)).unwrap();
+        assert!(matches!(status, 200 | 201 | 503 | 504), "{answer}");
+        status < 300
+    });
+    answer
+}
+
 fn listed(api: &Api, query: &str) -> Value {
     let list = api.get(&format!("/v1/invoices?{query}")).unwrap();
     assert_eq!(list["complete"], true);
@@ -133,6 +145,25 @@ fn a_new_invoice_never_asks_for_what_another_copy_has_just_shown_as_paid() {
         assert!(invoice["status"] == "unknown" || invoice["received"] == 5, "{invoice}");
         assert_eq!(known(&market, bills, &reference)["received"], 5);
     }
+}
+
+/// Nodes that restart forget who watches an inbox, so only a look shows this server the note.
+#[test]
+fn a_new_invoice_counts_an_early_payment_of_which_its_server_was_not_told() {
+    let market = Market::open(None);
+    let (api, to) = (&market.shop.full, address(&market.shop));
+    market.await_balance(&market.shop, 0);
+    let nodes = Vec::from_iter(market.fleet.roster().live().iter().map(|seat| seat.key));
+    market.fleet.strike(FaultKind::Kill, &nodes).unwrap();
+    market.fleet.strike(FaultKind::Restart, &nodes).unwrap();
+    market.wait_until("the fleet has settled", || market.fleet.is_settled());
+    let payment = json!({ "id": "early", "to": to, "amount": 5, "memo": "invoice:early" });
+    until_answered(&market, &market.customer.full, "/v1/payments", &payment);
+
+    let terms = json!({ "reference": "early", "amount": 10 });
+    let invoice = until_answered(&market, api, "/v1/invoices", &terms);
+    assert!(invoice["status"] == "unknown" || invoice["received"] == 5, "{invoice}");
+    assert_eq!(known(&market, api, "early")["received"], 5);
 }
 
 #[test]
