@@ -16,3 +16,4 @@ Each memo has its own rest, so junk with one invoice's memo holds up no other.
 **What is left.** The balance and the list of invoices speak of every memo, so their look must read each waiting note's parent. Above about 1,250 notes, a served wallet calls them `complete` only once in each rest, and not at all once a look takes over 2 s.
 A note may have been paid and settled elsewhere since its last reading, so no earlier answer can stand in.
 `thousands_of_waiting_notes_leave_a_served_balance_complete` in `crates/wallet/tests/wallet/crowds.rs` shows it with 1,500 notes, and is expected to fail.
+So is `three_thousand_dormant_parents_leave_a_served_wallet_complete` in `dormant.rs`, whose look takes 2.1 s.
