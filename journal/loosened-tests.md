@@ -1,23 +1,31 @@
 # Tests that were loosened
 
 An independent reviewer (a model), who wrote none of these changes, judged each test that had been changed after a failure. "Read" marks a verdict that rests on reading alone.
+A second reviewer (a model) then checked the doubtful ones by experiment, mostly by taking the fix out again.
 
 ## Changed for 0.4.0
 
 | Test | Verdict |
 |---|---|
 | The oracle's `balance`, which accepts an undecidable settle | Looser, since [no reader can decide it](bugs/lone-mark-keeps-a-wallet-incomplete.md). Narrowed: it also excused notes that were never posted, and "liars" that only had an old disk or a copy, and answer truly. |
-| `recent-rollback`, whose victim now varies | As strict in what it asks, but two seeds no longer reach each victim. The tests now play 20. |
+| `recent-rollback`, whose victim varied by seed | Restored. It is the script of 0.3.0 again, and two more play it with the other victims, each on 20 seeds. The mutant `few-stamps` passes the first in 40 seeds of 40, and fails both others in all 40. `slow-stamps` fails all three. |
 | A lost vouch or acknowledgement, in `congestion.rs` | Restored. The limit is again on what the loss adds: under 3.5 one-way delays. |
 | A lost write, there | Looser: it adds 5 to 5.5. A member may [ask about parents only once it has the write](bugs/child-saved-after-parent-read-burnt.md), so that round trip is lost too. The manual now says so. |
 | The scripts' reading of an unsaved parent | It allowed several answers. Exact again: undecided, and unavailable for the short read. |
 | `round_trips.rs` and `freshness.rs` | The higher counts are the cost of deleting tips and guards. Four were upper bounds. They are now exact for each payment or for the slowest, but for a command with few routes. Its lookups go by where random keys fall, so it keeps its bound. |
-| `no_two_silent_members…`, which now rests between pairs | Looser. Without the rest a payment takes 4.5 round trips for 3.5: two members lack its parent's mark while two others are silent. That is a recorded cost of deleting tips. |
+| `no_two_silent_members…`, which now rests between pairs | Looser, and by more than the first review saw. Without the rest, 12 of its 21 payments take 4.5 to 13 round trips, so they do wait for a timer. Two members lack the parent's mark until their next resend, while two others are silent. That is a [cost of deleting tips](bugs/child-saved-after-parent-read-burnt.md), and is not undone. The old schedule is back as `two_that_fall_silent_as_two_others_return…`, which allows one resend. |
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
-| `forgotten-dealers`, which waited before it asked for the admission | Restored as far as a release promises: a majority of the group must hold it when the holders exit, and every honest member a scene later. |
+| `forgotten-dealers`, which waited 15 s before it asked for the admission | The wait is now 1 s, and a majority must hold the admission when the holders exit, which is all that a release asks. With no wait about 10 seeds of 3,000 fail, and none does in 0.3.0. Their last member has it within 0.2 s. The mutant `forget-dealers` fails 10 seeds of 10. |
 | `a_dead_cell_is_listed_half_a_minute…`, which asked one client | Restored. After 50 s every node must list the cell, and so must the client. |
-| `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excuses only a node that is still starting: one that has lost its jury has no list, and serves no client. |
+| `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excused any node that was starting, and now only one with fewer than 4 running jurors, which cannot start. That is 4 nodes in its 5 fleets. |
+| The farewell tests of `inherited_marks.rs`, which also took `Absent` | They require `Unsaved`. The one that is expected to fail does so only on `Undecided`. |
+| `a_caller_who_keeps_asking…`, with 1,500 dormant parents for 3,000 | With 1,500 it gets 12 complete answers, and 1 without its fix. It now also plays 3,000 for a caller who waits 3 s. With 2 s those give no complete answer, and that form is back as a test of [the open bug](bugs/waiting-notes-make-invoices-unknown.md). |
+| The drill `first-disks`, which waits 8 s before the cut | Looser than with no wait, which lost a payment in 4 runs of 4: the two absent jurors had saved no stamp yet. That has five faulty members, is inside the manual's margin of 7 s, and is [an open bug](bugs/short-rollback-unseen.md). With the wait it still catches 0.3.0. Seed 3 crashed the drill, which went back to a backup that it had not made. It now makes one. |
+| The page's test of lost orders, which expects "Unknown" for "Not sent" | Stricter. It fails on the page from before that change, and on one that shows no lost order. It still ends at "Not sent", after a cancel. |
+| The checker's `finality`, of which a part became `denial` | Stricter. Of 88 forms of a proof's answer the old rule flags 10, and the new ones flag all of those. |
+| `a_flagged_page_that_does_not_answer…`, which lost its guard | As strict. It fails if a reading passes over a silent page. |
+| The other tests that lost lines | As strict (read). They went with tips, guards or the guess `may_have_narrowed`, follow a renamed type or version, or moved. `late_children.rs` and the script `late-child` ask what the tests of parked and borrowed vouches did. |
 
 ## Changed in earlier releases
 
@@ -38,11 +46,23 @@ An independent reviewer (a model), who wrote none of these changes, judged each 
 | `stuck` and `crowded` excuse a node that over `f` mute liars hem in; `stale_hole` allows 22 s | Looser (read), and just as wide as limits that the manual states. Mutants keep them narrow. |
 | A mark that under `f+1` hold need not spread | Looser (read), and it must be: their word cannot be told from the liars'. |
 | About 15% of seeds are dropped, or held to safety only | Unchanged: 44 of the first 300. They leave the premise, so a failure would show no bug. |
-| The lab's audit need not find contested keys | Looser (read), and not restored. The audit still omits a burnt key's saved spend that has no child. Its sums are checked. |
+| The lab's audit need not find contested keys | Looser, and it must be: only a child shows which spend of a burnt key was saved. The audit must instead find such a key burnt, in `the_audit_finds_every_key_that_was_burnt_after_its_spend_was_saved`. In 20 runs with double spends it left out at most 11 of about 3,000 spends. |
 | `checks/user` excuses an incomplete audit in an outage | Looser (read), and it must be while a group cannot answer. The audit must say so, and its sums must agree. A cell may stay listed for 20 s after the healing. |
 | `checks/user` raises payout amounts until they are new, and an id is minted inside a stalled cell | As strict (read). The first avoids the guard against repeats, and the second changed the product, with a test. |
 | The lab strikes no view that is owed a hearing, and its long outages have 2 liars | Looser (read). More would put over `f` faults in a group, where nothing is promised. |
-| The lab's `copy` check and `idle`, real nodes given 4 marks, the full-size run, the long runs that CI leaves out | Not reviewed. |
+| `an_unsaved_parent`, with 2 marks for 4 | Four marks now spread by themselves, so real nodes cannot be held there. Restored on the virtual network: `four_marks_pass_no_child_until_a_fifth_is_made` fails if four vouches pass. |
+| The lab's `copy` check, which excuses a retirement | As strict (read). It excuses only an exit that was asked for and completed. |
+| `idle` waits 15 s, and gives each node an address; the second full-size run was easier | Measurements, which assert nothing (read). They say nothing of a node's first 15 s, of crowded nodes, or of the first run's load. |
+| `checks/user` wipes only in calm, and has no cheating payer | Unchanged (read). It now has liars beside served wallets, and a cell that stays dead while payees look. Cheating payers are in the wallet's tests and the simulator. |
+| CI plays 8 of the 50 fault runs, and no long search or fuzzer | Unchanged. None was taken out of CI. |
+
+## Promises that the manual narrowed
+
+| It said | Verdict |
+|---|---|
+| A partition sets off no evictions | Not kept, and it cannot be beside quick eviction. To its jurors, a node that is cut off is one that has died. The script `forced-out` evicts nodes by cuts alone. |
+| A backup cannot bring a retired seat back | Restored for every backup from before `retire`, and for an empty disk: `a_backup_from_before_a_retirement_stays_out_of_a_fleet_below_one_group`. Only a disk that was retiring fills a short fleet. |
+| Once the network is whole, no answer is 503 | Not kept. In 5 virtual fleets of 30, a client's reads in a listed cell failed until 3.1 s after its members returned, which was up to 1.3 s after they had sealed. The checker's 20 s are those of 0.3.0. |
 
 ## Seeds
 
@@ -58,10 +78,10 @@ Any change of code reshuffles a seed, so a pass counts only if the storm is the 
 
 | Fault | Test |
 |---|---|
-| A new invoice asked for what another copy had shown as paid | `a_new_invoice_never_asks_for_what_another_copy_has_just_shown_as_paid`. It plays the race ten times, and cannot force it. |
+| A new invoice asked for what another copy had shown as paid | `a_new_invoice_counts_an_early_payment_of_which_its_server_was_not_told`, which failed 4 runs of 4 without the fix. `a_new_invoice_never_asks_for…` passed 5 of 5 without it: an event now comes only from a page, which the other copy reads when it writes its own. |
 | A short read left nothing in the history | `a_short_read_that_finds_a_spend_saved_is_reported` |
-| A copy that was restored in an outage said 404 for an invoice | `in_an_outage_what_cannot_be_known_is_unknown…` now asks such a copy. |
+| A copy that was restored in an outage said 404 for an invoice | `in_an_outage_what_cannot_be_known_is_unknown…` asks such a copy. Without the fix it gets the 404. |
 | A pong overtook a word of absence | `a_pong_cancels_no_word_of_absence_that_it_was_sent_with` |
 | A leaver passed as a seed | `a_leaver_that_still_answers_does_not_offer_itself_as_a_seed` |
 | Seeds 4011102 and 4049758 never sealed | None. The guess that was blamed is [deleted](bugs/cell-stays-shut-with-five-disks-back.md). |
-| Copying hundreds of parts at once all but hung | None. It cost only CPU time, which virtual time does not charge. |
+| Copying hundreds of parts at once all but hung | `a_waiting_scan_finds_its_running_part_without_a_search_of_all_parts`: 0.15 µs, and 229 µs without the fix. The fix's other half, which looks through the waiting scans once a turn, has no test. |

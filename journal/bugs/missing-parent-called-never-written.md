@@ -11,3 +11,6 @@ and the manual says so. But the refusal's text claimed more, and the test relied
 Waiting for all seven members would make every read of an unspent key wait for a dead one, and was not tried.
 
 **Cost.** None. **Test.** `an_unsaved_parent`, in `lab/thistle-lab/tests/nodes/refusals.rs`.
+
+**Checked by** a reviewer (a model) who did not write it: as strict. The assertions are the same. Any five denials now include a member that has the spend, so no order of answers gives another result.
+The wait also requires that the spend spreads. It passed 30 runs of 30 on a busy machine.
