@@ -54,7 +54,7 @@ must have paid nothing, and `--again` is added only if no row was refused for an
 - **`late_takeover`, in `savers-stalls`.** A folder with a waiting order and `--ignore-unfinished` takes a payout that another copy has finished for one that was cut short.
   It records that, and from then on such runs to those addresses need `--again`. It needs no stall, and a drill showed it.
   It is [fixed](bugs/finished-payout-taken-for-cut-short.md).
-- **`delivery`, in `early-ids-evictions`.** This is [a known bug](bugs/stalled-page-reorders-events.md), here on real processes. After an even split of 55 s, with servers restored meanwhile,
+- **`delivery`, in `early-ids-evictions`.** This was [a known bug](bugs/stalled-page-reorders-events.md), here on real processes. After an even split of 55 s, with servers restored meanwhile,
   a shop that skips known ids delivered some invoices twice and one never. The rules excuse a shop that was told `has_stalled_records` in a balance, and these were not.
 
 ## Wrong guesses

@@ -49,11 +49,9 @@ def deliveries(books: Books) -> Violations:
 def meanings(books: Books) -> Violations:
     """An id says the same of its invoice in every copy, rebuild and restore."""
     said: defaultdict[str, set[tuple[object, ...]]] = defaultdict(set)
-    hindered = _hindered(books)
-    for entry, event in books.events():
-        if entry["about"]["owner"] not in hindered:
-            invoice = event.get("invoice") or {}
-            said[event["id"]].add((invoice.get("reference"), event.get("completes_invoice")))
+    for _, event in books.events():
+        invoice = event.get("invoice") or {}
+        said[event["id"]].add((invoice.get("reference"), event.get("completes_invoice")))
     for name in (name for name in said if len(said[name]) > 1):
         yield Violation("event_meaning", f"{name} came with the invoices and completions {said[name]}")
 
@@ -78,7 +76,7 @@ def _feeds(books: Books) -> dict[tuple[str, str], list[Event]]:
     """For each shop that was counted: each copy's last list, and the first post of each id from any copy."""
     lists = [entry for entry in books.answers("events") if entry["about"].get("last")]
     feeds = {(e["about"]["owner"], e["about"]["folder"]): e["answer"]["events"] for e in lists}
-    for owner in {owner for owner, _ in feeds} - _hindered(books):
+    for owner in {owner for owner, _ in feeds}:
         first: dict[str, Event] = {}
         for entry, event in books.events():
             if entry["about"].get("taken") and entry["about"]["owner"] == owner:
@@ -88,7 +86,7 @@ def _feeds(books: Books) -> dict[tuple[str, str], list[Event]]:
 
 
 def _hindered(books: Books) -> set[str]:
-    """The owners from whom a stalled cell may have hidden a page. Their copies may then differ."""
+    """The owners from whom a stalled cell may have hidden a page, and with it a payee."""
     balances = books.answers("served_balance")
     return {entry["about"]["owner"] for entry in balances if entry["answer"].get("has_stalled_records")}
 

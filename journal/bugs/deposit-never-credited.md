@@ -1,10 +1,10 @@
-# An exchange that restores its server beside a stalled cell can miss a deposit
+# An exchange that restores its server beside a stalled cell could miss a deposit
 
-This is open, and no fix has been tried. Its root is that of [stalled-page-reorders-events](stalled-page-reorders-events.md).
+Its root is that of [stalled-page-reorders-events](stalled-page-reorders-events.md).
 
 **Found by.** An independent tester (a model) of shops' events, on real processes. It showed in 2 of 2 runs, for 15 and 11 of 32 customers, and not without the stall.
 
-**How it shows.** A customer deposits 100, which the exchange hears of. A cell stalls, the wallet is restored and served, the customer deposits 7, and the cell reopens.
+**How it showed.** A customer deposits 100, which the exchange hears of. A cell stalls, the wallet is restored and served, the customer deposits 7, and the cell reopens.
 The manual gave two ways to credit: the `amount` of each event that names the invoice, or the rise of `invoice.received`. An exchange that skips known ids then credits:
 
 | The hidden page has | By amounts | By the rise |
@@ -15,8 +15,12 @@ The manual gave two ways to credit: the `amount` of each event that names the in
 
 No money is lost, and the last running total is right. `?status=paid` is no remedy, since such an invoice stays `open`.
 
-**Cause.** A hidden payment joins the total late, under an id that the exchange skips. And `show_attachment` releases held payments ahead of the second terms, so their events have `"invoice":null`.
+**Cause.** Held payments were released ahead of the second terms, so their events had `"invoice":null`. And a hidden payment joins the total late, under an id that the exchange skips.
 
-**How to avoid it.** Credit each `received` event with a new id by its own `memo` and `amount`, which no order changes. The manual now says so. That is no fix: `invoice` still differs between copies.
+**Fix.** The terms of an invoice for deposits go ahead of its held payments, so each event names it. Crediting by amounts, which is the only way that 0.3.0's manual gave, then comes to 107 in each row.
 
-**Tests.** `a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one` and `a_deposit_follows_its_terms_although_they_are_hidden_and_made_again` are expected to fail. They show the two causes in the wallet's chronicle, with no server.
+**Test.** `a_deposit_follows_its_terms_although_they_are_hidden_and_made_again`.
+
+**Cost.** A deposit that really came before its invoice names it at a copy that lacks an earlier page, and not at the others. The manual says to credit by `memo` and `amount`, which no order changes.
+
+**What is left.** The [running total](overpaid-beside-a-stall.md) of a copy that lacks a page is too low, so crediting by its rise stays wrong. Holding deposits back would stop an exchange beside a dead cell.

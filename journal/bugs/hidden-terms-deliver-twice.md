@@ -7,7 +7,7 @@
 **Cause.** The copies passed over pages in listed cells. Where such a page had an invoice's terms, they made events of its payments with `"invoice":null`. When the cell reopened, the terms looked
 younger than the payments, so a `matched` event completed the invoice. No other copy had that id, so the shop did not skip it.
 
-**Fix.** A payment with an invoice's memo stays out of the chronicle while the copy lacks those terms and an earlier place is unread (`unmatched.rs`). It goes in, in the order of the pages, once some page gives the terms or
+**Fix.** A payment with an invoice's memo stays out of the chronicle while the copy lacks those terms and an earlier place is unread (now `held.rs`). It goes in, in the order of the pages, once some page gives the terms or
 no earlier place is unread. A payment whose terms are known never waits, so a copy beside a dead cell still bills and is paid.
 
 **Tests.** `a_restored_copy_puts_no_payment_before_terms_that_a_hole_hid`, `a_copy_that_lacks_a_page_holds_back_only_payments_whose_terms_it_lacks` and `a_payment_waits_no_longer_for_a_place_that_reopens_empty`.
@@ -21,6 +21,6 @@ On real processes, `a_server_that_is_restored_beside_hidden_terms_completes_thei
 - Having each page say what its writer concluded. Every writer, also the command line, would have to keep invoices' totals, older pages say nothing, and a writer may lack a page itself.
 - Holding a payment back although its invoice is made again. The new invoice would ask the customer for money that has come.
 
-**What is left.** [Hidden payments can still move the flag](stalled-page-reorders-events.md). With the fix, one run of `early-ids-evictions` with seed 2 had no `delivery` violation and 12 of `event_meaning`:
+**What it left,** all fixed since. [Hidden payments could still move the flag](stalled-page-reorders-events.md). With the fix, one run of `early-ids-evictions` with seed 2 had no `delivery` violation and 12 of `event_meaning`:
 in six invoices a restored copy read the first part last, and flagged it. The shop knew all those ids.
-Hidden terms still deliver twice [if a store is rebuilt](rebuilt-store-delivers-twice.md), and the fix can make a watcher [hold a payment for good](watcher-holds-payment-for-good.md).
+Hidden terms still delivered twice [if a store was rebuilt](rebuilt-store-delivers-twice.md), and the fix could make a watcher [hold a payment for good](watcher-holds-payment-for-good.md).

@@ -12,6 +12,6 @@
 
 **Cost.** The event of another copy's payment waits for that copy's page.
 
-**What is left.** If a whole reading 2 minutes later still lacks the page, the event comes bare, and stays so. Otherwise money would leave with no event when a payer's disk is lost.
-`a_payment_that_is_archived_minutes_late_is_named_by_an_event` in `lab/thistle-lab/tests/shop/lost_payers.rs` shows it, and is expected to fail.
-An event never changes, and nothing on the network leads from a transaction to its ids, so a fix needs a new kind of event. `GET /v1/payments/ID` gives the keys that tie an id to its bare events.
+**A second case.** If a whole reading 2 minutes later still lacks the page, the event comes bare. Otherwise money would leave with no event when a payer's disk is lost. An event never changes, so the payment could not be found by its id even after its page had come.
+Now the books mark a bare event, the copier keeps watching its entry, and an event of the new type `named` gives the id, the payee and the memo. Its `amount` is 0, so no sum changes. Books that had the payee in time have no such event, and bare events of 0.3.0 get none.
+`a_payment_that_is_archived_minutes_late_is_named_by_an_event` and `a_sent_event_that_lacked_its_payee_is_followed_by_one_that_names_it` show it.

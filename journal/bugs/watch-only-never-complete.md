@@ -12,7 +12,8 @@
 
 **Cost.** One more round trip in `balance` while the last page is undecided.
 
-**What is left.** If a later writer has also passed over a stalled place, the flags cannot tell which place that was. The page then counts as unread, until a restore from the words has it decided again.
-`a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall` in `crates/wallet/tests/wallet/watchers.rs` shows it, and is expected to fail. It lasts after the cell has reopened.
+**A second case.** If a later writer had also passed over a stalled place, the flags could not tell which place that was. The page then counted as unread, even after the cell had reopened.
+Now a writer that has seen every earlier place decided says so, in the tag of its page's nonce (`Record::WholeNonce`), which costs no byte. A watcher that has met such a page takes what it then finds at any earlier place as decided.
+`a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall` shows it. A wallet writes no such page while it has passed over a place that is still stalled, so there the watcher waits for the cell, or for a restore from the words.
 
 **A lead that did not show.** Whoever holds a proof can make a note with a false origin. A watcher stayed complete with one before the payment, while it was pending, and after it was settled: `a_note_with_a_false_origin_keeps_no_watcher_behind`.

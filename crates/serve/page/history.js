@@ -5,8 +5,8 @@ import { get } from "./api.js";
 import { element, failure, make, onSubmit, say } from "./elements.js";
 
 const PAGE_ROWS = 100;
-const NAMES = { received: "Received", matched: "Invoice made", sent: "Sent", lost: "Lost" };
-const SIGNS = { received: "+", matched: "", sent: "−", lost: "−" };
+const NAMES = { received: "Received", matched: "Invoice made", sent: "Sent", named: "Payee learnt", lost: "Lost" };
+const SIGNS = { received: "+", matched: "", sent: "−", named: "", lost: "−" };
 
 /**
  * What is listed: the events that match `search`, up to `newest` and back to `next`.

@@ -4,7 +4,8 @@
 //!
 //! - What a payment does to its invoice depends on what came before it. So terms, and payments with an
 //!   invoice's memo, are copied from the wallet's chronicle, whose order is the archive's.
-//! - A payment that another copy made waits until the archive says whom it paid.
+//! - A payment that another copy made waits until the archive says whom it paid. If that takes minutes, its
+//!   event goes ahead, and another one tells the rest.
 //!
 //! Each run goes through the wallet from its start, since its store may have been rebuilt.
 
@@ -17,14 +18,14 @@ use anyhow::{Result, anyhow};
 use futures_util::future::try_join3;
 use thistle_client::Client;
 use thistle_client::sync::Notify;
-use thistle_money::OneTimeKey;
+use thistle_money::{Amount, OneTimeKey};
 use thistle_store::StoreError;
-use thistle_wallet::{Attachment, Entry, Fact, Kind, Wallet, WalletError};
+use thistle_wallet::{Attachment, Entry, Fact, Kind, Past, Terms, Wallet, WalletError};
 use tokio::sync::watch;
 
 use crate::books::Books;
 use crate::clerk::Clerk;
-use crate::invoice::{Invoice, Past, Terms, memo_of, reference_in};
+use crate::invoice::{Invoice, memo_of, reference_in};
 use crate::shop::unix_ms;
 
 const RECORDS_PER_COPY: usize = 1024;
@@ -51,6 +52,7 @@ pub(crate) struct Copied {
 enum Step {
     Record(Entry),
     Adopt(String, Terms, Option<Past>),
+    Foresee(String, Terms, Amount),
 }
 
 impl Step {
@@ -77,6 +79,8 @@ pub(crate) struct Copier<'a> {
     copied: &'a watch::Sender<Copied>,
     /// The entries that wait for their payees, with their dates, which outlast a restart.
     untold: RefCell<BTreeMap<u64, u64>>,
+    /// The entries that were copied without their payees.
+    given_up: RefCell<Vec<u64>>,
     /// Since when the oldest payment for an invoice has waited for a page.
     unarchived_since: Cell<Option<Instant>>,
     /// When something last began to wait for another copy's page.
@@ -91,8 +95,18 @@ impl<'a> Copier<'a> {
         clerk: &'a Clerk,
         copied: &'a watch::Sender<Copied>,
     ) -> Self {
-        let (untold, unarchived_since, expected_at, expecting) = Default::default();
-        Self { wallet, client, clerk, copied, untold, unarchived_since, expected_at, expecting }
+        let (untold, given_up, unarchived_since, expected_at, expecting) = Default::default();
+        Self {
+            wallet,
+            client,
+            clerk,
+            copied,
+            untold,
+            given_up,
+            unarchived_since,
+            expected_at,
+            expecting,
+        }
     }
 
     /// Runs until the wallet or the books fail.
@@ -121,6 +135,7 @@ impl<'a> Copier<'a> {
                     books.adopt_completed(&reference, terms)
                 }
                 Step::Adopt(reference, terms, _) => books.adopt(&reference, terms),
+                Step::Foresee(reference, terms, sum) => books.foresee(&reference, terms, sum),
             })
         });
         job.await
@@ -196,6 +211,12 @@ impl<'a> Copier<'a> {
                         at.steps.push(Step::adopt(reference, &attachment)?);
                     }
                 }
+                Fact::Held(attachment, received) => {
+                    if let Some(reference) = reference_in(&attachment.name) {
+                        let terms = Terms::of(&attachment)?;
+                        at.steps.push(Step::Foresee(reference.to_owned(), terms, received));
+                    }
+                }
                 Fact::Received(entry) => {
                     if let Some(reference) = reference_in(&entry.memo)
                         && let Some(attachment) = self.wallet.attachment(&entry.memo)?
@@ -242,12 +263,19 @@ impl<'a> Copier<'a> {
     /// Copies the entries that have got their payees, and those that are given up.
     async fn copy_told(&self, is_given_up: impl Fn(u64) -> bool) -> Result<()> {
         let mut steps = Vec::new();
-        for (sequence, since) in self.untold.take() {
-            match self.wallet.history(sequence - 1, 1)?.pop() {
-                Some(entry) if is_given_up(since) || !self.is_untold(&entry)? => {
+        let waiting = self.untold.take().into_iter().map(|(at, since)| (at, Some(since)));
+        for (sequence, since) in
+            self.given_up.take().into_iter().map(|at| (at, None)).chain(waiting)
+        {
+            let entry = self.wallet.history(sequence - 1, 1)?.pop();
+            match (entry, since) {
+                (Some(entry), _) if !self.is_untold(&entry)? => steps.push(Step::Record(entry)),
+                (Some(entry), Some(since)) if is_given_up(since) => {
                     steps.push(Step::Record(entry));
+                    self.given_up.borrow_mut().push(sequence);
                 }
-                _ => drop(self.untold.borrow_mut().insert(sequence, since)),
+                (_, Some(since)) => drop(self.untold.borrow_mut().insert(sequence, since)),
+                (_, None) => self.given_up.borrow_mut().push(sequence),
             }
         }
         if !steps.is_empty() {
@@ -267,7 +295,7 @@ impl<'a> Copier<'a> {
     }
 
     /// Gives the wallet the invoices that only the books have: those of the first format, and those that
-    /// were not archived when the wallet's store was lost.
+    /// a rebuilt store has not found in the archive.
     async fn attach_invoices(&self) -> Result<()> {
         let mut backoff = self.client.backoff();
         while !self.read_archive().await? {

@@ -1,10 +1,8 @@
 //! An invoice: its terms, which never change, and what has been paid toward it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use thistle_money::Amount;
-use thistle_store::StoreError;
-use thistle_wallet::{Attachment, INVOICE_PREFIX};
+use thistle_wallet::{INVOICE_PREFIX, Terms};
 
 /// The memo that pays an invoice. It is also the name of the attachment that holds its terms.
 pub(crate) fn memo_of(reference: &str) -> String {
@@ -13,59 +11,6 @@ pub(crate) fn memo_of(reference: &str) -> String {
 
 pub(crate) fn reference_in(memo: &str) -> Option<&str> {
     memo.strip_prefix(INVOICE_PREFIX).filter(|reference| !reference.is_empty())
-}
-
-/// The archive keeps these for ever, so their encoding must not change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Terms {
-    /// `None` takes deposits of any amount, for good.
-    pub amount: Option<Amount>,
-    pub lifetime_s: Option<u32>,
-    /// 0 in an invoice of the first format.
-    pub created_unix_ms: u64,
-}
-
-impl Terms {
-    pub fn to_bytes(self) -> Vec<u8> {
-        borsh::to_vec(&self).expect("memory takes any encoding")
-    }
-
-    /// Their maker's nonce may follow them.
-    pub fn of(attachment: &Attachment) -> Result<Self, StoreError> {
-        BorshDeserialize::deserialize(&mut &attachment.value[..]).map_err(|error| {
-            StoreError::Damaged(format!(
-                "the terms of {:?} do not decode: {error}",
-                attachment.name
-            ))
-        })
-    }
-
-    /// Such terms reach the archive only at an upgrade, maybe long after their payments. See [`Past`].
-    pub fn is_of_first_format(self) -> bool {
-        self.created_unix_ms == 0
-    }
-
-    /// Whole seconds, as in a request, and never less than the lifetime.
-    pub fn expires_unix_s(self) -> Option<u64> {
-        Some(self.created_unix_ms.div_ceil(1000) + u64::from(self.lifetime_s?))
-    }
-}
-
-/// What the books that made an invoice of the first format had told of it. It follows those terms in the
-/// archive, so that all books agree on which event completes the invoice. Release 0.3.0 wrote none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Past {
-    /// No payment's event had completed it. It counts as made where the archive has it, like any other.
-    Open,
-    /// One had. It counts as made before its payments, and no other event completes it.
-    Completed,
-}
-
-impl Past {
-    pub fn of(attachment: &Attachment) -> Option<Self> {
-        let (terms, past) = borsh::from_slice::<(Terms, Self)>(&attachment.value).ok()?;
-        terms.is_of_first_format().then_some(past)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,12 +11,14 @@ use axum::http::StatusCode;
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
-use thistle_wallet::{Attachment, INVOICE_PREFIX, InvalidPayment, PaymentUri, Wallet, WalletError};
+use thistle_wallet::{
+    Attachment, INVOICE_PREFIX, InvalidPayment, PaymentUri, Terms, Wallet, WalletError,
+};
 use tokio::sync::Mutex;
 
 use crate::access::Access;
 use crate::failure::{Code, Failure};
-use crate::invoice::{Invoice, Status, Terms, memo_of};
+use crate::invoice::{Invoice, Status, memo_of};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 

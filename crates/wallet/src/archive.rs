@@ -5,7 +5,7 @@
 //! page it is on and however often, and what the pages lack is found by walking forward from their coins.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +18,7 @@ use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 use thistle_store::{StoreError, StoreExt};
 
 use crate::books::{Books, CHORES, Fate, Source};
+use crate::chronicle::Line;
 use crate::claim::{Claim, Collector};
 use crate::gaps::Gaps;
 use crate::history::{Cause, Posting};
@@ -97,6 +98,8 @@ pub(crate) enum Record {
     Recalled(Box<Posting>, Option<Hash>),
     /// A note from us that its inbox may not have.
     Undelivered(Letter),
+    /// [`Record::ShortNonce`], from a writer that had seen every earlier place decided.
+    WholeNonce([u8; 16]),
 }
 
 impl Record {
@@ -358,18 +361,23 @@ impl Wallet {
 
     /// Every decided page comes through here.
     fn index_page(&self, number: u64, records: &[Record]) -> Result<(), WalletError> {
-        let (now_unix_ms, is_watch_only) = (self.unix_ms(), self.is_watch_only());
+        let (now_unix_ms, view) = (self.unix_ms(), &self.0.keys.view);
         self.write(|books| {
             books.mark_read(number);
             books.index_page(number, records, now_unix_ms);
+            let mut held = BTreeSet::new();
             for (index, record) in (0..).zip(records) {
-                if let Record::Attachment(name, value) = record {
-                    books.record_attachment(number, name.clone(), value.clone())?;
-                } else if let Some(arrival) = record.arrival(&self.0.keys.view) {
-                    books.index_payment((number, index), arrival.posting(), is_watch_only)?;
+                let line = match record {
+                    Record::Attachment(name, value) => books
+                        .record_attachment(number, name, value)?
+                        .then(|| Line::Attached(name.clone())),
+                    _ => record.arrival(view).map(|it| Line::Received(it.posting().into())),
+                };
+                if let Some(line) = line {
+                    held.extend(books.index_line((number, index), line)?);
                 }
             }
-            Ok(())
+            held.iter().try_for_each(|name| books.review_held(name, self.is_watch_only()))
         })?;
         self.0.progress.notify_all();
         Ok(())
@@ -502,6 +510,7 @@ impl Wallet {
             }
             // An attachment counts only when its page is indexed.
             Record::Nonce(_) | Record::ShortNonce(_) | Record::Attachment(..) => Ok(()),
+            Record::WholeNonce(_) => self.change(|books| books.vouch_for_places(place)),
             Record::Lifted { .. } => Ok(()),
             Record::Closed(number) => self.change(|books| books.close_place(number)),
             Record::Leased(number) => self.change(|books| books.lease_place(number)),

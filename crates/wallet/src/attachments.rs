@@ -8,6 +8,7 @@ use thistle_store::{StoreError, StoreExt, Table};
 
 use crate::archive::{Chore, Record};
 use crate::books::Books;
+use crate::chronicle::Line;
 use crate::{Wallet, WalletError};
 
 /// Name to attachment.
@@ -42,12 +43,6 @@ impl Books {
         Ok(self.attachment(name)?.filter(|it| it.is_archived || is_watch_only))
     }
 
-    fn show_attachment(&mut self, place: u64, new: &Attachment) -> Result<(), StoreError> {
-        self.release_payments_to(&new.name, place)?;
-        self.store.save(ATTACHMENTS, new.name.as_bytes(), new);
-        self.chronicle_name(&new.name)
-    }
-
     /// Forgets a value that came from a page. Returns whether this one did.
     pub(crate) fn forget_archived(&mut self, name: &str) -> Result<bool, StoreError> {
         let is_archived = self.attachment(name)?.is_none_or(|it| it.is_archived);
@@ -59,18 +54,20 @@ impl Books {
     }
 
     /// Notes that a decided page holds this value, which counts unless an earlier one has the name. That
-    /// one may be read later, if its cell was stalled.
+    /// one may be read later, if its cell was stalled. Returns whether this one counts.
     pub fn record_attachment(
         &mut self,
         place: u64,
-        name: String,
-        value: Vec<u8>,
-    ) -> Result<(), StoreError> {
+        name: &str,
+        value: &[u8],
+    ) -> Result<bool, StoreError> {
         if self.store.load::<u64>(PLACES, name.as_bytes())?.is_some_and(|known| known <= place) {
-            return Ok(());
+            return Ok(false);
         }
         self.store.save(PLACES, name.as_bytes(), &place);
-        self.show_attachment(place, &Attachment { name, value, is_archived: true })
+        let new = Attachment { name: name.to_owned(), value: value.to_vec(), is_archived: true };
+        self.store.save(ATTACHMENTS, name.as_bytes(), &new);
+        Ok(true)
     }
 }
 
@@ -87,10 +84,11 @@ impl Wallet {
         }
         let offer = Attachment { name: name.clone(), value, is_archived: false };
         self.write(|books| {
-            if self.is_watch_only() {
-                return books.show_attachment(u64::MAX, &offer);
-            }
             books.store.save(ATTACHMENTS, name.as_bytes(), &offer);
+            if self.is_watch_only() {
+                books.release_all(&name)?;
+                return books.chronicle_line(Line::Attached(name));
+            }
             books.add_chore(&Chore::Archive(Record::Attachment(offer.name, offer.value)));
             books.hurry_chores();
             Ok(())

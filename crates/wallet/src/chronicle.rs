@@ -1,27 +1,40 @@
 //! The chronicle: incoming payments and attachments, in the order in which decided pages first have them.
 //!
 //! The history has them in the order in which this copy met them. The chronicle's order is the same on every
-//! copy and after a restore, unless a stalled cell has hidden a page for a while. Even then no payment goes
-//! ahead of its invoice's terms: see `unmatched`.
+//! copy and after a restore, unless a stalled cell has hidden a page for a while. Even then each invoice's lines
+//! keep their order where it matters: see `held`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::OneTimeKey;
+use thistle_money::{Amount, OneTimeKey};
 use thistle_store::{StoreError, StoreExt, Table};
 
 use crate::books::{Books, HEAD, missing};
 use crate::history::Posting;
-use crate::{Attachment, Entry, Wallet, WalletError};
+use crate::{Attachment, Entry, INVOICE_PREFIX, Wallet, WalletError};
 
 /// Serial to line.
 const CHRONICLE: Table = Table(33);
 /// A payment's key to its serial.
 const CHRONICLED: Table = Table(34);
+/// An invoice's memo to the sum of its payments in the chronicle.
+const TOTALS: Table = Table(36);
 const LENGTH: &[u8] = b"chronicle-length";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Line {
+pub(crate) enum Line {
     Received(Box<Posting>),
     Attached(String),
+    Held(String, Amount),
+}
+
+impl Line {
+    /// The payment's memo, or the attachment's name.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Received(posting) => &posting.memo,
+            Self::Attached(name) | Self::Held(name, _) => name,
+        }
+    }
 }
 
 /// One step of the chronicle.
@@ -31,6 +44,9 @@ pub enum Fact {
     Received(Entry),
     /// A name got a value. This is its value now.
     Attached(Attachment),
+    /// An invoice has these terms, and has received this much in all. Its other facts come later, since an
+    /// unread page may change their order.
+    Held(Attachment, Amount),
 }
 
 impl Books {
@@ -38,29 +54,31 @@ impl Books {
         Ok(self.store.load(HEAD, LENGTH)?.unwrap_or(0))
     }
 
-    fn add_line(&mut self, line: &Line) -> Result<(), StoreError> {
-        let serial = self.chronicle_length()? + 1;
-        self.store.save(HEAD, LENGTH, &serial);
-        self.store.save(CHRONICLE, &serial.to_be_bytes(), line);
-        Ok(())
-    }
-
     pub fn place_in_chronicle(&self, key: &OneTimeKey) -> Result<Option<u64>, StoreError> {
         self.store.load(CHRONICLED, &key.0.0)
     }
 
-    /// Notes that a decided page has this incoming payment.
-    pub fn chronicle_payment(&mut self, posting: Posting) -> Result<(), StoreError> {
-        if self.place_in_chronicle(&posting.output.key)?.is_some() {
-            return Ok(());
-        }
-        let serial = self.chronicle_length()? + 1;
-        self.store.save(CHRONICLED, &posting.output.key.0.0, &serial);
-        self.add_line(&Line::Received(posting.into()))
+    pub(crate) fn chronicled_total(&self, memo: &str) -> Result<Amount, StoreError> {
+        Ok(self.store.load(TOTALS, memo.as_bytes())?.unwrap_or(Amount::ZERO))
     }
 
-    pub fn chronicle_name(&mut self, name: &str) -> Result<(), StoreError> {
-        self.add_line(&Line::Attached(name.to_owned()))
+    /// Appends the line, unless it is a payment that the chronicle has.
+    pub(crate) fn chronicle_line(&mut self, line: Line) -> Result<(), StoreError> {
+        let serial = self.chronicle_length()? + 1;
+        if let Line::Received(posting) = &line {
+            let Posting { output, memo, .. } = &**posting;
+            if self.place_in_chronicle(&output.key)?.is_some() {
+                return Ok(());
+            }
+            self.store.save(CHRONICLED, &output.key.0.0, &serial);
+            if memo.starts_with(INVOICE_PREFIX) {
+                let total = self.chronicled_total(memo)?.0.saturating_add(output.amount.0);
+                self.store.save(TOTALS, memo.as_bytes(), &Amount(total));
+            }
+        }
+        self.store.save(HEAD, LENGTH, &serial);
+        self.store.save(CHRONICLE, &serial.to_be_bytes(), &line);
+        Ok(())
     }
 }
 
@@ -80,11 +98,11 @@ impl Wallet {
         let first = after.saturating_add(1);
         self.read(|books| {
             let lines = books.range(CHRONICLE, &first.to_be_bytes(), limit)?;
+            let value = |name: &str| books.attachment(name)?.ok_or_else(|| missing("values"));
             let fact = |(serial, (_, line))| match line {
                 Line::Received(it) => Ok(Fact::Received(it.entry(serial, self.0.keys.network))),
-                Line::Attached(name) => {
-                    books.attachment(&name)?.map(Fact::Attached).ok_or_else(|| missing("values"))
-                }
+                Line::Attached(name) => value(&name).map(Fact::Attached),
+                Line::Held(name, received) => Ok(Fact::Held(value(&name)?, received)),
             };
             (first..=u64::MAX).zip(lines).map(fact).collect()
         })

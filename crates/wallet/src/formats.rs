@@ -6,6 +6,7 @@ use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Amount, Coin, NetworkId, OneTimeKey, Output, Source, Steering, WalletKeys};
 use thistle_store::{MemoryStore, Store, StoreExt, Table};
 
+use crate::Past;
 use crate::archive::{Arrival, Record};
 use crate::books::{self, Books, Placed};
 use crate::claim::Claim;
@@ -259,6 +260,13 @@ fn short_records_give_everything_back_and_keep_their_encodings() {
     page.extend(stored);
     page.extend(borsh::to_vec(&Record::ShortNonce([4; 16])).unwrap());
     assert_eq!(digest(&page), "945477e44a4c3bc8");
+}
+
+#[test]
+fn a_nonce_that_vouches_and_what_follows_terms_keep_their_encodings() {
+    let nonce = borsh::to_vec(&Record::WholeNonce([4; 16])).unwrap();
+    assert_eq!((nonce[0], &nonce[1..]), (20, &[4; 16][..]));
+    assert_eq!(borsh::to_vec(&[Past::Open, Past::Completed, Past::Repeated]).unwrap(), [0, 1, 2]);
 }
 
 /// A final payment to one of the addresses of [`keys`].

@@ -32,6 +32,7 @@ mod finality;
 mod formats;
 mod freshness;
 mod gaps;
+mod held;
 mod history;
 mod holes;
 mod inboxes;
@@ -51,11 +52,11 @@ mod slots;
 mod survey;
 mod sync;
 mod tending;
+mod terms;
 mod tight;
 mod transfer;
 mod turns;
 mod undecided;
-mod unmatched;
 mod uri;
 mod wallet;
 
@@ -75,6 +76,6 @@ pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipie
 pub use proof::{PaymentProof, ProofError};
 pub use register::{MAX_REGISTER_PAGE_BYTES, RegisterEnd};
 pub use sync::SyncReport;
-pub use unmatched::INVOICE_PREFIX;
+pub use terms::{INVOICE_PREFIX, Past, Terms};
 pub use uri::{PaymentUri, UriError};
 pub use wallet::{Config, Wallet};

@@ -150,7 +150,8 @@ impl Wallet {
             })?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
         records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
-        records.push(Record::ShortNonce(self.client().random_bytes()));
+        let nonce = if self.has_passed_places()? { Record::ShortNonce } else { Record::WholeNonce };
+        records.push(nonce(self.client().random_bytes()));
         let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
         records.extend((number + 1..=number + closing).map(Record::Closed));
         // The holder of this place's lease may never read this page, so it must not grant another.
@@ -251,7 +252,7 @@ impl Wallet {
         for number in passed.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
             self.read_passed_place(number).await?;
         }
-        self.release_payments()
+        self.release_held()
     }
 
     async fn read_new_pages(&self, until: Until) -> Result<(), WalletError> {
@@ -305,8 +306,9 @@ impl Wallet {
     async fn read_passed_place(&self, number: u64) -> Result<(), WalletError> {
         let keys = &self.0.keys;
         let sealed = if self.is_watch_only() {
+            let is_vouched_for = self.read(|books| Ok(number < books.places.vouched))?;
             match self.peek_place(self.client(), number).await {
-                Place::Page { sealed, is_decided: true } => sealed,
+                Place::Page { sealed, is_decided } if is_decided || is_vouched_for => sealed,
                 Place::Page { sealed, .. } => {
                     return self.take_in_undecided(number, &sealed).map(drop);
                 }

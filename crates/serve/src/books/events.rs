@@ -6,11 +6,14 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_store::{Store, StoreError, StoreExt};
-use thistle_wallet::{Entry, Kind};
+use thistle_wallet::{Entry, Kind, Terms};
 
 use super::invoices::Credit;
 use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
 use crate::invoice::{Status, memo_of, reference_in};
+
+/// What [`EVENT_IDS`] has for a `sent` event that does not say whom it paid.
+const UNNAMED: &[u8] = &[1];
 
 #[derive(Serialize)]
 struct Event {
@@ -38,6 +41,12 @@ enum EventKind {
         completes_invoice: bool,
     },
     Sent {
+        payment_id: Option<String>,
+        to: Option<WalletAddress>,
+        transaction: TxId,
+    },
+    /// A `sent` event lacked its payee, which the archive has since given. It moves no money.
+    Named {
         payment_id: Option<String>,
         to: Option<WalletAddress>,
         transaction: TxId,
@@ -144,15 +153,18 @@ pub(crate) struct History {
 impl Books {
     /// Makes an event of `entry` and credits its invoice, unless that was done before.
     pub fn record(&mut self, entry: Entry) -> Result<(), StoreError> {
-        let Entry { unix_ms, amount, key, memo, .. } = entry;
+        let key = entry.key;
         let id = match entry.kind {
             Kind::Received { .. } => format!("received-{key}"),
             Kind::Sent { .. } => format!("sent-{key}"),
             Kind::Lost => format!("lost-{key}"),
         };
-        if self.has_event(&id)? {
-            return Ok(());
+        match self.store.get(EVENT_IDS, id.as_bytes())? {
+            Some(mark) if mark == UNNAMED => return self.record_name(entry),
+            Some(_) => return Ok(()),
+            None => {}
         }
+        let Entry { unix_ms, amount, key, memo, .. } = entry;
         let kind = match entry.kind {
             Kind::Received { .. } => {
                 let credit = reference_in(&memo).map(|it| self.credit(it, amount, key));
@@ -170,14 +182,27 @@ impl Books {
         Ok(())
     }
 
+    fn record_name(&mut self, entry: Entry) -> Result<(), StoreError> {
+        let Entry { unix_ms, key, memo, kind, .. } = entry;
+        let id = format!("named-{key}");
+        if let Kind::Sent { transaction, to, id: payment_id } = kind
+            && (payment_id.is_some() || to.is_some())
+            && !self.has_event(&id)?
+        {
+            let kind = EventKind::Named { payment_id, to, transaction };
+            let sequence = self.cursors.last_event + 1;
+            self.append(&Event { sequence, id, unix_ms, kind, amount: Amount::ZERO, key, memo });
+        }
+        Ok(())
+    }
+
     pub(super) fn record_match(
         &mut self,
         credit: Credit,
         key: OneTimeKey,
     ) -> Result<(), StoreError> {
         let (terms, memo) = (credit.invoice.terms, memo_of(&credit.invoice.reference));
-        let name = borsh::to_vec(&(&self.owner, &memo, terms.amount)).expect("memory takes it");
-        let id = format!("matched-{}", hex::encode(Sha256::digest(name)));
+        let id = self.match_id(&credit.invoice.reference, terms);
         if !self.has_event(&id)? {
             let kind =
                 EventKind::Matched { completes_invoice: credit.completes, invoice: credit.into() };
@@ -185,6 +210,15 @@ impl Books {
             self.append(&Event { sequence, id, unix_ms, kind, amount: Amount::ZERO, key, memo });
         }
         Ok(())
+    }
+
+    fn match_id(&self, reference: &str, terms: Terms) -> String {
+        let name = borsh::to_vec(&(&self.owner, memo_of(reference), terms.amount));
+        format!("matched-{}", hex::encode(Sha256::digest(name.expect("memory takes it"))))
+    }
+
+    pub(super) fn has_match(&self, reference: &str, terms: Terms) -> Result<bool, StoreError> {
+        self.has_event(&self.match_id(reference, terms))
     }
 
     fn has_event(&self, id: &str) -> Result<bool, StoreError> {
@@ -196,7 +230,9 @@ impl Books {
         let is_incoming =
             matches!(event.kind, EventKind::Received { .. } | EventKind::Matched { .. });
         let text = serde_json::to_string(event).expect("an event has only string keys");
-        self.store.put(EVENT_IDS, event.id.as_bytes(), Vec::new());
+        let is_unnamed = matches!(event.kind, EventKind::Sent { payment_id: None, to: None, .. });
+        let mark = if is_unnamed { UNNAMED.to_vec() } else { Vec::new() };
+        self.store.put(EVENT_IDS, event.id.as_bytes(), mark);
         self.store.save(EVENTS, &sequence.to_be_bytes(), &Stored { sequence, is_incoming, text });
         self.move_cursors(|cursors| cursors.last_event = sequence);
     }

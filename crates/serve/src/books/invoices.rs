@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, OneTimeKey};
 use thistle_store::{Store, StoreError, StoreExt};
+use thistle_wallet::{Past, Terms};
 
-use super::{AWAITED, Books, LISTED, MOST_SEARCHED, TAKINGS, TERMS};
-use crate::invoice::{Invoice, Past, Status, Terms};
+use super::{AWAITED, Books, FORESEEN, LISTED, MOST_SEARCHED, TAKINGS, TERMS};
+use crate::invoice::{Invoice, Status};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Takings {
@@ -37,6 +38,8 @@ impl Books {
     pub fn invoice(&self, reference: &str) -> Result<Option<Invoice>, StoreError> {
         let Some(terms) = self.terms(reference)? else { return Ok(None) };
         let received = self.takings(reference)?.map_or(Amount::ZERO, |takings| takings.received);
+        let received =
+            received.max(self.store.load(FORESEEN, reference.as_bytes())?.unwrap_or(received));
         Ok(Some(Invoice { reference: reference.to_owned(), terms, received }))
     }
 
@@ -58,8 +61,39 @@ impl Books {
         let mut value = terms.to_bytes();
         if terms.is_of_first_format() {
             past.serialize(&mut value)?;
+        } else if !self.is_awaited(reference)? && !self.has_match(reference, *terms)? {
+            Past::Repeated.serialize(&mut value)?;
         }
         Ok(value)
+    }
+
+    /// Shows an invoice as it stands, ahead of its events.
+    pub fn foresee(
+        &mut self,
+        reference: &str,
+        terms: Terms,
+        received: Amount,
+    ) -> Result<(), StoreError> {
+        if self.replace_terms(reference, terms)? {
+            self.store.put(AWAITED, reference.as_bytes(), Vec::new());
+        }
+        // Each start goes through the chronicle again.
+        if self.store.load(FORESEEN, reference.as_bytes())? < Some(received) {
+            self.store.save(FORESEEN, reference.as_bytes(), &received);
+        }
+        Ok(())
+    }
+
+    /// Returns whether their amount is news. Events tell nothing else of the terms.
+    fn replace_terms(&mut self, reference: &str, terms: Terms) -> Result<bool, StoreError> {
+        let known = self.terms(reference)?;
+        if known != Some(terms) {
+            if let Some(known) = known {
+                self.store.delete(LISTED, &place_in_list(reference, known));
+            }
+            self.put_terms(reference, terms);
+        }
+        Ok(known.is_none_or(|known| known.amount != terms.amount))
     }
 
     /// As [`Books::adopt`], for an invoice that a payment's event has completed in other books.
@@ -83,12 +117,9 @@ impl Books {
         if was_awaited {
             self.store.delete(AWAITED, reference.as_bytes());
         }
-        match self.terms(reference)? {
-            Some(known) if known == terms && !was_awaited => return Ok(None),
-            Some(known) => self.store.delete(LISTED, &place_in_list(reference, known)),
-            None => {}
+        if !self.replace_terms(reference, terms)? && !was_awaited {
+            return Ok(None);
         }
-        self.put_terms(reference, terms);
         let Some(Takings { last_key, .. }) = self.takings(reference)? else { return Ok(None) };
         Ok(self.credit(reference, Amount::ZERO, last_key)?.map(|credit| (credit, last_key)))
     }

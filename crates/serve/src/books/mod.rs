@@ -29,8 +29,11 @@ const TERMS: Table = Table(4);
 const TAKINGS: Table = Table(5);
 /// References, newest invoice first.
 const LISTED: Table = Table(6);
-/// References of the first format that no payment's event had completed, until the wallet gives their terms.
+/// References that no event names until the chronicle has their terms: those that the wallet holds back, and
+/// those of the first format that no payment's event had completed.
 const AWAITED: Table = Table(7);
+/// Reference to what it has received, with the payments whose events wait for an unread page.
+const FORESEEN: Table = Table(8);
 
 const FORMAT_VERSION: u8 = 3;
 

@@ -2,10 +2,10 @@ use serde_json::{Value, json};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::{Amount, NetworkId, OneTimeKey};
 use thistle_store::DiskStore;
-use thistle_wallet::{Entry, Kind, Seed, address_of};
+use thistle_wallet::{Entry, Kind, Past, Seed, Terms, address_of};
 
 use super::*;
-use crate::invoice::{Invoice, Past, Terms};
+use crate::invoice::Invoice;
 
 fn address(seed: u8) -> WalletAddress {
     address_of(&Seed([seed; 32]), NetworkId(Hash([1; 32])))
@@ -99,6 +99,62 @@ fn books_that_have_an_old_payment_get_an_event_that_completes_its_invoice() {
     books.adopt_completed("a", terms(10)).unwrap();
     let completes = field(&books.page(0, 9, true).unwrap(), "completes_invoice");
     assert!(completes.as_array().unwrap().contains(&json!(true)), "no event completes it");
+}
+
+#[test]
+fn a_foreseen_invoice_shows_its_money_at_once_and_gets_the_same_events_later() {
+    let made = Terms { created_unix_ms: 1, ..terms(10) };
+    for made_after in 0..=2 {
+        let lists = [true, false].map(|is_foreseen| {
+            let folder = tempfile::tempdir().unwrap();
+            let mut books = open(&folder, 1).unwrap();
+            // The second round is a restart.
+            for round in 0..2 {
+                if is_foreseen {
+                    books.foresee("a", made, Amount(5)).unwrap();
+                    let received = books.invoice("a").unwrap().unwrap().received;
+                    assert_eq!(received, Amount([5, 15][round]));
+                }
+                for key in 0..3 {
+                    if key == made_after {
+                        books.adopt("a", made).unwrap();
+                    }
+                    books.record(received(key, 5, "invoice:a")).unwrap();
+                }
+            }
+            assert_eq!(past(&books), (made_after == 0).then_some(Past::Repeated));
+            serde_json::to_value(books.page(0, 9, true).unwrap()).unwrap()
+        });
+        assert_eq!(lists[0], lists[1]);
+    }
+}
+
+#[test]
+fn terms_that_were_made_twice_with_one_amount_make_no_event() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    let made = |created_unix_ms| Terms { created_unix_ms, ..terms(10) };
+    books.adopt("a", made(2)).unwrap();
+    books.record(received(0, 10, "invoice:a")).unwrap();
+    books.adopt("a", made(1)).unwrap();
+    let all = books.invoices(None, 9, |_| true).unwrap().0;
+    assert_eq!((books.cursors.last_event, all.len(), all[0].terms), (1, 1, made(1)));
+}
+
+#[test]
+fn a_sent_event_that_lacked_its_payee_is_followed_by_one_that_names_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    let (transaction, w) = (thistle_money::TxId(Hash([2; 32])), Some("w"));
+    for (key, id) in [(0, None), (0, None), (1, w), (0, w), (0, w), (1, w), (0, None)] {
+        let kind = Kind::Sent { transaction, to: None, id: id.map(str::to_owned) };
+        books.record(Entry { kind, ..received(key, 7, "") }).unwrap();
+    }
+    let page = books.page(0, 9, false).unwrap();
+    assert_eq!(field(&page, "type"), json!(["sent", "sent", "named"]));
+    assert_eq!(field(&page, "amount"), json!([7, 7, 0]));
+    assert_eq!(field(&page, "payment_id"), json!([null, "w", "w"]));
+    assert!(books.page(0, 9, true).unwrap().events.is_empty());
 }
 
 /// What the books would archive of invoice `a`, beside its terms.

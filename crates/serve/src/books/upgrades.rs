@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use thistle_money::Amount;
 use thistle_store::{Store, StoreError, StoreExt};
+use thistle_wallet::Terms;
 
 use super::events::Facts;
 use super::{AWAITED, Books, FIRST_INVOICES, MOST_SEARCHED, TERMS};
-use crate::invoice::{Terms, reference_in};
+use crate::invoice::reference_in;
 
 impl Books {
     /// 0.1.0 and 0.2.0 kept an invoice as two amounts, and counted only later payments.

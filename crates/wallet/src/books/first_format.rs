@@ -7,6 +7,7 @@ use thistle_store::{StoreError, Table};
 
 use super::{Books, CHORES, Fate, OUTBOX};
 use crate::archive::Chore;
+use crate::chronicle::Line;
 use crate::history::Cause;
 use crate::keyring::Keyring;
 use crate::outbox::PlainLetter;
@@ -30,7 +31,7 @@ impl Books {
         for (serial, name) in self.range::<String>(CHANGES, &[], usize::MAX)? {
             self.store.delete(CHANGES, &serial);
             if !(keys.is_watch_only() && self.forget_archived(&name)?) {
-                self.chronicle_name(&name)?;
+                self.chronicle_line(Line::Attached(name))?;
             }
         }
         if !keys.is_watch_only() {
@@ -53,7 +54,7 @@ impl Books {
             for (_, posting) in self.postings(after, POSTINGS_AT_ONCE)? {
                 match &posting.cause {
                     Cause::Received { .. } if !unarchived.contains(&posting.output.key) => {
-                        self.chronicle_payment(posting)?;
+                        self.chronicle_line(Line::Received(posting.into()))?;
                     }
                     Cause::Sent { transaction, id: Some(_), .. }
                         if self.fate(transaction)? == Some(Fate::Seen) =>

@@ -7,6 +7,8 @@ use thistle_store::{StoreError, StoreExt};
 use super::{Books, HOLES, PASSED_PLACES};
 
 const LEASED: &[u8] = b"leased";
+const NEEDS_REVIEW: &[u8] = b"needs-review";
+const VOUCHED: &[u8] = b"vouched";
 
 #[derive(Default)]
 pub(crate) struct Places {
@@ -16,6 +18,10 @@ pub(crate) struct Places {
     pub closed: BTreeSet<u64>,
     /// The last place that a page has kept for its own writer.
     pub leased: Option<u64>,
+    /// Some page's writer had seen all places before this one decided.
+    pub vouched: u64,
+    /// A place has ceased to be unread since the held lines were last reviewed.
+    pub needs_review: bool,
 }
 
 impl Books {
@@ -25,6 +31,8 @@ impl Books {
             if is_closed { &mut places.closed } else { &mut places.unread }.insert(number);
         }
         self.places.leased = self.store.load(HOLES, LEASED)?;
+        self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
+        self.places.needs_review = self.store.load(HOLES, NEEDS_REVIEW)?.unwrap_or(false);
         Ok(())
     }
 
@@ -34,14 +42,27 @@ impl Books {
         }
     }
 
+    fn strike_unread(&mut self, number: u64) -> bool {
+        let was_unread = self.places.unread.remove(&number);
+        if was_unread {
+            self.set_needs_review(true);
+        }
+        was_unread
+    }
+
+    pub fn set_needs_review(&mut self, needs_review: bool) {
+        self.places.needs_review = needs_review;
+        self.store.save(HOLES, NEEDS_REVIEW, &needs_review);
+    }
+
     pub fn close_place(&mut self, number: u64) {
-        self.places.unread.remove(&number);
+        self.strike_unread(number);
         self.places.closed.insert(number);
         self.store.save(PASSED_PLACES, &number.to_be_bytes(), &(number, true));
     }
 
     pub fn mark_read(&mut self, number: u64) {
-        if self.places.unread.remove(&number) | self.places.closed.remove(&number) {
+        if self.strike_unread(number) | self.places.closed.remove(&number) {
             self.store.delete(PASSED_PLACES, &number.to_be_bytes());
         }
     }
@@ -50,6 +71,13 @@ impl Books {
         if self.places.leased < Some(number) {
             self.places.leased = Some(number);
             self.store.save(HOLES, LEASED, &number);
+        }
+    }
+
+    pub fn vouch_for_places(&mut self, end: u64) {
+        if self.places.vouched < end {
+            self.places.vouched = end;
+            self.store.save(HOLES, VOUCHED, &end);
         }
     }
 

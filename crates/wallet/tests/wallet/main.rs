@@ -15,6 +15,7 @@ mod finality;
 mod floods;
 mod freshness;
 mod handovers;
+mod hidden_pages;
 mod holes;
 mod hostile;
 mod junk;

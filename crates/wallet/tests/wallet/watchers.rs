@@ -42,7 +42,6 @@ fn promise_and_then_stall(town: &mut Town) -> Holder {
 }
 
 #[test]
-#[should_panic(expected = "it stays incomplete")] // Known bug: watch-only-never-complete
 fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let name = promise_and_then_stall(&mut town).name;
@@ -56,7 +55,6 @@ fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
 }
 
 #[test]
-#[should_panic(expected = "it holds them back")] // Known bug: watcher-holds-payment-for-good
 fn a_promise_above_an_old_page_keeps_no_payment_out_of_a_watchers_chronicle() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let writer = promise_and_then_stall(&mut town);

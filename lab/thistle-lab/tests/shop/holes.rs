@@ -7,7 +7,7 @@ use thistle_history::FaultKind;
 use thistle_money::{Address, WalletKeys};
 use thistle_protocol::position_of;
 
-use crate::market::{Market, assert_fails};
+use crate::market::{Market, address, assert_fails};
 
 /// More than any wallet here writes.
 const PAGES: u64 = 12;
@@ -68,13 +68,62 @@ fn a_server_that_is_restored_beside_hidden_terms_completes_their_invoice_with_th
     assert_eq!(market.events(&restored.full, 1), told);
 }
 
+/// The invoice, if the server has it.
+fn find(served: &Served, reference: &str) -> Value {
+    served.full.call(&format!("/v1/invoices/{reference}"), None).unwrap().1
+}
+
+#[test]
+fn a_server_that_is_restored_beside_a_hidden_part_completes_its_invoice_with_the_same_event() {
+    let market = Market::with_nodes(30, None);
+    let (paged, _, lost) = scene(&market);
+    let first = market.restore(paged, "first");
+    market.pay("early part", &address(&first), 4, "invoice:a");
+    market.events(&first.full, 1);
+    bill(&first, "a");
+    market.pay("rest", &address(&first), 6, "invoice:a");
+    let told = market.events(&first.full, 3);
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+
+    let restored = market.restore(paged, "restored");
+    market.wait_until("it has the second part", || {
+        find(&restored, "a")["received"].as_u64() >= Some(6)
+    });
+    market.fleet.strike(FaultKind::Restart, &lost).unwrap();
+    market.wait_until("the invoice is paid", || find(&restored, "a")["status"] == "paid");
+    assert_eq!(market.events(&restored.full, 2).last(), told.last(), "another event completes it");
+    assert_eq!(market.events(&restored.full, 3), told);
+}
+
+#[test]
+fn a_store_that_is_rebuilt_beside_hidden_terms_has_no_copy_complete_their_invoice_again() {
+    let market = Market::with_nodes(30, None);
+    let (paged, _, lost) = scene(&market);
+    let mut first = market.restore(paged, "seller/first");
+    let invoice = bill(&first, "old");
+    market.pay("old", &invoice["address"], 10, "invoice:old");
+    let told = market.events(&first.full, 1);
+    first.stop().unwrap();
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    std::fs::remove_dir_all(market.shop_folder().join("first/store")).unwrap();
+
+    let rebuilt = market.restore(paged, "seller/first");
+    market
+        .wait_until("the terms are archived again", || find(&rebuilt, "old")["backed_up"] == true);
+    let restored = market.restore(paged, "restored");
+    market.wait_until("the invoice is paid", || find(&restored, "old")["status"] == "paid");
+    for copy in [&restored, &rebuilt] {
+        assert_eq!(market.events(&copy.full, 1), told, "it is completed again");
+    }
+}
+
 #[test]
 fn a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not() {
     let market = Market::with_nodes(30, None);
     let (paged, boxed, lost) = scene(&market);
     let writer = market.restore(paged, "writer");
     bill(&writer, "hidden");
-    let mut payment = market.pay("any", &crate::market::address(&market.shop), 1, "");
+    let mut payment = market.pay("any", &address(&market.shop), 1, "");
     let proof = format!("/v1/proofs/{}", payment["keys"][0].take().as_str().unwrap());
     market.fleet.strike(FaultKind::Kill, &lost).unwrap();
 

@@ -57,7 +57,6 @@ fn an_id_whose_payer_lost_its_disk_is_told_as_paid() {
 }
 
 #[test]
-#[should_panic(expected = "no event names it")] // Known bug: sent-event-loses-id
 fn a_payment_that_is_archived_minutes_late_is_named_by_an_event() {
     let disk = MemoryStore::new();
     let (market, _) = pay_unarchived(&disk);
@@ -68,4 +67,11 @@ fn a_payment_that_is_archived_minutes_late_is_named_by_an_event() {
     let is_named = |_: &_| market.events(api, 2).iter().any(|event| event["payment_id"] == "w");
     let named = market.fleet.wait_until(Duration::from_secs(15), "it is named", is_named);
     named.expect("no event names it");
+    let events = market.events(api, 3);
+    let told = |event: &Value| json!([event["type"], event["amount"], event["key"]]);
+    let key = &events[1]["key"];
+    assert_eq!(
+        Vec::from_iter(events[1..].iter().map(told)),
+        [json!(["sent", 7, key]), json!(["named", 0, key])]
+    );
 }

@@ -1,0 +1,171 @@
+//! An invoice's terms and payments stay out of the chronicle while an unread page could change which of
+//! them completes it.
+//!
+//! Lines that follow an unread place are held for each invoice apart, and go in, in the order of their
+//! pages, once no earlier place is unread. They go in sooner if the payments in sight cover the invoice:
+//! the unread page then has no other payment to it, unless it is overpaid. So a copy beside a dead cell
+//! still bills and delivers, and what waits is mostly a part, on which no shop delivers.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::hash;
+use thistle_money::Amount;
+use thistle_store::{StoreError, StoreExt, Table, decode};
+
+use crate::books::Books;
+use crate::chronicle::Line;
+use crate::{Attachment, INVOICE_PREFIX, Past, Terms, Wallet, WalletError};
+
+/// The hash of a memo, a place and a record's index there, to the line.
+const HELD: Table = Table(35);
+
+/// A page's place, and a record's index in it.
+pub(crate) type Position = (u64, u64);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Held {
+    position: Position,
+    line: Line,
+}
+
+impl Held {
+    fn key(&self) -> Vec<u8> {
+        let (place, index) = self.position;
+        [&prefix_of(self.line.name())[..], &place.to_be_bytes(), &index.to_be_bytes()].concat()
+    }
+
+    fn is_terms(&self) -> bool {
+        matches!(self.line, Line::Attached(_))
+    }
+}
+
+fn prefix_of(memo: &str) -> [u8; 32] {
+    hash("thistle/unmatched", &memo).0
+}
+
+/// Whether the archive says that these terms are older than any payment before them.
+fn were_made_first(terms: Terms, attachment: &Attachment) -> bool {
+    Past::of(attachment).map_or(terms.is_of_first_format(), |past| past != Past::Open)
+}
+
+impl Books {
+    /// Chronicles a line of a decided page, or holds it and gives its name, for [`Books::review_held`].
+    pub(crate) fn index_line(
+        &mut self,
+        position: Position,
+        line: Line,
+    ) -> Result<Option<String>, StoreError> {
+        let name = line.name().to_owned();
+        if !name.starts_with(INVOICE_PREFIX) {
+            return self.chronicle_line(line).map(|()| None);
+        }
+        let (new, mut held) = (Held { position, line }, self.held(&prefix_of(&name))?);
+        // These terms are from an earlier page.
+        for outdone in held.extract_if(.., |it| new.is_terms() && it.is_terms()) {
+            self.store.delete(HELD, &outdone.key());
+        }
+        if self.follows_unread_place(&new) {
+            self.store.save(HELD, &new.key(), &new);
+            return Ok(Some(name));
+        }
+        held.retain(|it| it.position < position);
+        self.release(held)?;
+        self.chronicle_line(new.line).map(|()| None)
+    }
+
+    /// Chronicles those of an invoice's held lines that need wait no longer, or else notes what they come to.
+    pub(crate) fn review_held(
+        &mut self,
+        name: &str,
+        is_watch_only: bool,
+    ) -> Result<(), StoreError> {
+        let lines = self.held(&prefix_of(name))?.into_iter();
+        let (mut held, free): (Vec<_>, _) = lines.partition(|it| self.follows_unread_place(it));
+        self.release(free)?;
+        let attachment = self.shown_attachment(name, is_watch_only)?;
+        let Some(attachment) = attachment.filter(|_| !held.is_empty()) else { return Ok(()) };
+        let terms = Terms::of(&attachment).ok();
+        let due = terms.and_then(|terms| terms.amount);
+        // An exchange credits a deposit by its amount, and wants it to name the invoice.
+        if due.is_none() || terms.is_some_and(|terms| were_made_first(terms, &attachment)) {
+            held.sort_by_key(|it| !it.is_terms());
+        }
+        let Some(due) = due else { return self.release(held) };
+        let received = self.total_with(name, &held)?;
+        // Payments that cover it before its terms may have come early, or followed terms on the unread page.
+        let early = &held[..held.iter().position(Held::is_terms).unwrap_or(0)];
+        let is_in_doubt =
+            self.chronicled_total(name)? < due && self.total_with(name, early)? >= due;
+        match received >= due && !is_in_doubt {
+            true => self.release(held),
+            false => self.chronicle_line(Line::Held(name.to_owned(), received)),
+        }
+    }
+
+    /// For terms that no page has, and that therefore follow all payments so far.
+    pub(crate) fn release_all(&mut self, name: &str) -> Result<(), StoreError> {
+        let held = self.held(&prefix_of(name))?;
+        self.release(held)
+    }
+
+    fn follows_unread_place(&self, held: &Held) -> bool {
+        self.places.unread.first().is_some_and(|unread| *unread < held.position.0)
+    }
+
+    /// What the chronicle would have for `name` with these lines. Several pages may have one payment.
+    fn total_with(&self, name: &str, held: &[Held]) -> Result<Amount, StoreError> {
+        let (mut total, mut keys) = (self.chronicled_total(name)?, BTreeSet::new());
+        for Held { line, .. } in held {
+            if let Line::Received(posting) = line
+                && keys.insert(posting.output.key)
+                && self.place_in_chronicle(&posting.output.key)?.is_none()
+            {
+                total.0 = total.0.saturating_add(posting.output.amount.0);
+            }
+        }
+        Ok(total)
+    }
+
+    fn held(&self, prefix: &[u8]) -> Result<Vec<Held>, StoreError> {
+        let mut found = Vec::new();
+        self.store.scan(HELD, prefix, &mut |key, value| {
+            if !key.starts_with(prefix) {
+                return ControlFlow::Break(());
+            }
+            found.push(decode(HELD, value));
+            ControlFlow::Continue(())
+        })?;
+        found.into_iter().collect()
+    }
+
+    fn release(&mut self, lines: Vec<Held>) -> Result<(), StoreError> {
+        lines.into_iter().try_for_each(|held| {
+            self.store.delete(HELD, &held.key());
+            self.chronicle_line(held.line)
+        })
+    }
+}
+
+impl Wallet {
+    /// Reviews all held lines, if a place has been read since the last time. It ends a reading, since each
+    /// of the pages that have reopened together may hold an earlier line of the same invoice.
+    pub(crate) fn release_held(&self) -> Result<(), WalletError> {
+        if !self.read(|books| Ok(books.places.needs_review))? {
+            return Ok(());
+        }
+        self.write(|books| {
+            books.set_needs_review(false);
+            let mut held = books.held(&[])?;
+            held.sort_by_key(|it| it.position);
+            let (held, free): (Vec<_>, _) =
+                held.into_iter().partition(|it| books.follows_unread_place(it));
+            books.release(free)?;
+            let names = BTreeSet::from_iter(held.iter().map(|it| it.line.name()));
+            names.into_iter().try_for_each(|name| books.review_held(name, self.is_watch_only()))
+        })?;
+        self.0.progress.notify_all();
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! Which line of the chronicle completes an invoice, at a copy from which a hole hides a page.
+
+use std::time::Duration;
+
+use thistle_money::Amount;
+use thistle_wallet::{Fact, Past, Payment, Terms};
+use thistle_world::Id;
+
+use crate::completeness::are_apart;
+use crate::holes::lasting;
+use crate::town::{Holder, Town, named};
+use crate::unread_pages::page;
+
+const MEMO: &str = "invoice:a";
+const DUE: Step = Step::Bill(Some(10));
+
+/// Each makes one page, and one line of the chronicle.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Bill(Option<u64>),
+    Pay(u64),
+    /// A page that has nothing to do with the invoice.
+    Other,
+}
+
+struct Scene {
+    town: Town,
+    payer: Holder,
+    first: Holder,
+    lost: Vec<Id>,
+}
+
+impl Scene {
+    /// The first copy takes the steps, and then the cell of `place` alone stalls.
+    fn new(steps: &[Step], place: u64) -> Self {
+        let mut town = Town::new(1, 100, &[(2, 1000); 4]);
+        let is_apart = |name: &u32| {
+            let others = (0..6).filter(|it| *it != place).map(|it| page(&town, *name, it));
+            let flags = (0..3u32).map(|it| lasting(&town, *name, (2u8, it)));
+            are_apart(&town, &[page(&town, *name, place)], &Vec::from_iter(flags.chain(others)))
+        };
+        let name = (3..).find(is_apart).unwrap();
+        let (payer, first) = (town.create(2), town.restore(name));
+        steps.iter().for_each(|step| take(&mut town, &payer, &first, *step));
+        let (lost, _) = town.make_hole(page(&town, name, place));
+        town.go_online(&payer);
+        town.world.run_for(Duration::from_secs(60));
+        Self { town, payer, first, lost }
+    }
+
+    fn restore(&mut self, steps: &[Step]) -> Holder {
+        let copy = self.town.restore(self.first.name);
+        assert!(copy.wallet.balance().has_stalled_records);
+        steps.iter().for_each(|step| take(&mut self.town, &self.payer, &copy, *step));
+        copy
+    }
+
+    /// Gives the invoice's lines at the first copy, and at this one.
+    fn reopen(&mut self, copy: &Holder) -> [Vec<Step>; 2] {
+        self.town.reopen(&self.lost);
+        [&self.first, copy].map(|copy| {
+            self.town.sync(copy);
+            lines(copy)
+        })
+    }
+}
+
+fn take(town: &mut Town, payer: &Holder, copy: &Holder, step: Step) {
+    match step {
+        Step::Bill(amount) => bill(town, copy, amount, None),
+        Step::Pay(units) => {
+            town.send(payer, Payment { id: None, ..named(MEMO, copy, units) }).unwrap();
+            town.sync(copy);
+        }
+        Step::Other => drop(town.attach(copy, "other", 1)),
+    }
+}
+
+fn bill(town: &mut Town, copy: &Holder, amount: Option<u64>, past: Option<Past>) {
+    let terms = Terms { amount: amount.map(Amount), lifetime_s: None, created_unix_ms: 1 };
+    let past = past.map(|past| borsh::to_vec(&past).unwrap()).unwrap_or_default();
+    let wallet = copy.wallet.clone();
+    town.world.block_on(copy.id, async move {
+        assert!(wallet.attach(MEMO.into(), [terms.to_bytes(), past].concat()).unwrap());
+        wallet.await_archived(MEMO).await.unwrap();
+    });
+}
+
+/// The lines that can make an event. Terms that come a second time make none.
+fn lines(copy: &Holder) -> Vec<Step> {
+    let mut lines = Vec::new();
+    for fact in copy.wallet.chronicle(0, usize::MAX).unwrap() {
+        match fact {
+            Fact::Received(entry) => lines.push(Step::Pay(entry.amount.0)),
+            Fact::Attached(it) if it.name == MEMO => {
+                let bill = Step::Bill(Terms::of(&it).unwrap().amount.map(|amount| amount.0));
+                lines.extend((!lines.contains(&bill)).then_some(bill));
+            }
+            Fact::Attached(_) | Fact::Held(..) => {}
+        }
+    }
+    lines
+}
+
+fn held_total(copy: &Holder) -> Option<u64> {
+    let total = |fact| if let Fact::Held(_, total) = fact { Some(total.0) } else { None };
+    copy.wallet.chronicle(0, usize::MAX).unwrap().into_iter().filter_map(total).next_back()
+}
+
+#[test]
+fn copies_agree_on_an_invoice_that_is_paid_in_parts_whichever_page_a_hole_hid() {
+    let [one, two] = [4, 6].map(Step::Pay);
+    for steps in [[DUE, one, two], [one, DUE, two], [one, two, DUE]] {
+        for place in 0..2 {
+            let mut scene = Scene::new(&steps, place);
+            let restored = scene.restore(&[]);
+            let restored = scene.town.run_again(&restored);
+            assert_eq!(scene.reopen(&restored), [steps; 2], "the orders differ, hiding {place}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it() {
+    let mut scene = Scene::new(&[Step::Other], 0);
+    let restored = scene.restore(&[DUE, Step::Pay(4)]);
+    assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(4)));
+    take(&mut scene.town, &scene.payer, &restored, Step::Pay(6));
+    let all = [DUE, Step::Pay(4), Step::Pay(6)];
+    assert_eq!(lines(&restored), all);
+    assert_eq!(scene.reopen(&restored), [all; 2]);
+}
+
+#[test]
+fn a_part_that_came_before_the_hidden_page_counts_toward_the_cover() {
+    let mut scene = Scene::new(&[DUE, Step::Pay(4), Step::Other], 2);
+    let restored = scene.restore(&[Step::Pay(6)]);
+    assert_eq!(lines(&restored), [DUE, Step::Pay(4), Step::Pay(6)]);
+}
+
+#[test]
+fn a_payment_in_full_before_terms_waits_to_learn_whether_the_hidden_page_has_them() {
+    let paid = Step::Pay(10);
+    for (hidden, all) in [(DUE, [DUE, paid]), (Step::Other, [paid, DUE])] {
+        let mut scene = Scene::new(&[hidden, paid], 0);
+        let restored = scene.restore(&[DUE]);
+        assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(10)));
+        assert_eq!(scene.reopen(&restored), [all; 2]);
+    }
+}
+
+#[test]
+fn terms_that_a_rebuilt_store_offers_again_put_no_payment_before_them_at_other_copies() {
+    let all = [DUE, Step::Pay(10)];
+    let mut scene = Scene::new(&all, 0);
+    let rebuilt = scene.restore(&[]);
+    bill(&mut scene.town, &rebuilt, Some(10), Some(Past::Repeated));
+    let other = scene.restore(&[]);
+    assert_eq!(lines(&other), all, "a `matched` event completes it again");
+    assert_eq!(scene.reopen(&other), [all; 2]);
+}
+
+#[test]
+fn a_deposit_follows_its_terms_although_they_are_hidden_and_made_again() {
+    let account = Step::Bill(None);
+    let mut scene = Scene::new(&[account, Step::Pay(100)], 0);
+    let restored = scene.restore(&[Step::Pay(7), account]);
+    let all = [account, Step::Pay(100), Step::Pay(7)];
+    assert_eq!(lines(&restored), all, "its deposits name no invoice");
+    assert_eq!(scene.reopen(&restored), [all; 2]);
+}
+
+/// To keep the order, a copy could complete no invoice for as long as the cell is stalled.
+#[test]
+#[should_panic(expected = "the orders differ")] // Known bug: overpaid-beside-a-stall
+fn copies_agree_on_an_invoice_that_is_paid_again_in_full_beside_a_hole() {
+    let mut scene = Scene::new(&[DUE, Step::Pay(10)], 1);
+    let restored = scene.restore(&[Step::Pay(11)]);
+    let [first, restored] = scene.reopen(&restored);
+    assert_eq!((first.len(), restored.len()), (3, 3));
+    assert_eq!(first, restored, "the orders differ");
+}
+
+#[test]
+#[should_panic(expected = "the running totals differ")] // Known bug: overpaid-beside-a-stall
+fn a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one() {
+    let mut scene = Scene::new(&[Step::Bill(None), Step::Pay(100)], 1);
+    let restored = scene.restore(&[Step::Pay(7)]);
+    let [first, restored] = scene.reopen(&restored);
+    assert_eq!((first.len(), restored.len()), (3, 3));
+    assert_eq!(first, restored, "the running totals differ");
+}
