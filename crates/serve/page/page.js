@@ -26,7 +26,7 @@ function showBalance({ watch_only }, isCurrent) {
   element("unit").hidden = !isCurrent;
   const notes = [
     balance && !isCurrent && `The last count was ${toTokens(spendable)} tokens, which may be too high or too low.`,
-    pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back"}.`,
+    pending && `${toTokens(pending)} more is ${watch_only ? "on its way in, and not final yet" : "change on its way back, or payments to you that are not final yet"}.`,
     frozen && `${toTokens(frozen)} more is frozen, until the nodes that hold it are back.`,
     balance?.has_stalled_records && "A stalled part of the network may hide payments to you. What was counted can still be sent.",
     watch_only && "This wallet is watch-only: it cannot send.",
@@ -44,7 +44,7 @@ async function refreshOrders() {
   const underWay = await get("payments");
   showOrders(underWay);
   const counted = underWay.count === 1 ? "A payment is" : `${underWay.count} payments are`;
-  say("waiting", underWay.count ? `${counted} already waiting to be sent: see the history.` : "", "hint");
+  say("waiting", underWay.count ? `${counted} already waiting: see the history.` : "", "hint");
   await Promise.all([followAttempt(underWay), findLostOrders(underWay)]);
 }
 

@@ -20,6 +20,7 @@ const UNKNOWN = "This payment may or may not have gone through. Trying again can
 const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If you still want it paid, send it again.";
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
+const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
 
 let wallet = "";
 /** @type {Attempt | null} */
@@ -130,15 +131,22 @@ function forgetLastPayment() {
  * @param {boolean} isMeantTwice
  */
 async function newAttempt(isMeantTwice) {
-  const [to, amount, memo] = FIELDS.map((field) => element(field).value);
+  const [to, amount, shownMemo] = FIELDS.map((field) => element(field).value);
   const units = toUnits(amount);
   const asked = Promise.all([get("request", { text: to }), get("payments", { limit: 1000 }), mintId()]);
   const [request, { orders, refused }, minted] = await asked.catch((error) => {
     throw new Error(`${failure(error).message} Nothing was paid.`);
   });
+  // A field drops line breaks, and the recipient needs a request's memo as it is.
+  const memo = shownMemo === request.memo.replace(/[\r\n]/g, "") ? request.memo : shownMemo;
   const id = request.payment_id ?? minted.id;
   const twin = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
-  if (orders.some((it) => it.id === id)) {
+  const earlier = orders.find((it) => it.id === id);
+  if (earlier?.waiting === "refusal") {
+    conclude("This request was still being cancelled or refused, so it was not sent again. Send it once that has ended.", "error");
+    return null;
+  }
+  if (earlier) {
     conclude("This request was waiting already, so nothing more was sent. It is paid only once.", "hint");
     return null;
   }
@@ -159,15 +167,14 @@ async function newAttempt(isMeantTwice) {
 /** @param {boolean} isMeantTwice */
 async function send(isMeantTwice) {
   if (isHandedOver) remember(null);
-  const isFresh = !attempt;
   const current = attempt ?? (await newAttempt(isMeantTwice));
   if (!current) return;
   remember(current);
   say("send-result", "Sending…", "hint");
   try {
     const { amount, repeated } = await pay(current, toUnits(current.amount));
-    if (isFresh && repeated) conclude(PAID_BEFORE, "hint");
-    else if (repeated) concludePaid(current, amount);
+    // A browser resends by itself if a connection breaks, so even a first click may be answered as a repeat.
+    if (repeated) concludePaid(current, amount);
     else conclude(`Sent ${toTokens(amount)} tokens.`, "done");
   } catch (error) {
     const { code, message, refusal } = failure(error);
@@ -204,7 +211,7 @@ export async function followAttempt({ orders, count, refused }) {
     followOrder(waiting);
     if (!isHandedOver) clearForm();
     isHandedOver = true;
-    say("send-result", WAITING, "hint");
+    say("send-result", waiting.waiting === "refusal" ? STOPPING : WAITING, "hint");
   } else {
     const found = await findPayment(asked.id).catch(failure);
     if (isBusy || attempt !== asked) return;

@@ -174,3 +174,66 @@ fn a_payment_that_was_held_back_still_needs_a_word_once_its_twin_is_paid() {
     browser.await_text("#send-result", "Sent 6 tokens");
     market.await_balance(&market.shop, 38_000_000);
 }
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_click_whose_request_arrives_twice_is_told_that_it_paid() {
+    let market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    proxy.treat(Sends::PassedTwice);
+    send(&browser, &market.customer, "7");
+    browser.await_text("#send-result", "Sent 7 tokens");
+    paste(&browser, &request(&market), "");
+    browser.click("#pay");
+    browser.await_text("#send-result", "has been paid once, with 2 tokens");
+    market.await_balance(&market.shop, 41_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_request_that_is_being_cancelled_is_not_said_to_be_on_its_way() {
+    let market = Market::open(None);
+    let ((browser, _proxy), request) = (till(&market), request(&market));
+    paste(&browser, &request, "");
+    market.strike_three(FaultKind::Pause);
+    browser.click("#pay");
+    browser.await_text("#send-result", "sends it as soon as it can");
+    browser.click("#orders button");
+    browser.await_text("#send-result", "is being cancelled or refused");
+    paste(&browser, &request, "");
+    browser.click("#pay");
+    browser.await_text("#send-result", "so it was not sent again");
+    market.strike_three(FaultKind::Resume);
+    browser.await_text("#refused", "cancelled");
+    browser.click("#pay");
+    browser.await_text("#send-result", "Sent 2 tokens");
+    market.await_balance(&market.shop, 48_000_000);
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_request_whose_memo_has_line_breaks_is_paid_with_them() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    let made = market.customer.full.get("/v1/address?amount=2000000&memo=two%0D%0Alines").unwrap();
+    browser.fill("#to", made["uri"].as_str().unwrap());
+    browser.await_value("amount", "2");
+    browser.click("#pay");
+    browser.await_text("#send-result", "Sent 2 tokens");
+    assert_eq!(market.events(&market.shop.full, 2)[1]["memo"], "two\r\nlines");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn pending_money_is_not_called_change_alone() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    // The answer of a wallet that cannot settle a payment outside a stalled cell.
+    browser.evaluate(
+        "void (window.fetch = ((real) => async (url, options) => url.includes('balance')
+            ? Response.json({ spendable: 0, pending: 3000000, frozen: 0, complete: true })
+            : real(url, options))(window.fetch.bind(window)))",
+    );
+    browser.await_text("#balance-note", "3 more is");
+    assert!(browser.text("#balance-note").contains("payments to you"), "it is all called change");
+}

@@ -13,6 +13,8 @@ pub enum Sends {
     Passed,
     Answered502,
     PassedAndAnswered504,
+    /// As a browser does by itself when a connection breaks before the answer.
+    PassedTwice,
 }
 
 struct State {
@@ -82,11 +84,16 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let Some(server) = server.filter(|_| treatment != Sends::Answered502) else {
         return client.write_all(own("502 Bad Gateway").as_bytes());
     };
-    let (mut upstream, mut answer) = (TcpStream::connect(server)?, String::new());
-    upstream.write_all(request.as_bytes())?;
-    upstream.read_to_string(&mut answer)?;
-    if treatment == Sends::PassedAndAnswered504 {
-        answer = own("504 Gateway Timeout");
-    }
+    let pass = || {
+        let mut upstream = TcpStream::connect(&server)?;
+        upstream.write_all(request.as_bytes())?;
+        io::read_to_string(upstream)
+    };
+    let first = pass()?;
+    let answer = match treatment {
+        Sends::PassedAndAnswered504 => own("504 Gateway Timeout"),
+        Sends::PassedTwice => pass()?,
+        _ => first,
+    };
     client.write_all(answer.as_bytes())
 }
