@@ -26,7 +26,7 @@ open are the README's [known issues](../README.md#known-issues). Most belong to 
 | Reads, burns and proofs | [Too few denials](bugs/final-proof-denied-beside-liars.md), [a child after a burn](bugs/child-saved-after-parent-read-burnt.md), [a dropped half](bugs/double-spend-answered-but-never-burns.md), [a false proof](bugs/proof-of-a-payment-nobody-made.md) |
 | Stalled cells | [A restart](bugs/restart-unlists-dead-cell.md), [five down](bugs/five-down-never-listed.md), [a swallowed send](bugs/listed-cell-swallowed-a-send.md) |
 | Tickets and joins | [A listed cell](bugs/join-pays-into-listed-cell.md), [an orphaned draw](bugs/ticket-lost-when-its-only-holder-returns.md) |
-| Cancels and repeats | [Paid after a cancel](bugs/paid-after-cancel.md), [paid by a cancel](bugs/cancel-pays-the-other-order.md), [a repeat that paid again](bugs/send-all-repeat-pays-again.md) |
+| Cancels and repeats | [Paid after a cancel](bugs/paid-after-cancel.md), [paid by a cancel](bugs/cancel-pays-the-other-order.md), [a repeat that paid again](bugs/send-all-repeat-pays-again.md), [a dropped correction](bugs/corrected-send-is-dropped.md) |
 | Notes and balances | [A copied note](bugs/note-copied-to-other-inbox-destroys-payment.md), [the view key](bugs/view-key-deletes-payments.md), [a parked note](bugs/balance-complete-with-parked-note.md), [the end of guards](bugs/stuck-beside-a-hole.md) |
 | Payouts | [Takeovers](bugs/takeover-of-paused-run-pays-twice.md), [a refused run](bugs/refused-run-pays-the-wrong-row.md), [months](bugs/late-row-disarms-repeat-guard.md), [a stray quote](bugs/stray-quote-swallows-a-row.md) |
 | Shops | [Which event completes](bugs/invoice-completed-twice-or-never.md), [a hidden page](bugs/stalled-page-reorders-events.md), [undecided pages](bugs/watch-only-keeps-losing-terms.md), [a busy copy](bugs/busy-copy-starves-the-other.md), [the page](bugs/page-refusal-vanishes.md) |

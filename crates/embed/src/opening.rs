@@ -1,10 +1,16 @@
 //! Giving a wallet a thread of its own.
 
+use std::convert::Infallible;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
 use std::{fmt, thread};
 
 use anyhow::{Context, anyhow};
+use futures_util::future::{Either, select};
+use thistle_client::Client;
+use thistle_wallet::Wallet;
 use tokio::sync::oneshot;
 use zeroize::Zeroizing;
 
@@ -13,6 +19,8 @@ use crate::local::{Desk, Directory, Passphrase, Past, Secret, Session, new_seed,
 use crate::{Error, Handle, Reply};
 
 const PANIC: &str = "the wallet's thread panicked";
+/// How long a wallet may go without learning of another copy's new addresses and payments.
+const READING_GAP: Duration = Duration::from_secs(5);
 
 /// The 24 words that restore all of a wallet's money, for anyone who sees them.
 ///
@@ -78,10 +86,15 @@ impl Handle {
     ///
     /// It waits up to two minutes for a `thistle wallet` command to end, and not for a server or a program.
     pub fn open(folder: impl AsRef<Path>, passphrase: &str) -> Reply<Handle> {
-        let directory = Directory::new(folder.as_ref().to_owned());
+        let directory = Directory::new(anchored(folder.as_ref()));
         let passphrase = Passphrase::new(passphrase.to_owned());
         spawn(|| Session::open(directory, || Ok(passphrase)))
     }
+}
+
+/// What `path` means at the call, since the program may change its working directory afterwards.
+fn anchored(path: &Path) -> PathBuf {
+    std::env::current_dir().unwrap_or_default().join(path)
 }
 
 fn make(
@@ -91,7 +104,7 @@ fn make(
     passphrase: &str,
     past: Past<'static>,
 ) -> Reply<Handle> {
-    let (directory, network_file) = (Directory::new(folder.to_owned()), network_file.to_owned());
+    let (directory, network_file) = (Directory::new(anchored(folder)), anchored(network_file));
     let passphrase = Passphrase::new(passphrase.to_owned());
     spawn(move || Session::make(directory, &network_file, || secret, || Ok(passphrase), past))
 }
@@ -133,7 +146,12 @@ fn serve(session: &mut Session, desk: &mut Desk) -> anyhow::Result<()> {
     let (wallet, client) = (session.wallet.clone(), session.client());
     session.block_on(async {
         wallet.go_online();
-        desk.serve(&wallet, &client).await
+        let (served, reading) =
+            (pin!(desk.serve(&wallet, &client)), pin!(keep_reading(&wallet, &client)));
+        match select(served, reading).await {
+            Either::Left((served, _)) => served,
+            Either::Right((never, _)) => match never {},
+        }
     })??;
     // Whoever opens the folder now has only to wait.
     let announced = session.directory.announce(&Holder::Command);
@@ -141,4 +159,13 @@ fn serve(session: &mut Session, desk: &mut Desk) -> anyhow::Result<()> {
     session.try_to_archive()?;
     wallet.flush()?;
     announced
+}
+
+/// No inbox that the wallet watches tells of a payment to an address that another copy has just made.
+async fn keep_reading(wallet: &Wallet, client: &Client) -> Infallible {
+    loop {
+        client.sleep(READING_GAP).await;
+        // The next reading makes up for this one, and the desk hears of a failed disk.
+        let _ = wallet.read_archive().await;
+    }
 }

@@ -1,5 +1,7 @@
 //! Paying. Every payment has an id, so that any call can be repeated.
 
+use std::time::Duration;
+
 use thistle_client::Client;
 use thistle_money::{Amount, NetworkId};
 use thistle_wallet::{
@@ -9,6 +11,9 @@ use thistle_wallet::{
 
 use crate::session::unix_ms;
 use crate::{Error, Handle, Reply};
+
+/// How long the answer that a payment is paid waits for the archive.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A payment to one recipient.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +70,7 @@ impl Pay {
 
 impl Handle {
     /// Pays, and replies once the network has saved the payment. A repeat gives the first one's receipt.
+    /// The reply also [waits for the archive](Self::await_archive).
     ///
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
@@ -113,9 +119,29 @@ impl Handle {
     /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
     /// It is stored first, and goes on after a time-out or a restart. To pay after all, take a new id.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
-        self.conclude(id.into(), async |wallet, id| {
-            wallet.cancel(id.to_owned()).await.map_err(unstopped)
+        let (id, patience, archive_patience) = (id.into(), self.patience, self.archive_patience());
+        self.call(async move |wallet, client| {
+            check_id(&id)?;
+            let Some(is_paid) = client.timeout(patience, wallet.cancel(id.clone())).await else {
+                return Err(unfinished(&wallet, &id).await?);
+            };
+            let is_paid = is_paid.map_err(unstopped)?;
+            if is_paid {
+                await_archive(&wallet, &client, archive_patience).await;
+            }
+            Ok(is_paid)
         })
+    }
+
+    /// Waits up to 2 seconds until a restore would show whom the payments so far have paid. It belongs
+    /// before telling anybody that one is paid, and the calls that pay or cancel do so themselves.
+    pub fn await_archive(&self) -> Reply<()> {
+        let patience = self.archive_patience();
+        self.run(async move |wallet, client| await_archive(&wallet, &client, patience).await)
+    }
+
+    fn archive_patience(&self) -> Option<Duration> {
+        self.awaits_archive.then(|| self.patience.min(ARCHIVE_PATIENCE))
     }
 
     fn place(
@@ -124,39 +150,53 @@ impl Handle {
         refusal: Option<String>,
         has_expired: bool,
     ) -> Reply<Receipt> {
-        self.conclude(payment.id.clone().unwrap_or_default(), async move |wallet, id| {
-            // An order that was placed in time stands, and a repeat of it must learn its outcome.
-            if has_expired
-                && !matches!(wallet.order(id)?, OrderState::UnderWay(_))
-                && !wallet.is_paid(id.to_owned()).await.map_err(unstopped)?
-            {
-                return Err(Error::Expired);
-            }
-            Ok(wallet.send_chosen(payment, refusal).await?)
+        let (patience, archive_patience) = (self.patience, self.archive_patience());
+        self.call(async move |wallet, client| {
+            let id = payment.id.as_deref().unwrap_or_default();
+            check_id(id)?;
+            let pay = async {
+                // An order that was placed in time stands, and a repeat of it must learn its outcome.
+                if has_expired
+                    && !matches!(wallet.order(id)?, OrderState::UnderWay(_))
+                    && !wallet.is_paid(id.to_owned()).await.map_err(unstopped)?
+                {
+                    return Err(Error::Expired);
+                }
+                Ok(wallet.send_chosen(payment.clone(), refusal.clone()).await?)
+            };
+            let Some(outcome) = client.timeout(patience, pay).await else {
+                // Such an id follows no refusal, whichever the caller names.
+                let refusal = refusal.filter(|_| !payment.has_lookalike_id());
+                return Err(match wallet.goes_on_with(&payment, refusal.as_deref())? {
+                    true => unfinished(&wallet, id).await?,
+                    false => SendError::IdInUse.into(),
+                });
+            };
+            let receipt = outcome?;
+            await_archive(&wallet, &client, archive_patience).await;
+            Ok(receipt)
         })
     }
+}
 
-    /// Waits for `job` within the handle's patience. What it has begun in the wallet goes on regardless.
-    fn conclude<T: Send + 'static>(
-        &self,
-        id: String,
-        job: impl AsyncFnOnce(&Wallet, &str) -> Result<T, Error> + Send + 'static,
-    ) -> Reply<T> {
-        let patience = self.patience;
-        self.call(async move |wallet, client: Client| {
-            if !(1..=MAX_ID_BYTES).contains(&id.len()) {
-                return Err(SendError::Invalid(InvalidPayment::Id).into());
-            }
-            if let Some(outcome) = client.timeout(patience, job(&wallet, &id)).await {
-                return outcome;
-            }
-            // The error says that a restart goes on with the order.
-            wallet.durable().await?;
-            Err(Error::Unfinished(match wallet.order(&id)? {
-                OrderState::UnderWay(order) => Some(order.waiting),
-                _ => None,
-            }))
-        })
+fn check_id(id: &str) -> Result<(), SendError> {
+    let is_valid = (1..=MAX_ID_BYTES).contains(&id.len());
+    is_valid.then_some(()).ok_or(SendError::Invalid(InvalidPayment::Id))
+}
+
+/// The error says that a restart goes on with the order or the cancel, so that is on disk first.
+async fn unfinished(wallet: &Wallet, id: &str) -> Result<Error, WalletError> {
+    wallet.durable().await?;
+    Ok(Error::Unfinished(match wallet.order(id)? {
+        OrderState::UnderWay(order) => Some(order.waiting),
+        _ => None,
+    }))
+}
+
+/// The payment is made whatever comes of this, and the archiving goes on after a time-out.
+async fn await_archive(wallet: &Wallet, client: &Client, patience: Option<Duration>) {
+    if let Some(patience) = patience {
+        let _ = client.timeout(patience, wallet.await_archive()).await;
     }
 }
 

@@ -200,9 +200,11 @@ impl Session {
     }
 
     /// A handle on the wallet, whose calls are served while this thread is in [`Session::block_on`].
+    /// Its payments do not wait for the archive: follow them with [`Session::try_to_archive`].
     pub fn handle(&self) -> Handle {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        let (handle, mut desk) = Desk::new(&wallet, &client);
+        let (mut handle, mut desk) = Desk::new(&wallet, &client);
+        handle.awaits_archive = false;
         drop(self.client().spawn(async move { desk.serve(&wallet, &client).await }));
         handle
     }

@@ -72,7 +72,9 @@ impl From<SendError> for Failure {
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
             SendError::Busy => Code::Busy,
-            SendError::Wallet(_) | SendError::IdStalled => Code::OutcomeUnknown,
+            SendError::Wallet(_) | SendError::IdStalled | SendError::IdInUse => {
+                Code::OutcomeUnknown
+            }
         };
         code.because(reason_of(&error))
     }
@@ -122,7 +124,6 @@ pub(crate) async fn send(
         Ok(receipt) => receipt,
         Err(error) => return Err(failure_of_order(&shop, id, error).await),
     };
-    shop.await_archive().await;
     Ok(describe(&id, &receipt))
 }
 
@@ -184,7 +185,7 @@ pub(crate) async fn find(
 ) -> Result<Json<Value>, Failure> {
     let found = shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await);
     let paid = found.await??;
-    shop.await_archive().await;
+    let _ = shop.wallet.await_archive().await;
     Ok(paid)
 }
 
@@ -194,9 +195,6 @@ pub(crate) async fn cancel(
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
     let is_paid = shop.wallet.with_patience(PATIENCE).cancel(&id).await.map_err(failure)?;
-    if is_paid {
-        shop.await_archive().await;
-    }
     Ok(Json(json!({ "id": id, "paid": is_paid })))
 }
 

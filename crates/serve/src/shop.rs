@@ -57,15 +57,6 @@ impl Shop {
         self.has_copied(last_entry, NETWORK_PATIENCE).await
     }
 
-    /// For every answer that a payment is paid. A restore learns whom it paid from the archive, or else
-    /// from a repeat.
-    pub async fn await_archive(&self) {
-        let archived = self.wallet.run(async |wallet, client| {
-            client.timeout(NETWORK_PATIENCE, wallet.await_archive()).await
-        });
-        let _ = archived.await;
-    }
-
     /// Waits until the books have the wallet's chronicle as it is now, and its payments up to `last_entry`.
     pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
         let last_fact = self.wallet.ask(Wallet::chronicle_length).await??;

@@ -186,10 +186,7 @@ fn find_repeat(
     patience: &Patience,
 ) -> Result<Option<Untold>> {
     let Asked { request, naming, .. } = asked;
-    let is_twin = |it: &Recipient| {
-        it.payee == Payee::Address(request.address)
-            && request.amount.is_none_or(|amount| amount == it.amount)
-    };
+    let is_twin = |it| is_twin(request, it);
     ensure!(
         !session.wallet.unnamed_orders()?.iter().flat_map(|it| &it.recipients).any(is_twin),
         "an earlier payment of this amount to this address is still under way, so this command \
@@ -304,6 +301,9 @@ fn begin(
         id.as_ref().is_none_or(|id| (1..=MAX_ID_BYTES).contains(&id.len())),
         SendError::Invalid(InvalidPayment::Id)
     );
+    if let Some(id) = &id {
+        refuse_other_terms(session, id, request)?;
+    }
     let amount = match request.amount {
         Some(amount) => amount,
         None => whole_balance(session, id.as_deref(), patience)?,
@@ -314,6 +314,24 @@ fn begin(
         this.id = session.block_on(wallet.mint_id(&terms, patience.for_payment()))??;
     }
     Ok(this)
+}
+
+/// A send would only wake the id's order, which someone who corrects a slip still has time to cancel.
+fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Result<()> {
+    let OrderState::UnderWay(order) = session.wallet.order(id)? else { return Ok(()) };
+    let is_asked = |it: &Recipient| is_twin(request, it) && it.memo == request.memo;
+    ensure!(
+        matches!(&order.recipients[..], [sole] if is_asked(sole)),
+        "an earlier payment with the id {id:?} and another address, amount or memo is still under \
+         way, so this command began no other. `history` shows it. Any `sync` or `send` goes on with \
+         that one, unless you `cancel` its id first; then send this one with a new --id"
+    );
+    Ok(())
+}
+
+fn is_twin(request: &PaymentUri, recipient: &Recipient) -> bool {
+    recipient.payee == Payee::Address(request.address)
+        && request.amount.is_none_or(|amount| amount == recipient.amount)
 }
 
 /// With no id from the user, a repeat may also be meant as a second payment. Success would hide

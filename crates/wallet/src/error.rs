@@ -121,6 +121,13 @@ pub enum SendError {
          holds no coin, and is paid if that cell reopens"
     )]
     IdStalled,
+    /// The wait ended while the request stood behind another order or a cancel of its id.
+    #[error(
+        "this request was not stored, and nothing goes on with it: its id is in use by an earlier \
+         payment or a cancel, which has not ended. Such a payment may or may not go through. Cancel \
+         the id to stop it, or repeat this request"
+    )]
+    IdInUse,
     /// The idempotency key belongs to a payment with other recipients, amounts or memos.
     #[error("this id already paid a different payment. Nothing more was paid; choose another id")]
     IdReused,
@@ -163,7 +170,10 @@ impl SendError {
     /// Whether no copy of the wallet will pay this payment unless it is asked for again. If not, the
     /// outcome is unknown, and a repeat with the same id finds it out.
     pub fn is_refusal(&self) -> bool {
-        !matches!(self, Self::Busy | Self::IdStalled | Self::WatchOnly | Self::Wallet(_))
+        !matches!(
+            self,
+            Self::Busy | Self::IdStalled | Self::IdInUse | Self::WatchOnly | Self::Wallet(_)
+        )
     }
 }
 

@@ -7,7 +7,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Barrier, RwLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -17,6 +17,7 @@ use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const NETWORK: &str = "net/network.toml";
 const FOLLOWED: &str = "THISTLE_TEST_FOLLOWED";
+const WANDERS: &str = "THISTLE_TEST_WANDERS";
 const HANG: Duration = Duration::from_secs(120);
 
 struct Scene {
@@ -203,6 +204,89 @@ fn in_an_outage_a_handle_says_what_it_cannot_know_and_pays_after_a_restart() {
     let key = take(&bob, Cursor::START, 1)[0].key;
     assert_eq!(alice.pay(pay).wait().unwrap().outputs[0].key, key);
     assert_eq!(spendable(&bob), TOKEN);
+}
+
+#[test]
+fn only_a_request_that_is_stored_is_said_to_go_on() {
+    let scene = Scene::new(7);
+    let ((alice, words), (bob, _)) = (scene.funded("alice"), scene.create("bob"));
+    let pay = |id, tokens| Pay::new(id, bob.address(), Amount(tokens * TOKEN));
+    let standby = scene.restore("standby", &words).unwrap();
+    assert!(standby.pay(pay("house", 1500)).wait().unwrap_err().is_refusal());
+    let refusal = standby.last_refusal("house").wait().unwrap();
+    standby.close().wait().unwrap();
+
+    scene.signal(0..7, Signal::STOP);
+    let hasty = alice.with_patience(Duration::from_millis(300));
+    let stored = [pay("rent", 1), pay("rent", 1), pay("house", 1500)];
+    let stored = stored.map(|pay| hasty.pay(pay).wait());
+    let cancel = hasty.cancel("gift").wait();
+    let dropped = [pay("rent", 2), pay("house", 1500).after_refusal(refusal), pay("gift", 4)];
+    let dropped = dropped.map(|pay| hasty.pay(pay).wait().unwrap_err());
+    scene.signal(0..7, Signal::CONT);
+    assert!(stored.iter().all(|it| matches!(it, Err(Error::Unfinished(Some(_))))), "{stored:?}");
+    assert!(matches!(cancel, Err(Error::Unfinished(_))));
+    for error in dropped {
+        assert!(matches!(error, Error::Send(SendError::IdInUse)) && !error.is_refusal(), "{error}");
+    }
+    assert!(matches!(alice.pay(pay("rent", 2)).wait(), Err(Error::Send(SendError::IdReused))));
+    assert_eq!(spendable(&bob), TOKEN);
+}
+
+#[test]
+fn a_restore_knows_whom_an_answered_payment_paid() {
+    let scene = Scene::new(7);
+    let ((alice, words), (bob, _)) = (scene.funded("alice"), scene.create("bob"));
+    let pay = Pay::new("rent", bob.address(), Amount::TOKEN).memo("March");
+    let began = Instant::now();
+    let key = alice.pay(pay).wait().unwrap().outputs[0].key;
+    // On a machine this slow the reply may have given up on the archive, as it is allowed to.
+    if began.elapsed() >= Duration::from_secs(2) {
+        alice.run(async |wallet, _| wallet.await_archive().await).wait().unwrap().unwrap();
+    }
+    // The first copy is not closed, and would archive by itself only after 40 s.
+    let restored = scene.restore("again", &words).unwrap();
+    assert_eq!(spendable(&restored), 999 * TOKEN);
+    let history = restored.history(0, 10).wait().unwrap();
+    let sent = history.iter().find(|entry| entry.key == key);
+    assert_eq!(sent.map(|entry| &*entry.memo), Some("March"), "{history:?}");
+}
+
+#[test]
+fn a_watch_only_reader_sees_a_payment_to_an_address_that_is_newer_than_it() {
+    let scene = Scene::new(7);
+    let ((alice, _), (bob, _)) = (scene.funded("alice"), scene.create("bob"));
+    bob.close().wait().unwrap();
+    let (folder, bob) = (&scene.folder, || scene.open("bob").unwrap());
+    let view_key = folder.run("wallet --dir bob view-key");
+    let watcher = Handle::watch(folder.path("watcher"), folder.path(NETWORK), &view_key, "test");
+    let (watcher, bob) = (watcher.wait().unwrap(), bob());
+    watcher.sync().wait().unwrap();
+    let pay = Pay::new("rent", bob.fresh_address().wait().unwrap(), Amount::TOKEN);
+    let key = alice.pay(pay).wait().unwrap().outputs[0].key;
+    assert_eq!(take(&bob, Cursor::START, 1)[0].key, key);
+    assert_eq!(take(&watcher, Cursor::START, 1)[0].key, key);
+}
+
+/// The working directory belongs to the whole process, so the test runs in one of its own.
+#[test]
+fn a_wallet_keeps_its_folder_when_the_program_changes_directory() {
+    if std::env::var_os(WANDERS).is_some() {
+        let (made, _) = Handle::create("shop", NETWORK, "test").wait().unwrap();
+        let wander = |wallet: Handle| {
+            std::env::set_current_dir("net").unwrap();
+            wallet.close().wait().unwrap();
+            std::env::set_current_dir("..").unwrap();
+        };
+        wander(made);
+        return wander(Handle::open("shop", "test").wait().unwrap());
+    }
+    let scene = Scene::new(7);
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", thread::current().name().unwrap()]);
+    let output = command.env(WANDERS, "1").current_dir(scene.folder.path("")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    assert!(scene.folder.path("shop/keys.json").exists());
 }
 
 #[test]

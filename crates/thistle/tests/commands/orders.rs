@@ -42,6 +42,30 @@ fn sends_that_timed_out_are_listed_and_pay_once_unless_they_are_cancelled() {
 }
 
 #[test]
+fn a_send_that_corrects_a_waiting_one_is_told_in_time_to_cancel_it() {
+    let folder = Folder::new();
+    let devnet = folder.devnet("net");
+    let [alice, wrong, right] =
+        ["alice", "wrong", "right"].map(|name| folder.create_wallet(name, NETWORK));
+    folder.run(&format!("wallet --dir net/treasury send {alice} 100"));
+    folder.run("wallet --dir alice sync");
+    drop(devnet);
+    let send = |terms: &str| format!("wallet --dir alice send {terms} --id rent");
+    let slip = send(&format!("{wrong} 40 --timeout 1"));
+    folder.refuses(&slip, "also goes on with it");
+    folder.refuses(&send(&format!("{right} 40 --timeout 1")), "another address, amount or memo");
+    folder.refuses(&slip, "also goes on with it");
+
+    let _devnet = folder.devnet("net");
+    for terms in [format!("{right} 40"), format!("{right} all"), format!("{wrong} 4")] {
+        folder.refuses(&send(&terms), "another address, amount or memo");
+    }
+    folder.run("wallet --dir alice cancel rent");
+    folder.run(&format!("wallet --dir alice send {right} 40 --id rent-2"));
+    assert_eq!(["wrong", "right"].map(|name| folder.synced_balance(name)), [0, 40 * TOKEN]);
+}
+
+#[test]
 fn a_request_with_an_amount_is_paid_once_from_any_copy_and_one_without_any_number_of_times() {
     let folder = Folder::new();
     let _devnet = folder.devnet("net");

@@ -83,6 +83,8 @@ impl Wallet {
     /// It keeps trying for as long as the network is unavailable, and dropping the future does not
     /// cancel the payment. An order with an id is on disk before it can be paid, goes on after a
     /// restart, and is joined by a repeat. See [`SendError::is_refusal`] for what an error promises.
+    /// A call that finds its id in use by another order or a cancel waits for that to end, and until then
+    /// nothing of it [goes on](Wallet::goes_on_with) without its caller.
     ///
     /// The call follows the id's refusals that this copy has recorded by now. A request that may have
     /// been on its way for some time belongs in [`Wallet::send_after`].
@@ -105,19 +107,43 @@ impl Wallet {
         let Some(id) = order.id.clone() else {
             return self.request(order, Generation::FIRST).await;
         };
-        let generation = refusal.map_or(Ok(Generation::FIRST), |name| self.life_after(&id, &name));
+        let generation = self.generation_after(&id, refusal.as_deref())?;
         // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
         let is_paid = self.receipt(&id)?.is_some();
-        let request = self.request(order, generation.map_err(SendError::Invalid)?);
+        let request = self.request(order, generation);
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
         let answer = self.unless_stalled(|| self.address_of(&Lasting::Id(&id)), request).await;
         let Some(answer) = answer else {
             self.durable().await?;
-            return Err(SendError::IdStalled);
+            let goes_on = self.goes_on_with(&payment, refusal.as_deref())?;
+            return Err(if goes_on { SendError::IdStalled } else { SendError::IdInUse });
         };
         answer
+    }
+
+    /// Whether this copy has stored the request that [`Wallet::send_after`] was given, or has paid it.
+    /// A caller that stops waiting may say that its payment goes on only if so.
+    pub fn goes_on_with(
+        &self,
+        payment: &Payment,
+        refusal: Option<&str>,
+    ) -> Result<bool, SendError> {
+        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
+        let Some(id) = &order.id else { return Ok(false) };
+        let life = self.generation_after(id, refusal)?.life();
+        let is_this =
+            |it: Placed| it.order.digest() == order.digest() && life <= it.generation.life();
+        Ok(self.read(|books| {
+            Ok(books.placed(id)?.is_some_and(is_this)
+                || books.receipt_for(&order)?.is_some_and(|paid| paid.is_ok()))
+        })?)
+    }
+
+    fn generation_after(&self, id: &str, refusal: Option<&str>) -> Result<Generation, SendError> {
+        let generation = refusal.map_or(Ok(Generation::FIRST), |name| self.life_after(id, name));
+        generation.map_err(SendError::Invalid)
     }
 
     async fn request(&self, order: Order, generation: Generation) -> Result<Receipt, SendError> {
@@ -153,7 +179,7 @@ impl Wallet {
             return Ok(OrderState::Paid(receipt));
         }
         if let Some(placed) = self.read(|books| books.placed(id))? {
-            return Ok(OrderState::UnderWay(self.describe(placed)));
+            return Ok(OrderState::UnderWay(self.describe(placed)?));
         }
         if let Some(order) = self.half_done_orders(Some(id))?.pop() {
             return Ok(OrderState::UnderWay(order));
@@ -166,7 +192,9 @@ impl Wallet {
     pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
         let placed = self.read(|books| books.placed_orders())?;
         let mut orders = self.half_done_orders(None)?;
-        orders.extend(placed.into_iter().map(|placed| self.describe(placed)));
+        for placed in placed {
+            orders.push(self.describe(placed)?);
+        }
         orders.sort_by_key(|order| order.unix_ms);
         Ok(orders)
     }
@@ -256,14 +284,18 @@ impl Wallet {
         hash("thistle/order-terms", &terms)
     }
 
-    fn describe(&self, placed: Placed) -> OpenOrder {
+    fn describe(&self, placed: Placed) -> Result<OpenOrder, WalletError> {
         let id = placed.order.id.expect("only orders with ids are stored");
-        let waiting = self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get());
-        let waiting =
-            if self.is_slot_stalled(&Lasting::Id(&id)) { Waiting::Stalled } else { waiting };
+        let waiting = if self.is_being_cancelled(&id)? {
+            Waiting::Refusal
+        } else if self.is_slot_stalled(&Lasting::Id(&id)) {
+            Waiting::Stalled
+        } else {
+            self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get())
+        };
         let lines = placed.order.lines.iter();
         let recipients = lines.map(|line| line.recipient(self.0.keys.network)).collect();
-        OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting }
+        Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting })
     }
 
     fn place(&self, order: Order, generation: Generation) -> Result<Rc<Handle>, SendError> {

@@ -231,6 +231,7 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
         let error = town.send(&payer, named(&id, &shop, 10)).unwrap_err();
         assert!(error == SendError::IdStalled && !error.is_refusal());
     }
+    assert_eq!(town.send(&payer, named(&id, &shop, 20)), Err(SendError::IdInUse));
     assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Stalled);
     town.sync(&payer);
     assert_eq!(payer.wallet.balance().spendable, Amount(1000));
@@ -285,6 +286,18 @@ fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken
     town.world.run_for(Duration::from_secs(60));
     town.send(&payer, named(&id, &shop, 10)).unwrap();
     town.wait_for(&shop, 10);
+}
+
+#[test]
+fn a_cancelled_order_whose_id_is_in_a_hole_is_listed_as_being_refused() {
+    let mut town = Town::new(1, 60, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.make_hole(lasting(&town, 1, (0u8, "rent")));
+    assert_eq!(town.send(&payer, named("rent", &shop, 10)), Err(SendError::IdStalled));
+    let wallet = payer.wallet.clone();
+    let _cancel = town.world.spawn(payer.id, async move { wallet.cancel("rent".into()).await });
+    town.world.run_for(Duration::from_secs(1));
+    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Refusal);
 }
 
 #[test]
