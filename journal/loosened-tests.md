@@ -17,7 +17,7 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
 | `forgotten-dealers`, which waited 15 s before it asked for the admission | The wait is now 1 s, and a majority must hold the admission when the holders exit, which is all that a release asks. With no wait about 10 seeds of 3,000 fail, and none does in 0.3.0. Their last member has it within 0.2 s. The mutant `forget-dealers` fails 10 seeds of 10. |
-| `a_dead_cell_is_listed_half_a_minute…`, which asked one client | Restored. After 50 s every node must list the cell, and so must the client. |
+| `a_dead_cell_is_listed_within_half_a_minute…`, which asked one client | Restored. After 30 s every node must list the cell, and so must the client. |
 | `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excused any node that was starting, and now only one with fewer than 4 running jurors, which cannot start. That is 4 nodes in its 5 fleets. |
 | The farewell tests of `inherited_marks.rs`, which also took `Absent` | They require `Unsaved`. The one that is expected to fail does so only on `Undecided`. |
 | `a_caller_who_keeps_asking…`, with 1,500 dormant parents for 3,000 | With 1,500 it gets 12 complete answers, and 1 without its fix. It now also plays 3,000 for a caller who waits 3 s. With 2 s those give no complete answer, and that form is back as a test of [the open bug](bugs/waiting-notes-make-invoices-unknown.md). |
