@@ -54,7 +54,7 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | The lab's `copy` check, which excuses a retirement | As strict (read). It excuses only an exit that was asked for and completed. |
 | `idle` waits 15 s, and gives each node an address; the second full-size run was easier | Measurements, which assert nothing (read). They say nothing of a node's first 15 s, of crowded nodes, or of the first run's load. |
 | `checks/user` wipes only in calm, and has no cheating payer | Unchanged (read). It now has liars beside served wallets, and a cell that stays dead while payees look. Cheating payers are in the wallet's tests and the simulator. |
-| CI plays 8 of the 50 fault runs, and no long search or fuzzer | Unchanged. None was taken out of CI. |
+| CI plays 8 of the 50 fault runs, and no long search or fuzzer | Unchanged. Run once for this review, the ignored searches of membership and of long storms pass, and so does the ignored test of joins. That of handovers was stopped unfinished after 11 minutes. The fuzzers were not run. |
 
 ## Promises that the manual narrowed
 
