@@ -5,7 +5,7 @@ from collections.abc import Callable
 import pytest
 
 from tests.test_user import Story
-from user.payouts import TAKEN_OVER, corrected
+from user.payouts import FORGOTTEN, TAKEN_OVER, VEILED, corrected
 from user.program import KILLED, Entry
 
 CORRECTS = (
@@ -71,3 +71,30 @@ def test_a_correction_of_a_payout_that_never_ran_is_no_known_bug() -> None:
 def test_a_file_with_a_row_that_is_paid_is_no_mere_correction() -> None:
     assert corrected(CORRECTS) == {"a"}
     assert not corrected(CORRECTS + '  row 3: the same row was paid by the payout with --id "a"')
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [lambda r: r.killed["about"].pop("released"), lambda r: r.killed.update({"code": 0, "answer": {}})],
+)
+def test_a_correction_of_a_forgotten_payout_needs_an_earlier_release(
+    damage: Callable[[Rivals], object],
+) -> None:
+    rivals = Rivals()
+    rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
+    rivals.killed["about"]["released"] = True
+    rivals.payout("c", 1, CORRECTS.replace('the payout with --id "a"', FORGOTTEN))
+    rivals.payout("a", 0)
+    assert not {"takeover", "late_takeover"} & rivals.rules()
+    damage(rivals)
+    assert {"takeover", "late_takeover"} & rivals.rules()
+
+
+def test_a_stalled_cell_is_blamed_only_beside_a_fault() -> None:
+    rivals = Rivals()
+    rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
+    refused = rivals.payout("c", 1, VEILED)
+    assert "late_takeover" in rivals.rules()
+    fault = rivals.add("fault", {"fault": "stall", "nodes": [], "no_quorum": False}, None)
+    fault["start_s"] = refused["start_s"]
+    assert "late_takeover" not in rivals.rules()

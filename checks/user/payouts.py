@@ -10,7 +10,13 @@ from verdict import Violation, Violations
 
 TAKEN_OVER = " was taken over, and pays no more"
 ROW_PROBLEM = re.compile(r"^  row \d+: (.*)$", re.MULTILINE)
-CORRECTION = re.compile(r'its address was paid by (?:the payout with --id "(.*)"|a payout without --id)')
+FORGOTTEN = "a payout made with Thistle 0.2.0 or earlier, or booked in a stalled cell"
+CORRECTION = re.compile(
+    f'its address was paid by (?:the payout with --id "(.*)"|({FORGOTTEN})|a payout without --id)'
+)
+VEILED = "whose end a stalled cell hides"
+LISTED_S = 60
+"""How long after a fault a cell may still be listed as stalled."""
 
 
 def id_in(arguments: list[str]) -> str:
@@ -20,7 +26,7 @@ def id_in(arguments: list[str]) -> str:
 def corrected(error: str) -> set[str]:
     """The payouts whose rows a file was taken to correct. Empty if any row was refused for more than that."""
     matches = [CORRECTION.fullmatch(problem) for problem in ROW_PROBLEM.findall(error)]
-    return {match[1] or "" for match in matches if match} if all(matches) else set()
+    return {match[1] or match[2] or "" for match in matches if match} if all(matches) else set()
 
 
 def takeovers(books: Books) -> Violations:
@@ -44,7 +50,7 @@ def corrections(books: Books) -> Violations:
     for entry in _runs(books):
         for name in corrected(entry["error"]) if _is_takeover(entry) else []:
             runs = [run for run in _runs(books, entry) if run["start_s"] < entry["end_s"]]
-            blamed = [run for run in runs if id_in(run["arguments"]) == name]
+            blamed = [run for run in runs if _may_be_called(books, run, name, entry)]
             sheets = {_rows(run) for run in blamed if not _rows(run) & _rows(entry)}
             payouts = [[run for run in blamed if _rows(run) == sheet] for sheet in sheets]
             payouts = [own for own in payouts if _payees(own[0]) & _payees(entry)]
@@ -52,6 +58,13 @@ def corrections(books: Books) -> Violations:
                 yield Violation("takeover", f"{name_of(entry)} has no cause to blame {name!r}")
             elif not any(_takeovers_of(own, runs, _done_s(own)) for own in payouts):
                 yield Violation("late_takeover", f"{name_of(entry)} takes {name!r} for cut short")
+
+
+def veils(books: Books) -> Violations:
+    """A stalled cell is blamed only while there can be one."""
+    for entry in _runs(books):
+        if VEILED in entry["error"] and not _may_meet_a_stall(books, entry):
+            yield Violation("late_takeover", f"{name_of(entry)} blames a stalled cell, and there is none")
 
 
 def wages(books: Books) -> Violations:
@@ -63,6 +76,18 @@ def wages(books: Books) -> Violations:
             yield Violation("paid_twice", f"{name_of(entry)} shows {extra} rows too many")
         if lacking := (owed - paid).total():
             yield Violation("row_unpaid", f"{name_of(entry)} lacks {lacking} rows")
+
+
+def _may_be_called(books: Books, run: Entry, name: str, refused: Entry) -> bool:
+    """A payout's name is forgotten if an earlier release ran it, or a stalled cell hides its booking."""
+    if name == FORGOTTEN:
+        return bool(run["about"].get("released")) or _may_meet_a_stall(books, refused)
+    return id_in(run["arguments"]) == name
+
+
+def _may_meet_a_stall(books: Books, run: Entry) -> bool:
+    faults = (entry for entry in books.record if entry["kind"] == "fault")
+    return any(it["start_s"] < run["end_s"] and run["start_s"] < it["end_s"] + LISTED_S for it in faults)
 
 
 def _done_s(payout: list[Entry]) -> float:
@@ -102,4 +127,4 @@ def _payees(run: Entry) -> set[str]:
     return {row["to"] for row in run["about"].get("pays", [])}
 
 
-RULES = [takeovers, corrections, wages]
+RULES = [takeovers, corrections, veils, wages]

@@ -12,5 +12,14 @@
 
 **Cost.** Up to 10 ms and one flush for a reading, if the wallet has unwritten changes.
 
-**What is left.** It showed again beside a stalled cell: `checks/run --only savers-stalls-liars` broke `late_takeover` 10 times in one run. The first refusal came 65 s into the stall, and blamed a payout that
-another copy had finished 11 s before the stall began. Nothing was paid wrongly. The cause has not been traced; the cell may have hidden that payout's page. Only that run shows it.
+## Beside a stalled cell
+
+**How it showed.** `checks/run --only savers-stalls-liars` broke `late_takeover` 10 and 12 times in two runs. An old backup blamed a payout that another copy had finished before the stall.
+
+**Cause.** The copy could read the booking, and not the page that records the payment. It closed the id, found it paid, and wrote into the register that a takeover had. So the refusal outlasted the stall.
+
+**Why it still refuses during the stall.** That copy sees exactly what it sees if the payout was killed after it paid. Then its user may be correcting a row that has gone through, and paying would pay it twice.
+
+**Fix.** The refusal says that a stalled cell hides the payout's end, and nothing is recorded, so it ends with the stall. `late_takeover` judges the other refusals as before, and allows this one only beside a fault.
+
+**Test.** `a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden` in `crates/thistle/tests/commands/stalled_payouts.rs`.

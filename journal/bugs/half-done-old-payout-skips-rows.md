@@ -12,5 +12,13 @@
 
 **Cost.** The marker has no date. A file that it marks, and that has paid nothing, counts as younger than all of 0.2.0's payouts.
 
-**What is left.** An independent tester (a model) of upgrades ran such a file again from a restored wallet, which has no marker. It paid 1 of 1,101 rows, with exit 0. If no batch was paid, the network holds nothing of the run,
-so that copy sees exactly what it sees when a late row is added to the earlier file. Paying every row would pay that case twice. `a_copy_without_the_marker_finishes_a_file_that_0_2_0_began` is expected to fail.
+## Without the marker
+
+An independent tester (a model) of upgrades ran such a file again from a restored wallet, which has no marker. It paid 1 of 1,101 rows, with exit 0. If no batch was paid, the network holds nothing of the run,
+so that copy sees exactly what it sees when a late row is added to the earlier file. Paying every row would pay that case twice.
+
+**Fix.** Both are refused: a file that is not begun may not count rows of another file of 0.2.0 as its own. The refusal gives the way on for each case.
+
+**Test.** `a_copy_without_the_marker_skips_no_row_of_a_file_that_0_2_0_may_have_begun`, in the same file.
+
+**Cost.** A late row for a payout of 0.2.0, or for one whose booking is hidden, goes in a file of its own.

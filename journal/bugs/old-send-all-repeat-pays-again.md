@@ -12,5 +12,12 @@
 
 **Cost.** `send all` reads the local history once.
 
-**What is left.** Once such a send of 0.2.0 has finished, in its own run or in a `sync`, nothing records that its user was never told, and a repeat is a new payment.
-`send_all_pays_nothing_after_a_sync_has_finished_what_0_2_0_left` shows it, and is expected to fail.
+## After a sync
+
+Once a `sync` had finished such a send of 0.2.0, nothing recorded that its user was never told, and a repeat was a new payment.
+
+**Fix.** A wallet that opens with such a send under way records its terms, where 0.3.0 kept its minted ids. The first repeat, of `all` or of the amount, pays nothing and says why.
+
+**Tests.** `send_all_pays_nothing_after_a_sync_has_finished_what_0_2_0_left` and `a_send_that_0_2_0_left_and_a_sync_has_finished_stops_one_repeat`, in the same file.
+
+**Cost.** One refusal of a payment that may be meant anew. A send that an earlier release finished itself, before the upgrade, left nothing to go by.

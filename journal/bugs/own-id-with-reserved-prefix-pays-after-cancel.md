@@ -8,7 +8,7 @@
 A cancel cannot tell these from derived ones, since it may come before any payment's terms.
 
 **Fix.** A cancel goes by the whole form, and a send decides the rest, since it has the terms. `send`, the API and the library's `Handle` pay through `Wallet::send_chosen`.
-If the id has a derived form and is not the id of a request for these very terms, that follows no refusal, and closes the id at the first that it meets.
+If the id has a derived form and is not the id of a request for these very terms, that follows no refusal. It also closed the id, [which was wrong](send-by-id-closes-a-cancelled-request.md).
 
 **Tests.** `a_cancel_closes_an_id_that_only_begins_like_a_derived_one` in `crates/wallet/tests/wallet/cancels.rs`, and
 `a_cancelled_id_of_the_users_own_never_pays_whatever_its_form` in `lab/thistle-lab/tests/shop/derived_ids.rs`.

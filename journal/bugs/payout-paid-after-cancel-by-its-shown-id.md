@@ -12,4 +12,16 @@
 
 **Cost.** A reading of the archive.
 
-**What is left.** This stops no waiting order whose booking a stalled cell hides, and no payout of 0.2.0, whose rows `history` shows by their ids.
+## A hidden booking
+
+**How it showed.** If a stalled cell hid the page with the booking, `cancel` at another copy warned, and exited 0. The first copy's `sync` then paid.
+
+**Fix.** It exits 1, and says what is stopped and what is not. The id of a batch, a request or a ticket needs no archive, so that still exits 0.
+
+**Why it cannot bind.** A batch's id comes from the file, and only the hidden page leads from the name to it. Without the id nothing can stop a batch that is being proposed, or tell that one has paid.
+A second record under the name could be stalled too, and payouts of 0.3.0 have none.
+
+**Tests.** `a_cancel_does_not_claim_to_have_stopped_a_payout_whose_booking_is_hidden` and `a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches`, in `crates/thistle/tests/commands/stalled_payouts.rs`.
+The second also showed that a stalled name kept `cancel` from reading the archive at all.
+
+**Cost.** With an unread page, the `cancel` of a plain `send` exits 1 too. A payout of 0.2.0 has no name, and is cancelled by the ids that `history` shows.

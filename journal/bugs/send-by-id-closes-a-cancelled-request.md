@@ -6,8 +6,10 @@
 
 **Cause.** A send takes an id of a derived form for the user's own unless its terms are the request's, and [closes such an id](own-id-with-reserved-prefix-pays-after-cancel.md) at a refusal.
 
-**Fix.** `send` fails before it sends, if its folder knows of a refusal of such an id.
+**Fix.** No send closes such an id. It follows none of the id's refusals, which alone keeps it from paying after a cancel, and the API names none to follow.
+A first fix only made `send` fail early if its folder knew of the refusal, which left the API and other copies. It is deleted.
 
-**Tests.** `a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable` in `crates/thistle/tests/commands/interrupted_payouts.rs`. The test after it is expected to fail.
+**Tests.** `a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable` and the test after it, in `crates/thistle/tests/commands/interrupted_payouts.rs`.
+`other_terms_under_a_cancelled_requests_id_leave_the_request_payable` in `lab/thistle-lab/tests/shop/derived_ids.rs`.
 
-**What is left.** The API, the library and a folder that has not heard of the refusal still close the id. Nothing is paid or lost. Not closing it would make the API answer 404 for a cancelled id of the user's own, and offer refusals that cannot be followed.
+**Cost.** `GET` answers 404, and no longer 422, for a cancelled id of the user's own that has a derived form. The send is one more refusal, so the payout's next run at another copy only learns of that.

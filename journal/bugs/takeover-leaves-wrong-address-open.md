@@ -10,7 +10,15 @@
 
 **Test.** `a_takeover_that_corrects_an_address_ends_the_payout_of_the_wrong_one` in `crates/wallet-cli/src/payout/tests.rs`.
 
-**Cost.** `--ignore-unfinished` may end an unrelated payout with such a row, and names it. A file that shares nothing at all with the unpaid rows still ends nothing: ending every unfinished payout would leave no way to spare one.
+**Cost.** `--ignore-unfinished` may end an unrelated payout with such a row, and names it.
 
-**What is left.** `a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row` shows it, and is expected to fail. Such a file cannot be told from a new payout.
-Refusing `--ignore-unfinished` when it ends nothing would be safe. It was not built: scripts that pass the option on every run, as those of `checks/user` do, would stop at any unrelated unfinished payout.
+## A file that shares nothing
+
+A correction of all three cells still ended nothing. Ending every unfinished payout would leave no way to spare one.
+
+**Fix.** `--ignore-unfinished` is refused if it ends nothing while another payout is unfinished.
+
+**Tests.** `a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row` and `a_takeover_that_would_end_nothing_pays_without_the_option_or_with_again`, in the same file.
+
+**Cost.** A script that passes the option on every run stops at an unrelated unfinished payout. A file that does take a payout over is taken to mean only those that it names:
+beside them, such a row cannot be told from a new one.

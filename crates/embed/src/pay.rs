@@ -118,16 +118,26 @@ impl Handle {
 
     /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
     /// It is stored first, and goes on after a time-out or a restart. To pay after all, take a new id.
+    ///
+    /// A payout's `--id` stops its batches, and has paid if any has. So while a stalled cell hides part of
+    /// the archive, an id that this copy was never asked to pay is stopped, but gets no answer.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience, archive_patience) = (id.into(), self.patience, self.archive_patience());
         self.call(async move |wallet, client| {
             check_id(&id)?;
-            let Some(is_paid) = client.timeout(patience, wallet.cancel(id.clone())).await else {
+            let was_ordered = match wallet.order(&id)? {
+                OrderState::UnderWay(_) | OrderState::Paid(_) => true,
+                _ => wallet.refused_orders()?.iter().any(|order| order.id == id),
+            };
+            let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
                 return Err(unfinished(&wallet, &id).await?);
             };
-            let is_paid = is_paid.map_err(unstopped)?;
+            let found = found.map_err(unstopped)?;
+            let is_paid = found.is_paid || found.paid_batches > 0;
             if is_paid {
                 await_archive(&wallet, &client, archive_patience).await;
+            } else if found.may_miss_batches && (found.batches > 0 || !was_ordered) {
+                return Err(unstopped(WalletError::UnreadPages));
             }
             Ok(is_paid)
         })

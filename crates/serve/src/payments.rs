@@ -67,7 +67,7 @@ impl From<SendError> for Failure {
             SendError::Invalid(_) => Code::Invalid,
             SendError::Insufficient { .. } | SendError::Frozen { .. } => Code::InsufficientFunds,
             SendError::IdReused => Code::Conflict,
-            SendError::Withdrawn | SendError::IdClosed => Code::Cancelled,
+            SendError::Withdrawn | SendError::IdClosed | SendError::IdDerived => Code::Cancelled,
             SendError::Stalled => Code::Stalled,
             SendError::Burnt => Code::Burnt,
             SendError::WatchOnly => Code::Forbidden,
@@ -105,7 +105,8 @@ fn failure(error: Error) -> Failure {
 async fn failure_of_order(shop: &Shop, id: String, error: Error) -> Failure {
     let failure = failure(error);
     if failure.may_be_asked_again()
-        && let Ok(Some(refusal)) = shop.wallet.last_refusal(id).await
+        && let Ok(Ok(Some(refusal))) =
+            shop.wallet.ask(move |wallet| wallet.refusal_to_follow(&id)).await
     {
         return failure.naming_refusal(refusal);
     }
@@ -194,7 +195,15 @@ pub(crate) async fn cancel(
     State(shop): State<Shop>,
     PathId(id): PathId,
 ) -> Result<Json<Value>, Failure> {
-    let is_paid = shop.wallet.with_patience(PATIENCE).cancel(&id).await.map_err(failure)?;
+    let is_paid = match shop.wallet.with_patience(PATIENCE).cancel(&id).await {
+        Err(Error::Send(SendError::Wallet(WalletError::UnreadPages))) => {
+            return Err(Code::OutcomeUnknown.because(
+                "a payment with this id is stopped, as GET shows. But a stalled cell holds part of \
+                 the archive, where a payout of this name may be booked, and that is not",
+            ));
+        }
+        answer => answer.map_err(failure)?,
+    };
     Ok(Json(json!({ "id": id, "paid": is_paid })))
 }
 
@@ -254,7 +263,7 @@ fn describe_refused(wallet: &Wallet, order: &RefusedOrder) -> Result<Value, Wall
     let RefusedOrder { id, unix_ms, total, recipient_count, first_recipient, reason } = order;
     let mut shown = describe_terms(id, *unix_ms, Some(*total), *recipient_count, first_recipient);
     shown["reason"] = reason_of(reason).into();
-    shown["refusal"] = wallet.last_refusal(id)?.into();
+    shown["refusal"] = wallet.refusal_to_follow(id)?.into();
     Ok(shown)
 }
 

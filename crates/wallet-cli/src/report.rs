@@ -200,7 +200,7 @@ fn each_row(
     after: Option<u64>,
     mut visit: impl FnMut(Row) -> Result<()>,
 ) -> Result<()> {
-    let payouts = crate::payout::names(&session.wallet)?;
+    let payouts = session.wallet.payout_names()?;
     let mut visit = |row: Row| {
         visit(Row { payout: row.id.as_ref().and_then(|id| payouts.get(id)).cloned(), ..row })
     };

@@ -121,7 +121,6 @@ fn pay(
         None => begin(session, request, naming, patience)?,
     };
     earlier.retain(|untold| untold.id != this.id);
-    spare_derived_id(session, &this, patience)?;
     let was_under_way = matches!(session.wallet.order(&this.id)?, OrderState::UnderWay(_));
     if request.has_expired(Timestamp::now().as_millisecond().try_into()?) {
         let is_paid = in_time(session, patience, async |it| it.is_paid(this.id.clone()).await)?;
@@ -163,21 +162,6 @@ fn pay(
     Err(this.fail(session, &failure))
 }
 
-/// Fails where sending would close a refused id that a payment request or a payout may still need.
-fn spare_derived_id(session: &mut Session, this: &Untold, patience: &Patience) -> Result<()> {
-    if this.payment().has_lookalike_id() && session.wallet.last_refusal(&this.id)?.is_some() {
-        let stopped = anyhow!(
-            "this id was cancelled or refused, and has the form of a payment request's or a \
-             payout's. Nothing was paid; send that request or run that payout again, or use a new id"
-        );
-        ensure!(
-            id_use(session, &this.id, patience)? != IdUse::Unpaid,
-            this.fail(session, &stopped)
-        );
-    }
-    Ok(())
-}
-
 /// The untold send that this command repeats, if there is one.
 fn find_repeat(
     session: &mut Session,
@@ -195,11 +179,11 @@ fn find_repeat(
     let mut earlier = earlier.to_vec();
     if let Some(amount) = request.amount {
         let mut old = untold(request, String::new(), amount, true);
-        let terms = Payment { id: None, ..old.payment() };
-        if let Some(id) = session.wallet.minted_id(&terms)?
+        if let Some(id) = session.wallet.minted_id(&old.terms())?
             && earlier.iter().all(|untold| untold.id != id)
         {
             old.id = id;
+            refuse_nameless(session, &old)?;
             earlier.push(old);
         }
     }
@@ -241,6 +225,7 @@ fn refuse_old_twins(
         if matches!(naming, Naming::Given(id) if *id == twin.id) {
             continue;
         }
+        refuse_nameless(session, &twin)?;
         let state = session.wallet.order(&twin.id)?;
         ensure!(
             !matches!(state, OrderState::UnderWay(_)),
@@ -251,6 +236,17 @@ fn refuse_old_twins(
         );
         refuse_twin(session, &twin, state, patience)?;
     }
+    Ok(())
+}
+
+/// Fails once for a send that has ended, and that has no id by which to ask how.
+fn refuse_nameless(session: &Session, twin: &Untold) -> Result<()> {
+    let doubt = anyhow!(
+        "an earlier `send` of {} tokens to this address was cut short, and may have been paid since: \
+         see `history`. Nothing more was paid; to pay all the same, run this again",
+        twin.amount
+    );
+    ensure!(!twin.id.is_empty(), twin.fail(session, &doubt));
     Ok(())
 }
 
@@ -310,7 +306,7 @@ fn begin(
     };
     let mut this = untold(request, id.clone().unwrap_or_default(), amount, id.is_none());
     if this.is_minted {
-        let (wallet, terms) = (session.wallet.clone(), Payment { id: None, ..this.payment() });
+        let (wallet, terms) = (session.wallet.clone(), this.terms());
         this.id = session.block_on(wallet.mint_id(&terms, patience.for_payment()))??;
     }
     Ok(this)

@@ -24,6 +24,7 @@ const PREFIX: &str = "untold-send-";
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Untold {
+    /// Empty if a release before 0.3.0 stored none.
     pub id: String,
     /// The wallet chose the id, so the user cannot repeat the payment by it.
     pub is_minted: bool,
@@ -66,7 +67,7 @@ impl Untold {
         Ok(found)
     }
 
-    /// The sends to `address` that release 0.3.0 left untold, and that are under way or paid.
+    /// The sends to `address` that an earlier release left untold, and that are under way or paid.
     pub fn minted_in_store(session: &Session, address: WalletAddress) -> Result<Vec<Untold>> {
         let mut found = Vec::new();
         let mut consider = |untold: Untold| {
@@ -82,7 +83,8 @@ impl Untold {
             let Some(last) = entries.last() else { return Ok(found) };
             after = last.sequence;
             for Entry { kind, amount, memo, .. } in entries {
-                if let Kind::Sent { to: Some(address), id: Some(id), .. } = kind {
+                if let Kind::Sent { to: Some(address), id, .. } = kind {
+                    let id = id.unwrap_or_default();
                     consider(Untold { id, is_minted: true, address, amount, is_all: false, memo })?;
                 }
             }
@@ -96,7 +98,11 @@ impl Untold {
 
     /// Release 0.3.0 kept a minted id in the store alone.
     fn is_minted_in_store(&self, session: &Session) -> Result<bool> {
-        Ok(session.wallet.minted_id(&self.payment())?.as_ref() == Some(&self.id))
+        Ok(session.wallet.minted_id(&self.terms())?.as_ref() == Some(&self.id))
+    }
+
+    pub fn terms(&self) -> Payment {
+        Payment { id: None, ..self.payment() }
     }
 
     pub fn keep(&self, session: &Session) -> Result<()> {
@@ -107,7 +113,7 @@ impl Untold {
     pub fn release(&self, session: &Session) {
         let release = || {
             if self.is_minted_in_store(session)? {
-                session.wallet.release_id(&self.payment())?;
+                session.wallet.release_id(&self.terms())?;
             }
             match fs::remove_file(path(session, &self.id)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
@@ -158,7 +164,7 @@ impl Batches {
                     ("UNKNOWN", "this copy's attempt has ended unpaid".to_owned())
                 }
             };
-            let whose = match crate::payout::names(&session.wallet)?.get(id) {
+            let whose = match session.wallet.payout_names()?.get(id) {
                 Some(name) => format!("of the payout with --id {name:?}"),
                 None => format!("with the id {id:?}"),
             };

@@ -143,6 +143,12 @@ pub enum SendError {
         "this id was cancelled, and can never pay. Nothing was paid; to pay after all, use a new id"
     )]
     IdClosed,
+    /// The id was cancelled or refused, and only the payment that it is derived from may ask again.
+    #[error(
+        "this id was cancelled or refused, and has the form of a payment request's or a payout's. \
+         Nothing was paid; send that request or run that payout again, or use a new id"
+    )]
+    IdDerived,
     /// Too many payments are waiting.
     #[error(
         "too many payments are in progress to take this request. An earlier one with its id may \

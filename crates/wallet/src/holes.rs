@@ -34,6 +34,12 @@ impl Wallet {
         self.is_slot_stalled(&Lasting::Id(id))
     }
 
+    /// The result of `work`, or `None` once the id [is stalled](Wallet::is_id_stalled). It is begun even
+    /// then, so a cancel is stored.
+    pub async fn unless_id_stalled<T>(&self, id: &str, work: impl Future<Output = T>) -> Option<T> {
+        self.unless_stalled(|| self.address_of(&Lasting::Id(id)), work).await
+    }
+
     /// Waits until an address is listed. It is derived only if some cell is.
     pub(crate) async fn until_stalled(&self, address: impl Fn() -> Address) {
         let client = self.client();

@@ -21,6 +21,7 @@ mod addresses;
 mod archive;
 mod attachments;
 mod balance;
+pub mod bookings;
 mod books;
 mod choose;
 mod chronicle;
@@ -70,7 +71,8 @@ pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
 pub use order::{
-    IdPeek, IdUse, MAX_EARLY_IDS, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting,
+    Cancelled, IdPeek, IdUse, MAX_EARLY_IDS, MAX_REFUSED_ORDERS, OpenOrder, OrderState,
+    RefusedOrder, Waiting,
 };
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};

@@ -4,6 +4,7 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
+use thistle_embed::Handle;
 
 use crate::holder::Scene;
 use crate::support::{Folder, TOKEN};
@@ -11,12 +12,16 @@ use crate::support::{Folder, TOKEN};
 /// Far more than a payout of one batch makes.
 const MAX_SYNCS: u64 = 40;
 
-fn scene() -> Scene {
-    let scene = Scene::new();
-    scene.folder.write("shim.c", include_str!("signal_at_sync.c"));
+pub fn build_shim(folder: &Folder) {
+    folder.write("shim.c", include_str!("signal_at_sync.c"));
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]);
-    assert!(compiler.current_dir(scene.folder.path("")).status().unwrap().success());
+    assert!(compiler.current_dir(folder.path("")).status().unwrap().success());
+}
+
+fn scene() -> Scene {
+    let scene = Scene::new();
+    build_shim(&scene.folder);
     scene
 }
 
@@ -28,9 +33,9 @@ fn save(scene: &Scene, name: &str, round: u64, tokens: u64) -> u64 {
 }
 
 /// Starts Alice's payout, and waits until the signal has hit it. `None` if it ended first.
-fn interrupt(scene: &Scene, arguments: &str, signal: Signal, sync: u64) -> Option<Child> {
-    let mut command = scene.folder.command(&format!("wallet --dir alice payout {arguments}"));
-    command.env("LD_PRELOAD", scene.folder.path("shim.so")).stdout(Stdio::null());
+fn interrupt(folder: &Folder, arguments: &str, signal: Signal, sync: u64) -> Option<Child> {
+    let mut command = folder.command(&format!("wallet --dir alice payout {arguments}"));
+    command.env("LD_PRELOAD", folder.path("shim.so")).stdout(Stdio::null());
     command.env("SIGNAL", signal.as_raw().to_string()).env("AT_SYNC", sync.to_string());
     let mut child = command.spawn().unwrap();
     let options = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
@@ -47,7 +52,9 @@ fn after_each_kill(scene: &Scene, look: impl Fn(&str, u64)) {
     for round in 1..MAX_SYNCS {
         owed += save(scene, "pay.csv", round, 1);
         let arguments = format!("pay.csv --id r{round}");
-        let Some(mut killed) = interrupt(scene, &arguments, Signal::KILL, round) else { break };
+        let Some(mut killed) = interrupt(&scene.folder, &arguments, Signal::KILL, round) else {
+            break;
+        };
         killed.wait().unwrap();
         look(&arguments, round);
         scene.folder.run(&format!("wallet --dir alice payout {arguments}"));
@@ -99,7 +106,7 @@ fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() 
     let has_order = |round| {
         save(&scene, "pay.csv", round, 1);
         let arguments = format!("pay.csv --id r{round}");
-        interrupt(&scene, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
+        interrupt(folder, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
         scene.copy("alice", "backup");
         let has_order = folder.run("wallet --dir backup history").contains("waiting");
         folder.run(&format!("{} {arguments}", payout("alice")));
@@ -110,7 +117,7 @@ fn a_copy_with_an_order_under_way_learns_that_a_lost_copy_finished_last_month() 
         let before = folder.synced_balance("bob");
         save(&scene, "pay.csv", MAX_SYNCS + round, 1);
         let arguments = format!("pay.csv --id lost{round}");
-        let Some(mut killed) = interrupt(&scene, &arguments, Signal::KILL, round) else { break };
+        let Some(mut killed) = interrupt(folder, &arguments, Signal::KILL, round) else { break };
         killed.wait().unwrap();
         if folder.synced_balance("bob") > before {
             scene.copy("backup", "office");
@@ -133,7 +140,7 @@ fn a_paused_payout_and_its_takeover_never_both_pay() {
         folder.write("pay.csv", &format!("address,amount\n{payee},2"));
         folder.write("corrected.csv", &format!("address,amount\n{payee},1"));
         let arguments = format!("pay.csv --id r{round}");
-        let Some(mut paused) = interrupt(&scene, &arguments, Signal::STOP, round) else { break };
+        let Some(mut paused) = interrupt(folder, &arguments, Signal::STOP, round) else { break };
         let status = folder.output(&format!("wallet --dir office payout {arguments} --status"));
         let takeover = format!("corrected.csv --id fix{round} --ignore-unfinished");
         let is_taken_over = status.stdout.starts_with(b"row 2      unpaid")
@@ -156,7 +163,7 @@ fn a_payout_that_began_before_a_cancel_does_not_pay_the_cancelled_batch() {
     let cancellable = |round| {
         let owed = save(&scene, "pay.csv", round, 1);
         let arguments = format!("pay.csv --id r{round}");
-        interrupt(&scene, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
+        interrupt(folder, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
         let history = folder.run("wallet --dir alice history --csv");
         let waiting = history.lines().filter(|line| line.contains("waiting"));
         let id = waiting.flat_map(|line| line.split(',')).find(|it| it.starts_with("payout-"));
@@ -210,16 +217,21 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }
 
+/// Kills Alice's payout as soon as it has an order on disk.
+pub fn leave_waiting(folder: &Folder, arguments: &str) {
+    assert!((1..MAX_SYNCS).any(|sync| {
+        interrupt(folder, arguments, Signal::KILL, sync).unwrap().wait().unwrap();
+        folder.run("wallet --dir alice history").contains("waiting")
+    }));
+}
+
 /// Leaves Alice's payout "march", of 30 and 40 tokens to Bob, waiting. The office is a copy of her wallet.
 fn waiting_payout() -> Scene {
     let scene = scene();
     let Scene { folder, bob, .. } = &scene;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
     folder.write("pay.csv", &format!("address,amount\n{bob},30\n{bob},40"));
-    assert!((1..MAX_SYNCS).any(|sync| {
-        interrupt(&scene, "pay.csv --id march", Signal::KILL, sync).unwrap().wait().unwrap();
-        folder.run("wallet --dir alice history").contains("waiting")
-    }));
+    leave_waiting(folder, "pay.csv --id march");
     scene
 }
 
@@ -317,7 +329,6 @@ fn a_send_under_a_cancelled_batchs_id_leaves_the_payout_payable() {
 }
 
 #[test]
-#[should_panic(expected = "was taken over")] // Known bug: send-by-id-closes-a-cancelled-request
 fn a_send_under_a_cancelled_batchs_id_at_another_copy_leaves_the_payout_payable() {
     let scene = waiting_payout();
     let Scene { folder, bob, .. } = &scene;
@@ -325,5 +336,41 @@ fn a_send_under_a_cancelled_batchs_id_at_another_copy_leaves_the_payout_payable(
     let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
     folder.run(&format!("wallet --dir alice cancel {id}"));
     folder.refuses(&format!("wallet --dir office send {bob} 30 --id {id}"), "was cancelled");
+    // The first run only learns of the office's refusal.
+    folder.refuses("wallet --dir alice payout pay.csv --id march", "cancelled or refused");
     folder.run("wallet --dir alice payout pay.csv --id march");
+    assert_eq!(folder.synced_balance("bob"), 70 * TOKEN);
+}
+
+#[test]
+fn a_program_cancels_a_payout_by_its_name() {
+    let scene = waiting_payout();
+    let folder = &scene.folder;
+    let cancel = || {
+        let office = Handle::open(folder.path("office"), "").wait().unwrap();
+        let is_paid = office.cancel("march").wait().unwrap();
+        office.close().wait().unwrap();
+        is_paid
+    };
+    assert!(!cancel());
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
+    folder.run("wallet --dir alice payout pay.csv --id march");
+    assert!(cancel());
+}
+
+#[test]
+fn no_refusal_advises_finishing_a_cancelled_payout() {
+    let scene = waiting_payout();
+    let Scene { folder, bob, .. } = &scene;
+    folder.run("wallet --dir office cancel march");
+    folder.write("fix.csv", &format!("address,amount\n{bob},3\n{bob},4"));
+    for copy in ["alice", "office"] {
+        let payout = format!("wallet --dir {copy} payout fix.csv --id");
+        folder.refuses(&format!("{payout} march"), "It was cancelled");
+        folder.refuses(&format!("{payout} fix"), "\"march\", which was cancelled");
+    }
+    folder.run("wallet --dir office payout fix.csv --id fix --ignore-unfinished");
+    folder.refuses("wallet --dir alice payout pay.csv --id march", "was taken over");
+    assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
 }

@@ -33,6 +33,8 @@ mod refusals;
 mod reused_volumes;
 mod seats;
 mod served;
+#[cfg(target_os = "linux")]
+mod stalled_payouts;
 mod stores;
 mod support;
 mod treasurer;

@@ -163,9 +163,23 @@ fn send_all_pays_nothing_while_what_0_2_0_left_half_done_waits() {
 }
 
 #[test]
-#[should_panic(expected = "it paid again")] // Known bug: old-send-all-repeat-pays-again
 fn send_all_pays_nothing_after_a_sync_has_finished_what_0_2_0_left() {
     send_all_after_0_2_0_was_cut_short(true);
+}
+
+#[test]
+fn a_send_that_0_2_0_left_and_a_sync_has_finished_stops_one_repeat() {
+    for amount in ["3", "all"] {
+        let (_, folder, _) = &resume("0.2.0");
+        std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
+        copy(&Path::new(RELEASED).join("cut-short/0.2.0"), &folder.path("alice/store"));
+        folder.run("wallet --dir alice sync");
+        let bob = folder.run("wallet --dir bob address");
+        let send = format!("wallet --dir alice send {} {amount}", bob.trim());
+        folder.refuses(&send, "was cut short");
+        assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+        folder.run(&send);
+    }
 }
 
 /// That release did not record whether its user had typed the amount, or `all`.

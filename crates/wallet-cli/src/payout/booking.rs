@@ -20,6 +20,8 @@ struct Progress {
     has_synced: bool,
     /// The ids that it has closed, each with whether it had paid first.
     closed: Vec<(String, bool)>,
+    /// Those that it meant to close, and whose end a stalled cell hides. No page records a guess.
+    veiled: Vec<String>,
 }
 
 impl<'a> Run<'a> {
@@ -62,6 +64,7 @@ impl<'a> Run<'a> {
             let mut past = self.learn_past(may_sync)?;
             paid.iter().cloned().for_each(|id| past.add_unreported(id));
             progress.closed.iter().for_each(|fate| past.add_fate(fate.clone()));
+            progress.veiled.iter().for_each(|id| past.add_veiled(id.clone()));
             // Only the history has the rows that 0.2.0 was paying.
             let is_unseen = |id: &String| {
                 past.unreported.contains(id) && past.bookings.iter().all(|it| it.id != *id)
@@ -71,14 +74,17 @@ impl<'a> Run<'a> {
                 "a payment of an earlier payout has yet to finish; run `sync`, and then this again"
             );
             let plan = Plan::new(&self.file, &past);
-            let mut rivals = self.check(&plan, &past)?;
+            let mut rivals = self.check(&plan, &past).or_else(|_| {
+                self.find_cancelled(&mut past)?;
+                self.check(&plan, &past)
+            })?;
             rivals.extend(self.foreign_marker().and_then(|marker| marker.id_to_close(&past)));
             let unpaid = plan.batches.iter().filter(|batch| !batch.is_paid);
             let needed = results::total(unpaid.clone());
             let is_short = needed > self.funds();
             // Before the sync, the rivals' own orders may hold the money that seems to be lacking.
             if !rivals.is_empty() && (!is_short || !may_sync) {
-                progress.closed.extend(self.take_over(rivals, &past)?);
+                self.take_over(rivals, &past, progress)?;
                 continue;
             }
             let booked = unpaid.filter(|it| it.place.is_some()).map(|it| it.booking.id.clone());
@@ -110,7 +116,8 @@ impl<'a> Run<'a> {
 
     /// A `cancel` of the payout's name stops that name as an id, and then the batches that it finds
     /// booked. A run books, and then looks at the name, so one of the two sees the other. If the name
-    /// may be cancelled, this refuses each batch that had no refusal when the run began.
+    /// may be cancelled, this refuses each batch that had no refusal when the run began. It
+    /// awaits no verdict, so a stalled batch holds up no other.
     fn heed_cancel(&mut self, plan: &Plan) -> Result<()> {
         let Name::Given(name) = &plan.payout else { return Ok(()) };
         let mut ids = Vec::new();
@@ -121,10 +128,24 @@ impl<'a> Run<'a> {
         }
         self.ask(async |wallet| {
             if !ids.is_empty() && !matches!(wallet.may_be_cancelled(name).await, Ok(false)) {
-                try_join_all(ids.into_iter().map(|id| wallet.is_paid(id))).await?;
+                ids.into_iter().try_for_each(|id| wallet.begin_refusal(id))?;
+                wallet.durable().await?;
             }
             Ok(())
         })
+    }
+
+    /// Asks which unfinished payouts were cancelled, so that no refusal advises finishing one.
+    fn find_cancelled(&mut self, past: &mut Past) -> Result<()> {
+        let wallet = self.session.wallet.clone();
+        let open = past.bookings.iter().filter(|it| past.is_open(&it.id));
+        let names: HashSet<_> = open.map(|it| it.payout.clone()).collect();
+        let cancelled = self.ask_each(names.into_iter(), async |name| {
+            let Name::Given(name) = name else { return None };
+            wallet.may_be_cancelled(name).await.ok()?.then_some(())
+        })?;
+        past.cancelled = cancelled.into_keys().collect();
+        Ok(())
     }
 
     /// The ids of this copy's orders that a sync would finish.
@@ -140,12 +161,34 @@ impl<'a> Run<'a> {
         others.filter(|_| self.args.leave.ignore_unfinished).cloned().collect()
     }
 
-    /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them.
-    fn take_over(&mut self, ids: BTreeSet<String>, past: &Past) -> Result<Vec<(String, bool)>> {
+    /// Closes the ids for good, so that not even a run that is paused elsewhere can pay them. One in a
+    /// stalled cell is closed when that reopens, unless it has paid by then.
+    fn take_over(
+        &mut self,
+        ids: BTreeSet<String>,
+        past: &Past,
+        progress: &mut Progress,
+    ) -> Result<()> {
         let paid = self.ask(async |wallet| {
-            try_join_all(ids.iter().map(|id| wallet.close_id(id.clone()))).await
+            let close = async |id: &String| {
+                wallet.unless_id_stalled(id, wallet.close_id(id.clone())).await.transpose()
+            };
+            let paid = try_join_all(ids.iter().map(close)).await?;
+            wallet.durable().await.map(|()| paid)
         })?;
-        let fates: Vec<_> = ids.into_iter().zip(paid).collect();
+        let mut fates = Vec::new();
+        for (id, is_paid) in ids.into_iter().zip(paid) {
+            if is_paid.is_none() {
+                notice!(
+                    "The batch {id:?} is in a stalled cell. This copy ends it when that reopens, unless \
+                     it has paid by then, so its rows count as paid."
+                );
+            }
+            match is_paid.filter(|is_paid| !(*is_paid && past.may_hide_report(&id))) {
+                Some(is_paid) => fates.push((id, is_paid)),
+                None => progress.veiled.push(id),
+            }
+        }
         let closed: HashSet<_> = fates.iter().filter(|it| !it.1).map(|it| &it.0).collect();
         let ended = past.bookings.iter().filter(|it| closed.contains(&it.id));
         for payout in ended.clone().map(|it| &it.payout).collect::<HashSet<_>>() {
@@ -153,7 +196,8 @@ impl<'a> Run<'a> {
                 ended.clone().filter(|it| it.payout == *payout).map(|it| it.rows.len()).sum();
             notice!("Took over from {payout}, which will never pay its {rows} unpaid rows.");
         }
-        Ok(fates)
+        progress.closed.extend(fates);
+        Ok(())
     }
 
     fn record_takeover(&mut self, fates: &[(String, bool)]) -> Result<()> {
@@ -162,12 +206,15 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Stops the ids until they are asked for again, and returns those that had paid.
+    /// Stops the ids until they are asked for again, and returns those that are known to have paid.
     fn refuse(&mut self, ids: BTreeSet<String>) -> Result<Vec<String>> {
         let follow = |id: String| Ok((self.followed_refusal(&id)?, id));
         let mut ids = ids.into_iter().map(follow).collect::<Result<Vec<_>>>()?;
         let paid = self.ask(async |wallet| {
-            let stops = ids.iter_mut().map(|(refusal, id)| wallet.is_paid_after(id, refusal));
+            let stops = ids.iter_mut().map(async |(refusal, id)| {
+                let stop = wallet.is_paid_after(id, refusal);
+                wallet.unless_id_stalled(id, stop).await.unwrap_or(Ok(false))
+            });
             try_join_all(stops).await
         })?;
         self.own_refusals.extend(ids.iter().cloned().map(|(refusal, id)| (id, refusal)));

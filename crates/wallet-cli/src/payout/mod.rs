@@ -44,7 +44,6 @@ use thistle_wallet::{OrderState, Payment, SendError, WalletError};
 use self::marker::Marker;
 use self::numbers::DecimalMark;
 use self::plan::{Batch, File, Plan};
-pub use self::register::names;
 use self::register::{Digest, MAX_NAME_BYTES, Past};
 use self::repeats::Leave;
 use self::results::{Outcome, Results, Status};
@@ -128,7 +127,7 @@ pub(crate) fn nameless_batch(session: &Session) -> Result<Option<String>> {
     let Some(marker) = Marker::read(&session.directory.unfinished_payout())? else {
         return Ok(None);
     };
-    let names = names(&session.wallet)?;
+    let names = session.wallet.payout_names()?;
     let mut ids = session.wallet.orders()?.into_iter().map(|order| order.id);
     Ok(ids.find(|id| Digest::in_id(id) == Some(marker.digest()) && !names.contains_key(id)))
 }
@@ -223,8 +222,11 @@ impl<'a> Run<'a> {
             None => return self.remove_marker().and(printed).and(self.archive_if_late()),
             Some(Failure::Send(SendError::IdClosed)) => bail!(repeats::taken_over(&payout)),
             Some(Failure::Send(SendError::Withdrawn)) => {
-                "some rows were cancelled or refused, here or at another copy of the wallet"
-                    .to_owned()
+                bail!(
+                    "the payout is unfinished: some rows were cancelled or refused, here or at another \
+                     copy of the wallet. Only if they are still owed, run the same command again: that \
+                     pays them, and no row twice"
+                )
             }
             Some(Failure::Send(SendError::Insufficient { needed, available })) => {
                 format!("a batch of its rows needs {needed} tokens, but the wallet has {available}")
@@ -236,6 +238,10 @@ impl<'a> Run<'a> {
             }
             Some(Failure::Send(SendError::Stalled)) => {
                 "some rows cannot be kept out of the network's stalled cells for now".to_owned()
+            }
+            Some(Failure::Send(SendError::IdInUse)) => {
+                "a batch's id is in a stalled cell, where its refusal has yet to be recorded"
+                    .to_owned()
             }
             Some(Failure::Send(error)) => format!("for a batch of its rows, {error}"),
             Some(Failure::Silence) => "too few nodes answered in time".to_owned(),
@@ -285,8 +291,8 @@ impl<'a> Run<'a> {
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>> {
         if let Some(marker) = self.foreign_marker().filter(|_| !self.args.leave.ignore_unfinished) {
             bail!(
-                "a payout of {} with other rows or another --id is unfinished. Finish that one \
-                 first, or pass --ignore-unfinished to end it for good",
+                "a payout of {} with other rows or another --id is unfinished. If it is still owed, \
+                 finish that one first. If not, pass --ignore-unfinished to end it for good",
                 marker.file
             );
         }

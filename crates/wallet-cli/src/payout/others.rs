@@ -6,6 +6,11 @@ use super::months::Month;
 use super::plan::{File, Plan};
 use super::register::{Booking, Mark, Name, Past};
 
+fn month_of(name: &Name) -> Option<Month<'_>> {
+    let Name::Given(id) = name else { return None };
+    Month::of(id)
+}
+
 pub struct Other<'a> {
     pub name: &'a Name,
     /// The place of its first booking. A late row does not make a payout younger.
@@ -16,7 +21,7 @@ pub struct Other<'a> {
 
 impl Other<'_> {
     pub fn is_of_another_month(&self, name: &Name) -> bool {
-        self.month.as_ref().zip(name.month()).is_some_and(|(theirs, ours)| {
+        self.month.as_ref().zip(month_of(name)).is_some_and(|(theirs, ours)| {
             theirs.number != ours.number
                 || theirs.year.zip(ours.year).is_some_and(|it| it.0 != it.1)
         })
@@ -48,7 +53,7 @@ impl<'a> Others<'a> {
             let name = &booking.payout;
             let at = *by_name.entry(name).or_insert(all.len());
             if at == all.len() {
-                all.push(Other { name, began: place, bookings: Vec::new(), month: name.month() });
+                all.push(Other { name, began: place, bookings: Vec::new(), month: month_of(name) });
             }
             if place >= first {
                 all[at].bookings.push(booking);
@@ -60,7 +65,7 @@ impl<'a> Others<'a> {
     /// The payouts whose rows one of this name pays again: last month's, and those before it. If the
     /// name is a slip, its month is paid early, and that month's own run finds it paid.
     pub fn followed_by(&self, name: &Name) -> HashSet<&'a Name> {
-        let Some(month) = name.month() else { return HashSet::new() };
+        let Some(month) = month_of(name) else { return HashSet::new() };
         let names: Vec<_> = month.before().into_iter().map(Name::Given).collect();
         let Some(last) = self.all.iter().find(|it| names.contains(it.name)) else {
             return HashSet::new();
@@ -83,7 +88,7 @@ impl<'a> Others<'a> {
 
     /// Whether the name has no year, and the payouts since `began` have gone on by two months.
     pub fn have_passed(&self, name: &Name, began: usize) -> bool {
-        let cycle = name.month().map_or(Vec::new(), |month| month.rest_of_cycle());
+        let cycle = month_of(name).map_or(Vec::new(), |month| month.rest_of_cycle());
         let is_in_cycle =
             |it: &&Other| matches!(it.name, Name::Given(name) if cycle.contains(name));
         self.all.iter().filter(|it| it.began > began).filter(is_in_cycle).count() >= 2

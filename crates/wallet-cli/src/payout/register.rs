@@ -1,180 +1,18 @@
 //! What the wallet's payouts have paid or set out to pay, as every copy can learn it.
-//!
-//! These encodings, and the ids, stay in the overlay for ever: add variants at the end, and change
-//! nothing.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::LazyLock;
 
-use anyhow::{Context, Result};
-use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, hash};
+use anyhow::Result;
 use thistle_money::{Amount, TxId, WalletAddress};
-use thistle_wallet::{Entry, Kind, MAX_REGISTER_PAGE_BYTES, RegisterEnd, Wallet};
+use thistle_wallet::bookings::Page;
+pub use thistle_wallet::bookings::{
+    Booking, Contents, Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, pages, takeover_pages,
+};
+use thistle_wallet::{Entry, Kind, RegisterEnd, Wallet};
 
 use super::months::Month;
 
-pub const ROWS_PER_BATCH: usize = 500;
-pub const MAX_NAME_BYTES: usize = 1000;
-const BATCHES_PER_PAGE: usize = 8;
-const _: () = assert!(
-    BATCHES_PER_PAGE
-        * (ROWS_PER_BATCH * (size_of::<Mark>() + size_of::<u32>()) + MAX_NAME_BYTES + 128)
-        <= MAX_REGISTER_PAGE_BYTES
-);
-const IDS_PER_PAGE: usize = 1000;
-const _: () = assert!(IDS_PER_PAGE * 64 <= MAX_REGISTER_PAGE_BYTES);
 const ENTRIES_PER_READ: usize = 4096;
-
-/// The digest of an `--id` and a file's rows, whatever their order and dialect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Digest([u8; 16]);
-
-pub type Contents<'a> = (WalletAddress, Amount, &'a str);
-
-impl Digest {
-    pub fn of(id: Option<&str>, sorted: &[Contents]) -> Digest {
-        hash("thistle/payout", &(id, sorted)).into()
-    }
-
-    /// The id that pays a batch which the file with this digest brought. Release 0.2.0 gave the same
-    /// file the same ids, so what it began is finished and not repeated.
-    pub fn batch_id(self, number: usize) -> String {
-        format!("payout-{}-{number}", hex::encode(self.0))
-    }
-
-    pub fn in_id(id: &str) -> Option<Digest> {
-        let (digits, _) = id.strip_prefix("payout-")?.split_once('-')?;
-        hex::FromHex::from_hex(digits).ok().map(Digest)
-    }
-}
-
-impl From<Hash> for Digest {
-    fn from(whole: Hash) -> Digest {
-        Digest(start_of(whole.0))
-    }
-}
-
-fn start_of<const N: usize>(bytes: [u8; 32]) -> [u8; N] {
-    *bytes.first_chunk().expect("no longer than a hash")
-}
-
-/// Enough of a row to know it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Mark {
-    pub payee: [u8; 12],
-    pub units: u64,
-    pub memo: [u8; 4],
-}
-
-impl Mark {
-    pub fn of((address, amount, memo): Contents) -> Mark {
-        Mark {
-            payee: start_of(hash("thistle/payout-payee", &address).0),
-            units: amount.0,
-            memo: memo_mark(memo),
-        }
-    }
-
-    pub fn has_memo(self) -> bool {
-        static NO_MEMO: LazyLock<[u8; 4]> = LazyLock::new(|| memo_mark(""));
-        self.memo != *NO_MEMO
-    }
-}
-
-fn memo_mark(memo: &str) -> [u8; 4] {
-    start_of(hash("thistle/payout-memo", &memo).0)
-}
-
-/// Which payout a batch is part of.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Name {
-    Given(String),
-    /// It had no `--id`, and goes by its first file.
-    Unnamed(Digest),
-    /// The history has only its digest: release 0.2.0 paid it, or its page of the register is unread.
-    Forgotten(Digest),
-}
-
-impl Name {
-    pub fn new(id: Option<&str>, digest: Digest) -> Name {
-        // An empty one is a script's unset variable.
-        match id.filter(|id| !id.trim().is_empty()) {
-            Some(id) => Name::Given(id.to_owned()),
-            None => Name::Unnamed(digest),
-        }
-    }
-
-    pub fn month(&self) -> Option<Month<'_>> {
-        let Name::Given(id) = self else { return None };
-        Month::of(id)
-    }
-}
-
-impl std::fmt::Display for Name {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Name::Given(id) => write!(formatter, "the payout with --id {id:?}"),
-            Name::Unnamed(_) => write!(formatter, "a payout without --id"),
-            Name::Forgotten(_) => write!(
-                formatter,
-                "a payout made with Thistle 0.2.0 or earlier, or booked in a stalled cell"
-            ),
-        }
-    }
-}
-
-/// Rows that are bound for good to one payment's id, which pays all of them once, or none.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Booking {
-    pub payout: Name,
-    pub id: String,
-    /// In the order of payment, each with its line in the file, or 0 if that is not known.
-    pub rows: Vec<(Mark, u32)>,
-}
-
-impl Booking {
-    /// Whether it was made from the history, after its rows were paid.
-    fn is_copied(&self) -> bool {
-        self.rows.iter().all(|(_, line)| *line == 0)
-    }
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Page {
-    Bookings(Vec<Booking>),
-    /// Ids that a takeover has closed for good, each with whether it had paid first.
-    TakenOver(Vec<(String, bool)>),
-}
-
-pub fn pages(bookings: &[Booking]) -> Result<Vec<Vec<u8>>> {
-    let page = |bookings: &[Booking]| Ok(borsh::to_vec(&Page::Bookings(bookings.to_vec()))?);
-    bookings.chunks(BATCHES_PER_PAGE).map(page).collect()
-}
-
-pub fn takeover_pages(fates: &[(String, bool)]) -> Result<Vec<Vec<u8>>> {
-    let page = |fates: &[(String, bool)]| Ok(borsh::to_vec(&Page::TakenOver(fates.to_vec()))?);
-    fates.chunks(IDS_PER_PAGE).map(page).collect()
-}
-
-fn decode(page: &[u8]) -> Result<Page> {
-    let page = borsh::from_slice(page).ok();
-    page.context("a newer release has made a payout from this wallet; upgrade Thistle")
-}
-
-/// The `--id` of the payout that each payment's id belongs to.
-pub fn names(wallet: &Wallet) -> Result<HashMap<String, String>> {
-    let mut names = HashMap::new();
-    for page in wallet.register()?.0 {
-        let Page::Bookings(bookings) = decode(&page)? else { continue };
-        for Booking { payout, id, .. } in bookings {
-            if let Name::Given(name) = payout {
-                names.entry(id).or_insert(name);
-            }
-        }
-    }
-    Ok(names)
-}
 
 fn each_entry(wallet: &Wallet, mut visit: impl FnMut(Entry) -> Result<()>) -> Result<()> {
     let mut after = 0;
@@ -207,6 +45,12 @@ pub struct Past {
     pub closed: HashSet<String>,
     /// Paid ids that their payout did not report, so that its user may take their rows for unpaid.
     pub unreported: HashSet<String>,
+    /// Those of them whose end a stalled cell hides: they may have been reported, or not have paid.
+    pub veiled: HashSet<String>,
+    /// The ids that a takeover has met since the last booking.
+    pub just_ended: HashSet<String>,
+    /// The unfinished payouts whose names are known to have been cancelled.
+    pub cancelled: HashSet<Name>,
     /// The amounts of transactions for which neither the recipients nor an id are known.
     pub untold: HashMap<TxId, Vec<Amount>>,
     /// The file that release 0.2.0 left unfinished in this folder.
@@ -253,9 +97,10 @@ impl Past {
         past.paid.extend(totals.keys().copied().cloned());
         let mut registered: HashMap<String, ((usize, usize), Booking)> = HashMap::new();
         for (number, page) in pages.iter().enumerate() {
-            match decode(page)? {
+            match Page::decode(page)? {
                 Page::TakenOver(fates) => fates.into_iter().for_each(|it| past.add_fate(it)),
                 Page::Bookings(bookings) => {
+                    past.just_ended.clear();
                     for (at, booking) in bookings.into_iter().enumerate() {
                         // A copy from which a stalled cell hid a page books its ids again, perhaps
                         // with other rows. The first counts, unless the id has paid otherwise.
@@ -291,6 +136,7 @@ impl Past {
 
     /// Enters what a takeover found.
     pub fn add_fate(&mut self, (id, is_paid): (String, bool)) {
+        self.just_ended.insert(id.clone());
         match is_paid {
             true => self.add_unreported(id),
             false => drop(self.closed.insert(id)),
@@ -299,7 +145,20 @@ impl Past {
 
     pub fn add_unreported(&mut self, id: String) {
         self.paid.insert(id.clone());
-        self.unreported.insert(id);
+        if self.unreported.insert(id.clone()) && self.may_hide_report(&id) {
+            self.veiled.insert(id);
+        }
+    }
+
+    /// Enters an id that a takeover has met, and whose end a stalled cell hides. It counts as paid.
+    pub fn add_veiled(&mut self, id: String) {
+        self.veiled.insert(id.clone());
+        self.add_fate((id, true));
+    }
+
+    /// Whether a place of the archive is unread that may have recorded the id's payment.
+    pub fn may_hide_report(&self, id: &String) -> bool {
+        self.after_gaps.is_some_and(|place| self.bookings[place..].iter().all(|it| it.id != *id))
     }
 
     /// Enters a paid batch that no page has.

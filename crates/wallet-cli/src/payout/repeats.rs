@@ -33,7 +33,7 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     }
     let others = Others::new(file, plan, past);
     ensure_one_payout(file, plan, past, &others)?;
-    ensure_unpaid_rows_stand(file, plan)?;
+    ensure_unpaid_rows_stand(file, plan, past)?;
     refuse(
         edited_rows(file, plan),
         &format!("differ from those of {}", plan.payout),
@@ -41,6 +41,9 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
          own with a new --id",
     )?;
     let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
+    if !is_begun {
+        ensure_no_old_payout_continues(plan, past)?;
+    }
     let due = Due::new(plan, past);
     // A takeover may correct an address too. Its closing is done before it books.
     let is_takeover = leave.ignore_unfinished && !is_begun;
@@ -49,6 +52,7 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     let is_alike =
         |it: Mark| amounts.contains(&it.units) || (it.has_memo() && memos.contains(&it.memo));
     let (mut unfinished, mut rivals) = (BTreeMap::new(), BTreeSet::new());
+    let mut meets_cancelled = false;
     for other in &others.all {
         let awaited: HashSet<_> = other.rows(|id| past.is_open(id)).map(|it| it.payee).collect();
         let mut rows = awaited.iter().flat_map(|payee| due.to(payee)).peekable();
@@ -58,12 +62,20 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
                 other.bookings.iter().map(|it| &it.id).filter(|id| past.is_open(id)).cloned(),
             );
         }
-        let problem = format!("its address is still to be paid by {}", other.name);
+        let problem = match past.cancelled.contains(other.name) {
+            true => format!("its address is in {}, which was cancelled", other.name),
+            false => format!("its address is still to be paid by {}", other.name),
+        };
+        meets_cancelled |= rows.peek().is_some() && past.cancelled.contains(other.name);
         unfinished.extend(rows.map(|(_, row)| (row.line, problem.clone())));
     }
     if !leave.again {
         let advice = match is_begun {
             true => "This payout is begun. If it is meant to pay them once more, add --again",
+            false if !past.cancelled.is_empty() => {
+                "To look at that payout, give its --id and --status. To pay these rows once more, \
+                 give a new --id and --again"
+            }
             false => {
                 "To finish or look at that payout, give its --id. To pay these rows once more, \
                  give a new --id and --again"
@@ -76,18 +88,27 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
         )?;
     }
     if !leave.ignore_unfinished {
-        refuse(
-            unfinished,
-            "belong to a payout that is unfinished",
-            "Finish that one first, with its file and its --id, or pass --ignore-unfinished to end \
-             it for good",
-        )?;
+        let advice = match meets_cancelled {
+            true => {
+                "A cancelled payout pays after all if it is run again. Pass --ignore-unfinished to \
+                 end it for good"
+            }
+            false => {
+                "If it is still owed, finish that one first, with its file and its --id. If not, or \
+                 if it was cancelled, pass --ignore-unfinished to end it for good"
+            }
+        };
+        refuse(unfinished, "belong to a payout that is unfinished", advice)?;
         ensure!(
             !past.end.may_be_hidden || plan.to_register(past).is_empty(),
             "a stalled cell holds part of this wallet's archive, where another copy may have booked \
              a payout that is unfinished. Finish any such payout in that copy, and then pass \
              --ignore-unfinished. Later payouts will not need it"
         );
+    }
+    if is_takeover && !leave.again && rivals.is_empty() && due.rows().next().is_some() {
+        let is_ours = |mark: Mark| is_alike(mark) || due.by_payee.contains_key(&mark.payee);
+        ensure_takeover_has_a_target(file, past, &others, is_ours)?;
     }
     if !leave.again && !is_begun {
         ensure_none_untold(plan, past)?;
@@ -143,6 +164,40 @@ fn ensure_one_payout(file: &File, plan: &Plan, past: &Past, others: &Others) -> 
     Ok(())
 }
 
+/// To release 0.2.0 each file was a payout of its own, and one that it began may have left no trace.
+fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<()> {
+    let old = plan.batches.iter().filter(|it| it.place.is_some_and(|place| place < past.undated));
+    let problem = |(_, row): (Mark, &Row)| (row.line, format!("it was paid by {}", plan.payout));
+    refuse(
+        old.flat_map(Batch::present).map(problem).collect::<BTreeMap<_, _>>(),
+        "are those of another file, paid with Thistle 0.2.0 or earlier or booked in a stalled cell",
+        "This file may continue that one, or be a new payout. If these rows are not owed again, \
+         leave them out. If they are, give a new --id and --again",
+    )
+}
+
+/// A file that corrects every cell of a row shares nothing with it, and would be paid beside it.
+fn ensure_takeover_has_a_target(
+    file: &File,
+    past: &Past,
+    others: &Others,
+    is_ours: impl Fn(Mark) -> bool,
+) -> Result<()> {
+    let has_ended_one = past.marked.is_some_and(|digest| digest != file.digest)
+        || others.all.iter().any(|it| it.rows(|id| past.just_ended.contains(id)).any(&is_ours));
+    let is_open = |it: &&Other| it.rows(|id| past.is_open(id)).next().is_some();
+    match others.all.iter().rfind(is_open).filter(|_| !has_ended_one) {
+        None => Ok(()),
+        Some(open) => bail!(
+            "--ignore-unfinished would not end {}, which is unfinished: no row shares an address, an \
+             amount or a memo with its unpaid ones. If this file replaces it, first `cancel` its \
+             --id, or the ids that `history` shows as waiting, and leave the option out. If both are \
+             owed, leave the option out, or add --again",
+            open.name
+        ),
+    }
+}
+
 /// How many there are of each.
 struct Tally<T>(HashMap<T, usize>);
 
@@ -157,6 +212,18 @@ impl<T: Eq + std::hash::Hash> Tally<T> {
     fn take(&mut self, item: &T) -> bool {
         self.0.get_mut(item).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
     }
+}
+
+/// Removes the pairs of a row and a mark that have the same `key`, one for one.
+fn cross_off<K: Eq + std::hash::Hash>(
+    rows: &mut Vec<(Mark, &Row)>,
+    marks: &mut Vec<Mark>,
+    key: impl Fn(Mark) -> K,
+) {
+    let mut of_rows = Tally::of(rows.iter().map(|(mark, _)| key(*mark)));
+    let mut of_marks = Tally::of(marks.iter().map(|mark| key(*mark)));
+    rows.retain(|(mark, _)| !of_marks.take(&key(*mark)));
+    marks.retain(|mark| !of_rows.take(&key(*mark)));
 }
 
 /// The rows that a plan has yet to pay.
@@ -219,11 +286,19 @@ impl<'a> Due<'a> {
             let found = is_takeover.then(|| self.found_paid_by(other)).into_iter().flatten();
             let moved = readdressed.iter().filter(|it| it.0 == other.name).flat_map(|it| &it.1);
             let found = found.chain(moved.map(|line| (*line, ANOTHER_ADDRESS)));
+            let is_veiled = other.rows(|id| self.past.veiled.contains(id)).next().is_some();
             let alike = self.paid_by(other, is_ended, meant == Some(other.name));
             for (line, shared) in found.chain(self.overtaken_by(other)).chain(alike) {
                 let says_less = shared == ADDRESS && problems.contains_key(&line);
                 if !says_less && !excused.iter().any(|lines| lines.contains(&line)) {
-                    problems.insert(line, format!("{shared} was paid by {}", other.name));
+                    let name = other.name;
+                    let problem = match is_veiled {
+                        true => format!(
+                            "{shared} may be paid by {name}, whose end a stalled cell hides"
+                        ),
+                        false => format!("{shared} was paid by {name}"),
+                    };
+                    problems.insert(line, problem);
                 }
             }
         }
@@ -268,6 +343,7 @@ impl<'a> Due<'a> {
 
     /// The latest payout that has the amount and memo of a row, and the lines that may be its paid rows
     /// with another address: those that correct no row which it, or a later one, has left unpaid.
+    /// Each unpaid row has one correction.
     fn readdressed<'o>(
         &self,
         others: &Others<'o>,
@@ -280,16 +356,16 @@ impl<'a> Due<'a> {
         let paid = since[0].rows(|id| self.past.paid.contains(id));
         let (paid_terms, paid_rows): (HashSet<_>, HashSet<_>) =
             paid.map(|it| (terms(it), it)).unzip();
-        let unpaid = since.iter().flat_map(|it| it.rows(is_ended));
-        let (unpaid_terms, unpaid_dues): (HashSet<_>, HashSet<_>) =
-            unpaid.map(|it| (terms(it), (it.payee, it.memo))).unzip();
-        let is_moved = |mark: Mark| {
-            paid_terms.contains(&terms(mark))
-                && !unpaid_terms.contains(&terms(mark))
-                && !paid_rows.contains(&mark)
-                && !unpaid_dues.contains(&(mark.payee, mark.memo))
-        };
-        let lines = self.rows().filter(|(mark, _)| is_moved(*mark)).map(|(_, row)| row.line);
+        let mut unpaid: Vec<Mark> = since.iter().flat_map(|it| it.rows(is_ended)).collect();
+        let mut rows: Vec<_> = self.rows().collect();
+        rows.sort_by_key(|(_, row)| row.line);
+        cross_off(&mut rows, &mut unpaid, |mark| mark);
+        // Those are refused as the same rows, unless they are excused.
+        rows.retain(|(mark, _)| !paid_rows.contains(mark));
+        cross_off(&mut rows, &mut unpaid, |mark| (mark.payee, mark.memo));
+        cross_off(&mut rows, &mut unpaid, terms);
+        let moved = rows.into_iter().filter(|(mark, _)| paid_terms.contains(&terms(*mark)));
+        let lines = moved.map(|(_, row)| row.line);
         Some((since[0].name, lines.collect()))
     }
 
@@ -362,7 +438,7 @@ fn describe_old((mark, line): (Mark, u32)) -> String {
 
 /// A batch pays all its rows or none, and another copy may be paying it now. Nor can a file that lacks
 /// a whole batch be trusted: its rows may be just those, and equal to paid ones.
-fn ensure_unpaid_rows_stand(file: &File, plan: &Plan) -> Result<()> {
+fn ensure_unpaid_rows_stand(file: &File, plan: &Plan, past: &Past) -> Result<()> {
     let mut missing = plan.batches.iter().filter(|it| !it.is_paid).flat_map(Batch::missing);
     let Some(first) = missing.next() else { return Ok(()) };
     let edited = edited_rows(file, plan);
@@ -370,10 +446,14 @@ fn ensure_unpaid_rows_stand(file: &File, plan: &Plan) -> Result<()> {
         true => format!("  {} is gone, and {} more", describe_old(first), missing.count()),
         false => list_problems(edited),
     };
+    let advice = match past.cancelled.contains(&plan.payout) {
+        true => "It was cancelled, and the file as it was would pay it after all. To correct it,",
+        false => "If they are still owed, finish it with the file as it was. Or",
+    };
     bail!(
-        "{} is unfinished, and unpaid rows were changed or removed:\n{changes}\nFinish it with the \
-         file as it was. Or put the rows that --dry-run does not show as paid in a file of their \
-         own, correct them, and pay it with a new --id and --ignore-unfinished",
+        "{} is unfinished, and unpaid rows were changed or removed:\n{changes}\n{advice} put the \
+         rows that --dry-run does not show as paid in a file of their own, correct them, and pay it \
+         with a new --id and --ignore-unfinished",
         plan.payout
     )
 }

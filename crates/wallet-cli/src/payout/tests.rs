@@ -53,9 +53,10 @@ impl Treasury {
         let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
         let plan = Plan::new(&file, &self.past);
         let rivals = repeats::check(&file, &plan, &self.past, leave)?;
-        self.past.closed.extend(rivals);
+        rivals.into_iter().for_each(|id| self.past.add_fate((id, false)));
         assert!(repeats::check(&file, &plan, &self.past, leave).unwrap().is_empty());
         let bookings = plan.to_register(&self.past);
+        self.past.just_ended.retain(|_| bookings.is_empty());
         self.past.bookings.extend(bookings);
         let before = self.paid.len();
         for batch in plan.batches.iter().filter(|it| !it.is_paid && it.is_whole()).take(batches) {
@@ -348,11 +349,17 @@ fn the_marker_alone_shows_that_0_2_0_began_a_file() {
 }
 
 #[test]
-#[should_panic(expected = "rows are skipped")] // Known bug: half-done-old-payout-skips-rows
-fn a_copy_without_the_marker_finishes_a_file_that_0_2_0_began() {
-    let mut treasury = Treasury::default();
-    treasury.pay_as_0_2_0("", &[(1, 10)], 1);
-    assert_eq!(treasury.pay("", &[(1, 10), (2, 20)]), 2, "rows are skipped");
+fn a_copy_without_the_marker_skips_no_row_of_a_file_that_0_2_0_may_have_begun() {
+    for id in ["", "payroll"] {
+        let mut treasury = Treasury::default();
+        treasury.pay_as_0_2_0(id, &[(1, 10), (2, 20)], 1);
+        for april in [&[(1, 10), (2, 20), (3, 30)][..], &[(1, 10)]] {
+            treasury.refuses(id, april, "may continue that one, or be a new payout");
+        }
+        assert_eq!(treasury.pay(id, &[(1, 10), (2, 20)]), 0);
+        assert_eq!(treasury.pay(id, &[(3, 30)]), 1);
+        assert_eq!(treasury.run("april", &[(1, 10), (2, 20), (3, 30)], AGAIN, 9).unwrap(), 3);
+    }
 }
 
 #[test]
@@ -447,7 +454,6 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "both are paid")] // Known bug: takeover-leaves-wrong-address-open
 fn a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row() {
     let mut treasury = Treasury { memo: "Marhc", ..Treasury::default() };
     treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
@@ -539,4 +545,24 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
         let error = treasury.run("fix", &[(2, 5)], IGNORE, 9).expect_err("it would pay");
         assert!(format!("{error:#}").contains("another address was paid"), "{error:#}");
     }
+}
+
+#[test]
+fn a_takeover_corrects_only_as_many_addresses_as_were_unpaid() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
+    for fix in [[(2, 10), (3, 10)], [(1, 10), (3, 10)], [(1, 11), (3, 10)]] {
+        let error = treasury.try_refusal("fix", &fix, IGNORE);
+        assert!(error.contains("row 3: the same row with another address was paid"), "{error}");
+    }
+}
+
+#[test]
+fn a_takeover_that_would_end_nothing_pays_without_the_option_or_with_again() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    let error = treasury.try_refusal("fix", &[(2, 11)], IGNORE);
+    assert!(error.contains("would not end the payout with --id \"march\""), "{error}");
+    assert_eq!(treasury.pay("bonus", &[(3, 12)]), 1);
+    assert_eq!(treasury.run("more", &[(2, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
 }

@@ -103,6 +103,10 @@ impl Books {
         Ok(())
     }
 
+    pub fn unpaid(&self, id: &str) -> Result<Option<Unpaid>, StoreError> {
+        self.store.load(UNPAID, id.as_bytes())
+    }
+
     /// The last to be refused comes first.
     pub fn unpaid_orders(&self) -> Result<Vec<Unpaid>, StoreError> {
         let mut orders = self.range::<Unpaid>(UNPAID, &[], usize::MAX)?;
@@ -174,6 +178,10 @@ impl Books {
 
     pub fn minted_id(&self, terms: &Hash) -> Result<Option<String>, StoreError> {
         self.store.load(MINTED, &terms.0)
+    }
+
+    pub fn keep_minted_id(&mut self, terms: &Hash, id: &str) {
+        self.store.save(MINTED, &terms.0, &id);
     }
 
     pub fn release_minted_id(&mut self, terms: &Hash) {

@@ -15,7 +15,7 @@ use crate::{Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, W
 
 /// Whether the id has the form of one that is derived from a payment request, a payout's file or a
 /// node's key. Their users cannot take another, so no cancel closes one.
-fn is_derived(id: &str) -> bool {
+pub(super) fn is_derived(id: &str) -> bool {
     let batch = id.strip_prefix("payout-").and_then(|rest| rest.split_once('-'));
     PaymentUri::is_payment_id(id)
         || batch.is_some_and(|(digest, number)| {
@@ -30,9 +30,8 @@ fn cancel_of(id: &str) -> Stop {
 }
 
 /// Whether `id` is that of a request for this payment. A payer may add a memo to a request that has none.
-fn is_of_request(id: &str, payment: &Payment) -> bool {
-    let [Recipient { payee: Payee::Address(address), amount, memo }] = &payment.recipients[..]
-    else {
+fn is_of_request(id: &str, recipients: &[Recipient]) -> bool {
+    let [Recipient { payee: Payee::Address(address), amount, memo }] = recipients else {
         return false;
     };
     [memo.clone(), String::new()].into_iter().any(|memo| {
@@ -41,10 +40,15 @@ fn is_of_request(id: &str, payment: &Payment) -> bool {
     })
 }
 
+/// Whether `id` has the form of a derived one, and is not that of a request for these terms.
+fn is_lookalike(id: &str, recipients: &[Recipient]) -> bool {
+    is_derived(id) && !is_of_request(id, recipients)
+}
+
 impl Payment {
-    /// Whether its id has the form of a derived one, and is not that of a request for these terms.
+    /// Whether its id only looks like a derived one, so that [`Wallet::send_chosen`] follows no refusal.
     pub fn has_lookalike_id(&self) -> bool {
-        self.id.as_ref().is_some_and(|id| is_derived(id) && !is_of_request(id, self))
+        self.id.as_ref().is_some_and(|id| is_lookalike(id, &self.recipients))
     }
 }
 
@@ -70,27 +74,30 @@ impl Wallet {
     }
 
     /// Like [`Wallet::send_after`], for an id that a user has chosen. If that only looks like a derived
-    /// one, a cancel has left it open and passes for any other refusal. So each refusal closes it.
+    /// one, a cancel has left it open and passes for any other refusal. So it follows none. It does not
+    /// close the id either, which a request or a payout may need.
     pub async fn send_chosen(
         &self,
         payment: Payment,
         refusal: Option<String>,
     ) -> Result<Receipt, SendError> {
-        let lookalike = payment.id.clone().filter(|_| payment.has_lookalike_id());
-        let Some(id) = lookalike else { return self.send_after(payment, refusal).await };
-        let error = match self.send_after(payment.clone(), None).await {
-            Err(
-                error @ (SendError::Withdrawn
-                | SendError::Insufficient { .. }
-                | SendError::Frozen { .. }
-                | SendError::Stalled),
-            ) => error,
-            answer => return answer,
-        };
-        if self.close_id(id).await? {
-            return self.send_after(payment, None).await;
+        if !payment.has_lookalike_id() {
+            return self.send_after(payment, refusal).await;
         }
-        Err(if error == SendError::Withdrawn { SendError::IdClosed } else { error })
+        match self.send_after(payment, None).await {
+            Err(SendError::Withdrawn) => Err(SendError::IdDerived),
+            answer => answer,
+        }
+    }
+
+    /// The [last refusal](Wallet::last_refusal), unless [`Wallet::send_chosen`] would not follow it for
+    /// the order that it ended.
+    pub fn refusal_to_follow(&self, id: &str) -> Result<Option<String>, WalletError> {
+        let is_last_word = self.read(|books| books.unpaid(id))?.is_some_and(|unpaid| {
+            let first = unpaid.first_line.recipient(self.0.keys.network);
+            is_lookalike(id, (unpaid.line_count == 1).then_some(first).as_slice())
+        });
+        Ok(self.last_refusal(id)?.filter(|_| !is_last_word))
     }
 
     /// Whether any copy of the wallet has paid this id. "No" is a refusal: it ends the id's orders on
@@ -104,6 +111,14 @@ impl Wallet {
     /// Like [`Wallet::is_paid`], but after a "no" the id never pays, whoever asks for it.
     pub async fn close_id(&self, id: String) -> Result<bool, WalletError> {
         self.stop_id(id, Stop::Close).await
+    }
+
+    /// Stores the refusal of [`Wallet::is_paid`], and leaves it to be decided. A request for the id waits for that.
+    pub fn begin_refusal(&self, id: String) -> Result<(), WalletError> {
+        self.0.keys.spending()?;
+        self.store_cancel(&id, Stop::Refuse)?;
+        self.spawn(async move |wallet| wallet.decide_stored_cancel(&id).await);
+        Ok(())
     }
 
     async fn stop_id(&self, id: String, stop: Stop) -> Result<bool, WalletError> {
@@ -171,12 +186,16 @@ impl Wallet {
         for id in self.read(|books| books.cancelled_ids())? {
             self.spawn(async move |wallet| {
                 wallet.awake().await?;
-                let _turn = wallet.0.orders.cancels.turns.begin(hash("thistle/cancel", &id)).await;
-                if let Some(stop) = wallet.read(|books| books.cancel(&id))? {
-                    wallet.decide_cancel(&id, stop).await?;
-                }
-                Ok(())
+                wallet.decide_stored_cancel(&id).await
             });
+        }
+        Ok(())
+    }
+
+    async fn decide_stored_cancel(&self, id: &str) -> Result<(), WalletError> {
+        let _turn = self.0.orders.cancels.turns.begin(hash("thistle/cancel", id)).await;
+        if let Some(stop) = self.read(|books| books.cancel(id))? {
+            self.decide_cancel(id, stop).await?;
         }
         Ok(())
     }

@@ -18,6 +18,13 @@ impl Wallet {
         for OpenOrder { id, .. } in self.orders_in_transfers(|order| order.id.is_some())? {
             self.0.orders.half_done.borrow_mut().insert(id);
         }
+        // Nobody has been told the outcome of those with no id, and once they end nothing else shows that.
+        for order in self.unfinished_plans()?.into_iter().flat_map(|plan| plan.orders) {
+            let terms = Self::terms(&order);
+            if order.id.is_none() && self.read(|books| books.minted_id(&terms))?.is_none() {
+                self.change(|books| books.keep_minted_id(&terms, ""))?;
+            }
+        }
         Ok(())
     }
 

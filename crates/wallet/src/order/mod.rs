@@ -5,6 +5,7 @@
 //! machine    the stages of one order
 //! fate       the id's slot, in which it is paid or refused for all copies
 //! cancel     ending an id unpaid, at a caller's word
+//! by_name    cancelling an id together with the batches of the payout that it names
 //! again      asking for a refused id again
 //! used       what an id has paid, by looks that change nothing
 //! early      ids whose slots are opened before their orders come
@@ -14,6 +15,7 @@
 //! ```
 
 mod again;
+mod by_name;
 mod cancel;
 mod early;
 mod fate;
@@ -31,6 +33,7 @@ use std::time::Duration;
 use futures_util::future::select_ok;
 use thistle_crypto::{Hash, hash};
 
+pub use by_name::Cancelled;
 pub use early::MAX_EARLY_IDS;
 pub(crate) use fate::{Generation, Stop};
 pub(crate) use state::Refusal;
@@ -114,7 +117,7 @@ impl Wallet {
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
-        let answer = self.unless_stalled(|| self.address_of(&Lasting::Id(&id)), request).await;
+        let answer = self.unless_id_stalled(&id, request).await;
         let Some(answer) = answer else {
             self.durable().await?;
             let goes_on = self.goes_on_with(&payment, refusal.as_deref())?;
@@ -258,7 +261,8 @@ impl Wallet {
         }
     }
 
-    /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released.
+    /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released. It is
+    /// empty for such a payment with [no id](Wallet::unnamed_orders) that was under way when the store opened.
     pub fn minted_id(&self, payment: &Payment) -> Result<Option<String>, SendError> {
         let terms = self.terms_of(payment)?;
         Ok(self.read(|books| books.minted_id(&terms))?)

@@ -32,7 +32,9 @@ fn a_cancelled_id_of_the_users_own_never_pays_whatever_its_form() {
     for id in [format!("request-{digits}"), format!("payout-{digits}-12"), format!("ticket:{key}")]
     {
         assert_eq!(revive(&market, &id, ""), 422, "it paid after its cancel: {id}");
-        assert_eq!(market.customer.full.call(&format!("/v1/payments/{id}"), None).unwrap().0, 422);
+        // It stays open, since a request or a payout may have this very id.
+        assert_eq!(market.customer.full.call(&format!("/v1/payments/{id}"), None).unwrap().0, 404);
+        assert_eq!(revive(&market, &id, ""), 422, "it paid after its cancel: {id}");
     }
     let id = format!("request-{}", "1".repeat(32));
     let payment = json!({ "id": id, "to": address(&market.customer), "amount": 7 });
@@ -42,4 +44,13 @@ fn a_cancelled_id_of_the_users_own_never_pays_whatever_its_form() {
         assert_eq!(revive(&market, &request_id(&market.shop, asked), sent), 200);
     }
     market.await_balance(&market.shop, 14);
+}
+
+#[test]
+fn other_terms_under_a_cancelled_requests_id_leave_the_request_payable() {
+    let market = Market::open(None);
+    let id = request_id(&market.shop, "tea");
+    assert_eq!(revive(&market, &id, "coffee"), 422);
+    assert_eq!(revive(&market, &id, "tea"), 200, "the request is closed");
+    market.await_balance(&market.shop, 7);
 }
