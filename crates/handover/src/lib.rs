@@ -260,6 +260,17 @@ impl Handover {
         self.territory.at(position).filter(|patch| patch.is_sealed()).map(|patch| &*patch.duty.view)
     }
 
+    /// The last view in which this node was sealed at `position`, unless it has been released since.
+    pub fn last_sealed_view(&self, position: Position) -> Option<&View> {
+        let duty = &self.territory.at(position).filter(|patch| patch.duty.is_custodian)?.duty;
+        Some(duty.owed.first().unwrap_or(&duty.view))
+    }
+
+    /// The first incarnation on this disk, once the roster has it.
+    pub fn since(&self) -> Option<Stage> {
+        self.me.since
+    }
+
     /// When it last sealed any cell.
     pub fn sealed_at(&self) -> Time {
         self.sealed_at

@@ -39,6 +39,7 @@ fn kind(item: &Item) -> &'static str {
         Item::Note(_) => "notes",
         Item::Clearance(_) => "clearances",
         Item::Admission(_) => "admissions",
+        Item::Word(_) => "words",
     }
 }
 

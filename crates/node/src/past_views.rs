@@ -17,7 +17,7 @@ const KEY: &[u8] = b"views";
 const LISTED_KEY: &[u8] = &[];
 
 /// Oldest first.
-fn load(shared: &Shared) -> Result<Vec<View>> {
+pub(crate) fn load(shared: &Shared) -> Result<Vec<View>> {
     let store = shared.records.store();
     if let Some(views) = store.load(PAST_VIEWS, KEY)? {
         return Ok(views);

@@ -9,6 +9,7 @@ use thistle_handover::Handover;
 use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
+use thistle_protocol::replication::Word;
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
 
 use crate::outbox::{Asker, Outbox};
@@ -74,10 +75,21 @@ impl Shared {
         self.handover.as_ref()?.sealed_view(position_of(address)).map(|view| view.digest())
     }
 
+    /// The digest of the last view at `address` in which this node was sealed, unless it has been released.
+    pub fn last_sealed_view(&self, address: &Address) -> Option<Hash> {
+        self.handover.as_ref()?.last_sealed_view(position_of(address)).map(|view| view.digest())
+    }
+
+    /// Keeps a word for the mark of a spend at `address`, unless this node has that mark.
+    pub fn add_word(&mut self, address: Address, word: Word) -> Result {
+        let sealed_in = self.last_sealed_view(&address);
+        self.records.add_word(address, word, sealed_in)
+    }
+
     /// Whether it lacks a mark at `address` that an earlier group may have saved, and so must not deny it.
     pub fn abstains(&mut self, address: &Address) -> Result<bool> {
         let view = self.sealed_view(address);
-        self.records.question_words(address, view)
+        self.records.question_cases(address, view)
     }
 
     pub fn is_member(&self, address: &Address) -> bool {

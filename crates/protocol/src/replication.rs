@@ -5,9 +5,9 @@
 //! One that lacks most of a cell takes it in chunks, from all of its group at once.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, hash};
+use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Address, Note, TxId};
-use thistle_overlay::Cell;
+use thistle_overlay::{Cell, Stage};
 use thistle_ticket::Admission;
 
 use crate::inbox::{Clearance, NoteId};
@@ -30,11 +30,13 @@ pub enum Kind {
     Admission([u8; 16]),
     /// A further marked spend of a burnt key. To ask for it is to ask for that spend, wherever it is held.
     Marked(ShortId),
+    /// The [`Word`] whose hash starts with these bytes.
+    Word([u8; 16]),
 }
 
 impl Kind {
     /// No item at an address sorts above this.
-    pub const LAST: Self = Self::Marked(ShortId([u8::MAX; 16]));
+    pub const LAST: Self = Self::Word([u8::MAX; 16]);
 }
 
 /// Names a replicated item. Its encoding sorts as it does.
@@ -55,6 +57,23 @@ impl Key {
     }
 }
 
+/// Says that a node has claimed a mark. It never counts towards one, and keeps its holder from denying
+/// the spend too soon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Word {
+    /// The spend's transaction.
+    pub tx: ShortId,
+    /// The node.
+    pub speaker: PublicKey,
+}
+
+impl Word {
+    /// Where it is kept, for the spend at `address`.
+    pub fn key(&self, address: Address) -> Key {
+        Key { address, kind: Kind::Word(ShortId::of(TxId(hash("thistle/word", self))).0) }
+    }
+}
+
 /// Anything that a group holds. All but a mark proves itself or is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -68,6 +87,8 @@ pub enum Item {
     Clearance(Clearance),
     /// A ticket's opened draw.
     Admission(Box<Admission>),
+    /// A word for a mark that its holder lacks.
+    Word(Word),
 }
 
 /// How much of a spend a record holds.
@@ -93,6 +114,8 @@ pub enum Version {
     },
     /// A note, a clearance or an admission, which never changes.
     Fixed,
+    /// All of a word. Its holder drops it on getting the mark, so it could not always be fetched.
+    Word(Word),
 }
 
 /// How far a spend record has come.
@@ -171,6 +194,7 @@ impl Item {
                 Version::Slot { highest: slot.highest(), accepted: slot.accepted_ballot() }
             }
             Self::Note(_) | Self::Clearance(_) | Self::Admission(_) => Version::Fixed,
+            Self::Word(word) => Version::Word(*word),
         }
     }
 }
@@ -274,6 +298,19 @@ pub enum Query {
     },
     /// Unmarked spends and burns that the asker copied without answering for them. Gets [`Answer::Kept`].
     Keep(Vec<Record>),
+    /// Asks whether spends can have been saved before the views with these digests. Gets [`Answer::Recalled`].
+    Recall(Vec<(Address, ShortId, Hash)>),
+}
+
+/// What a node knows of one spend's past. It has the asker's view, so it speaks in no earlier one again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recollection {
+    /// It has marked the spend.
+    pub is_marked: bool,
+    /// The digest of the latest view before which it knows the spend not to have been saved.
+    pub unsaved_before: Option<Hash>,
+    /// The speakers of the words that it holds.
+    pub speakers: Vec<PublicKey>,
 }
 
 /// What a neighbour can answer.
@@ -313,4 +350,11 @@ pub enum Answer {
     },
     /// Where the sender is sealed, and has stored what was offered.
     Kept(Vec<Address>),
+    /// What the sender knows of the spends asked about.
+    Recalled {
+        /// The first incarnation of its disk. It knows nothing of the marks that earlier ones gave.
+        since: Option<Stage>,
+        /// `None` where it has another view than the asker.
+        spends: Vec<Option<Recollection>>,
+    },
 }

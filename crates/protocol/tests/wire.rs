@@ -248,6 +248,30 @@ impl Samples {
         ]
     }
 
+    /// What nodes say of a spend that few have marked.
+    fn hearsay(&self) -> Vec<replication::Message> {
+        let (address, view) = (self.record.held.key().address(), Hash([8; 32]));
+        let word = replication::Word { tx: ShortId::of(self.record.tx), speaker: self.slot.owner };
+        let entries = vec![Entry { key: word.key(address), version: Item::Word(word).version() }];
+        let recollection = replication::Recollection {
+            is_marked: false,
+            unsaved_before: Some(view),
+            speakers: vec![word.speaker],
+        };
+        let answers = [
+            Answer::Range { entries, through: None },
+            Answer::Items(vec![Some(Item::Word(word))]),
+            Answer::Recalled {
+                since: Some(Stage::FOUNDER),
+                spends: vec![Some(recollection), None],
+            },
+        ];
+        let answers =
+            answers.map(|body| replication::Message::Answer { id: 1, log: 3, drops: 2, body });
+        let query = replication::Message::Query(1, Query::Recall(vec![(address, word.tx, view)]));
+        answers.into_iter().chain([query]).collect()
+    }
+
     fn messages(&self) -> Vec<Message> {
         let group = self.acknowledgement.statement.group;
         let mut messages = Vec::new();
@@ -283,6 +307,7 @@ impl Samples {
         messages.push(Message::Reply { id: 1, group, body: Reply::Seats(Vec::new()) });
         let doubted = Reply::Doubted(Box::new(self.record.clone()));
         messages.push(Message::Reply { id: 1, group, body: doubted });
+        messages.extend(self.hearsay().into_iter().map(Message::Replication));
         messages
     }
 }

@@ -4,7 +4,7 @@
 use thistle_overlay::{Cell, Position, Stage, View};
 use thistle_protocol::handover::{self, Ask, Claim, Report};
 use thistle_protocol::replication::{
-    self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, SpendVersion,
+    self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, Recollection, SpendVersion,
 };
 use thistle_protocol::{Message, ShortId, position_of};
 
@@ -101,6 +101,15 @@ impl Scene<'_> {
             Query::Describe(spends) => {
                 let records = spends.iter().map(|(at, tx)| self.false_record(*at, Some(*tx)));
                 Answer::Versions(records.map(|it| it.as_ref().map(SpendVersion::of)).collect())
+            }
+            Query::Recall(spends) => {
+                let recall = |&(at, tx, view): &(_, _, _)| Recollection {
+                    is_marked: self.false_record(at, Some(tx)).is_some_and(|it| it.is_marked()),
+                    unsaved_before: Some(view),
+                    speakers: Vec::new(),
+                };
+                let spends = spends.iter().map(recall).map(Some).collect();
+                Answer::Recalled { since: Some(Stage::FOUNDER), spends }
             }
             Query::Keep(records) => {
                 Answer::Kept(records.iter().map(|it| it.held.key().address()).collect())

@@ -11,7 +11,8 @@ use thistle_money::{
     Address, Amount, Delivery, Effect, Note, OneTimeKey, Source, Spend, Transaction, TxId,
 };
 use thistle_overlay::GroupId;
-use thistle_protocol::{Message, Request, position_of};
+use thistle_protocol::replication::Word;
+use thistle_protocol::{Message, Request, ShortId, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
@@ -135,9 +136,14 @@ impl Trial {
                 self.world.is_lying(**id) || !self.world.is_running(**id) || is_marked(**id)
             };
             let (group, faults) = (self.world.group(address), quorum.faults());
+            let is_word_held = |tx, speaker| {
+                let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
+                let mut members = group.iter().filter_map(|id| self.world.node(*id));
+                members.any(|node| matches!(node.item(&word.key(address)), Ok(Some(_))))
+            };
             (1..=faults).contains(&group.iter().filter(is_marker).count())
                 && group.iter().filter(may_not_deny).count() > faults
-                || self.oracle.marks.is_undecidable(address, quorum, is_unheard)
+                || self.oracle.marks.is_undecidable(address, quorum, is_unheard, is_word_held)
         };
         let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
         let posted = duels.flat_map(|duel| &duel.halves).filter(|half| half.note.is_none());

@@ -7,6 +7,7 @@
 mod age_scripts;
 mod aside;
 mod churn;
+mod denial_scripts;
 mod disk_scripts;
 mod duels;
 mod excuse_scripts;

@@ -14,6 +14,10 @@ use thistle_protocol::{Message, position_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::age_scripts::{CROWD, long_stall, old_certificates};
+use crate::denial_scripts::{
+    dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial, unnamed_denial,
+    wiped_denial,
+};
 use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
     recent_rollback, retired_backup,
@@ -32,8 +36,8 @@ use crate::ticket_scripts::{
 };
 use crate::trial::Trial;
 use crate::vouch_scripts::{
-    denied_spend, false_copies, half_vouched, inherited_denial, late_child, repeated_vouch,
-    split_vouches, strangers_vouch, unsynced_vouch,
+    denied_spend, false_copies, half_vouched, late_child, repeated_vouch, split_vouches,
+    strangers_vouch, unsynced_vouch,
 };
 
 /// Far nodes that keep every roster and jury full. They come before the cast, as the seeds.
@@ -100,6 +104,12 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "late-child", cast: 4, liar: 3, play: late_child },
     Script { name: "denied-spend", cast: 4, liar: 3, play: denied_spend },
     Script { name: "inherited-denial", cast: 5, liar: 3, play: inherited_denial },
+    Script { name: "relayed-denial", cast: 7, liar: 3, play: relayed_denial },
+    Script { name: "wiped-denial", cast: 5, liar: 3, play: wiped_denial },
+    Script { name: "dropped-denial", cast: 5, liar: 3, play: dropped_denial },
+    Script { name: "unnamed-denial", cast: 5, liar: 3, play: unnamed_denial },
+    Script { name: "early-denial", cast: 5, liar: 3, play: early_denial },
+    Script { name: "due-denial", cast: 6, liar: 5, play: due_denial },
     Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
     Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },
     Script { name: "unsynced-vouch", cast: 4, liar: 3, play: unsynced_vouch },

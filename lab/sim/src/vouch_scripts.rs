@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use thistle_client::{Error, Reading};
+use thistle_client::{Error, Reading, Standing};
 use thistle_liar::Tactic;
 use thistle_money::{Amount, Effect, OneTimeKey, Spend, Transaction};
 use thistle_protocol::replication::{self, Answer};
@@ -16,6 +16,8 @@ use crate::failure::{Checked, require};
 use crate::oracle::record;
 use crate::scripts::SCENE;
 use crate::trial::Trial;
+
+type Readings = (Result<Reading, Error>, Result<Standing, Error>);
 
 /// Two members have marked the parent, and the third vouch comes from outside the group.
 pub fn strangers_vouch(trial: &mut Trial) -> Checked {
@@ -51,23 +53,6 @@ pub fn denied_spend(trial: &mut Trial) -> Checked {
     trial.silence(vec![one, other]);
     [one, other].into_iter().for_each(|id| trial.offer(id, &spend));
     trial.run_for(SCENE)?;
-    trial.expect_undecided(spend.key)
-}
-
-/// The same, and then one of the two is evicted. The new group has only its word for the mark.
-pub fn inherited_denial(trial: &mut Trial) -> Checked {
-    let [leaver, other, _, _liar, _] = trial.cast();
-    let spend = trial.scripted_purse().pay(1).0;
-    trial.set_tactic(Tactic::Deny);
-    trial.silence(vec![other]);
-    let gag = trial.silence(vec![leaver]);
-    [leaver, other].into_iter().for_each(|id| trial.offer(id, &spend));
-    trial.run_for(SCENE)?;
-    // It forgets the witness, with which the others could mark the spend themselves.
-    trial.restart(leaver);
-    trial.lift(gag);
-    let left = trial.eviction(leaver);
-    trial.announce(&[left], &[])?;
     trial.expect_undecided(spend.key)
 }
 
@@ -150,14 +135,19 @@ impl Trial {
         self.expect_undecided(parent.key)
     }
 
-    /// No majority has the mark at `key`, and none denies it. Both kinds of read must say so.
-    fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
+    /// What both kinds of read say of `key`.
+    pub fn read_both_ways(&mut self, key: OneTimeKey) -> Checked<Option<Readings>> {
         let client = self.world.client(self.duels.honest_client).with_patience(SCENE / 2);
         let mut reads = client
             .clone()
             .spawn(async move { (client.read(key).await, client.standing(key).await) });
         self.run_for(2 * SCENE)?;
-        let readings = reads.try_take();
+        Ok(reads.try_take())
+    }
+
+    /// No majority has the mark at `key`, and none denies it. Both kinds of read must say so.
+    pub fn expect_undecided(&mut self, key: OneTimeKey) -> Checked {
+        let readings = self.read_both_ways(key)?;
         let is_open =
             matches!(readings, Some((Ok(Reading::Undecided(_)), Err(Error::Unavailable))));
         require!("false_reading", is_open, "an undecided spend reads as {readings:?}");

@@ -197,7 +197,7 @@ impl Records {
                 Item::Spend(record) if record.is_marked() => {
                     self.backing.count(&mut *self.store, -1)
                 }
-                Item::Spend(_) | Item::Slot(_) | Item::Admission(_) => {}
+                Item::Spend(_) | Item::Slot(_) | Item::Admission(_) | Item::Word(_) => {}
             }
         }
         Ok((found.len(), through))

@@ -1,73 +1,136 @@
-//! The spends that this node has not marked and another says that it has, by address.
+//! The spends that this node has not marked, and of which it has heard that another has.
 //!
 //! A majority's denial rules a spend out only in the group that could have saved it. A later group
-//! is sure of just one honest word on it. So a denial is good only in a view in which this node knew
-//! the spend not to have been saved earlier, and each word is kept with the last such view.
+//! is sure of just one honest word on it, perhaps at second hand. So words are copied like any item,
+//! and their spend is denied only in a view before which it is known not to have been saved.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
 use thistle_protocol::ShortId;
+use thistle_protocol::replication::{Item, Key, Kind, Word};
 use thistle_store::{StoreExt, decode};
 
-use super::{HEARSAY, Records, encode};
+use super::{HEARSAY, ITEMS, Records, encode, misfiled, row};
 use crate::Result;
 
-/// The most words that wait to be asked about. A reader that is turned away comes again.
+/// The most spends that wait to be asked about. A reader that is turned away comes again.
 const MAX_QUESTIONED: usize = 128;
 
-/// The speaker, and the spend.
-pub(crate) type WordName = (PublicKey, Address, ShortId);
+pub(crate) type SpendName = (Address, ShortId);
 
-fn key((speaker, address, tx): &WordName) -> Vec<u8> {
-    encode(&(address, tx, speaker))
+/// A spend with words.
+#[derive(Clone, Copy)]
+pub(crate) struct Case {
+    pub spend: SpendName,
+    /// The digest of the latest view before which it is known not to have been saved.
+    pub unsaved_before: Option<Hash>,
+}
+
+/// What has happened since the rulings last looked.
+#[derive(Default)]
+pub(crate) struct News {
+    pub has_case: bool,
+    /// Readers wait for these.
+    pub questioned: BTreeSet<SpendName>,
 }
 
 impl Records {
-    /// Notes a word, in the `view` in which this node is sealed. A node that sealed without it has
-    /// heard a majority of each earlier view, none of which had the mark.
-    pub fn note_word(&mut self, name: &WordName, view: Option<Hash>, is_ruled_out: bool) -> Result {
-        let noted: Option<Option<Hash>> = self.store.load(HEARSAY, &key(name))?;
-        if noted.is_none_or(|noted| is_ruled_out && view.is_some() && noted != view) {
-            self.store.save(HEARSAY, &key(name), &view);
+    pub fn has_mark(&self, (address, tx): &SpendName) -> Result<bool> {
+        let own = self.version_of(address, *tx)?;
+        Ok(own.is_some_and(|own| ShortId::of(own.tx) == *tx && own.is_marked()))
+    }
+
+    /// Keeps a word. `sealed_in` is the last view in which this node was sealed. Had the spend been
+    /// saved before that, a word for it would have come before the seal.
+    pub fn add_word(&mut self, address: Address, word: Word, sealed_in: Option<Hash>) -> Result {
+        let (key, spend) = (word.key(address), (address, word.tx));
+        if self.has_mark(&spend)? || self.version(&key)?.is_some() {
+            return Ok(());
         }
+        if self.case(spend)?.is_none() {
+            self.save_case(Case { spend, unsaved_before: sealed_in });
+            self.news.has_case = true;
+        }
+        self.put(key, &Item::Word(word));
         Ok(())
     }
 
-    pub fn forget_word(&mut self, name: &WordName) {
-        self.store.delete(HEARSAY, &key(name));
-    }
-
-    /// Whether a spend at `address` that is unmarked here may have been saved before `view`. The words
-    /// that leave that open are asked about again.
-    pub fn question_words(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
-        let (prefix, mut rows) = (encode(address), Vec::new());
-        self.store.scan(HEARSAY, &prefix, &mut |key, value| {
-            let Some(rest) = key.strip_prefix(&*prefix) else { return ControlFlow::Break(()) };
-            rows.push((decode(HEARSAY, rest), decode::<Option<Hash>>(HEARSAY, value)));
+    fn words(&self, (address, tx): &SpendName) -> Result<Vec<Word>> {
+        let (first, mut rows) = (Key { address: *address, kind: Kind::Word([0; 16]) }, Vec::new());
+        self.store.scan(ITEMS, &encode(&first), &mut |key, value| {
+            if !key.starts_with(&address.0.0) {
+                return ControlFlow::Break(());
+            }
+            rows.push(row::read(self.network, value));
             ControlFlow::Continue(())
         })?;
+        let mut words = Vec::new();
+        for item in rows {
+            let Item::Word(word) = item? else { return Err(misfiled(&first)) };
+            words.extend((word.tx == *tx).then_some(word));
+        }
+        Ok(words)
+    }
+
+    pub fn speakers(&self, spend: &SpendName) -> Result<Vec<PublicKey>> {
+        Ok(self.words(spend)?.iter().map(|word| word.speaker).collect())
+    }
+
+    pub fn case(&self, spend: SpendName) -> Result<Option<Case>> {
+        let found = self.store.load(HEARSAY, &encode(&spend))?;
+        Ok(found.map(|unsaved_before| Case { spend, unsaved_before }))
+    }
+
+    pub fn save_case(&mut self, case: Case) {
+        self.store.save(HEARSAY, &encode(&case.spend), &case.unsaved_before);
+    }
+
+    /// The cases from `first` on, until `is_last` says so of one and of their number.
+    pub fn cases(
+        &self,
+        first: SpendName,
+        is_last: impl Fn(&Case, usize) -> bool,
+    ) -> Result<Vec<Case>> {
+        let mut rows: Vec<Result<Case>> = Vec::new();
+        self.store.scan(HEARSAY, &encode(&first), &mut |key, value| {
+            let case = decode(HEARSAY, key)
+                .and_then(|spend| Ok(Case { spend, unsaved_before: decode(HEARSAY, value)? }));
+            let goes_on = case.as_ref().is_ok_and(|case| !is_last(case, rows.len() + 1));
+            rows.push(case);
+            if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        rows.into_iter().collect()
+    }
+
+    /// Forgets a case whose spend is marked, or whose words were dropped with their cell. Returns
+    /// whether it did.
+    pub fn close_case(&mut self, spend: &SpendName) -> Result<bool> {
+        let words = self.words(spend)?;
+        let is_over = words.is_empty() || self.has_mark(spend)?;
+        if is_over {
+            words.into_iter().for_each(|word| self.retire(&word.key(spend.0), &Item::Word(word)));
+            self.store.delete(HEARSAY, &encode(spend));
+        }
+        Ok(is_over)
+    }
+
+    /// Whether a spend at `address` that is unmarked here may have been saved before `view`. Those
+    /// that may are asked about.
+    pub fn question_cases(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
+        let is_here = |case: &Case| case.spend.0 == *address;
+        let cases = self.cases((*address, ShortId([0; 16])), |case, _| !is_here(case))?;
         let mut is_open = false;
-        for (rest, noted) in rows {
-            let (tx, speaker) = rest?;
-            let own = self.version_of(address, tx)?;
-            if noted? != view && !own.is_some_and(|it| ShortId::of(it.tx) == tx && it.is_marked()) {
+        for Case { spend, unsaved_before } in cases.into_iter().filter(is_here) {
+            if unsaved_before != view && !self.has_mark(&spend)? {
                 is_open = true;
-                if self.questioned.len() < MAX_QUESTIONED {
-                    self.questioned.insert((speaker, *address, tx));
+                if self.news.questioned.len() < MAX_QUESTIONED {
+                    self.news.questioned.insert(spend);
                 }
             }
         }
         Ok(is_open)
-    }
-
-    pub fn has_questioned(&self) -> bool {
-        !self.questioned.is_empty()
-    }
-
-    /// The words that readers have waited for since this was last called.
-    pub fn take_questioned(&mut self) -> impl Iterator<Item = WordName> + use<> {
-        std::mem::take(&mut self.questioned).into_iter()
     }
 }

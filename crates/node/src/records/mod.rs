@@ -19,7 +19,6 @@ mod spends;
 mod witnesses;
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
@@ -33,7 +32,7 @@ pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
 pub use self::foreign::{holds_foreign_spends, is_anothers};
-pub(crate) use self::hearsay::WordName;
+pub(crate) use self::hearsay::{Case, SpendName};
 use self::log::Log;
 use self::memo::Memo;
 pub use self::row::{read as stored_item, write as stored_row};
@@ -86,7 +85,7 @@ pub(crate) struct Records {
     /// What the chunk that is being taken says of the item that is being merged.
     in_chunk: Option<Entry>,
     tickets: admissions::Tickets,
-    questioned: BTreeSet<WordName>,
+    pub news: hearsay::News,
     pub witnesses: Witnesses,
 }
 
@@ -124,7 +123,7 @@ impl Records {
             changes: Vec::new(),
             in_chunk: None,
             tickets: Default::default(),
-            questioned: BTreeSet::new(),
+            news: Default::default(),
             witnesses: Witnesses::default(),
         };
         records.load_tickets()?;
@@ -207,7 +206,10 @@ impl Records {
             let own = self.version_of(&key.address, ShortId::of(theirs.tx))?;
             return Ok(!own.is_some_and(|own| own.includes(theirs)));
         }
-        let is_superseded = key.kind == Kind::Slot && self.is_marked(&key.address)?;
+        let is_superseded = match version {
+            Version::Word(word) => self.has_mark(&(key.address, word.tx))?,
+            _ => key.kind == Kind::Slot && self.is_marked(&key.address)?,
+        };
         if is_superseded || self.version(key)?.is_some_and(|own| own.includes(*version)) {
             return Ok(false);
         }
@@ -287,7 +289,7 @@ impl Records {
 /// The room that `item` takes, if it is of a kind that needs no saved spend.
 fn unbacked_bytes(item: &Item) -> u64 {
     let keys = match item {
-        Item::Slot(_) | Item::Note(_) => 0,
+        Item::Slot(_) | Item::Note(_) | Item::Word(_) => 0,
         // Its own, and one in `CLEARED` for each id, whether or not there was such a note.
         Item::Clearance(clearance) => 1 + clearance.ids.len(),
         Item::Spend(_) | Item::Admission(_) => return 0,

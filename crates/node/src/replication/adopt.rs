@@ -60,6 +60,7 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
             let Key { address, kind } = Key::of_admission(admitted.address, admitted.tx);
             (address, kind, Vec::new())
         }
+        Item::Word(word) => (key.address, word.key(key.address).kind, Vec::new()),
     };
     (*key == Key { address, kind }).then_some(claims)
 }
@@ -89,6 +90,7 @@ pub(super) fn store(shared: &mut Shared, key: Key, item: Item) -> Result {
             records.clear(&key.address, clearance)
         }
         (Item::Admission(admission), _) => records.add_admission(key, admission),
+        (Item::Word(word), _) => shared.add_word(key.address, word),
         _ => Ok(()),
     }
 }

@@ -12,13 +12,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Cell, Group};
-use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version};
+use thistle_protocol::replication::{Entry, Key, Kind, SpendVersion, Version, Word};
 use thistle_protocol::{Mark, Record, ShortId, Time, position_of};
 use thistle_rules::{Grant, backs};
 use thistle_store::{StoreExt, decode};
 
 use crate::Result;
-use crate::records::{DOUBTS, Records, WordName as Name};
+use crate::records::{DOUBTS, Records};
 use crate::shared::Shared;
 
 const RETRIED_AT_ONCE: usize = 128;
@@ -36,6 +36,9 @@ const MAX_TRIES: u8 = 12;
 const LONGEST_WAIT: Duration = Duration::from_secs(130);
 /// Beyond this many, a doubt holds up a release although it is known to be lone.
 const MAX_LONE: usize = 16 * 1024;
+
+/// The speaker, and the spend.
+type Name = (PublicKey, Address, ShortId);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Doubt {
@@ -173,7 +176,13 @@ impl Doubts {
                 break;
             }
         }
-        shared.records.merge_spend(address, record, grant)
+        shared.records.merge_spend(address, record, grant)?;
+        if shared.records.has_mark(&(*address, ShortId::of(version.tx)))? {
+            return Ok(());
+        }
+        let word =
+            |(speaker, _): &(PublicKey, _)| Word { tx: ShortId::of(version.tx), speaker: *speaker };
+        testimony.words.iter().map(word).try_for_each(|word| shared.add_word(*address, word))
     }
 
     /// Keeps the words, and counts those on `claim` together with all that were kept before.
@@ -206,12 +215,9 @@ impl Doubts {
         // A first denial may only be early, so it takes a retry to find a word lone.
         // With enough backers, neighbours may yet confirm that they were one group.
         let is_short = backing.backers.len() < quorum.witnesses();
-        // An evicted member may hold the mark like any other: liars may have denied theirs.
-        let is_ruled_out = is_short && backing.most_in_one_group(may_back) < quorum.witnesses();
-        let is_lone = !has_news && is_ruled_out;
-        let view = shared.sealed_view(address);
+        let is_lone =
+            !has_news && is_short && backing.most_in_one_group(may_back) < quorum.witnesses();
         for name in words.iter().map(|(speaker, _)| (*speaker, *address, ShortId::of(claim.tx))) {
-            shared.records.note_word(&name, view, is_ruled_out)?;
             if !is_lone {
                 self.lone.remove(&name);
             } else if self.lone.len() < MAX_LONE {
@@ -297,10 +303,6 @@ impl Doubts {
         let overdue =
             self.first_tried_at.iter().filter(|(_, at)| shared.now - **at >= LONGEST_WAIT);
         self.overdue = overdue.map(|(speaker, _)| *speaker).collect();
-        for name in shared.records.take_questioned() {
-            let doubt: Option<Doubt> = shared.records.store().load(DOUBTS, &encode(&name))?;
-            standing.entry(name.0).or_default().extend(doubt.map(|doubt| doubt.entry(&name)));
-        }
         if shared.now < self.retry_at {
             return Ok(standing);
         }
@@ -316,7 +318,6 @@ impl Doubts {
             {
                 self.lone.remove(&name);
                 shared.records.store_mut().delete(DOUBTS, &encode(&name));
-                shared.records.forget_word(&name);
                 continue;
             }
             if !is_spent && shared.sealed_group(&address).is_some() {

@@ -12,10 +12,13 @@ mod feeds;
 mod flows;
 mod haul;
 mod hauls;
+mod inquest;
 mod lane;
 mod link;
 mod page;
+mod recollection;
 mod retries;
+mod rulings;
 mod scan;
 mod schedule;
 mod serve;
@@ -40,6 +43,7 @@ use self::hauls::Hauls;
 pub use self::hauls::NEXT_IN_LINE_HASTE;
 use self::link::Link;
 use self::retries::Retries;
+use self::rulings::Rulings;
 pub use self::schedule::planned_copy_time;
 use self::serve::Server;
 pub(crate) use self::strays::Strays;
@@ -139,6 +143,7 @@ pub(crate) struct Replicator {
     server: Server,
     rounds: Rounds,
     retries: Retries,
+    rulings: Rulings,
     due: Option<Time>,
     saved_at: Time,
     /// The last piece of bulk work was for a neighbour.
@@ -276,6 +281,9 @@ impl Replicator {
                 }
                 return Ok(());
             }
+            Message::Answer { id, body: Answer::Recalled { since, spends }, .. } => {
+                return self.rulings.hear(shared, from.key, id, since, spends);
+            }
             Message::Changed => {
                 if let Some(link) = self.links.get_mut(&from.key) {
                     link.hear_change(shared.now);
@@ -292,9 +300,7 @@ impl Replicator {
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
-        if self.retries.hasten(shared) {
-            self.due = Some(shared.now);
-        }
+        self.rulings.advance(shared)?;
         shared.pacer.begin_turn(shared.now);
         self.common.idle_pacer.begin_turn(shared.now);
         self.common.round_pacer.begin_turn(shared.now);
@@ -380,7 +386,7 @@ impl Replicator {
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
         let bulk = [self.server.next_deadline(shared), self.common.hauls.next_deadline(shared)];
-        bulk.into_iter().flatten().chain(self.due).min()
+        bulk.into_iter().flatten().chain(self.due).chain(self.rulings.next_deadline(shared)).min()
     }
 
     /// Whether more has been copied since this was last asked.

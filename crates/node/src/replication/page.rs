@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_money::NOTE_BYTES;
 use thistle_protocol::Time;
-use thistle_protocol::replication::{Cursor, Entry, Kind};
+use thistle_protocol::replication::{Cursor, Entry, Kind, Version};
 
 use super::Common;
 use super::arrears::is_in;
@@ -62,7 +62,10 @@ impl Page {
         shared.records.look_ahead(self.entries.iter().map(|entry| entry.key.address))?;
         for entry in std::mem::take(&mut self.entries) {
             if is_in(&common.held, &entry.key) && shared.records.lacks(&entry)? {
-                self.entries.push(entry);
+                match entry.version {
+                    Version::Word(word) => shared.add_word(entry.key.address, word)?,
+                    _ => self.entries.push(entry),
+                }
             }
         }
         Ok(self.entries.len())

@@ -34,11 +34,6 @@ impl Retries {
         Ok(())
     }
 
-    /// Brings the next batch forward if a reader waits for it, and returns whether it did.
-    pub fn hasten(&mut self, shared: &Shared) -> bool {
-        shared.records.has_questioned() && self.next_at.replace(shared.now).is_none()
-    }
-
     pub fn hear(&mut self, shared: &Shared, from: PublicKey, id: u64, answer: &Answer) {
         for (peer, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.awaits(id)) {
             match answer {

@@ -10,7 +10,7 @@ use thistle_protocol::{Held, Message, Time};
 
 use super::feeds::{Feed, Feeds};
 use super::scan::digest;
-use super::strays;
+use super::{recollection, strays};
 use crate::Result;
 use crate::shared::Shared;
 
@@ -51,8 +51,13 @@ impl Server {
             }
             Query::Fetch(keys) => keys.len(),
             Query::Describe(addresses) => addresses.len(),
+            Query::Recall(spends) if spends.len() <= recollection::MAX_ASKED => spends.len(),
             Query::Keep(records) if records.len() <= strays::MAX_OFFERED => MAX_PAGE_ENTRIES,
-            Query::Tail { .. } | Query::Range { .. } | Query::Chunk { .. } | Query::Keep(_) => {
+            Query::Tail { .. }
+            | Query::Range { .. }
+            | Query::Chunk { .. }
+            | Query::Keep(_)
+            | Query::Recall(_) => {
                 return Ok(());
             }
         };
@@ -156,6 +161,10 @@ fn answer(shared: &mut Shared, query: &Query) -> Result<Answer> {
             shared.records.look_ahead(addresses.iter().map(|(address, _)| *address))?;
             let versions = addresses.iter().map(|(at, tx)| shared.records.version_of(at, *tx));
             (Answer::Versions(versions.collect::<Result<_>>()?), 2 * addresses.len())
+        }
+        Query::Recall(ref asked) => {
+            let (since, spends) = recollection::recall(shared, asked)?;
+            (Answer::Recalled { since, spends }, recollection::COST * asked.len())
         }
         Query::Keep(ref records) => {
             (Answer::Kept(strays::keep(shared, records)?), 2 * records.len())

@@ -41,7 +41,10 @@ fn meter(scene: &mut Scene, node: Id) -> Rc<Cell<usize>> {
                         }
                         Answer::Items(items) => items.len(),
                         Answer::Chunk { items, .. } => items.as_ref().map_or(0, Vec::len),
-                        Answer::Start(_) | Answer::Versions(_) | Answer::Kept(_) => 0,
+                        Answer::Start(_)
+                        | Answer::Versions(_)
+                        | Answer::Kept(_)
+                        | Answer::Recalled { .. } => 0,
                     },
             );
         }

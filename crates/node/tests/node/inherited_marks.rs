@@ -6,7 +6,7 @@ use thistle_money::Spend;
 use thistle_protocol::{Message, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
-use crate::{SOON, Scene};
+use crate::{SOON, Scene, record};
 
 /// Runs until a newcomer and all of `stayers` have sealed at the spend's address.
 fn await_handover(scene: &mut Scene, spend: &Spend, before: &[Id], stayers: &[Id]) {
@@ -21,8 +21,8 @@ fn await_handover(scene: &mut Scene, spend: &Spend, before: &[Id], stayers: &[Id
 
 /// Two liars and three honest members save a spend. Two of the three cannot tell their neighbours
 /// until the filter is lifted, and the third leaves.
-fn saved_and_handed_over() -> (Scene, Spend, Purse, Filter) {
-    let mut scene = Scene::new(8);
+fn saved_and_handed_over(nodes: usize) -> (Scene, Spend, Purse, Filter) {
+    let mut scene = Scene::new(nodes);
     let (spend, coin) = scene.paid(100).pay(101);
     let members = scene.world.group(spend.address());
     let (leaver, cut_off) = (members[0], [members[1], members[2]]);
@@ -51,7 +51,7 @@ fn is_denied(reading: Result<Reading, Error>) -> bool {
 
 #[test]
 fn a_newcomer_that_has_only_one_word_for_a_mark_is_not_the_fifth_denial() {
-    let (mut scene, spend, ..) = saved_and_handed_over();
+    let (mut scene, spend, ..) = saved_and_handed_over(8);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
 
     let (client, key, tx) =
@@ -65,7 +65,7 @@ fn a_newcomer_that_has_only_one_word_for_a_mark_is_not_the_fifth_denial() {
 
 #[test]
 fn nor_is_it_much_later_and_the_spend_is_valid_once_the_others_are_heard() {
-    let (mut scene, spend, _, cut) = saved_and_handed_over();
+    let (mut scene, spend, _, cut) = saved_and_handed_over(8);
     scene.world.run_for(30 * SOON);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
     scene.world.lift(cut);
@@ -75,19 +75,42 @@ fn nor_is_it_much_later_and_the_spend_is_valid_once_the_others_are_heard() {
 
 #[test]
 fn nor_is_a_child_refused_for_it() {
-    let (mut scene, _, coin, _) = saved_and_handed_over();
+    let (mut scene, _, coin, _) = saved_and_handed_over(8);
     let outcome = scene.write(&coin.pay(102).0);
     assert!(!matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
 }
 
+/// Retires `leaver`, and runs until it has exited and the rest have had time to seal.
+fn replace(scene: &mut Scene, leaver: Id) {
+    scene.world.retire(leaver);
+    assert!(scene.world.run_until(60 * SOON, |world| world.has_retired(leaver)));
+    scene.world.crash(leaver);
+    scene.world.run_for(SOON);
+}
+
+#[test]
+fn nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left() {
+    let (mut scene, spend, _, cut) = saved_and_handed_over(14);
+    let is_marker = |id| record(&scene.world, id, spend.address()).is_some_and(|it| it.is_marked());
+    let mut hearers = scene.world.group(spend.address());
+    hearers.retain(|id| !is_marker(*id) && !scene.world.is_lying(*id));
+    assert_eq!(hearers.len(), 3);
+    let leaver = scene
+        .world
+        .nodes()
+        .into_iter()
+        .find(|id| is_marker(*id) && !scene.world.group(spend.address()).contains(id));
+    replace(&mut scene, leaver.unwrap());
+    hearers.into_iter().for_each(|hearer| replace(&mut scene, hearer));
+    assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
+    scene.world.lift(cut);
+    scene.world.run_for(12 * SOON);
+    assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
+}
+
 /// `markers` of a group of 7 mark a spend, and a member that has not is evicted for its silence.
 fn lone_marks_and_an_eviction(markers: usize) -> (Scene, Spend, Id) {
-    let mut scene = Scene::new(8);
-    let spend = scene.paid(100).pay(101).0;
-    let members = scene.world.group(spend.address());
-    scene.hush(&members[..markers]);
-    members[..markers].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
-    scene.world.run_for(3 * SOON);
+    let (mut scene, spend, members) = lone_marks(8, markers);
     scene.world.crash(members[6]);
     await_handover(&mut scene, &spend, &members, &members[..6]);
     (scene, spend, members[6])
@@ -108,15 +131,42 @@ fn two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them() {
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
 }
 
-/// Two lone marks, after a member has retired and its farewell has reached all or all but one.
-fn assert_unsaved_after_a_farewell(is_missed: bool) {
-    let mut scene = Scene::new(8);
+/// The first `markers` of a group of 7 mark a spend. Gives the group too.
+fn lone_marks(nodes: usize, markers: usize) -> (Scene, Spend, Vec<Id>) {
+    let mut scene = Scene::new(nodes);
     let spend = scene.paid(100).pay(101).0;
     let members = scene.world.group(spend.address());
-    let (absent, leaver) = (members[5], members[6]);
-    scene.hush(&members[..2]);
-    members[..2].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
+    scene.hush(&members[..markers]);
+    members[..markers].iter().for_each(|marker| _ = scene.offer(*marker, &spend));
     scene.world.run_for(3 * SOON);
+    (scene, spend, members)
+}
+
+#[test]
+fn one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another() {
+    let (mut scene, spend, members) = lone_marks(10, 1);
+    for lost in &members[4..] {
+        scene.world.crash(*lost);
+        scene.world.run_for(9 * SOON);
+    }
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
+}
+
+#[test]
+fn two_lone_marks_are_ruled_out_after_one_marker_has_left_and_the_other_has_been_in_more_groups() {
+    let (mut scene, spend, members) = lone_marks(10, 2);
+    replace(&mut scene, members[0]);
+    members[5..].iter().for_each(|absent| scene.world.crash(*absent));
+    scene.world.run_for(9 * SOON);
+    members[5..].iter().for_each(|absent| scene.world.restart(*absent));
+    scene.world.run_for(30 * SOON);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
+}
+
+/// Two lone marks, after a member has retired and its farewell has reached all or all but one.
+fn assert_unsaved_after_a_farewell(is_missed: bool) {
+    let (mut scene, spend, members) = lone_marks(8, 2);
+    let (absent, leaver) = (members[5], members[6]);
     let loss = scene.world.filter(move |envelope| match envelope.message {
         Message::Handover(handover::Message::Farewell(_)) if is_missed && envelope.to == absent => {
             Verdict::Drop
@@ -139,7 +189,6 @@ fn two_lone_marks_are_ruled_out_after_a_farewell() {
 }
 
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: missed-farewell-leaves-a-spend-undecided
 fn two_lone_marks_are_ruled_out_by_a_member_that_missed_a_farewell() {
     assert_unsaved_after_a_farewell(true);
 }
@@ -176,7 +225,6 @@ fn a_marker_that_is_evicted_unheard_is_no_denier() {
 }
 
 #[test]
-#[should_panic(expected = "a saved spend was ruled out")] // Known bug: wiped-marker-counts-as-a-denier
 fn nor_is_one_that_has_lost_its_disk() {
     let (mut scene, spend, members, cut) = saved_by_one_unheard();
     scene.hush(&members[1..2]);

@@ -61,6 +61,7 @@ fn describe_node(folder: &Folder) -> Value {
         Item::Slot(slot) => format!("{} slot of {}", key.address, slot.owner),
         Item::Note(note) => format!("{} note {}", key.address, note.id()),
         Item::Admission(admission) => format!("{} admits {}", key.address, admission.node),
+        Item::Word(word) => format!("{} word of {}", key.address, word.speaker),
         Item::Clearance(clearance) => format!("{} clears {}", key.address, clearance.ids.len()),
     };
     let members: Vec<_> = node.roster().live().iter().map(|seat| seat.key).collect();

@@ -17,7 +17,9 @@ struct Mark {
     markers: BTreeSet<Id>,
     /// Those, and the ones whose disks were lost since the network was last whole.
     speakers: BTreeSet<Id>,
-    /// The groups in which they did.
+    /// The members of its groups that have since lost a disk, and so cannot deny that they gave it.
+    forgetful: BTreeSet<Id>,
+    /// The groups in which it was shown.
     groups: BTreeSet<Vec<Id>>,
     /// No later loss excuses it.
     is_firm: bool,
@@ -55,6 +57,7 @@ impl Marks {
     pub fn absolve(&mut self, id: Id) {
         for mark in self.0.values_mut() {
             mark.markers.remove(&id);
+            mark.forgetful.extend(mark.groups.iter().flatten().find(|member| **member == id));
         }
     }
 
@@ -73,17 +76,25 @@ impl Marks {
     }
 
     /// Whether a mark at `address` need not spread, and yet may have been saved in a group that gave it,
-    /// for all that anyone can learn: `f+1` of that group have shown it, or are `unheard`.
+    /// for all that anyone can learn: `f+1` of that group hold it, have lost a disk since, or are `unheard`.
+    /// Somebody must still hold the mark, or a word for it.
     pub fn is_undecidable(
         &self,
         address: Address,
         quorum: Quorum,
         is_unheard: impl Fn(Id) -> bool,
+        is_word_held: impl Fn(TxId, Id) -> bool,
     ) -> bool {
         let mut marks = self.0.iter().filter(|((at, _), _)| *at == address);
-        marks.any(|(_, mark)| {
-            let may_back = |id: &Id| mark.speakers.contains(id) || is_unheard(*id);
-            !mark.is_due(quorum) && mark.most_in_one_group(may_back) >= quorum.witnesses()
+        marks.any(|((_, tx), mark)| {
+            let survives =
+                !mark.markers.is_empty() || mark.forgetful.iter().any(|id| is_word_held(*tx, *id));
+            let may_back = |id: &Id| {
+                mark.markers.contains(id) || mark.forgetful.contains(id) || is_unheard(*id)
+            };
+            survives
+                && !mark.is_due(quorum)
+                && mark.most_in_one_group(may_back) >= quorum.witnesses()
         })
     }
 }
@@ -131,9 +142,13 @@ mod tests {
     }
 
     fn is_undecidable_after(steps: &[Step], unheard: &[usize]) -> bool {
+        is_undecidable_with(steps, unheard, false)
+    }
+
+    fn is_undecidable_with(steps: &[Step], unheard: &[usize], is_word_held: bool) -> bool {
         let (marks, address, world) = play(steps);
         let is_unheard = |id| unheard.iter().any(|place| world.nodes()[*place] == id);
-        marks.is_undecidable(address, world.network().quorum(), is_unheard)
+        marks.is_undecidable(address, world.network().quorum(), is_unheard, |_, _| is_word_held)
     }
 
     #[test]
@@ -143,6 +158,15 @@ mod tests {
         assert!(!is_undecidable_after(&[Shows(0)], &[0]));
         assert!(!is_undecidable_after(&[], &[0, 1]));
         assert!(!is_undecidable_after(&[Shows(0), Shows(1)], &[2]));
+    }
+
+    #[test]
+    fn a_lost_disk_excuses_only_a_mark_that_came_before_and_has_left_a_trace() {
+        assert!(is_undecidable_after(&[Shows(0), LosesDisk(1), Whole], &[]));
+        assert!(!is_undecidable_after(&[LosesDisk(1), Shows(0)], &[]));
+        assert!(!is_undecidable_after(&[Shows(0), LosesDisk(0)], &[1, 2]));
+        assert!(is_undecidable_with(&[Shows(0), LosesDisk(0)], &[1], true));
+        assert!(!is_undecidable_with(&[Shows(0), LosesDisk(0)], &[], true));
     }
 
     #[test]

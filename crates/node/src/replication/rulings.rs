@@ -1,0 +1,165 @@
+//! Asks whether the spends that have words can have been saved before the present view.
+//!
+//! Until it knows that they were not, a member abstains. It asks when a reader waits, and also unasked
+//! after each seal, since the members of past groups grow fewer.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use thistle_crypto::{Hash, PublicKey};
+use thistle_money::Address;
+use thistle_overlay::Stage;
+use thistle_protocol::replication::{Query, Recollection};
+use thistle_protocol::{ShortId, Time, position_of};
+
+use super::inquest::Inquest;
+use super::recollection::{COST, MAX_ASKED, recall};
+use super::send;
+use crate::records::{Case, SpendName};
+use crate::shared::Shared;
+use crate::{Result, past_views};
+
+const FIRST: SpendName = (Address(Hash([0; 32])), ShortId([0; 16]));
+/// The pause before a pass over all cases. Most words are for spends that are marked a moment later.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+/// Anyone can leave thousands of cases, and liars can keep them open.
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// Between two steps of a pass, each of which looks at as many cases as one question holds.
+const STEP_GAP: Duration = Duration::from_millis(100);
+/// A spend is asked about no more often than this.
+const REPEAT_GAP: Duration = Duration::from_millis(400);
+/// The rounds whose answers are still taken, however late they come.
+const MAX_ROUNDS: usize = 32;
+
+/// One question, and the inquests that its answers have yet to end.
+struct Round {
+    id: u64,
+    asked_at: Time,
+    inquests: Vec<Option<Inquest>>,
+}
+
+#[derive(Default)]
+pub(super) struct Rulings {
+    rounds: VecDeque<Round>,
+    /// The seal that the passes last began anew for.
+    sealed_at: Option<Time>,
+    /// When the next step of a pass is due, and where it starts unless it is the first.
+    step_at: Option<Time>,
+    resume_at: Option<SpendName>,
+    pause: Duration,
+}
+
+impl Rulings {
+    pub fn advance(&mut self, shared: &mut Shared) -> Result {
+        let news = std::mem::take(&mut shared.records.news);
+        let sealed_at = shared.handover.as_ref().map(|handover| handover.sealed_at());
+        let has_sealed = std::mem::replace(&mut self.sealed_at, sealed_at) != sealed_at;
+        if news.has_case || has_sealed && !shared.records.cases(FIRST, |_, _| true)?.is_empty() {
+            let soon = shared.now + SHORTEST_PAUSE;
+            (self.step_at, self.pause) =
+                (Some(self.step_at.map_or(soon, |at| at.min(soon))), Duration::ZERO);
+        }
+        let questioned =
+            news.questioned.into_iter().map(|spend| shared.records.case(spend).transpose());
+        self.ask(shared, questioned.flatten().collect::<Result<_>>()?)?;
+        if self.step_at.take_if(|at| *at <= shared.now).is_some() {
+            self.step(shared)?;
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {
+        if shared.records.news.questioned.is_empty() { self.step_at } else { Some(shared.now) }
+    }
+
+    /// Moves the pass on: closes the cases that are over, and asks about those that are open.
+    fn step(&mut self, shared: &mut Shared) -> Result {
+        let first = self.resume_at.take();
+        let mut cases =
+            shared.records.cases(first.unwrap_or(FIRST), |_, count| count > MAX_ASKED)?;
+        if cases.len() > MAX_ASKED {
+            self.resume_at = cases.pop().map(|case| case.spend);
+            self.step_at = Some(shared.now + STEP_GAP);
+        } else if first.is_some() || !cases.is_empty() {
+            self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            self.step_at = Some(shared.now + self.pause);
+        }
+        let mut open = Vec::new();
+        for case in cases {
+            // One that is about to enter the group learns how far it has come while others still know.
+            let is_open = match shared.sealed_view(&case.spend.0) {
+                Some(view) => case.unsaved_before != Some(view),
+                None => case.unsaved_before.is_none(),
+            };
+            if !shared.records.close_case(&case.spend)?
+                && is_open
+                && shared.records.spend_version(&case.spend.0)?.is_some()
+            {
+                open.push(case);
+            }
+        }
+        self.ask(shared, open)
+    }
+
+    fn ask(&mut self, shared: &mut Shared, mut cases: Vec<Case>) -> Result {
+        if cases.is_empty() {
+            return Ok(());
+        }
+        let recent = self.rounds.iter().filter(|round| shared.now - round.asked_at < REPEAT_GAP);
+        let asked = recent.flat_map(|round| round.inquests.iter().flatten());
+        let asked = BTreeSet::from_iter(asked.map(|inquest| inquest.spend));
+        cases.retain(|case| !asked.contains(&case.spend));
+        let is_crowded = self.rounds.len() == MAX_ROUNDS
+            && self.rounds.pop_front_if(|it| shared.now - it.asked_at >= REPEAT_GAP).is_none();
+        if cases.is_empty() || is_crowded {
+            return Ok(());
+        }
+        shared.pacer.charge(shared.now, COST * cases.len());
+        let past = past_views::load(shared)?.into_iter().map(|view| (view.digest(), view));
+        let past = Vec::from_iter(past);
+        let inquests = Vec::from_iter(cases.iter().map(|case| Inquest::new(shared, *case, &past)));
+        let question = Vec::from_iter(inquests.iter().map(|it| (it.spend.0, it.spend.1, it.view)));
+        let id = shared.request_id();
+        for witness in BTreeSet::from_iter(inquests.iter().flat_map(Inquest::witnesses)) {
+            if witness != shared.key && !shared.has_exited(&witness) {
+                send(shared, &witness, id, Query::Recall(question.clone()));
+            }
+        }
+        let inquests = inquests.into_iter().map(Some).collect();
+        self.rounds.push_back(Round { id, asked_at: shared.now, inquests });
+        let (since, own) = recall(shared, &question)?;
+        self.hear(shared, shared.key, id, since, own)
+    }
+
+    pub fn hear(
+        &mut self,
+        shared: &mut Shared,
+        from: PublicKey,
+        id: u64,
+        since: Option<Stage>,
+        spends: Vec<Option<Recollection>>,
+    ) -> Result {
+        let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) else {
+            return Ok(());
+        };
+        for (place, recollection) in round.inquests.iter_mut().zip(spends) {
+            let (Some(inquest), Some(recollection)) = (place.as_mut(), recollection) else {
+                continue;
+            };
+            if !inquest.witnesses().any(|witness| witness == from) {
+                continue;
+            }
+            inquest.hear(from, since, recollection);
+            let Some(case) = shared.records.case(inquest.spend)? else { continue };
+            // A late answer must not undo what was found in a later view.
+            if shared.roster().view(position_of(&case.spend.0)).digest() != inquest.view {
+                *place = None;
+            } else if let Some(view) = inquest.finding(shared, case.unsaved_before) {
+                shared.records.save_case(Case { unsaved_before: Some(view), ..case });
+                place.take_if(|inquest| inquest.view == view);
+            }
+        }
+        self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
+        Ok(())
+    }
+}
