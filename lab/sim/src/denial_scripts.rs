@@ -41,11 +41,15 @@ pub fn wiped_denial(trial: &mut Trial) -> Checked {
     let spend = trial.scripted_purse().pay(1).0;
     trial.offer(wiped, &spend);
     trial.mark_alone(marker, &spend)?;
-    trial.replace_disk(wiped, MemoryStore::new());
+    trial.oracle.absolve(wiped);
+    trial.start_on(wiped, MemoryStore::new());
     trial.lift(gag);
     trial.raise_siege()?;
     trial.run_for(3 * SCENE)?;
-    trial.expect_undecided(spend.key)
+    trial.expect_undecided(spend.key)?;
+    // One mark is left, so it takes another write for all progress to be due.
+    trial.offer_to_group(&spend);
+    trial.run_for(SCENE)
 }
 
 /// One of the two is displaced, and drops the cell.
