@@ -17,3 +17,6 @@ Each memo has its own rest, so junk with one invoice's memo holds up no other.
 A note may have been paid and settled elsewhere since its last reading, so no earlier answer can stand in.
 `thousands_of_waiting_notes_leave_a_served_balance_complete` in `crates/wallet/tests/wallet/crowds.rs` shows it with 1,500 notes, and is expected to fail.
 So is `three_thousand_dormant_parents_leave_a_served_wallet_complete` in `dormant.rs`, whose look takes 2.1 s.
+
+**An attempt that failed.** With the notes taken out of the rest, that test still failed: a look over 1,500 notes took 2.01 s on the virtual network, against a patience of 2 s. Anyone who polls the balance could then keep the wallet reading
+without a pause. So it was undone. Each note may have a parent of its own, so a quicker look only moves the number that a stranger must post.
