@@ -15,3 +15,10 @@ and unsaved once that member is back. Another requires that one lone mark is sti
 
 **Cost.** A spend with lone marks stays undecided after a change of view while its markers and the unheard members of their group are `f+1`: for good, if those are lost.
 A write that reaches the group ends that, unless a parent is burnt. A wallet whose settle is in that state [stays incomplete](lone-mark-keeps-a-wallet-incomplete.md).
+
+**Losses added up.** A member ruled only when someone read the key, and each time on all of the word's groups. So one lone mark became undecided for good once its group had lost two members, however far apart.
+Members now rule after each seal, and never again on a group that they have ruled out. `one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another` and the mutant `late-ruling` show that.
+It costs a question to each member for every 64 such spends, at each change of view.
+
+**What is left cannot be fixed.** If the markers and the members lost from one group are `f+1`, the survivors hold just what they would if those had saved the spend with `f` liars.
+`two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them` pins that answer.

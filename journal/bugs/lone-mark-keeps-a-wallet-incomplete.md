@@ -15,7 +15,7 @@ unknown notes, and no more of them than there are such settles. It counts those 
 have the mark, and with the group's liars they are more than `f`. The amounts must be exact, as before.
 
 The group may also be an earlier one that gave the mark, since its members' word outlives them: seeds 9011124 and 9016506, where the marker had left
-and a silent liar could second it. A member that has retired excuses nothing. `only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable` holds the rule to that.
+and a silent liar could second it. A member that has retired excuses nothing, and nor does a mark of which no copy or word is left. `only_a_lone_mark_that_an_unheard_member_could_second_is_undecidable` holds the rule to that.
 
 A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the paid key then has a plain answer.
 

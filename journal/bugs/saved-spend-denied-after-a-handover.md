@@ -17,8 +17,18 @@ The test for that found one more fault. A zone that trailed a member's answer ca
 
 **Tests.** `inherited_marks` in `crates/node`, `nor_is_a_doubt` in `crates/client`, and the mutant `heir-denies`.
 
-**Cost.** One more reply and one more table. The first read of a spend with a lone mark after a change of view takes up to a second longer.
-Such a spend stays undecided while members that could second the mark are silent, [even if evicted](evicted-marker-counts-as-a-denier.md), take over 300 ms to answer, or have retired [with no farewell to that node](missed-farewell-leaves-a-spend-undecided.md).
+**Cost.** One more reply and one more table. Such a spend stays undecided while members that could second the mark are silent, [even if evicted](evicted-marker-counts-as-a-denier.md).
 
-**What remains.** A word is not passed on. So a saved spend can still be denied if two liars deny it and an honest marker [loses its disk](wiped-marker-counts-as-a-denier.md) unheard, or if three newcomers seal
-on members that only have the word, while two markers stay unheard. Both take more than 2 faulty members. So does the test above, which now passes.
+## Words were not passed on
+
+The first fix left a saved spend to be denied once three newcomers had sealed on members that only had the word, while two markers stayed unheard.
+It also let [a lost disk](wiped-marker-counts-as-a-denier.md) deny one.
+
+**Fix.** A word is an item, so a seal waits until it is copied. A newcomer that has one abstains until `f+1` members say how far they have ruled.
+
+**Tests.** `nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left`, and the script `relayed-denial` with the mutant `words-stay`.
+
+**Cost.** One more kind of item, of about 100 bytes, which lasts while its spend is unmarked. A word proves nothing, so a liar can forge one for a member that then leaves.
+That member counts as a marker, as it would if it had been evicted.
+
+**Not covered.** A member learns of a group that it missed from the members of the one before. If the honest ones among those have all retired by then, it rules without that group. No schedule has shown that.

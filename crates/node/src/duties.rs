@@ -307,7 +307,11 @@ impl Duties {
         }
         self.steps_out_at = None;
         self.siblings.review(shared, is_live);
-        let is_retiring = shared.records.is_retiring() && !self.awaits_old_disk(shared);
+        // A jury may refuse a departure for good, so a new disk first takes its seat over or steps out.
+        let is_idle_member =
+            !is_live && shared.roster().get(&shared.key).is_some_and(|it| it.stage.is_live());
+        let is_retiring =
+            shared.records.is_retiring() && !is_idle_member && !self.awaits_old_disk(shared);
         let is_standing_aside = !shared.records.is_retiring() && !self.gives_way_to().is_empty();
         if !is_retiring && !is_standing_aside {
             self.standbys = None;

@@ -3,6 +3,7 @@
 //! A roster forgets its past at a restart, and a seal ends the debt to an old view. But the members
 //! of an old group may still be the only ones that can vouch for a saved mark.
 
+use thistle_crypto::Hash;
 use thistle_overlay::{Group, ListedView, Position, View};
 use thistle_store::StoreExt;
 
@@ -17,7 +18,7 @@ const KEY: &[u8] = b"views";
 const LISTED_KEY: &[u8] = &[];
 
 /// Oldest first.
-pub(crate) fn load(shared: &Shared) -> Result<Vec<View>> {
+fn load(shared: &Shared) -> Result<Vec<View>> {
     let store = shared.records.store();
     if let Some(views) = store.load(PAST_VIEWS, KEY)? {
         return Ok(views);
@@ -49,4 +50,35 @@ pub(crate) fn groups(shared: &Shared, position: Position) -> Result<Vec<Group>> 
     let views = load(shared)?;
     let around = views.iter().filter(|view| view.scope().contains(position));
     Ok(around.map(|view| thistle_handover::group_in(view, shared.roster(), position)).collect())
+}
+
+/// The views with their digests, oldest first.
+pub(crate) struct Past(Vec<(Hash, View)>);
+
+impl Past {
+    pub fn load(shared: &Shared) -> Result<Self> {
+        Ok(Self(load(shared)?.into_iter().map(|view| (view.digest(), view)).collect()))
+    }
+
+    /// Those around `position` that came before the one with the digest `present`.
+    pub fn before(&self, position: Position, present: Hash) -> impl Iterator<Item = &(Hash, View)> {
+        let around = self.0.iter().filter(move |(_, view)| view.scope().contains(position));
+        around.take_while(move |(digest, _)| *digest != present)
+    }
+
+    /// Their groups from the view `first` on, or none if this node has not had that view.
+    pub fn groups_between(
+        &self,
+        shared: &Shared,
+        position: Position,
+        first: Option<Hash>,
+        present: Hash,
+    ) -> Vec<Group> {
+        let views = self.before(position, present).skip_while(|(digest, _)| Some(*digest) != first);
+        let group =
+            |(_, view): &(Hash, View)| thistle_handover::group_in(view, shared.roster(), position);
+        let mut groups = Vec::from_iter(views.map(group));
+        groups.dedup_by_key(|group| group.id());
+        groups
+    }
 }

@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Address, Note, TxId};
-use thistle_overlay::{Cell, Stage};
+use thistle_overlay::{Cell, Position, Stage};
 use thistle_ticket::Admission;
 
 use crate::inbox::{Clearance, NoteId};
@@ -298,8 +298,19 @@ pub enum Query {
     },
     /// Unmarked spends and burns that the asker copied without answering for them. Gets [`Answer::Kept`].
     Keep(Vec<Record>),
-    /// Asks whether spends can have been saved before the views with these digests. Gets [`Answer::Recalled`].
-    Recall(Vec<(Address, ShortId, Hash)>),
+    /// Asks whether spends can have been saved in earlier views. Gets [`Answer::Recalled`].
+    Recall(Vec<Question>),
+}
+
+/// Whether one spend can have been saved before the asker's view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Question {
+    /// The spend.
+    pub spend: (Address, ShortId),
+    /// The digest of that view.
+    pub view: Hash,
+    /// That of the latest before which the asker knows it not to have been saved.
+    pub unsaved_before: Option<Hash>,
 }
 
 /// What a node knows of one spend's past. It has the asker's view, so it speaks in no earlier one again.
@@ -311,6 +322,8 @@ pub struct Recollection {
     pub unsaved_before: Option<Hash>,
     /// The speakers of the words that it holds.
     pub speakers: Vec<PublicKey>,
+    /// The first groups that it has had since the question's earlier view. The asker may have missed them.
+    pub groups: Vec<Vec<(Position, Stage)>>,
 }
 
 /// What a neighbour can answer.

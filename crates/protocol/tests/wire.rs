@@ -257,6 +257,7 @@ impl Samples {
             is_marked: false,
             unsaved_before: Some(view),
             speakers: vec![word.speaker],
+            groups: vec![vec![(Position(2), Stage::FOUNDER)]],
         };
         let answers = [
             Answer::Range { entries, through: None },
@@ -268,7 +269,9 @@ impl Samples {
         ];
         let answers =
             answers.map(|body| replication::Message::Answer { id: 1, log: 3, drops: 2, body });
-        let query = replication::Message::Query(1, Query::Recall(vec![(address, word.tx, view)]));
+        let question =
+            replication::Question { spend: (address, word.tx), view, unsaved_before: None };
+        let query = replication::Message::Query(1, Query::Recall(vec![question]));
         answers.into_iter().chain([query]).collect()
     }
 

@@ -4,7 +4,8 @@
 use thistle_overlay::{Cell, Position, Stage, View};
 use thistle_protocol::handover::{self, Ask, Claim, Report};
 use thistle_protocol::replication::{
-    self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, Recollection, SpendVersion,
+    self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query, Question, Recollection,
+    SpendVersion,
 };
 use thistle_protocol::{Message, ShortId, position_of};
 
@@ -103,10 +104,11 @@ impl Scene<'_> {
                 Answer::Versions(records.map(|it| it.as_ref().map(SpendVersion::of)).collect())
             }
             Query::Recall(spends) => {
-                let recall = |&(at, tx, view): &(_, _, _)| Recollection {
+                let recall = |&Question { spend: (at, tx), view, .. }: &Question| Recollection {
                     is_marked: self.false_record(at, Some(tx)).is_some_and(|it| it.is_marked()),
                     unsaved_before: Some(view),
                     speakers: Vec::new(),
+                    groups: Vec::new(),
                 };
                 let spends = spends.iter().map(recall).map(Some).collect();
                 Answer::Recalled { since: Some(Stage::FOUNDER), spends }

@@ -104,6 +104,18 @@ pub fn early_denial(trial: &mut Trial) -> Checked {
     trial.expect_undecided(spend.key)
 }
 
+/// Two newcomers and the liar save a spend, and the two are evicted. A member that slept through it all
+/// finds its group as it was.
+pub fn sleepers_denial(trial: &mut Trial) -> Checked {
+    let [marker, unheard, _, _liar, _, sleeper] = trial.cast();
+    let facts = trial.newcomers(&[marker, unheard])?;
+    trial.announce(&facts, &[sleeper])?;
+    let spend = trial.save_beside(marker, unheard)?;
+    let left = [trial.eviction(marker), trial.eviction(unheard)];
+    trial.announce(&left, &[])?;
+    trial.expect_undecided(spend.key)
+}
+
 /// One member alone marks a spend. Another is displaced, and falls silent before anyone reads the key.
 /// The newcomer's denial is needed.
 pub fn due_denial(trial: &mut Trial) -> Checked {

@@ -120,6 +120,9 @@ impl Trial {
         let roster = self.world.roster();
         let live: &[Seat] = roster.live();
         let can_shrink = live.len() > self.shape.quorum.size();
+        let is_idle = |node: &Node, key| {
+            live.iter().any(|seat| seat.key == key && node.sealed_group(seat.position).is_none())
+        };
         for id in self.fleet().into_iter().filter(|id| !self.world.is_lying(*id)) {
             let Some(node) = self.world.node(id) else { return Some(format!("{id:?} is down")) };
             if can_shrink && self.churn.retiring.contains(&id) {
@@ -129,6 +132,8 @@ impl Trial {
                 && !self.is_hemmed_in(id, &roster)
             {
                 return Some(format!("{id:?} does not serve: {}", describe(node)));
+            } else if self.churn.retiring.contains(&id) && is_idle(node, self.world.peer(id).key) {
+                return Some(format!("{id:?} can neither retire nor serve: {}", describe(node)));
             } else if node.roster().live() != live {
                 return Some(format!("{id:?} has another roster"));
             }

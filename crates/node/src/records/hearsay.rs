@@ -16,8 +16,8 @@ use thistle_store::{StoreExt, decode};
 use super::{HEARSAY, ITEMS, Records, encode, misfiled, row};
 use crate::Result;
 
-/// The most spends that wait to be asked about. A reader that is turned away comes again.
-const MAX_QUESTIONED: usize = 128;
+/// The most spends that wait to be asked about, in one question. A reader that is turned away comes again.
+pub(crate) const MAX_QUESTIONED: usize = 64;
 
 pub(crate) type SpendName = (Address, ShortId);
 

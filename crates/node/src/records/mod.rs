@@ -32,7 +32,7 @@ pub use self::cells::{plant, plant_sorted};
 pub(crate) use self::chunks::CHUNK_BYTES;
 pub(crate) use self::foreign::claim;
 pub use self::foreign::{holds_foreign_spends, is_anothers};
-pub(crate) use self::hearsay::{Case, SpendName};
+pub(crate) use self::hearsay::{Case, MAX_QUESTIONED, SpendName};
 use self::log::Log;
 use self::memo::Memo;
 pub use self::row::{read as stored_item, write as stored_row};

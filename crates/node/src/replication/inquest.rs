@@ -3,18 +3,18 @@
 use std::collections::BTreeMap;
 
 use thistle_crypto::{Hash, PublicKey};
-use thistle_handover::group_in;
-use thistle_overlay::{Group, Seat, Stage, View};
+use thistle_overlay::{Group, Seat, Stage};
 use thistle_protocol::position_of;
-use thistle_protocol::replication::Recollection;
+use thistle_protocol::replication::{Question, Recollection};
 
-use crate::records::{Case, SpendName};
+use super::recollection::MAX_GROUPS;
+use crate::past_views::Past;
+use crate::records::Case;
 use crate::shared::Shared;
 
 /// What is known of one spend in one view.
 pub(super) struct Inquest {
-    pub spend: SpendName,
-    pub view: Hash,
+    pub question: Question,
     group: Group,
     /// The digests of the views that this node has had there, oldest first.
     history: Vec<Hash>,
@@ -22,54 +22,58 @@ pub(super) struct Inquest {
     suspects: Option<Vec<Group>>,
     /// Each with the first incarnation of the disk that it came from.
     answers: BTreeMap<PublicKey, (Option<Stage>, Recollection)>,
+    /// The groups that each witness has had, and this node has not.
+    missed: BTreeMap<PublicKey, Vec<Group>>,
 }
 
 impl Inquest {
-    /// `past` has the views that this node has had, oldest first, with their digests.
-    pub fn new(shared: &Shared, case: Case, past: &[(Hash, View)]) -> Self {
-        let (roster, position) = (shared.roster(), position_of(&case.spend.0));
+    pub fn new(shared: &Shared, Case { spend, unsaved_before }: Case, past: &Past) -> Self {
+        let (roster, position) = (shared.roster(), position_of(&spend.0));
         let (view, group) = (roster.view(position).digest(), roster.group(position));
-        let around = past.iter().filter(|(_, earlier)| earlier.scope().contains(position));
-        let earlier = Vec::from_iter(around.take_while(|(digest, _)| *digest != view));
-        let first = earlier.iter().position(|(digest, _)| Some(*digest) == case.unsaved_before);
-        let suspects =
-            first.filter(|_| shared.sealed_group(&case.spend.0).is_some()).map(|first| {
-                let noted =
-                    earlier[first..].iter().map(|(_, view)| group_in(view, roster, position));
-                let mut groups = Vec::from_iter(noted);
-                // Facts that came in one turn left no view, but others may have had the groups between them.
-                let recent = roster.known_groups(position).into_iter();
-                let mut between = Vec::from_iter(recent.take_while(|it| it.id() != groups[0].id()));
-                between
-                    .retain(|it| groups.iter().chain([&group]).all(|other| other.id() != it.id()));
-                groups.splice(1..1, between.into_iter().rev());
-                // Nobody seals in a short group.
-                groups.retain(|group| group.members().len() == roster.quorum().size());
-                groups
-            });
+        let mut groups = past.groups_between(shared, position, unsaved_before, view);
+        let can_name = !groups.is_empty() && shared.sealed_group(&spend.0).is_some();
+        // Nobody seals in a short group.
+        groups.retain(|group| group.members().len() == roster.quorum().size());
+        let earlier = past.before(position, view).map(|(digest, _)| *digest);
         Self {
-            spend: case.spend,
-            view,
+            question: Question { spend, view, unsaved_before },
             group,
-            history: earlier.iter().map(|(digest, _)| *digest).chain([view]).collect(),
-            suspects,
+            history: earlier.chain([view]).collect(),
+            suspects: can_name.then_some(groups),
             answers: BTreeMap::new(),
+            missed: BTreeMap::new(),
         }
     }
 
     /// Those whose answers count.
     pub fn witnesses(&self) -> impl Iterator<Item = PublicKey> {
-        let groups = self.suspects.iter().flatten().chain([&self.group]);
-        groups.flat_map(Group::members).map(|seat| seat.key)
+        let groups = self.suspects.iter().chain(self.missed.values()).flatten();
+        groups.chain([&self.group]).flat_map(Group::members).map(|seat| seat.key)
     }
 
-    pub fn hear(&mut self, from: PublicKey, since: Option<Stage>, recollection: Recollection) {
-        self.answers.insert(from, (since, recollection));
+    pub fn hear(
+        &mut self,
+        shared: &Shared,
+        from: PublicKey,
+        since: Option<Stage>,
+        answer: Recollection,
+    ) {
+        let (roster, own) = (shared.roster(), self.suspects.as_deref().unwrap_or_default());
+        if own.iter().any(|group| group.contains(&from)) {
+            let whole = answer.groups.iter().filter(|it| it.len() == roster.quorum().size());
+            let seat = |&(position, stage): &(_, _)| Some(Seat { stage, ..*roster.at(position)? });
+            let groups =
+                whole.take(MAX_GROUPS).map(|it| Group::new(it.iter().filter_map(seat).collect()));
+            let is_missed = |group: &Group| own.iter().all(|it| it.id() != group.id());
+            self.missed.insert(from, groups.filter(is_missed).collect());
+        }
+        self.answers.insert(from, (since, answer));
     }
 
     /// A later view than `known` before which the spend is now known not to have been saved.
     pub fn finding(&self, shared: &Shared, known: Option<Hash>) -> Option<Hash> {
-        let found = if self.is_ruled_out(shared) { self.view } else { self.seconded(shared)? };
+        let found =
+            if self.is_ruled_out(shared) { self.question.view } else { self.seconded(shared)? };
         (self.age(Some(found)) > self.age(known)).then_some(found)
     }
 
@@ -90,14 +94,22 @@ impl Inquest {
         Some(self.history[age])
     }
 
-    /// A saved spend has `f+1` honest markers in one group.
+    /// A saved spend has `f+1` honest markers in one group. If this node missed that group, then `f+1`
+    /// honest members of the one before had it. A liar that invents one does no more than by silence.
     fn is_ruled_out(&self, shared: &Shared) -> bool {
-        let Some(suspects) = &self.suspects else { return false };
+        let (Some(suspects), quorum) = (&self.suspects, shared.network.quorum()) else {
+            return false;
+        };
+        let may_have_saved = |group: &Group| {
+            let is_clear = |seat: &&Seat| !self.may_have_marked(shared, seat, suspects);
+            group.members().iter().filter(is_clear).count() < quorum.majority()
+        };
         suspects.iter().enumerate().all(|(index, group)| {
-            let may_have_marked =
-                |seat: &&Seat| self.may_have_marked(shared, seat, &suspects[index..]);
-            group.members().iter().filter(may_have_marked).count()
-                < shared.network.quorum().witnesses()
+            let is_clear = |seat: &&Seat| {
+                !self.may_have_marked(shared, seat, &suspects[index..])
+                    && !self.missed.get(&seat.key).is_some_and(|it| it.iter().any(may_have_saved))
+            };
+            group.members().iter().filter(is_clear).count() >= quorum.majority()
         })
     }
 

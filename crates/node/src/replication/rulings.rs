@@ -9,15 +9,16 @@ use std::time::Duration;
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
 use thistle_overlay::Stage;
-use thistle_protocol::replication::{Query, Recollection};
+use thistle_protocol::replication::{Query, Question, Recollection};
 use thistle_protocol::{ShortId, Time, position_of};
 
 use super::inquest::Inquest;
 use super::recollection::{COST, MAX_ASKED, recall};
 use super::send;
+use crate::Result;
+use crate::past_views::Past;
 use crate::records::{Case, SpendName};
 use crate::shared::Shared;
-use crate::{Result, past_views};
 
 const FIRST: SpendName = (Address(Hash([0; 32])), ShortId([0; 16]));
 /// The pause before a pass over all cases. Most words are for spends that are marked a moment later.
@@ -30,11 +31,15 @@ const STEP_GAP: Duration = Duration::from_millis(100);
 const REPEAT_GAP: Duration = Duration::from_millis(400);
 /// The rounds whose answers are still taken, however late they come.
 const MAX_ROUNDS: usize = 32;
+/// The most nodes that one round asks. A liar can name any.
+const MAX_WITNESSES: usize = 128;
 
 /// One question, and the inquests that its answers have yet to end.
 struct Round {
     id: u64,
     asked_at: Time,
+    questions: Vec<Question>,
+    asked: BTreeSet<PublicKey>,
     inquests: Vec<Option<Inquest>>,
 }
 
@@ -107,7 +112,7 @@ impl Rulings {
         }
         let recent = self.rounds.iter().filter(|round| shared.now - round.asked_at < REPEAT_GAP);
         let asked = recent.flat_map(|round| round.inquests.iter().flatten());
-        let asked = BTreeSet::from_iter(asked.map(|inquest| inquest.spend));
+        let asked = BTreeSet::from_iter(asked.map(|inquest| inquest.question.spend));
         cases.retain(|case| !asked.contains(&case.spend));
         let is_crowded = self.rounds.len() == MAX_ROUNDS
             && self.rounds.pop_front_if(|it| shared.now - it.asked_at >= REPEAT_GAP).is_none();
@@ -115,19 +120,13 @@ impl Rulings {
             return Ok(());
         }
         shared.pacer.charge(shared.now, COST * cases.len());
-        let past = past_views::load(shared)?.into_iter().map(|view| (view.digest(), view));
-        let past = Vec::from_iter(past);
+        let past = Past::load(shared)?;
         let inquests = Vec::from_iter(cases.iter().map(|case| Inquest::new(shared, *case, &past)));
-        let question = Vec::from_iter(inquests.iter().map(|it| (it.spend.0, it.spend.1, it.view)));
-        let id = shared.request_id();
-        for witness in BTreeSet::from_iter(inquests.iter().flat_map(Inquest::witnesses)) {
-            if witness != shared.key && !shared.has_exited(&witness) {
-                send(shared, &witness, id, Query::Recall(question.clone()));
-            }
-        }
-        let inquests = inquests.into_iter().map(Some).collect();
-        self.rounds.push_back(Round { id, asked_at: shared.now, inquests });
-        let (since, own) = recall(shared, &question)?;
+        let questions = Vec::from_iter(inquests.iter().map(|inquest| inquest.question));
+        let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
+        let (inquests, asked) =
+            (inquests.into_iter().map(Some).collect(), BTreeSet::from([shared.key]));
+        self.rounds.push_back(Round { id, asked_at: shared.now, questions, asked, inquests });
         self.hear(shared, shared.key, id, since, own)
     }
 
@@ -139,27 +138,36 @@ impl Rulings {
         since: Option<Stage>,
         spends: Vec<Option<Recollection>>,
     ) -> Result {
-        let Some(round) = self.rounds.iter_mut().find(|round| round.id == id) else {
-            return Ok(());
-        };
-        for (place, recollection) in round.inquests.iter_mut().zip(spends) {
-            let (Some(inquest), Some(recollection)) = (place.as_mut(), recollection) else {
-                continue;
-            };
-            if !inquest.witnesses().any(|witness| witness == from) {
-                continue;
-            }
-            inquest.hear(from, since, recollection);
-            let Some(case) = shared.records.case(inquest.spend)? else { continue };
+        let is_awaited = |round: &&mut Round| round.id == id && round.asked.contains(&from);
+        let Some(round) = self.rounds.iter_mut().find(is_awaited) else { return Ok(()) };
+        for (place, answer) in round.inquests.iter_mut().zip(spends) {
+            let (Some(inquest), Some(answer)) = (place.as_mut(), answer) else { continue };
+            inquest.hear(shared, from, since, answer);
+            let Question { spend, view, .. } = inquest.question;
+            let Some(case) = shared.records.case(spend)? else { continue };
             // A late answer must not undo what was found in a later view.
-            if shared.roster().view(position_of(&case.spend.0)).digest() != inquest.view {
+            if shared.roster().view(position_of(&spend.0)).digest() != view {
                 *place = None;
-            } else if let Some(view) = inquest.finding(shared, case.unsaved_before) {
-                shared.records.save_case(Case { unsaved_before: Some(view), ..case });
-                place.take_if(|inquest| inquest.view == view);
+            } else if let Some(found) = inquest.finding(shared, case.unsaved_before) {
+                shared.records.save_case(Case { spend, unsaved_before: Some(found) });
+                place.take_if(|_| found == view);
             }
         }
+        round.ask_new_witnesses(shared);
         self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
         Ok(())
+    }
+}
+
+impl Round {
+    fn ask_new_witnesses(&mut self, shared: &mut Shared) {
+        for witness in self.inquests.iter().flatten().flat_map(Inquest::witnesses) {
+            if self.asked.len() < MAX_WITNESSES
+                && self.asked.insert(witness)
+                && !shared.has_exited(&witness)
+            {
+                send(shared, &witness, self.id, Query::Recall(self.questions.clone()));
+            }
+        }
     }
 }

@@ -266,3 +266,15 @@ fn a_backup_of_a_retired_node_stays_out_and_one_of_an_evicted_node_returns() {
     }
     assert!(scene.world.node(evicted).unwrap().status().is_serving());
 }
+
+#[test]
+fn an_empty_disk_that_is_told_to_retire_serves_while_the_fleet_cannot_spare_it() {
+    let mut scene = Scene::new(7);
+    let (spend, leaver) = (scene.world.purse(0).pay(100).0, scene.world.nodes()[6]);
+    scene.write(&spend).unwrap();
+    scene.world.wipe(leaver);
+    scene.world.retire(leaver);
+    let is_whole = |world: &World| sealed_members(world, spend.address()) == 7;
+    assert!(scene.world.run_until(LONG, is_whole), "the leaver fills a place and is idle");
+    assert!(record(&scene.world, leaver, spend.address()).is_some_and(|it| it.is_marked()));
+}
