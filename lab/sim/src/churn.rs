@@ -254,7 +254,10 @@ impl Trial {
     }
 
     pub fn forgive_if_whole(&mut self) {
-        if self.premise.has_losses() && self.unsettled().is_none() && self.unreplicated().is_none()
+        if self.premise.has_losses()
+            && self.unsettled().is_none()
+            && self.unreplicated().is_none()
+            && !self.has_unruled_bait()
         {
             self.world.trace(format_args!("the network is whole"));
             self.premise.forgive(&self.world);

@@ -151,6 +151,15 @@ impl Trial {
         baits.filter(|(to, key)| *to == owner && is_undecidable(key.address())).count() as u64
     }
 
+    /// Whether a member has yet to rule on the settle of a cheat's payment, for which it needs its earlier groups.
+    pub fn has_unruled_bait(&self) -> bool {
+        let mut baits =
+            self.duels.open.iter().flat_map(|duel| &duel.halves).filter_map(|it| it.bait);
+        baits.any(|(_, key)| {
+            self.world.honest_nodes().any(|(_, node)| node.abstains(&key.address()) == Ok(true))
+        })
+    }
+
     fn sign_half(&mut self, purses: &[Purse]) -> Half {
         let network = self.world.network().id();
         let inputs: Vec<_> = purses.iter().map(|purse| purse.input).collect();
