@@ -19,6 +19,7 @@ incarnation without leaving. That fact supersedes the lone one, and needs nobody
 | Accept groups that any order of the recent changes would give | Unsafe. Others cannot tell an honest holder from a liar, so 3 liars that never shared a real group could plant facts. |
 | Have the seat step out, which makes the lone fact true | Unsafe. Two liars in its group and one next in line would become three in a group. |
 | Take 3 signatures only as a reason to vouch | A fact then needs 5 working jurors wherever it is late, and certificates exist for where there are not. |
+| Have the jury evict a seat that is shown such a certificate and takes no new incarnation in a grace period | Not built. It seems sound, since a lying seat could step out anyway. But an honest seat must then always comply, though it may judge the certificate otherwise than its jurors, and complies only once an hour. So it needs a challenge of its own, or 4 liars could have honest members evicted. |
 
 **Tests.** `rosters_agree_again_after_a_fact_from_a_group_that_only_its_holder_had` in `crates/membership/src/tests/returning.rs`, and `crates/node/tests/node/false_departures.rs`.
 `so_they_do_if_the_seat_is_a_liar_that_does_not_help`, beside the first, is marked as expected to fail.

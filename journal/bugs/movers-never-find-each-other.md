@@ -3,7 +3,7 @@
 **Found by** the simulator, on seed 9194734 (`stuck`), with no liar.
 
 **How it showed.** Of 7 members at public addresses, the 4 of one group came back at private ones. Ten minutes later they still waited for neighbours to confirm their disks, and their cells were stalled.
-On real processes it showed in 1 fleet of 3.
+On real processes it showed in 1 fleet of 3, and in none of 3 after the fix.
 
 **Cause.** Movers that are each other's jurors meet through those that stayed, who say where they have seen them. The [fix for relaying to private addresses](stranger-reaches-loopback-through-node.md)
 dropped every such word, since it came from a public address and named a private one.

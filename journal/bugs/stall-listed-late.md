@@ -11,7 +11,7 @@
 A first fix counted 30 s from the first unanswered ping. Wallets of 10 real processes then knew after 45 to 47 s, so the promise of 30 s was still broken.
 
 **Test.** `a_dead_cell_is_listed_within_half_a_minute_and_not_after_a_short_outage`, in `crates/node/tests/node/lasting_holes.rs`.
-On the virtual network, 48 stalls with 3 or 4 members lost, among 10 to 60 nodes, were on every list after 22 to 29 s.
+On the virtual network, 48 stalls with 3 or 4 members lost, among 10 to 60 nodes, were on every list after 22 to 29 s. On 10 real processes with 3 killed, a wallet that kept asking knew after 30 s, in 3 runs of 3.
 
 **Cost.** An idle member's last word may be 5 s older than its stop, so an outage of 22 s can be listed. `checks/user` therefore excuses an audit that meets a list from 20 s into an outage, and no longer from 30.
 Each change of the list takes 3 more messages from each node.
