@@ -1,5 +1,6 @@
 //! `thistle genesis`: a new network, whose whole supply starts in one wallet.
 
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +8,7 @@ use serde_json::json;
 use thistle_daemon::{Founders, Founding};
 use thistle_money::{Amount, WalletKeys};
 use thistle_overlay::{Peer, Quorum};
-use thistle_program::files::NETWORK_FILE;
+use thistle_program::files::{GENESIS_FILE, NETWORK_FILE};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::Seed;
 use thistle_wallet_cli::{Passphrase, choose_passphrase};
@@ -136,9 +137,13 @@ pub fn create(
     let note = delivery.note(origin, "genesis")?;
     let passphrase = passphrase()?;
     // The treasury comes first: a network file would be taken for a network, and launched without money.
-    let (wallet, draft) = (folder.join(TREASURY_FOLDER), tempfile::NamedTempFile::new()?);
+    // The draft has a folder to itself, since a wallet links any output list that it finds beside it.
+    let (wallet, drafts) = (folder.join(TREASURY_FOLDER), tempfile::tempdir()?);
+    let draft = drafts.path().join(NETWORK_FILE);
     std::fs::write(&draft, founding.network.to_toml())?;
-    thistle_wallet_cli::create_funded(&wallet, draft.path(), &seed, &[note], passphrase)?;
+    thistle_wallet_cli::create_funded(&wallet, &draft, &seed, &[note], passphrase)?;
+    // Only `verify` wants it, and that can be told where it is.
+    let _ = symlink(folder.canonicalize()?.join(GENESIS_FILE), wallet.join(GENESIS_FILE));
     founding.write(folder)?;
     Ok((founding, seed))
 }

@@ -59,6 +59,14 @@ fn the_audit_and_a_wallet_check_the_graph_once_and_draw_a_payment() {
     assert_eq!(folder.synced_balance("bob"), 2_000_000);
 }
 
+#[test]
+fn a_new_networks_treasury_verifies_without_being_told_where_genesis_is() {
+    let folder = Folder::new();
+    let _devnet = after_two_payments(&folder);
+    let verified = folder.json("wallet --dir net/treasury verify --to-genesis");
+    assert_eq!(verified["coins"][0]["standing"], "sound");
+}
+
 fn files_under(folder: &Path) -> Vec<Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let contents = |path: PathBuf| match (path.is_dir(), path.is_file()) {
