@@ -2,11 +2,15 @@
 //!
 //! Following outputs from genesis would not do: invented money is not connected to genesis.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, future::pending, pin::pin, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{Either, select, try_join_all},
+    stream,
+};
 use thistle_client::Client;
-use thistle_crypto::Hash;
+use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{Address, Compact, OneTimeKey};
 use thistle_overlay::{Position, Prefix, Zone};
 use thistle_protocol::Mark;
@@ -21,8 +25,11 @@ use crate::{
 const LEAST_SLICE_BITS: u8 = 4;
 /// Each zone costs its slice several round trips, so a large fleet gets more. Each can hold a few MB.
 const MOST_SLICE_BITS: u8 = 6;
+const READS_PER_SLICE: usize = READ_WINDOW >> LEAST_SLICE_BITS;
 /// A listing that stands still for this long looks its zone up again, as the members may have changed.
 const STALL: Duration = Duration::from_secs(3);
+/// In a cell that is listed as stalled, a listing that stands still for this long is given up.
+const LISTED_PATIENCE: Duration = Duration::from_secs(1);
 /// After this many stalls in a row, the zone is left unverified.
 const MAX_STALLS: u32 = 10;
 /// Even a listing that moves looks its zone up this often: former members list nothing, but readily.
@@ -57,24 +64,39 @@ impl Walker {
         let mut is_brief = true;
         let (mut position, mut reach) = (slice.first(), Reach::Start);
         let (mut routed_at, mut stalls) = (self.client.now(), 0);
+        let mut doubtful = Vec::new();
         loop {
             let Ok(zone) = zone(&self.client, position).await else {
                 self.give_up_on(slice);
-                return Ok(());
+                return self.settle_all(&mut doubtful).await;
             };
             let prefix = Prefix::of(position, zone.prefix.depth().max(slice.depth()));
             let mut listing = Listing::new(&self.client, &zone, prefix, reach, is_brief);
             while reach != Reach::End {
-                let passed = self.client.timeout(STALL, listing.advance()).await;
-                stalls = if passed.is_some() { 0 } else { stalls + 1 };
-                let Some(passed) = passed else { break };
+                let step = async {
+                    match select(pin!(listing.advance()), pin!(self.until_listed(prefix))).await {
+                        Either::Left((passed, _)) => Some(passed),
+                        Either::Right(_) => None,
+                    }
+                };
+                let step = self.client.timeout(STALL, step).await;
+                stalls = match step {
+                    Some(Some(_)) => 0,
+                    Some(None) => MAX_STALLS,
+                    None => stalls + 1,
+                };
+                let Some(passed) = step.flatten() else { break };
                 let (listed, news) = (passed.len(), self.news(passed)?);
                 let is_mostly_known = news.len() * SPENDS_PER_READ < listed;
                 if is_brief && listed >= MIN_SAMPLE && !is_mostly_known {
                     is_brief = false;
                     break;
                 }
-                self.absorb(news, unverified).await?;
+                doubtful.extend(self.absorb(news, unverified)?);
+                // An undecided spend takes a whole time-out, so those of many pages wait together.
+                if doubtful.len() >= READS_PER_SLICE {
+                    self.settle_all(&mut doubtful).await?;
+                }
                 reach = listing.reach;
                 if !is_brief && listed >= MIN_SAMPLE && is_mostly_known {
                     is_brief = true;
@@ -98,10 +120,29 @@ impl Walker {
                 Reach::Through(address) => {
                     position = Position::of(&address.0).clamp(position, prefix.last())
                 }
-                Reach::End if prefix.last() == slice.last() => return Ok(()),
+                Reach::End if prefix.last() == slice.last() => {
+                    return self.settle_all(&mut doubtful).await;
+                }
                 Reach::End => (position, reach) = (Position(prefix.last().0 + 1), Reach::Start),
             }
         }
+    }
+
+    /// Ends after [`LISTED_PATIENCE`], or later, if part of `prefix` is listed as stalled. Only a request
+    /// to a whole group brings that list, so it reads a key that nobody has.
+    async fn until_listed(&self, prefix: Prefix) {
+        self.client.sleep(LISTED_PATIENCE).await;
+        let listed = async {
+            while !self.client.holes().touches(prefix.cell()) {
+                self.client.holes_changed().await;
+            }
+        };
+        let ask = async {
+            let name = hash("thistle/audit/probe", &(prefix.first(), self.client.now().0));
+            let _ = self.client.read(OneTimeKey(PublicKey(name.0))).await;
+            pending::<()>().await;
+        };
+        select(pin!(listed), pin!(ask)).await;
     }
 
     /// The records of which some member says more than the cache holds.
@@ -119,12 +160,12 @@ impl Walker {
         Ok(news)
     }
 
-    /// Caches each spend that a majority lists alike, marked and unburnt. A quorum read settles all else.
-    async fn absorb(
+    /// Caches each spend that a majority lists alike, marked and unburnt. Returns all other keys.
+    fn absorb(
         &self,
         news: Vec<Reports>,
         unverified: &RefCell<Vec<Compact>>,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<OneTimeKey>, Error> {
         let majority = self.client.network().quorum().majority();
         let mut doubtful: Vec<OneTimeKey> = Vec::new();
         for mut reports in news {
@@ -158,9 +199,13 @@ impl Walker {
         if unverified.borrow().len() >= MAX_UNVERIFIED {
             self.admit(unverified.take())?;
         }
-        let reads =
-            stream::iter(doubtful).map(async |key| self.unless_unverified(self.settle(key).await));
-        reads.buffer_unordered(READ_WINDOW >> LEAST_SLICE_BITS).try_for_each(async |_| Ok(())).await
+        Ok(doubtful)
+    }
+
+    async fn settle_all(&self, doubtful: &mut Vec<OneTimeKey>) -> Result<(), Error> {
+        let reads = stream::iter(doubtful.drain(..))
+            .map(async |key| self.unless_unverified(self.settle(key).await));
+        reads.buffer_unordered(READS_PER_SLICE).try_for_each(async |_| Ok(())).await
     }
 
     /// A spend that few have marked stays undecided for as long as two members are silent. It is named

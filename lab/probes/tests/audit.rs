@@ -2,12 +2,14 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use thistle_audit::{Audit, Cause, Fault, Standing, Walker};
+use thistle_audit::{Audit, AuditVerdict, Cause, Fault, Standing, Walker};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::{Amount, Source, Spend};
 use thistle_probes::Scene;
 use thistle_protocol::{
-    Held, Message, Record, Request, position_of,
+    Held, Message, Record, Request,
+    holes::Holes,
+    position_of,
     replication::{self, Answer, Entry, Item, Key, Kind, Query, SpendVersion, Version},
 };
 use thistle_store::MemoryStore;
@@ -151,6 +153,25 @@ fn an_audit_misses_nothing_while_cells_change_hands_on_a_lossy_network() {
             assert_eq!(Audit { this_run: calm.this_run, ..audit(&mut world) }, calm);
             assert!(world.now() < end, "the network did not settle");
         }
+    }
+}
+
+#[test]
+fn an_audit_passes_over_a_listed_cell_at_once() {
+    for lost in [3, 5] {
+        let plan = Plan { nodes: 30, outputs: Purse::outputs(1), ..Plan::default() };
+        let mut world = World::found(plan);
+        world.settle();
+        let address = world.purse(0).key().address();
+        world.group(address)[..lost].to_vec().into_iter().for_each(|node| world.crash(node));
+        world.run_for(Duration::from_secs(300));
+        let start = world.now();
+        let found = audit(&mut world);
+        let took = world.now() - start;
+        assert!(took < Duration::from_secs(3), "with {lost} lost it took {took:?}");
+        assert_eq!(found.verdict, AuditVerdict::Incomplete);
+        let cells = found.unverified.iter().map(|name| name.parse().unwrap());
+        assert!(Holes::new(cells).contains(&address), "{found}");
     }
 }
 

@@ -6,7 +6,7 @@ use thistle_audit::{Audit, Cause, Error, Fault};
 use thistle_crypto::hash;
 use thistle_money::*;
 use thistle_overlay::Position;
-use thistle_protocol::{Reply, Request};
+use thistle_protocol::{Reply, Request, Time};
 
 use crate::script::{COIN, Script, saved, scanned};
 
@@ -282,6 +282,38 @@ fn an_undecided_spend_is_never_left_out_in_silence() {
     let (audit, key) = audit_with_deniers(4, false);
     assert_sound(&audit, 2 * COIN);
     assert_eq!((audit.spends, audit.disputed), (0, vec![key]));
+}
+
+#[test]
+fn undecided_spends_on_many_pages_share_one_time_out() {
+    let mut script = Script::new(4);
+    let coins = script.coins.clone().into_iter().flat_map(|coin| script.pay(&[coin], 1000));
+    let mut keys = Vec::from_iter(coins.map(|coin| {
+        script.pay(std::slice::from_ref(&coin), 1);
+        coin.input.key.address()
+    }));
+    keys.sort();
+    let disputed = Vec::from_iter(keys.into_iter().step_by(50));
+    let (count, roster) = (disputed.len(), script.roster.clone());
+    script.lie = Box::new(move |seat, request, mut reply| {
+        let rank = |address: &Address| {
+            let group = roster.group(Position::of(&address.0));
+            group.index_of(&seat.key).filter(|_| disputed.contains(address))
+        };
+        if let Reply::Scanned { records, .. } = &mut reply {
+            records.retain(|it| !matches!(rank(&it.key.address()), Some(2..6)));
+        }
+        match rank(&request.address()).filter(|_| matches!(request, Request::Read(_))) {
+            Some(0 | 1) => None,
+            Some(2..6) => Some(Reply::Record(None)),
+            _ => Some(reply),
+        }
+    });
+    let audit = script.audit();
+    assert_sound(&audit, 4 * COIN);
+    assert_eq!(audit.disputed.len(), count);
+    let took = script.now - Time(0);
+    assert!(took < Duration::from_secs(20), "it took {took:?}");
 }
 
 #[test]
