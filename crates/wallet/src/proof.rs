@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source, TxId,
+    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source,
     WalletAddress,
 };
 use thistle_protocol::ShortId;
@@ -134,7 +134,7 @@ impl PaymentProof {
             _ => {}
         }
         let (_, assembled) = self.find(client).await?;
-        if self.is_final(client, assembled.id()).await? {
+        if self.is_final(client, &assembled).await? {
             return Ok(true);
         }
         let inputs = &assembled.transaction().inputs;
@@ -147,17 +147,13 @@ impl PaymentProof {
             Err(ProofError::Unpaid)
         } else if parents.iter().any(|(_, is_burnt)| *is_burnt) {
             // It may have become final between the first question and the burn.
-            if self.is_final(client, assembled.id()).await? {
-                Ok(true)
-            } else {
-                Err(ProofError::Burnt)
-            }
+            if self.is_final(client, &assembled).await? { Ok(true) } else { Err(ProofError::Burnt) }
         } else {
             Ok(false)
         }
     }
 
-    async fn is_final(&self, client: &Client, paying: TxId) -> Result<bool, ProofError> {
+    async fn is_final(&self, client: &Client, paying: &Assembled) -> Result<bool, ProofError> {
         match finality(client, self.output.key).await {
             Finality::Final(_) => self.is_what_was_spent(client, paying).await,
             Finality::NotYet => Ok(false),
@@ -168,12 +164,21 @@ impl PaymentProof {
 
     /// Whether the paid key's saved spend is of this payment. Anyone can pay the same key another coin, and
     /// its spend shows nothing about a transaction that was never finished.
-    async fn is_what_was_spent(&self, client: &Client, paying: TxId) -> Result<bool, ProofError> {
+    async fn is_what_was_spent(
+        &self,
+        client: &Client,
+        paying: &Assembled,
+    ) -> Result<bool, ProofError> {
         let key = self.output.key;
         if let Some(parent) = client.parent_of(key).await.map_err(|_| ProofError::Unavailable)? {
-            return Ok(parent == ShortId::of(paying));
+            let is_child = parent == ShortId::of(paying.id());
+            let outputs = paying.transaction().outputs().iter().filter(|it| it.key == key);
+            if !is_child || outputs.count() == 1 {
+                return Ok(is_child);
+            }
         }
-        // Marks from before release 0.3.0 name no parent, nor do those of genesis coins.
+        // A mark does not say which of two outputs to one key was spent. Those from before release 0.3.0
+        // name no parent, nor do those of genesis coins.
         let spend = read(client, key).await?.0.ok_or(ProofError::Unavailable)?;
         Ok(spend.transaction().is_some_and(|it| it.inputs.first() == Some(&self.output)))
     }

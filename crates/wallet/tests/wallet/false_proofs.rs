@@ -117,3 +117,36 @@ fn a_spend_of_another_coin_at_the_paid_key_makes_no_proof_final() {
     let checked = check(&mut town, &format!("thistleproof3:{proof}"), None);
     assert_eq!(checked, Err(ProofError::Unpaid), "it was never paid");
 }
+
+/// The check of a proof for 99, whose transaction also pays that key 1, once it has spent one of the two.
+fn proof_of_a_key_paid_twice(spent_index: u32) -> Result<bool, ProofError> {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (forger, network) = (town.create(1), town.world.network().id());
+    let lead = loosen(&mut town, &forger, 100);
+    let pay = |input, outputs| {
+        Transaction { inputs: vec![input], effect: Effect::Pay(outputs) }.assemble(network).unwrap()
+    };
+    let (keys, shown) = (WalletKeys::from_seed(&seed(1).0), hash("secret", &0));
+    let (to, source) = (keys.view().public(), Source::Lead(lead.coin.input.key));
+    let secret = Delivery::bind(&shown, &to);
+    let delivery = Delivery::with_memo(&to, &secret, source, 0, Amount(99), "big").unwrap();
+    let big = delivery.input();
+    let twice =
+        pay(lead.coin.input, vec![big.output(), Output { key: big.key, amount: Amount(1) }]);
+    assert!(write(&mut town, twice.spend(&lead.secret, lead.coin.origin.clone()).unwrap()));
+
+    let note = delivery.note(twice.output(0).unwrap().1, "big").unwrap();
+    let opened = keys.view().open(&note, town.world.network().genesis()).unwrap();
+    let (input, origin) = twice.output(spent_index).unwrap();
+    let onward = pay(input, vec![Output { key: unheard_of(2), amount: input.amount }]);
+    assert!(write(&mut town, keys.sign(&onward, &Coin { input, origin, ..opened.coin }).unwrap()));
+
+    let proof = hex::encode(borsh::to_vec(&(to.address(network), big, shown, "big")).unwrap());
+    check(&mut town, &format!("thistleproof3:{proof}"), None)
+}
+
+#[test]
+fn of_two_outputs_to_one_key_only_the_one_that_was_spent_is_final() {
+    assert_eq!(proof_of_a_key_paid_twice(0), Ok(true));
+    assert_eq!(proof_of_a_key_paid_twice(1), Ok(false), "the larger one can never be spent");
+}
