@@ -133,6 +133,11 @@ impl Node {
 
     /// The node's state now.
     pub fn status(&self) -> Status {
+        self.own_status().with_listed_stalls(self.holes.known())
+    }
+
+    /// Only what the node sees for itself, so that no list of stalled cells feeds on itself.
+    fn own_status(&self) -> Status {
         Status::of(&self.shared, &self.duties, self.spends.in_flight(), self.has_retired())
     }
 
@@ -311,7 +316,7 @@ impl Node {
         }
         self.duties.advance(&mut self.shared)?;
         if self.holes.wants_a_look(&self.shared) {
-            let status = self.status();
+            let status = self.own_status();
             self.holes.look(&mut self.shared, &status);
         }
         self.holes.advance(&mut self.shared);

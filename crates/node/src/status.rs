@@ -6,7 +6,8 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 use thistle_handover::{CellState, CellStatus};
 use thistle_membership::Whereabouts;
-use thistle_overlay::{MachineShare, Peer, Position, crowding_machines};
+use thistle_overlay::{Cell, MachineShare, Peer, Position, crowding_machines};
+use thistle_protocol::holes::Holes;
 
 use crate::duties::Duties;
 use crate::shared::Shared;
@@ -126,6 +127,12 @@ pub struct Status {
     pub counters: Counters,
 }
 
+/// The cells that a node has yet to hand over.
+pub(crate) fn former_cells(cells: &[CellStatus]) -> impl Iterator<Item = (Cell, &CellStatus)> {
+    let former = cells.iter().filter(|it| it.state == CellState::Releasing);
+    former.map(|it| (it.name.parse().expect("a cell's name leads back to it"), it))
+}
+
 impl Status {
     pub(crate) fn of(
         shared: &Shared,
@@ -177,6 +184,17 @@ impl Status {
             counters: shared.counters,
             cells,
         }
+    }
+
+    /// Adds the former cells that `holes` touches. Their present members may all answer, and still wait
+    /// for earlier ones, whom a node outside the group does not ask.
+    pub(crate) fn with_listed_stalls(mut self, holes: &Holes) -> Self {
+        for (cell, CellStatus { name, .. }) in former_cells(&self.cells) {
+            if holes.touches(cell) && self.stalled.iter().all(|stall| stall.cell != *name) {
+                self.stalled.push(Stall { cell: name.clone(), silent: Vec::new() });
+            }
+        }
+        self
     }
 
     /// Whether it is a member that answers in all of its cells.

@@ -24,6 +24,7 @@ use self::own::{LISTED_AFTER, Own};
 use crate::pacer::Pacer;
 use crate::records::META;
 use crate::shared::Shared;
+use crate::status::former_cells;
 use crate::{Phase, Result, Status};
 
 const KEY: &[u8] = b"stalled cells";
@@ -114,6 +115,11 @@ impl HoleList {
         &self.listed
     }
 
+    /// The same, but also when it holds the whole space.
+    pub fn known(&self) -> &Holes {
+        &self.known
+    }
+
     /// Whether the list is fit to be shown. Until then the node must serve no client.
     pub fn is_ready(&self) -> bool {
         self.briefing == Briefing::Over
@@ -194,6 +200,10 @@ impl HoleList {
         let (report, known) = (&self.own.report, &self.known);
         let mut leads = Vec::from_iter(report.stalled.difference(&before));
         leads.extend(known.cells().iter().filter(|cell| report.working.touches(**cell)));
+        // A node that has given up its seat is told no rumours.
+        let held_up = former_cells(&status.cells)
+            .filter(|(_, it)| Duration::from_millis(it.waiting_ms) >= CALM_LOOK);
+        leads.extend(held_up.map(|(cell, _)| cell).filter(|cell| !known.touches(*cell)));
         if self.is_in_touch() {
             leads.extend(
                 self.own.deserted(shared, LISTED_AFTER).into_iter().filter(|it| !known.lists(it)),

@@ -7,6 +7,7 @@ mod copying;
 mod disks;
 mod false_departures;
 mod feeds;
+mod held_leavers;
 mod holes;
 mod inboxes;
 mod inherited_marks;

@@ -11,6 +11,11 @@ use thistle_node::{Phase, Wait};
 use thistle_program::output::{Format, notice};
 
 const POLL: Duration = Duration::from_millis(200);
+/// No node can tell whether a missing disk will return, so only the operator can end the wait.
+pub const HELD_BY_A_STALL: &str = "It cannot finish retiring while a cell is stalled, since that \
+    cell may need this node to reopen. Keep the node running. If the missing disks are lost for \
+    good, it never finishes: stop it once every cell that is left is stalled, and keep its \
+    directory in case they turn up.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,6 +83,7 @@ fn confirm() -> Result<()> {
 /// Starts the retirement, and reports on it until the node has ended.
 fn follow(node: &NodeDirectory) -> Result<()> {
     let (mut answer, mut shown) = (control::retire(node.path()), String::new());
+    let mut has_advised = false;
     while !node.has_retired()? {
         let status = answer.context("the node has not retired; run this again once it answers")?;
         check(node, &status)?;
@@ -85,6 +91,10 @@ fn follow(node: &NodeDirectory) -> Result<()> {
         if line != shown {
             notice!("{line}");
             shown = line;
+        }
+        let is_held = status.node.phase == Phase::Retiring && !status.node.stalled.is_empty();
+        if is_held && !std::mem::replace(&mut has_advised, true) {
+            notice!("{HELD_BY_A_STALL}");
         }
         std::thread::sleep(POLL);
         // Repeating it is harmless, and reaches a node that was still starting.
@@ -101,9 +111,6 @@ fn progress(status: &Status) -> String {
     if !matches!(node.phase, Phase::Retiring | Phase::Retired) {
         return "the node is not retiring yet: it is finding out whether it can be spared".into();
     }
-    format!(
-        "retiring: {} cells left to hand over, {} stalled",
-        node.sealed + node.unsealed + node.unreleased,
-        node.stalled.len()
-    )
+    let left = node.sealed + node.unsealed + node.unreleased;
+    format!("retiring: {left} cells left to hand over, {} stalled", node.stalled.len())
 }

@@ -70,6 +70,9 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             "Keep the node running: it cannot leave a network this small until another joins."
                 .into(),
         ),
+        Phase::Retiring if !status.node.stalled.is_empty() => {
+            advice.push(super::retire::HELD_BY_A_STALL.into());
+        }
         Phase::Retiring => advice.push("Keep the node running: it exits when it is done.".into()),
         Phase::Member if status.node.unsealed > 0 && status.node.stalled.is_empty() => {
             advice.push("Wait: the node is catching up with its neighbours.".into());

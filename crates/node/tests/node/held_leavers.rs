@@ -1,0 +1,75 @@
+//! A leaver that a stalled cell holds back says so.
+
+use std::time::Duration;
+
+use thistle_money::Address;
+use thistle_node::CellState;
+use thistle_world::{Id, Plan, Purse};
+
+use crate::Scene;
+
+/// Longer than a leaver waits for any cell that does not need it.
+const LONG: Duration = Duration::from_secs(400);
+
+/// Stops 3 members of one group. Gives that group, with those first.
+fn stall(seed: u64) -> (Scene, Vec<Id>) {
+    let mut scene =
+        Scene::of(Plan { seed, nodes: 16, outputs: Purse::outputs(1), ..Plan::default() });
+    let address = Address::of(&Purse::secret(seed).public());
+    let group = scene.world.group(address);
+    group[..3].iter().for_each(|node| scene.world.crash(*node));
+    (scene, group)
+}
+
+fn assert_names_what_holds_it(scene: &Scene, leaver: Id) {
+    let status = scene.world.node(leaver).unwrap().status();
+    assert!(!status.stalled.is_empty(), "it names no stall: {status:?}");
+    assert!(status.cells.iter().all(|cell| cell.state == CellState::Releasing), "{status:?}");
+    assert_eq!(status.stalled.len(), status.unreleased, "{status:?}");
+}
+
+fn assert_leaves_once_it_reopens(scene: &mut Scene, leaver: Id, lost: &[Id]) {
+    lost.iter().for_each(|node| scene.world.restart(*node));
+    assert!(scene.world.run_until(LONG, |world| world.has_retired(leaver)));
+}
+
+#[test]
+fn a_leaver_names_the_stalled_cell_that_keeps_it_whether_or_not_that_was_listed_first() {
+    for (seed, wait) in [(1, Duration::ZERO), (2, Duration::ZERO), (1, LONG), (2, LONG)] {
+        let (mut scene, group) = stall(seed);
+        scene.world.run_for(wait);
+        scene.world.retire(group[3]);
+        scene.world.run_for(LONG);
+        assert!(!scene.world.has_retired(group[3]));
+        assert_names_what_holds_it(&scene, group[3]);
+        assert_leaves_once_it_reopens(&mut scene, group[3], &group[..3]);
+    }
+}
+
+/// They hold nothing of that cell, and no view that is owed there need name them.
+#[test]
+fn so_do_nodes_that_joined_the_cell_after_it_stalled() {
+    for (seed, nodes) in [(4, 12), (8, 14)] {
+        let mut scene =
+            Scene::of(Plan { seed, nodes, outputs: Purse::outputs(5), ..Plan::default() });
+        let (world, client) = (&mut scene.world, scene.client);
+        let lost = world.group(world.purse(0).key().address())[..3].to_vec();
+        let joiners = Vec::from_iter((0..5).map(|fare| {
+            let (id, purchase) = world.buy_ticket(client, world.purse(fare));
+            (id, world.finish(purchase))
+        }));
+        lost.iter().for_each(|node| world.crash(*node));
+        let mut leaver = lost[0];
+        for (id, admission) in joiners {
+            world.run_for(LONG / 4);
+            world.start_with(id, admission);
+            leaver = id;
+        }
+        world.run_for(LONG / 4);
+        world.retire(leaver);
+        world.run_for(LONG);
+        assert!(!world.has_retired(leaver));
+        assert_names_what_holds_it(&scene, leaver);
+        assert_leaves_once_it_reopens(&mut scene, leaver, &lost);
+    }
+}
