@@ -13,7 +13,7 @@ use thistle_world::Verdict;
 
 use crate::completeness::{are_apart, has_receipts_with, look, records};
 use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
-use crate::junk::visit;
+use crate::junk::{parked, visit};
 use crate::restoring::{watch_only, watch_only_on};
 use crate::town::{Holder, Town, named, request, settled};
 
@@ -162,6 +162,18 @@ fn an_undecided_parent_alone_leaves_a_wallet_complete() {
     town.go_online(&restored);
     assert_eq!(look(&mut town, &restored), settled(0));
     assert!(has_receipts_with(&mut town, &restored, "cheat"));
+}
+
+#[test]
+#[should_panic(expected = "it stays in the store")] // Known bug: undecided-junk-never-sleeps
+fn a_note_with_an_undecided_parent_leaves_the_store_after_30_days() {
+    let (mut town, mut shop) = with_an_undecided_parent(false);
+    town.try_sync(&shop).unwrap();
+    town.try_sync(&shop).unwrap();
+    for day in [1, 40, 41] {
+        shop = visit(&mut town, &shop, day);
+    }
+    assert_eq!(parked(&shop), 0, "it stays in the store");
 }
 
 /// A payment that was final before the stall, at a copy that was then lost, looks the same.
