@@ -67,7 +67,12 @@ impl Walker {
                 None => {
                     // Another walk may have finished this transaction while this one waited for a read.
                     let is_alone = checked == self.progress().transactions_checked;
-                    if is_alone || self.cache().verdict(frame.lead)?.is_none() {
+                    let cached = if is_alone { None } else { self.cache().verdict(frame.lead)? };
+                    if let Some(cached) = cached {
+                        // That one may have lost sight of a parent. The tally needs no child to
+                        // have a better verdict than the cache gives its parent.
+                        frame.verdict = frame.verdict.max(cached);
+                    } else {
                         self.cache_mut().put_verdict(frame.lead, frame.verdict)?;
                         self.count(|progress| progress.transactions_checked += 1);
                         checked += 1;

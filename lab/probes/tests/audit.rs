@@ -176,6 +176,33 @@ fn an_audit_passes_over_a_listed_cell_at_once() {
 }
 
 #[test]
+fn keys_that_were_burnt_late_invent_no_money_beside_a_stalled_cell() {
+    const CHAINS: u32 = 40;
+    for seed in 1..=20 {
+        let outputs = Purse::outputs(CHAINS);
+        let mut world = World::found(Plan { seed, nodes: 20, outputs, ..Plan::default() });
+        world.settle();
+        for chain in 0..CHAINS {
+            let (first, chain) = (world.purse(chain), u64::from(chain));
+            let rival = first.pay(1_000 + chain).0;
+            (1..=4).fold(first, |coin, link| {
+                let (spend, next) = coin.pay(link * 100 + chain);
+                write(&mut world, spend);
+                next
+            });
+            let id = world.add_client();
+            let client = world.client(id);
+            world.block_on(id, async move { client.write(&rival).await }).unwrap_err();
+        }
+        let group = world.group(world.purse(0).key().address());
+        group[4..].iter().for_each(|node| world.crash(*node));
+        world.run_for(Duration::from_secs(30));
+        let found = audit(&mut world);
+        assert_eq!(found.verdict, AuditVerdict::Incomplete, "{seed}: {found}");
+    }
+}
+
+#[test]
 fn three_liars_in_one_group_invent_money_and_the_audit_names_the_spend() {
     let mut world = World::found(Plan { nodes: 30, outputs: Purse::outputs(2), ..Plan::default() });
     world.settle();
