@@ -6,7 +6,7 @@ use thistle_money::Spend;
 use thistle_protocol::{Message, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
-use crate::{SOON, Scene, record};
+use crate::{SOON, Scene, record, without_standbys};
 
 /// Runs until a newcomer and all of `stayers` have sealed at the spend's address.
 fn await_handover(scene: &mut Scene, spend: &Spend, before: &[Id], stayers: &[Id]) {
@@ -21,8 +21,7 @@ fn await_handover(scene: &mut Scene, spend: &Spend, before: &[Id], stayers: &[Id
 
 /// Two liars and three honest members save a spend. Two of the three cannot tell their neighbours
 /// until the filter is lifted, and the third leaves.
-fn saved_and_handed_over(nodes: usize) -> (Scene, Spend, Purse, Filter) {
-    let mut scene = Scene::new(nodes);
+fn saved_and_handed_over(mut scene: Scene) -> (Scene, Spend, Purse, Filter) {
     let (spend, coin) = scene.paid(100).pay(101);
     let members = scene.world.group(spend.address());
     let (leaver, cut_off) = (members[0], [members[1], members[2]]);
@@ -51,7 +50,7 @@ fn is_denied(reading: Result<Reading, Error>) -> bool {
 
 #[test]
 fn a_newcomer_that_has_only_one_word_for_a_mark_is_not_the_fifth_denial() {
-    let (mut scene, spend, ..) = saved_and_handed_over(8);
+    let (mut scene, spend, ..) = saved_and_handed_over(Scene::new(8));
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
 
     let (client, key, tx) =
@@ -65,7 +64,7 @@ fn a_newcomer_that_has_only_one_word_for_a_mark_is_not_the_fifth_denial() {
 
 #[test]
 fn nor_is_it_much_later_and_the_spend_is_valid_once_the_others_are_heard() {
-    let (mut scene, spend, _, cut) = saved_and_handed_over(8);
+    let (mut scene, spend, _, cut) = saved_and_handed_over(Scene::new(8));
     scene.world.run_for(30 * SOON);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
     scene.world.lift(cut);
@@ -75,7 +74,7 @@ fn nor_is_it_much_later_and_the_spend_is_valid_once_the_others_are_heard() {
 
 #[test]
 fn nor_is_a_child_refused_for_it() {
-    let (mut scene, _, coin, _) = saved_and_handed_over(8);
+    let (mut scene, _, coin, _) = saved_and_handed_over(Scene::new(8));
     let outcome = scene.write(&coin.pay(102).0);
     assert!(!matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
 }
@@ -90,7 +89,9 @@ fn replace(scene: &mut Scene, leaver: Id) {
 
 #[test]
 fn nor_do_newcomers_deny_it_once_all_who_heard_the_word_have_left() {
-    let (mut scene, spend, _, cut) = saved_and_handed_over(14);
+    // A standby would hear the word itself.
+    let plan = Plan { nodes: 14, outputs: Purse::outputs(1), ..without_standbys() };
+    let (mut scene, spend, _, cut) = saved_and_handed_over(Scene::of(plan));
     let is_marker = |id| record(&scene.world, id, spend.address()).is_some_and(|it| it.is_marked());
     let mut hearers = scene.world.group(spend.address());
     hearers.retain(|id| !is_marker(*id) && !scene.world.is_lying(*id));
