@@ -63,7 +63,7 @@ must have paid nothing, and `--again` is added only if no row was refused for an
   loopback the watch won every time: with the question waiting in the socket, and with 25% and 50% loss too. The tester had 80 ms of delay. The kernel
   here has no `netem`, and a relay for each node was not built.
 - **That `first-disks` could stop two nodes as soon as the network was founded.** They had then saved no stamps, so no juror that returned could expose the three
-  old disks, and 0.4.0 too let a coin be spent again. Such disks [count as liars](../docs/membership.md#starting), and three are beyond the premise. The drill now waits 8 s first.
+  old disks, and 0.4.0 too let a coin be spent again. Such disks [count as liars](../docs/membership.md#starting), and three are beyond the premise. The drill waited 8 s first, until [a first stamp was saved at once](bugs/first-stamp-saved-late.md).
 - **That a payout's rows could be counted once, at the end.** The killed folder's own `sync` paid the 100 rows that the restored copy had wrongly called paid.
   They are now counted before it too.
 - **That the audits which run all the time suit a drill.** One began 13 s before a short outage ended, and gave up after its 15 s. The rule asks for 15 s within an outage,

@@ -13,15 +13,15 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | A lost write, there | Looser: it adds 5 to 5.5. A member may [ask about parents only once it has the write](bugs/child-saved-after-parent-read-burnt.md), so that round trip is lost too. The manual now says so. |
 | The scripts' reading of an unsaved parent | It allowed several answers. Exact again: undecided, and unavailable for the short read. |
 | `round_trips.rs` and `freshness.rs` | The higher counts are the cost of deleting tips and guards. Four were upper bounds. They are now exact for each payment or for the slowest, but for a command with few routes. Its lookups go by where random keys fall, so it keeps its bound. |
-| `no_two_silent_members…`, which now rests between pairs | Looser, and by more than the first review saw. Without the rest, 12 of its 21 payments take 4.5 to 13 round trips, so they do wait for a timer. Two members lack the parent's mark until their next resend, while two others are silent. That is a [cost of deleting tips](bugs/child-saved-after-parent-read-burnt.md), and is not undone. The old schedule is back as `two_that_fall_silent_as_two_others_return…`, which allows one resend. |
+| `no_two_silent_members…`, which rested between pairs | Restored by [the fix](bugs/returning-member-waits-for-a-resend.md). The rest hid waits of up to 13 round trips. Without it the slowest payment takes exactly 4, which is half a round trip over the usual. |
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
-| `forgotten-dealers`, which waited 15 s before it asked for the admission | The wait is now 1 s, and a majority must hold the admission when the holders exit, which is all that a release asks. With no wait about 10 seeds of 3,000 fail, and none does in 0.3.0. Their last member has it within 0.2 s. The mutant `forget-dealers` fails 10 seeds of 10. |
+| `forgotten-dealers`, which waited 15 s before it asked for the admission | Restored by [the fix](bugs/members-refused-their-shares.md). It is the script of 0.3.0 again, with no wait. |
 | `a_dead_cell_is_listed_within_half_a_minute…`, which asked one client | Restored. After 30 s every node must list the cell, and so must the client. |
 | `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excused any node that was starting, and now only one with fewer than 4 running jurors, which cannot start. That is 4 nodes in its 5 fleets. |
 | The farewell tests of `inherited_marks.rs`, which also took `Absent` | They require `Unsaved`. The one that is expected to fail does so only on `Undecided`. |
 | `a_caller_who_keeps_asking…`, with 1,500 dormant parents for 3,000 | With 1,500 it gets 12 complete answers, and 1 without its fix. It now also plays 3,000 for a caller who waits 3 s. With 2 s those give no complete answer, and that form is back as a test of [the open bug](bugs/waiting-notes-make-invoices-unknown.md). |
-| The drill `first-disks`, which waits 8 s before the cut | Looser than with no wait, which lost a payment in 4 runs of 4: the two absent jurors had saved no stamp yet. That has five faulty members, is inside the manual's margin of 7 s, and is [an open bug](bugs/short-rollback-unseen.md). With the wait it still catches 0.3.0. Seed 3 crashed the drill, which went back to a backup that it had not made. It now makes one. |
+| The drill `first-disks`, which waited 8 s before the cut | Restored by [the fix](bugs/first-stamp-saved-late.md). With no wait it had lost a payment in 4 runs of 4. Seed 3 crashed the drill, which went back to a backup that it had not made. It now makes one. |
 | The page's test of lost orders, which expects "Unknown" for "Not sent" | Stricter. It fails on the page from before that change, and on one that shows no lost order. It still ends at "Not sent", after a cancel. |
 | The checker's `finality`, of which a part became `denial` | Stricter. Of 88 forms of a proof's answer the old rule flags 10, and the new ones flag all of those. |
 | `a_flagged_page_that_does_not_answer…`, which lost its guard | As strict. It fails if a reading passes over a silent page. |

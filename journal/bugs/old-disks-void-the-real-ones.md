@@ -11,7 +11,7 @@ at a time, most were taken for old copies, and the group stayed shut.
 so sealing in that view again is no change. The safety argument is untouched: a copy from before such a seal starts in exactly the state of one from after it.
 Keeping all seals out would not do, since a first seal makes a node a custodian, and one in a new view binds it.
 
-A store's first run now counts by itself. Only its first seal had told it from [a founder's image that never ran](founder-first-disk.md).
+A store's first run now counts by itself, [once its jury has passed it](first-stamp-saved-late.md). Only its first seal had told it from [a founder's image that never ran](founder-first-disk.md).
 
 **Test.** `voided_disks` in `crates/node`.
 

@@ -15,6 +15,9 @@ Afterwards `a` to `e` have the same disks in both runs, whatever the protocol, s
 So they do in the first. Having jurors store a stamp before each acknowledgement, for one more round trip and fsync, changes nothing: the only jurors that could are `c` to `g`.
 The length of the rollback plays no part either. Only storage that cannot go back, such as a hardware counter, would tell the runs apart.
 
+[Saving a first stamp at once](first-stamp-saved-late.md) closed the case of stores that never ran, since `a` and `b` had seen those members run. It cannot help here, where they are down before the write.
+Saving every stamp at once would expose only disks from the 5 s before `a` and `b` went down, at an fsync for each stamp. That was not built.
+
 The run has five faulty members of seven. With two rollbacks the promises hold. When `f` or `g` returns with a later stamp, it [exposes the three](late-juror-never-asked.md).
 
 **Test.** `old_disks::three_rollbacks_of_a_moment_save_no_rival` in `crates/node`, marked as expected to fail.

@@ -8,8 +8,6 @@ from user.fleet import FAULTS
 from user.people import STAKE, Holder, paying, tokens
 from user.stage import Stage
 
-STAMPED_S = 8
-"""Every juror has then saved the others' stamps."""
 TIMEOUT = "--timeout=10"
 LISTING_S = 70
 PAYING_S = 25
@@ -23,7 +21,6 @@ def power_on_with_old_disks(stage: Stage) -> None:
     nodes = fleet.shuffled()
     absent, old, late = nodes[:FAULTS], nodes[FAULTS:-FAULTS], nodes[-FAULTS:]
     payer.back_up()
-    time.sleep(STAMPED_S)
     with fleet.down(absent):
         payer.send("before-the-cut", payee.owner, STAKE)
         payee.insist("sync")

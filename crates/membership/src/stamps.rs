@@ -47,13 +47,15 @@ impl Stamp {
 pub struct Keeper {
     stamps: BTreeMap<PublicKey, Stamp>,
     is_dirty: bool,
+    /// Some author has no stamp on the disk yet, so not even its first disk could be exposed.
+    has_first: bool,
     saved_at: Time,
 }
 
 impl Keeper {
     pub fn load(store: &dyn Store) -> Result<Self, StoreError> {
         let stamps = store.load(tables::STAMPS, &[])?.unwrap_or_default();
-        Ok(Self { stamps, is_dirty: false, saved_at: Time(0) })
+        Ok(Self { stamps, is_dirty: false, has_first: false, saved_at: Time(0) })
     }
 
     pub fn get(&self, key: &PublicKey) -> Option<Stamp> {
@@ -66,7 +68,7 @@ impl Keeper {
         if self.get(&key).is_some_and(|kept| kept.progress >= stamp.progress) {
             return;
         }
-        self.stamps.insert(key, stamp);
+        let is_first = self.stamps.insert(key, stamp).is_none();
         self.is_dirty = true;
         if self.stamps.len() > KEPT_GROUPS * context.quorum().size() {
             let uselessness = |key: &PublicKey| {
@@ -78,15 +80,21 @@ impl Keeper {
                 self.stamps.remove(&least_useful);
             }
         }
+        self.has_first |= is_first && self.stamps.contains_key(&key);
+    }
+
+    /// Whether a stamp must be saved in this turn.
+    pub fn must_save(&self) -> bool {
+        self.has_first
     }
 
     /// Saves once a tick, since an fsync for every stamp would cost more than stamps are worth. From
-    /// half a tick on it takes any fsync that is coming anyway.
+    /// half a tick on it takes any fsync that is coming anyway. An author's first stamp does not wait.
     pub fn save(&mut self, context: &Context, store: &mut dyn Store) {
         let gap = if store.is_dirty() { context.tick / 2 } else { context.tick };
-        if self.is_dirty && context.now >= self.saved_at + gap {
+        if self.has_first || self.is_dirty && context.now >= self.saved_at + gap {
             store.save(tables::STAMPS, &[], &self.stamps);
-            (self.is_dirty, self.saved_at) = (false, context.now);
+            (self.is_dirty, self.has_first, self.saved_at) = (false, false, context.now);
         }
     }
 
@@ -107,6 +115,8 @@ pub struct Stamper {
     counter: u64,
     /// The present jurors that have passed this start.
     answered: Vec<PublicKey>,
+    /// Those of them that had no stamp. They get one out of turn.
+    unstamped: Vec<PublicKey>,
     /// The jurors that the node went ahead without, at this start or an earlier one, the oldest
     /// first. Each is listed with how far the disk had come then, since its counter has run on.
     overdue: Vec<(PublicKey, Progress)>,
@@ -131,6 +141,7 @@ impl Stamper {
             opened_counter: None,
             counter: 0,
             answered: Vec::new(),
+            unstamped: Vec::new(),
             overdue: store.load(tables::OVERDUE_JURORS, &[])?.unwrap_or_default(),
             is_unsaved: false,
             retry: Retry::new(context.now, FIRST_RETRY, LONGEST_RETRY),
@@ -210,6 +221,8 @@ impl Stamper {
         }
         self.answered.retain(|key| jury.contains(key));
         self.answered.push(from.key);
+        self.unstamped.retain(|key| self.answered.contains(key) && *key != from.key);
+        self.unstamped.extend(stamp.is_none().then_some(from.key));
         self.is_unsaved |= self.overdue.extract_if(.., |(key, _)| *key == from.key).count() > 0;
         // With this node they make a majority, so a restart gets by with `f` members down.
         let quorum = context.quorum();
@@ -238,6 +251,12 @@ impl Stamper {
         self.opened_counter.get_or_insert(counter);
         if counter > std::mem::replace(&mut self.counter, counter) && self.is_confirmed {
             self.schedule.owe(context.now, context.quorum().size());
+        }
+        if let Some(held) = held.filter(|_| self.is_confirmed && counter > 0) {
+            let unstamped = std::mem::take(&mut self.unstamped);
+            for juror in self.jury.iter().filter(|seat| unstamped.contains(&seat.key)) {
+                self.stamp(context, juror, held);
+            }
         }
         if self.schedule.is_near(context.now) {
             self.stamp_next(context, held);
@@ -283,14 +302,14 @@ impl Stamper {
         self.turn = (self.turn + 1) % self.jury.len().max(1);
         match (held, self.jury.get(self.turn)) {
             (Some(_), Some(juror)) if self.awaits(&juror.key) => {}
-            (Some(held), Some(juror)) => {
-                let stamp = Stamp::new(context, (held, self.counter), context.run);
-                context
-                    .actions
-                    .push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
-            }
+            (Some(held), Some(juror)) => self.stamp(context, juror, held),
             _ => self.schedule = StampSchedule::default(),
         }
+    }
+
+    fn stamp(&self, context: &mut Context, juror: &Seat, held: Stage) {
+        let stamp = Stamp::new(context, (held, self.counter), context.run);
+        context.actions.push_back(Action::Stamp(juror.peer(), Message::Stamp(stamp).encode()));
     }
 
     pub fn next_deadline(&self) -> Option<Time> {

@@ -113,6 +113,11 @@ impl Duties {
             shared.handover = None;
             Handover::forget(shared.records.store_mut());
         }
+        // From now on an image of the store that never ran is an old copy. Were a mere start
+        // counted, that image could catch up by starting.
+        if shared.records.progress() == 0 {
+            shared.records.note_progress();
+        }
         let mut handover = match shared.handover.take() {
             Some(handover) => handover,
             None => {

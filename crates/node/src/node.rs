@@ -77,7 +77,6 @@ impl Node {
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
         claim(&mut *store, network.id(), &secret)?;
         HoleList::prepare(&mut *store)?;
-        let is_first_run = !thistle_membership::has_run(&*store)?;
         let mut records = Records::open(store, network.id())?;
         let membership = thistle_membership::Setup {
             network: network.clone(),
@@ -89,10 +88,6 @@ impl Node {
         };
         let mut membership = Membership::open(membership, records.store_mut(), now)?;
         membership.progress(now, records.progress());
-        // From now on an image of the store that never ran is an old copy.
-        if is_first_run {
-            records.note_progress();
-        }
         let shared = Shared {
             now,
             key: secret.public(),

@@ -1,6 +1,6 @@
 //! Serves requests: one batch of signature checks a turn, and answers only where sealed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use thistle_crypto::{Claim, verify_batch};
@@ -28,6 +28,9 @@ const REMEMBERED_SIGNATURES: usize = 1024;
 /// Scans and draws are for strangers and cost far more than their bytes, so they share a budget
 /// of their own, in items read.
 const STRANGERS_ITEMS_PER_S: u32 = 400_000;
+/// The members of a draw's group all ask for its shares at the same moment, and no stranger may
+/// crowd them out. So each place in a group has this much besides.
+const MEMBERS_ITEMS_PER_S: u32 = STRANGERS_ITEMS_PER_S / 4;
 const DRAW_COST_ITEMS: usize = 2000;
 
 struct Arrival {
@@ -51,6 +54,7 @@ pub(crate) struct Requests {
     /// So that a resent request, or an inbox's pass, is not verified again.
     verified: Recent<Claim, ()>,
     strangers: Pacer,
+    members: BTreeMap<usize, Pacer>,
 }
 
 impl Requests {
@@ -62,6 +66,7 @@ impl Requests {
             held_bytes: 0,
             verified: Recent::new(REMEMBERED_SIGNATURES),
             strangers: Pacer::new(STRANGERS_ITEMS_PER_S),
+            members: BTreeMap::new(),
         }
     }
 
@@ -154,6 +159,18 @@ impl Requests {
         Ok(())
     }
 
+    /// Returns whether `asker` is a member at `address`, and could pay for a draw as such.
+    fn charge_member(&mut self, shared: &Shared, asker: &Asker, address: &Address) -> bool {
+        let group = shared.roster().group(position_of(address));
+        let Some(place) = group.index_of(&asker.peer.key) else { return false };
+        let budget = self.members.entry(place).or_insert_with(|| Pacer::new(MEMBERS_ITEMS_PER_S));
+        let is_free = budget.is_free(shared.now);
+        if is_free {
+            budget.charge(shared.now, DRAW_COST_ITEMS);
+        }
+        is_free
+    }
+
     /// Serves a request that needs no seal, or gives it back.
     fn serve_unsealed(
         &mut self,
@@ -175,6 +192,9 @@ impl Requests {
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
             Request::HasSeat(key) => Reply::HasSeat(shared.roster().get(key).is_some()),
+            Request::Draw(request) if self.charge_member(shared, asker, address) => {
+                draws::answer(shared, spends, address, request)?
+            }
             Request::Draw(_)
             | Request::Scan { .. }
             | Request::Accuse(_)

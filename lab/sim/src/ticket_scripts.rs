@@ -241,13 +241,7 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     trial.require_markers(&spend, &[one])?;
     trial.lift(hush);
     leavers.iter().try_for_each(|id| trial.await_exit(*id))?;
-    let (admission, group) = (trial.open(&ticket), [liar, next, second_next, third_next]);
-    let holders = group.iter().filter(|id| trial.keeps_admission(**id, &spend, &admission)).count();
-    let majority = trial.world.network().quorum().majority();
-    require!("lost_ticket", holders >= majority, "only {holders} members keep the admission");
-    // A release needs only a majority. The last member gets the admission by copying it.
-    trial.run_for(Duration::from_secs(1))?;
-    trial.require_admission(&group[1..], &spend, &admission)
+    trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
 }
 
 fn is_about_draw(message: &Message) -> bool {

@@ -24,7 +24,7 @@ impl Membership {
             self.stamper.save(store);
         }
         self.votes.save(&self.context, store);
-        if self.context.book.must_save() || store.is_dirty() {
+        if self.context.book.must_save() || self.keeper.must_save() || store.is_dirty() {
             self.save_roster(store);
         }
     }

@@ -32,14 +32,15 @@ fn power_cut(old: usize) -> (Scene, Vec<Id>) {
     (scene, nodes)
 }
 
-#[test]
-fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
-    let mut world = World::found(plan(7));
+/// Two founders stop, `uptime` after the launch, and miss a payment. After a power cut they return
+/// to three others, which have been started `starts` times on images of stores that had never run.
+fn assert_first_disks_stay_out(seed: u64, uptime: Duration, starts: usize) {
+    let mut world = World::found(Plan { seed, ..plan(7) });
     let nodes = world.nodes();
     let (behind, old) = (&nodes[..2], &nodes[2..5]);
     let images = Vec::from_iter(old.iter().map(|id| world.snapshot(*id)));
-    world.settle();
-    world.run_for(SOON);
+    assert!(world.run_until(SOON, |it| behind.iter().all(|id| serves(it, &[*id]))));
+    world.run_for(uptime);
     behind.iter().for_each(|id| world.crash(*id));
     let mut scene = Scene { client: world.add_client(), world };
     scene.paid(100);
@@ -47,9 +48,31 @@ fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
     let world = &mut scene.world;
     nodes.iter().for_each(|id| world.crash(*id));
     old.iter().zip(images).for_each(|(id, image)| world.rollback(*id, image));
+    for _ in 1..starts {
+        world.run_for(Duration::from_secs(3));
+        old.iter().for_each(|id| world.restart(*id));
+    }
     world.run_for(Duration::from_secs(3));
     behind.iter().for_each(|id| world.restart(*id));
-    assert!(!world.run_until(6 * SOON, |it| serves(it, old)), "a store that never ran serves");
+    let has_served = world.run_until(6 * SOON, |it| serves(it, old));
+    assert!(!has_served, "a store that never ran serves: seed {seed}");
+}
+
+#[test]
+fn founders_that_go_back_to_the_stores_that_never_ran_keep_their_group_shut() {
+    assert_first_disks_stay_out(0, SOON, 1);
+}
+
+#[test]
+fn a_juror_that_stops_as_soon_as_it_serves_can_expose_the_stores_that_never_ran() {
+    (0..20).for_each(|seed| assert_first_disks_stay_out(seed, Duration::ZERO, 1));
+}
+
+#[test]
+fn a_store_that_never_ran_gains_nothing_by_starts_that_no_jury_has_passed() {
+    for uptime in [Duration::ZERO, SOON] {
+        assert_first_disks_stay_out(0, uptime, 3);
+    }
 }
 
 #[test]
