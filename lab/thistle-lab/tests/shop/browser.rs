@@ -29,18 +29,25 @@ pub struct Browser {
     _driver: Guard,
 }
 
-impl Browser {
-    pub fn open(market: &Market) -> Self {
+/// The driver takes a free IPv6 port, and exits if IPv4 has that number in use. It then gets another turn.
+fn start_driver() -> (Guard, String) {
+    loop {
         let child = Command::new("chromedriver").arg("--port=0").stdout(Stdio::piped()).spawn();
         let mut driver = Guard(child.expect("this test needs chromium and chromedriver"));
-        let port = |line: String| {
-            Some(line.split_once("successfully on port ")?.1.trim_end_matches('.').to_owned())
-        };
-        let port = BufReader::new(driver.0.stdout.as_mut().unwrap())
+        let last = BufReader::new(driver.0.stdout.as_mut().unwrap())
             .lines()
             .map(Result::unwrap)
-            .find_map(port)
-            .unwrap();
+            .find(|line| line.contains("successfully") || line.contains("IPv4 port not available"))
+            .expect("chromedriver starts");
+        if let Some((_, port)) = last.split_once("successfully on port ") {
+            return (driver, port.trim_end_matches('.').to_owned());
+        }
+    }
+}
+
+impl Browser {
+    pub fn open(market: &Market) -> Self {
+        let (driver, port) = start_driver();
         let mut session = Api::new(format!("http://127.0.0.1:{port}/session"), String::new());
         // Chromium's sandbox refuses to start as root.
         let is_root = market.shop_folder().metadata().unwrap().uid() == 0;
