@@ -9,6 +9,7 @@ use thistle_store::{DiskStore, Store, Table};
 use crate::old_files::copy;
 use crate::operator::{NETWORK, found, start_all};
 use crate::support::{Folder, free_address, wait_until};
+use crate::upgrade::take_turn;
 
 pub const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released");
 
@@ -64,8 +65,10 @@ fn so_is_a_store_that_the_same_key_had_in_another_network() {
 
 #[test]
 fn so_are_the_stores_of_earlier_releases_which_name_no_owner() {
-    let releases = ["0.1.0", "0.2.0", "0.3.0"].map(|it| Path::new(RELEASED).join(it));
+    let names = ["0.1.0", "0.2.0", "0.3.0"];
+    let releases = names.map(|it| Path::new(RELEASED).join(it));
     for (index, release) in releases.iter().enumerate() {
+        let _turn = take_turn(names[index]);
         let folder = Folder::new();
         copy(&release.join("n1"), &folder.path("n1"));
         assert_refused(&folder, "n1", &release.join("n2/store"));

@@ -22,10 +22,16 @@ fn memos(folder: &Folder, wallet: &str) -> Vec<String> {
     memos
 }
 
-/// The release's network, running. Its nodes' addresses are in their files, so tests take turns by the lock.
-fn resume(release: &str) -> (Vec<Process>, Folder, File) {
+/// The addresses of a release's nodes are in their files, so tests that start one take turns by this lock.
+pub fn take_turn(release: &str) -> File {
     let turn = File::create(std::env::temp_dir().join(format!("thistle-{release}.lock"))).unwrap();
     turn.lock().unwrap();
+    turn
+}
+
+/// The release's network, running.
+fn resume(release: &str) -> (Vec<Process>, Folder, File) {
+    let turn = take_turn(release);
     let folder = Folder::new();
     copy(&Path::new(RELEASED).join(release), &folder.path(""));
     let start = |n| folder.start(&format!("node run --dir n{n}"), &format!("n{n}.log"));
