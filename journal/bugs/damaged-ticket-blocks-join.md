@@ -10,4 +10,4 @@
 
 **Proposed fix.** Set the damaged store aside. Deleting it by hand let the tester's join finish, and paid nothing twice.
 
-**Test.** None yet.
+**Test.** `a_paid_join_resumes_although_its_progress_is_damaged` in `crates/thistle/tests/commands/joining.rs` is expected to fail.

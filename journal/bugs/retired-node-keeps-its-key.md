@@ -10,4 +10,4 @@
 
 **Proposed fix.** Delete the key wherever `retired` is met, and sync the folder.
 
-**Test.** None yet.
+**Test.** `a_retirement_that_was_cut_short_still_deletes_the_key` in `crates/thistle/tests/commands/folders.rs` is expected to fail. It covers `retire`, and not `run` or the missing sync.

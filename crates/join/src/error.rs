@@ -8,8 +8,8 @@ use thistle_wallet::SendError;
 /// A failure that waiting is unlikely to cure.
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
-    /// The wallet did not pay the price.
-    #[error("the ticket's price was not paid: {0}")]
+    /// The wallet refused to pay the price, or cannot tell whether it is paid.
+    #[error("{}", payment_failure(.0))]
     Payment(#[from] SendError),
     /// Another wallet may have paid, and only it can tell.
     #[error(
@@ -49,10 +49,38 @@ pub enum JoinError {
     Rejected(Error),
 }
 
+fn payment_failure(error: &SendError) -> String {
+    if error.is_refusal() {
+        return format!("the ticket's price was not paid: {error}");
+    }
+    format!(
+        "whether the ticket's price is paid is unknown. Keep the node's directory and join again \
+         in it, which does not pay twice. The wallet says: {error}"
+    )
+}
+
 /// `None` for a failure that may pass.
 pub(crate) fn unless_final<T>(result: Result<T, Error>) -> Result<Option<T>, JoinError> {
     match result {
         Err(error) if error.is_final() => Err(JoinError::Rejected(error)),
         result => Ok(result.ok()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_wallet::WalletError;
+
+    use super::*;
+
+    #[test]
+    fn only_a_refused_price_is_called_unpaid() {
+        let said = |error| JoinError::Payment(error).to_string();
+        assert!(said(SendError::Stalled).contains("was not paid"));
+        let stopped = WalletError::Store(StoreError::Damaged("a bad block".into()));
+        for text in [SendError::Wallet(stopped), SendError::Busy, SendError::IdInUse].map(said) {
+            assert!(!text.contains("was not paid"), "{text}");
+            assert!(text.contains("Keep the node's directory"), "{text}");
+        }
     }
 }

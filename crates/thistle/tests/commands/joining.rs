@@ -83,6 +83,26 @@ fn a_paid_join_resumes_although_a_network_file_was_put_in_its_directory() {
 }
 
 #[test]
+#[should_panic(expected = "the store is damaged")] // Known bug: damaged-ticket-blocks-join
+fn a_paid_join_resumes_although_its_progress_is_damaged() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let join = format!("node join --dir new --wallet launch/treasury --listen {}", free_address());
+    folder.run(&join);
+    // What a kill before the last step leaves, and then one bad bit.
+    fs::remove_dir_all(folder.path("new/store")).unwrap();
+    fs::remove_file(folder.path("new/admission")).unwrap();
+    fs::remove_file(folder.path("new/network.toml")).unwrap();
+    let list = folder.path("new/ticket/tree/v0");
+    let mut bytes = fs::read(&list).unwrap();
+    bytes[0] ^= 1;
+    fs::write(list, bytes).unwrap();
+    folder.run(&join);
+    assert_eq!(folder.synced_balance("launch/treasury"), 4900 * TOKEN);
+}
+
+#[test]
 fn a_wallet_whose_routes_are_three_departures_old_buys_a_seat() {
     let folder = Folder::new();
     found(&folder, 7);
