@@ -2,7 +2,7 @@
 //!
 //! A node binds its UDP port only when it starts, and frees it when it is killed. So ports are claimed in
 //! blocks, by listening on the first one's TCP twin. The system gives that to one process, and takes it
-//! back however that ends.
+//! back however that ends. To keep a block for a network across its stops, listen on the second one's twin.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
@@ -37,6 +37,9 @@ fn claim_from(block: u16, count: usize) -> Result<(Vec<SocketAddr>, Claim)> {
             break;
         }
         if let Ok(listener) = TcpListener::bind(local(first)) {
+            if TcpListener::bind(local(first + 1)).is_err() {
+                continue;
+            }
             blocks.push(listener);
             let addresses = (first..first + BLOCK_PORTS).map(local);
             free.extend(addresses.filter(|address| UdpSocket::bind(address).is_ok()));
@@ -63,5 +66,14 @@ mod tests {
         let networks = [(); 8].map(|()| start()).map(|thread| thread.join().unwrap());
         let addresses = BTreeSet::from_iter(networks.iter().flat_map(|(addresses, _)| addresses));
         assert_eq!(addresses.len(), 8 * 12);
+    }
+
+    #[test]
+    fn a_block_that_is_kept_for_a_stopped_network_goes_to_no_other() {
+        let (stopped, claim) = claim_free(1).unwrap();
+        let block = (stopped[0].port() - FIRST_PORT) / BLOCK_PORTS;
+        let _kept = TcpListener::bind(local(FIRST_PORT + block * BLOCK_PORTS + 1)).unwrap();
+        drop(claim);
+        assert_ne!(claim_from(block, 1).unwrap().0, stopped);
     }
 }

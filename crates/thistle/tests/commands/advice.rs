@@ -72,6 +72,7 @@ fn a_devnet_resumes_without_the_directory_of_a_node_that_retired() {
     for is_first_run in [true, false] {
         let mut devnet = folder.start("devnet --nodes 8 --dir net", "devnet.log");
         devnet.wait_for_line("ready:");
+        folder.keep_ports("net");
         if is_first_run {
             folder.run("node retire --dir net/nodes/3 --yes");
         }

@@ -15,6 +15,7 @@ fn after_two_payments(folder: &Folder) -> (Process, [String; 2]) {
     command.env("THISTLE_LOG", "trace");
     let mut devnet = Process::start(command, folder.path("devnet.log"));
     devnet.wait_for_line("ready:");
+    folder.keep_ports("net");
     let addresses = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
     folder.run(&format!("wallet --dir net/treasury send {} 12.5", addresses[0]));
     folder.synced_balance("alice");

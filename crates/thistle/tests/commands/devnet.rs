@@ -8,6 +8,7 @@ const NODES: usize = 8;
 fn start(folder: &Folder) -> Process {
     let mut devnet = folder.start(&format!("devnet --nodes {NODES} --dir net"), "devnet.log");
     devnet.wait_for_line("ready:");
+    folder.keep_ports("net");
     devnet
 }
 

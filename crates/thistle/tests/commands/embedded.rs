@@ -31,6 +31,7 @@ impl Scene {
         let folder = Folder::new();
         let mut devnet = folder.start(&format!("devnet --nodes {nodes} --dir net --json"), "log");
         devnet.wait_for_line("}");
+        folder.keep_ports("net");
         let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
         let ids = ready["process_ids"].as_array().unwrap().iter();
         let nodes = ids.map(|id| Pid::from_raw(id.as_i64().unwrap() as i32).unwrap()).collect();

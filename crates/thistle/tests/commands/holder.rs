@@ -22,6 +22,7 @@ impl Scene {
         let folder = Folder::new();
         let mut devnet = folder.start("devnet --nodes 7 --dir net", "devnet.log");
         devnet.wait_for_line("ready");
+        folder.keep_ports("net");
         // Stretching a passphrase would be most of each command's life, and kills would miss the rest.
         let [alice, bob] = ["alice", "bob"].map(|name| {
             let mut create =
@@ -215,6 +216,7 @@ fn a_sync_that_is_cut_short_by_its_timeout_says_so_and_resumes() {
 
     let mut devnet = folder.start("devnet --dir net", "devnet.log");
     devnet.wait_for_line("ready");
+    folder.keep_ports("net");
     assert_eq!(["alice", "again"].map(|name| folder.synced_balance(name)), [100 * TOKEN; 2]);
 }
 

@@ -109,6 +109,7 @@ fn write_the_fixture() {
     let with_devnet = |work: &dyn Fn()| {
         let mut devnet = folder.start("devnet --nodes 7 --dir net", "devnet.log");
         devnet.wait_for_line("ready:");
+        folder.keep_ports("net");
         work();
         devnet.signal(Signal::TERM);
         devnet.end();

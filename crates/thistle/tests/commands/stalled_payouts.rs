@@ -70,6 +70,7 @@ impl Stall {
         build_shim(&folder);
         let mut devnet = folder.start(&format!("devnet --nodes {NODES} --dir net --json"), "log");
         devnet.wait_for_line("}");
+        folder.keep_ports("net");
         let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
         let process = |index: usize| {
             let key = control::status(&folder.path(format!("net/nodes/{index}"))).unwrap().key;

@@ -1,9 +1,10 @@
 //! Running the program in a temporary folder.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
@@ -34,11 +35,11 @@ pub fn free_address() -> SocketAddr {
 }
 
 /// A working directory. Command lines are split at spaces.
-pub struct Folder(TempDir);
+pub struct Folder(TempDir, Mutex<Vec<TcpListener>>);
 
 impl Folder {
     pub fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self(tempfile::tempdir().unwrap(), Mutex::default())
     }
 
     pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
@@ -106,7 +107,18 @@ impl Folder {
     pub fn devnet(&self, name: &str) -> Devnet {
         let mut devnet = self.start(&format!("devnet --nodes 7 --dir {name}"), "devnet.log");
         devnet.wait_for_line("ready:");
+        self.keep_ports(name);
         Devnet(devnet)
+    }
+
+    /// Keeps a running devnet's ports from other devnets while this folder lasts: see `src/ports.rs`.
+    pub fn keep_ports(&self, name: &str) {
+        let founders = self.read(&format!("{name}/founders.toml"));
+        let addresses = founders.split('"').flat_map(str::parse::<SocketAddr>);
+        let twins = Vec::from_iter(addresses.map(|at| (at.ip(), at.port() - at.port() % 20 + 1)));
+        assert!(!twins.is_empty(), "no address in:\n{founders}");
+        // Binding fails for a block that is kept already.
+        self.1.lock().unwrap().extend(twins.into_iter().flat_map(TcpListener::bind));
     }
 
     /// Makes a wallet, and returns its address.

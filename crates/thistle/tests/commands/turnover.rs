@@ -17,10 +17,10 @@ use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const ADVICE: &str = "get a current network.toml";
 
-/// A port of `localhost` that the system does not hand to clients.
+/// A port of `localhost` that the system does not hand to clients, and below those of devnets.
 fn free_port() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let first = 10_000 + (std::process::id() % 200) as u16 * 100;
+    let first = 2000 + (std::process::id() % 79) as u16 * 100;
     let mut ports = std::iter::repeat_with(|| first + TAKEN.fetch_add(1, Ordering::Relaxed));
     ports.find(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()).unwrap()
 }

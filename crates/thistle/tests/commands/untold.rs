@@ -185,6 +185,7 @@ fn send_says_that_a_stalled_cell_may_hide_more_money() {
     let folder = Folder::new();
     let mut devnet = folder.start(&format!("devnet --nodes {NODES} --dir net --json"), "log");
     devnet.wait_for_line("}");
+    folder.keep_ports("net");
     let ready: Value = serde_json::from_str(&devnet.log()).unwrap();
     let [alice, bob] = ["alice", "bob"].map(|name| folder.create_wallet(name, NETWORK));
     let inbox = Address::of(&alice.parse::<WalletAddress>().unwrap().inbox_key());
