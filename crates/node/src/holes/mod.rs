@@ -161,14 +161,8 @@ impl HoleList {
         }
     }
 
-    /// Notes any authenticated message. It is cheap.
-    pub fn heard_from(&mut self, now: Time, key: &PublicKey) {
-        self.own.heard_from(now, key);
-    }
-
-    pub fn wants_a_look(&self, shared: &Shared) -> bool {
-        let misses_any = || shared.membership.silent_members(shared.now).next().is_some();
-        self.look_at <= shared.now || self.looked_at + WARY_LOOK <= shared.now && misses_any()
+    pub fn wants_a_look(&self, now: Time) -> bool {
+        self.look_at <= now
     }
 
     /// Looks at the node's own cells and neighbours, and follows up what the list does not show.

@@ -3,26 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use foldhash::HashMap;
 use thistle_crypto::PublicKey;
 use thistle_handover::{CellState, CellStatus};
-use thistle_overlay::{Cell, Peer, Prefix};
+use thistle_overlay::{Cell, Prefix};
 use thistle_protocol::Time;
 use thistle_protocol::holes::{Holes, Report};
 
 use crate::Status;
 use crate::shared::Shared;
 
-/// A restart or a short partition ends sooner than this, and is better waited out. It leaves 3 s of the
-/// promised 30 for the word to spread.
-pub(super) const LISTED_AFTER: Duration = Duration::from_secs(27);
+/// A restart or a short partition ends sooner than this, and is better waited out.
+pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Own {
     /// This node's cells that have not worked since they stalled, and from when each is reported.
     ailing: Vec<(Cell, Time)>,
-    /// When each member of its cells was last heard, or else became one. A silence is noticed much later.
-    heard: HashMap<PublicKey, Time>,
     /// Since when each silent member has been so.
     missed: BTreeMap<PublicKey, Time>,
     pub report: Report,
@@ -42,35 +38,8 @@ impl Own {
         !self.missed.is_empty()
     }
 
-    pub fn heard_from(&mut self, now: Time, key: &PublicKey) {
-        self.heard.get_mut(key).into_iter().for_each(|heard| *heard = now);
-    }
-
-    /// Returns whether another neighbour has fallen silent.
-    fn note_silences(&mut self, shared: &Shared, status: &Status) -> bool {
-        let members = status.cells.iter().flat_map(|cell| &cell.members);
-        let heard = |key| (key, self.heard.get(&key).copied().unwrap_or(shared.now));
-        self.heard = members.map(|peer| heard(peer.key)).collect();
-        let since = |(key, pinged): (PublicKey, Time)| {
-            let heard = self.heard.get(&key).map_or(pinged, |heard| pinged.min(*heard));
-            (key, self.missed.get(&key).copied().unwrap_or(heard))
-        };
-        let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
-        let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
-        self.missed = missed;
-        has_news
-    }
-
-    /// Since when a stalled cell has lacked `f+1` of `members`, as far as their silence shows.
-    fn stalled_since(&self, shared: &Shared, members: &[Peer]) -> Time {
-        let mut times = Vec::from_iter(members.iter().filter_map(|it| self.missed.get(&it.key)));
-        times.sort();
-        times.get(shared.network.quorum().faults()).map_or(shared.now, |time| **time)
-    }
-
     /// Returns whether another neighbour has fallen silent.
     pub fn look(&mut self, shared: &Shared, status: &Status) -> bool {
-        let has_news = self.note_silences(shared, status);
         let (mut ailing, mut working, mut unsure) = (Vec::new(), Vec::new(), Vec::new());
         for it @ CellStatus { name, state, members, .. } in &status.cells {
             let cell: Cell = name.parse().expect("a cell's name leads back to it");
@@ -78,10 +47,9 @@ impl Own {
             let earlier = self.ailing.iter().filter(|(old, _)| old.intersection(cell).is_some());
             let due = earlier.map(|(_, due)| *due).min();
             let due = match state {
-                _ if status.stalled.iter().any(|stall| stall.cell == *name) => due
-                    .into_iter()
-                    .chain([self.stalled_since(shared, members) + LISTED_AFTER])
-                    .min(),
+                _ if status.stalled.iter().any(|stall| stall.cell == *name) => {
+                    due.or(Some(shared.now + LISTED_AFTER))
+                }
                 CellState::Sealing | CellState::Stalled => due,
                 CellState::Sealed => {
                     working.push((cell, it));
@@ -100,6 +68,10 @@ impl Own {
             working: Holes::new(working.into_iter().map(|(cell, _)| cell)),
         };
         self.ailing = ailing;
+        let since = |(key, since)| (key, self.missed.get(&key).copied().unwrap_or(since));
+        let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
+        let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
+        self.missed = missed;
         has_news
     }
 

@@ -56,8 +56,6 @@ pub(super) struct Attempt {
     /// Where it first came from, unless that was the disk.
     pub sender: Option<Subnet>,
     pub step: Step,
-    /// Its last check ran out of patience. Such checks are slow, so they need little pause.
-    pub was_unanswered: bool,
     pub arrived: Time,
     pub expires: Time,
     /// Where it is kept on disk, if it is.
@@ -73,7 +71,6 @@ impl Attempt {
             waiters: Vec::with_capacity(1),
             sender: None,
             step: Step::Unchecked,
-            was_unanswered: false,
             arrived: now,
             expires: now + if row.is_some() { KEPT_LIFETIME } else { LIFETIME },
             row,

@@ -70,18 +70,6 @@ impl Flight {
         self.attempts.iter_mut().for_each(|attempt| attempt.retry_by(now));
     }
 
-    /// Ends the pause after a check that got too few answers, and returns whether there was one.
-    pub fn urge(&mut self, now: Time) -> bool {
-        let mut is_urged = false;
-        for attempt in &mut self.attempts {
-            if std::mem::take(&mut attempt.was_unanswered) {
-                attempt.retry_by(now);
-                is_urged = true;
-            }
-        }
-        is_urged
-    }
-
     pub fn has_other_than(&self, tx: TxId) -> bool {
         self.attempts.iter().any(|attempt| attempt.tx() != tx)
     }
@@ -135,7 +123,6 @@ impl Flight {
         let is_checked = |attempt: &Attempt| attempt.step == Step::Checking(check);
         let Some(index) = self.attempts.iter().position(is_checked) else { return };
         let attempt = &mut self.attempts[index];
-        attempt.was_unanswered = verdict == Err(Refusal::ParentUnreachable);
         let refusal = match verdict {
             Ok(vouched) => {
                 let passed = Passed::new(&attempt.spend, &attempt.checked, &vouched);

@@ -228,21 +228,7 @@ impl Spends {
         if !(is_held && wait || abstains) {
             shared.answer(&asker, &address, group, Reply::State(state));
         }
-        if is_open {
-            self.urge(shared, address)?;
-        }
         if is_pending { self.revive(shared, address) } else { Ok(()) }
-    }
-
-    /// Someone needs the mark at `address`, so a write whose parents were silent waits for no timer.
-    fn urge(&mut self, shared: &mut Shared, address: Address) -> Result {
-        let flight = self.flights.get_mut(&address).filter(|_| self.parents.may_urge());
-        let Some(flight) = flight else { return Ok(()) };
-        if flight.urge(shared.now) {
-            self.nudge(shared, address)?;
-        }
-        self.parents.urge(shared, address);
-        Ok(())
     }
 
     /// Records a burn. Proofs cost nothing to make, so only a key that has a record gets one.

@@ -23,10 +23,6 @@ use crate::shared::Shared;
 pub(super) const PATIENCE: Duration = HOLD.saturating_add(Duration::from_secs(1));
 /// So that every read asks more than once.
 const LONGEST_RESEND: Duration = Duration::from_millis(1200);
-/// A first check is not urged before this: a settle is written alongside the payment that it spends.
-const URGED_AFTER: Duration = Duration::from_millis(300);
-/// The members of a child's group all ask at about the same time, which is worth one resend.
-const URGED_GAP: Duration = Duration::from_millis(50);
 /// With more under way, a late vouch is probably only behind others.
 const FEW_READS: usize = 32;
 
@@ -42,7 +38,6 @@ pub(crate) enum Purpose {
 pub(super) type Verdict = Result<Vec<Vouched>, Refusal>;
 
 struct Check {
-    is_repeat: bool,
     unread: usize,
     vouched: Vec<Vouched>,
     worst: Option<Finding>,
@@ -54,7 +49,6 @@ struct Running {
     started: Time,
     due: Time,
     resends: u32,
-    may_urge_at: Time,
 }
 
 #[derive(Default)]
@@ -79,7 +73,7 @@ impl ParentChecks {
 
     /// Checks that `tx` is saved at each of `parents`, and for a write that they are unburnt.
     pub fn start(&mut self, purpose: Purpose, tx: TxId, parents: impl Iterator<Item = Address>) {
-        self.begin(purpose, parents.map(|address| purpose.subject(address, tx)), false);
+        self.begin(purpose, parents.map(|address| purpose.subject(address, tx)));
     }
 
     /// The same for a write whose last check failed. It waits for its turn.
@@ -87,18 +81,13 @@ impl ParentChecks {
         self.repeats.push(purpose, parents.map(|address| purpose.subject(address, tx)).collect());
     }
 
-    fn begin(
-        &mut self,
-        purpose: Purpose,
-        subjects: impl Iterator<Item = Subject>,
-        is_repeat: bool,
-    ) {
+    fn begin(&mut self, purpose: Purpose, subjects: impl Iterator<Item = Subject>) {
         let mut unread = 0;
         for subject in subjects {
             self.unstarted.entry(subject).or_default().push(purpose);
             unread += 1;
         }
-        self.checks.insert(purpose, Check { is_repeat, unread, vouched: Vec::new(), worst: None });
+        self.checks.insert(purpose, Check { unread, vouched: Vec::new(), worst: None });
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, id: u64, group: GroupId, reply: Reply) {
@@ -115,22 +104,6 @@ impl ParentChecks {
             self.timers.insert((running.due, id));
         }
         self.conclude(shared, id, false);
-    }
-
-    /// A child waits for this node's mark at `waiting`, so that check waits for no turn or timer.
-    pub fn urge(&mut self, shared: &mut Shared, waiting: Address) {
-        let is_awaited =
-            |it: &Purpose| matches!(it, Purpose::Write { address, .. } if *address == waiting);
-        if let Some((purpose, subjects)) = self.repeats.take(is_awaited) {
-            self.begin(purpose, subjects.into_iter(), true);
-        }
-        for (_, id) in &self.timers {
-            let Some(running) = self.running.get_mut(id) else { continue };
-            if running.may_urge_at <= shared.now && running.purposes.iter().any(is_awaited) {
-                running.may_urge_at = shared.now + URGED_GAP;
-                running.read.ask(shared, running.may_be_held(shared.now));
-            }
-        }
     }
 
     /// Lets every read follow a change of the roster.
@@ -150,7 +123,7 @@ impl ParentChecks {
         }
         self.repeats.begin_turn(now);
         while let Some((purpose, subjects)) = self.repeats.pop() {
-            self.begin(purpose, subjects.into_iter(), true);
+            self.begin(purpose, subjects.into_iter());
         }
         for (subject, purposes) in std::mem::take(&mut self.unstarted) {
             let id = shared.request_id();
@@ -161,22 +134,20 @@ impl ParentChecks {
             };
             let read = Read::start(shared, id, subject);
             self.timers.insert((now + pause, id));
-            let is_repeat = |it| self.checks.get(it).is_some_and(|check| check.is_repeat);
-            let grace = if purposes.iter().any(is_repeat) { URGED_GAP } else { URGED_AFTER };
-            let (due, may_urge_at) = (now + pause, now + grace);
             self.running
-                .insert(id, Running { read, purposes, started: now, due, resends: 0, may_urge_at });
+                .insert(id, Running { read, purposes, started: now, due: now + pause, resends: 0 });
         }
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             let Some(running) = self.running.get_mut(&id) else { continue };
-            let deadline = running.started + PATIENCE;
+            let (held_until, deadline) = (running.started + HOLD, running.started + PATIENCE);
             if deadline <= now {
                 self.conclude(shared, id, true);
                 continue;
             }
-            let round_trip = &mut self.round_trips[usize::from(running.read.subject.wait)];
-            let may_be_held = running.may_be_held(now);
+            let wait = running.read.subject.wait;
+            let round_trip = &mut self.round_trips[usize::from(wait)];
+            let may_be_held = wait && now < held_until;
             // Members hold a check until they mark the parent, so silence from all of them is no loss.
             if !(may_be_held && running.read.is_unanswered()) {
                 running.read.ask(shared, may_be_held);
@@ -220,11 +191,6 @@ impl ParentChecks {
         self.verdicts.pop_front()
     }
 
-    /// Whether there is room for questions out of turn.
-    pub fn may_urge(&self) -> bool {
-        self.running.len() + self.unstarted.len() <= FEW_READS
-    }
-
     /// How many parents are being read.
     pub fn under_way(&self) -> usize {
         self.running.len()
@@ -236,12 +202,6 @@ impl ParentChecks {
 
     pub fn next_deadline(&self) -> Option<Time> {
         if self.has_work() { Some(Time(0)) } else { self.timers.first().map(|(due, _)| *due) }
-    }
-}
-
-impl Running {
-    fn may_be_held(&self, now: Time) -> bool {
-        self.read.subject.wait && now < self.started + HOLD
     }
 }
 

@@ -59,15 +59,6 @@ impl Repeats {
         Some(next)
     }
 
-    /// Takes a check out of the queue, to run out of turn.
-    pub fn take(
-        &mut self,
-        is_chosen: impl Fn(&Purpose) -> bool,
-    ) -> Option<(Purpose, Vec<Subject>)> {
-        let index = self.waiting.iter().position(|(purpose, _)| is_chosen(purpose))?;
-        self.waiting.remove(index)
-    }
-
     /// Whether it is a repeat that others wait behind. Such a check asks each member only once.
     pub fn is_crowded(&self, purpose: &Purpose) -> bool {
         !self.waiting.is_empty() && self.running.contains(purpose)
