@@ -17,3 +17,4 @@ On 10 real processes with 3 killed, wallets now knew after 45, 47 and 47 s.
 **What stays open.** That is later than the 30 s that 0.3.0's manual gave. An attempt counted 27 s from the missing members' last word, which listed cells after 22 to 29 s.
 But after 30 s of choked links, messages about stalls and handovers then filled the links for good: `a_fleet_whose_links_were_choked_works_off_its_backlog` failed. That is worse, so it was undone.
 Those messages have no bound on their rate, so by inference a longer choke may start the same storm today. They need one before this is tried again.
+`a_dead_cell_is_listed_half_a_minute_after_its_members_stop` is expected to fail.

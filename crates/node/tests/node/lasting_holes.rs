@@ -174,13 +174,23 @@ async fn list_after_read(client: Client, key: OneTimeKey) -> Holes {
 /// It takes up to 15 s to notice a silence, and the stall counts from then.
 #[test]
 fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
+    assert_listed_after(Duration::from_secs(50));
+}
+
+#[test]
+#[should_panic(expected = "a node lists it late")] // Known bug: stall-listed-late
+fn a_dead_cell_is_listed_half_a_minute_after_its_members_stop() {
+    assert_listed_after(Duration::from_secs(30));
+}
+
+fn assert_listed_after(wait: Duration) {
     for (seed, nodes) in [(1, 10), (1, 12), (2, 30)] {
         let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
         let world = &mut scene.world;
         world.run_for(Duration::from_secs(20 + 2 * seed));
         let address = OneTimeKey(Purse::secret(seed).public()).address();
         world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
-        world.run_for(Duration::from_secs(50));
+        world.run_for(wait);
         assert!(is_listed(world, address), "a node lists it late");
         let (client, key) = (world.client(scene.client), healthy_keys(world).next().unwrap());
         let list = world.block_on(scene.client, list_after_read(client, key));

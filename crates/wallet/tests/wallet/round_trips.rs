@@ -180,6 +180,13 @@ fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
     assert_eq!(pay_beside_each_silent_pair(Duration::from_secs(2)), [3.5; 21]);
 }
 
+#[test]
+#[should_panic(expected = "it waits for a timer")] // Known bug: returning-member-waits-for-a-resend
+fn nor_do_two_that_fall_silent_as_two_others_return() {
+    let times = pay_beside_each_silent_pair(Duration::ZERO);
+    assert!(slowest(&times) <= 4.0, "it waits for a timer: {times:?}");
+}
+
 /// Those that return could not ask about the parents. This payment needs their marks, and so their next resend.
 #[test]
 fn two_that_fall_silent_as_two_others_return_make_it_wait_for_one_resend() {
