@@ -97,3 +97,15 @@ No fix was timed alone. The loads with no delay, floods, repair of large stores,
 |---|---|---|
 | The first receipt | 151 / 144 / 214 | 141 / 197 / 134 |
 | The next seven, the same in every run | 137 each | 134, 141, 148, 155, 162, 169, 176 |
+
+## Sparse again, at 7f1c506
+
+Three alternating runs against 5785a8d on a quiet machine, of `trace calm --seed 740 --rate 75 --seconds 20` on 1,000 nodes at 80 ms. Both were built without LTO, so the CPU figures compare only with each other.
+That commit still had two fixes that were later undone: earlier listing of stalls, and urged parent checks.
+
+| Per payment | 5785a8d | 7f1c506 |
+|---|---|---|
+| p50, ms | 246, 246, 245 | 286, 286, 286 |
+| p99, ms | 250, 248, 247 | 291, 291, 292 |
+| Node CPU, ms | 48.0, 45.9, 43.0 | 49.6, 47.2, 47.7 |
+| Messages | 341, 341, 342 | 410, 411, 411 |

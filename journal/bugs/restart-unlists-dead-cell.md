@@ -15,3 +15,6 @@ is in the store. A member that is starting, is new, or has an empty disk says ne
 A reopened cell needs 5 answers to come off, where it needed all but 2 to fall silent.
 
 **What is left.** Earlier releases stored no list, so the restart that upgrades from one still empties it: see [upgrade-unlists-dead-cell](upgrade-unlists-dead-cell.md).
+
+**A test that was wrong.** `a_dead_cell_stays_listed_while_all_nodes_restart` excused a node with no list only while it called all its cells stalled, which it cannot do just after a restart.
+When a change of timing left two such nodes, it failed although no list had lost the cell. It now follows each node that listed the cell, with no excuse, and then holds all nodes to the old rule.

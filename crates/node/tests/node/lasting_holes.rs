@@ -51,11 +51,17 @@ fn a_dead_cell_stays_listed_while_all_nodes_restart() {
         let world = &mut scene.world;
         assert!(comes_true(world, |world| is_listed(world, address)));
         world.run_for(Duration::from_secs(1));
+        let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
+        let listers = Vec::from_iter(listers.map(|(id, _)| id));
         for node in world.nodes().into_iter().filter(|node| !lost.contains(node)) {
             world.crash(node);
             world.restart(node);
             world.run_for(gap);
         }
+        let lists = |world: &World, id: &Id| world.node(*id).unwrap().holes().contains(&address);
+        let has_lapsed = comes_true(world, |world| !listers.iter().all(|id| lists(world, id)));
+        assert!(!has_lapsed, "a dead cell came off a list");
+        // A node that is stalled throughout may have had no list, and must first notice its stall again.
         assert_stays_listed(world, address);
     }
 }
