@@ -88,7 +88,7 @@ Any change of code reshuffles a seed, so a pass counts only if the storm is the 
 
 ## Found looser, and not yet restored
 
-Two independent testers (models) of fixes read these.
+Independent testers and a reviewer (models) read these.
 
 | Test | How it is looser |
 |---|---|
@@ -97,3 +97,4 @@ Two independent testers (models) of fixes read these.
 | `_may_meet_a_stall`, in `checks/user/payouts.py` | It accepts any fault within 60 s, and should require a stall, a split or a lost quorum. |
 | `derived_ids.rs` | Lookalike ids no longer follow a real refusal. |
 | `a_copy_that_lacks_a_page_holds_back_only_payments_whose_terms_it_lacks` | Its order was reversed, which [hides a bug](bugs/early-deposit-differs-beside-unrelated-page.md). |
+| `a_dead_cell_stays_listed_while_all_nodes_restart` | Nodes that had no list [go unchecked for 75 s](bugs/restart-unlists-dead-cell.md) after the restart. It needs a check of what clients are told. |

@@ -53,6 +53,7 @@ fn a_dead_cell_stays_listed_while_all_nodes_restart() {
         world.run_for(Duration::from_secs(1));
         let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
         let listers = Vec::from_iter(listers.map(|(id, _)| id));
+        assert!(!listers.is_empty());
         for node in world.nodes().into_iter().filter(|node| !lost.contains(node)) {
             world.crash(node);
             world.restart(node);
