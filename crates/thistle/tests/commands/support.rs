@@ -96,7 +96,12 @@ impl Folder {
 
     /// Builds `failing_disk.c`, and returns the library to preload.
     pub fn failing_disk(&self) -> PathBuf {
-        self.write("shim.c", include_str!("failing_disk.c"));
+        self.shim(include_str!("failing_disk.c"))
+    }
+
+    /// Builds the C `source`, and returns the library to preload.
+    pub fn shim(&self, source: &str) -> PathBuf {
+        self.write("shim.c", source);
         let mut compiler = Command::new("cc");
         compiler.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]).current_dir(&self.0);
         assert!(compiler.status().unwrap().success());
@@ -133,10 +138,12 @@ impl Folder {
     }
 
     pub fn wait_until_sealed(&self, node: &str) {
-        wait_until(&format!("{node} is a sealed member"), || {
-            let status = thistle_daemon::control::status(&self.path(node));
-            status.is_ok_and(|status| status.node.is_serving())
-        });
+        wait_until(&format!("{node} is a sealed member"), || self.is_sealed(node));
+    }
+
+    pub fn is_sealed(&self, node: &str) -> bool {
+        let status = thistle_daemon::control::status(&self.path(node));
+        status.is_ok_and(|status| status.node.is_serving())
     }
 }
 

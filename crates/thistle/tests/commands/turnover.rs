@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::Range;
 use std::process::Stdio;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -17,12 +17,19 @@ use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const ADVICE: &str = "get a current network.toml";
 
-/// A port of `localhost` that the system does not hand to clients, and below those of devnets.
+/// A port of `localhost` that no other test is given, below those of devnets, of `free_address` and of
+/// clients. Nodes bind it late, and free it when they stop, so its TCP twin claims it until this process ends.
 fn free_port() -> u16 {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let first = 2000 + (std::process::id() % 79) as u16 * 100;
-    let mut ports = std::iter::repeat_with(|| first + TAKEN.fetch_add(1, Ordering::Relaxed));
-    ports.find(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, *port)).is_ok()).unwrap()
+    const PORTS: Range<u16> = 2000..5000;
+    let claim = |port: &u16| {
+        let address = (Ipv4Addr::LOCALHOST, *port);
+        TcpListener::bind(address)
+            .map(std::mem::forget)
+            .and_then(|()| UdpSocket::bind(address))
+            .is_ok()
+    };
+    let skipped = std::process::id() as usize % PORTS.len();
+    PORTS.cycle().skip(skipped).take(PORTS.len()).find(claim).expect("some port is free")
 }
 
 fn found_on_localhost(folder: &Folder) {
@@ -45,8 +52,11 @@ fn join(folder: &Folder, node: &str, wallet: &str) {
 }
 
 fn start_member(folder: &Folder, node: &str) -> Process {
-    let process = start(folder, node);
-    folder.wait_until_sealed(node);
+    let mut process = start(folder, node);
+    wait_until(&format!("{node} is a sealed member"), || {
+        assert!(!process.has_ended(), "{node} has exited:\n{}", process.log());
+        folder.is_sealed(node)
+    });
     process
 }
 
@@ -213,4 +223,11 @@ fn a_fresh_file_replaces_nothing_of_another_network() {
     folder.refuses("network --from other.toml --out new.toml", ADVICE);
     assert!(!folder.path("new.toml").exists());
     folder.refuses("node seed --dir n0 192.0.2.1:7401", "no host name");
+}
+
+#[test]
+fn a_port_is_claimed_although_no_node_has_bound_it() {
+    let port = free_port();
+    assert!(TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err(), "another process may take it");
+    assert_ne!(free_port(), port);
 }
