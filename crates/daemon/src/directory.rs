@@ -11,7 +11,7 @@
 //! | `ticket/` | how far a join has come |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
-//! | `retired` | nothing; it is there once the node has given up its seat, and its key is gone |
+//! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
 //! | `store/` | records and the roster, which the node can get again from its neighbours |
 
 use std::fs;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 use thistle_membership::{Departed, has_run};
 use thistle_overlay::{Peer, Seat};
-use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, replace};
+use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
 use thistle_protocol::{Network, Rules};
 use thistle_store::{DiskStore, StoreError, damaged};
@@ -105,6 +105,7 @@ impl NodeDirectory {
             return Err(DaemonError::Leftover(store));
         }
         let key = KeyFile::new(seed);
+        make_folder(path, Readers::Anyone)?;
         files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
         files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
         Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
@@ -195,11 +196,22 @@ impl NodeDirectory {
         files::exists(&self.path.join(RETIRED_FILE))
     }
 
-    /// Also deletes the key. Wallets that have been away still trust it, so a thief could use it.
+    /// Also deletes the key.
     pub(crate) fn mark_retired(&self) -> Result<(), DaemonError> {
-        replace(&self.path.join(RETIRED_FILE), b"", Readers::Anyone)?;
-        let key_path = self.path.join(NODE_KEY_FILE);
-        fs::remove_file(&key_path).map_err(DaemonError::file(&key_path))
+        let key = self.secret.public().to_string();
+        replace(&self.path.join(RETIRED_FILE), key.as_bytes(), Readers::Anyone)?;
+        Self::delete_retired_key(&self.path)
+    }
+
+    /// Deletes the key of the node that has retired in `path`, which may have been killed before it did.
+    /// Wallets that have been away still trust that key, so a thief could use it.
+    pub fn delete_retired_key(path: &Path) -> Result<(), DaemonError> {
+        let [mark, key_path] = [RETIRED_FILE, NODE_KEY_FILE].map(|name| path.join(name));
+        // Up to 0.3.0 the mark was empty.
+        let retired = fs::read(&mark).map_err(DaemonError::file(&mark))?;
+        let is_anothers = files::read_secret(&key_path, KeyFile::is_intact)
+            .is_ok_and(|key| !retired.is_empty() && key.public.to_string().as_bytes() != retired);
+        if is_anothers { Ok(()) } else { Ok(remove(&key_path)?) }
     }
 
     /// The network in which the node has its seat.

@@ -1,14 +1,14 @@
 //! A wallet's folder. Only the key file cannot be rebuilt from the network.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use thistle_client::Client;
 use thistle_program::files::{
-    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, read_network, replace,
+    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, read_network, replace,
 };
 use thistle_program::home;
 use thistle_protocol::Network;
@@ -142,8 +142,7 @@ impl Directory {
 
     /// Makes and locks the folder of a new wallet. It is not one until [`Directory::save_secret`].
     pub(crate) fn prepare(&self, network: &Network, network_file: &Path) -> Result<File> {
-        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path);
-        made.with_context(|| format!("cannot make the folder {}", self.path.display()))?;
+        make_folder(&self.path, Readers::Owner)?;
         let lock = self.lock()?;
         self.ensure_unused()?;
         // Without a key file, a store is left from an interrupted `create`, or is not ours to delete.
@@ -249,9 +248,8 @@ impl Directory {
 
     /// Moves a damaged store out of the way, so that the next session rebuilds it.
     pub(crate) fn set_store_aside(&self) -> Result<()> {
-        damaged::list(&self.store()).iter().try_for_each(fs::remove_dir_all)?;
-        let aside =
-            damaged::set_aside(&self.store()).context("cannot move the damaged store aside")?;
+        let aside = damaged::set_aside_alone(&self.store())
+            .context("cannot move the damaged store aside")?;
         (self.tell)(&format!(
             "The wallet's local records were damaged, and have been moved to {}. \
              No money is lost: `sync` rebuilds them from the network. Payments that were waiting \

@@ -1,8 +1,8 @@
 //! The small files that several commands read or write.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use thistle_protocol::Network;
@@ -23,7 +23,17 @@ pub struct FileError {
     cause: Box<dyn std::error::Error + Send + Sync>,
 }
 
+/// The cause of a [`FileError`] that came after the file was replaced.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; it has its new contents, but a power cut may bring back the old")]
+struct Unsynced(io::Error);
+
 impl FileError {
+    /// Whether [`replace`] has taken effect all the same, until a power cut.
+    pub fn has_replaced(&self) -> bool {
+        self.cause.is::<Unsynced>()
+    }
+
     pub(crate) fn new(
         verb: &'static str,
         path: &Path,
@@ -33,7 +43,7 @@ impl FileError {
     }
 }
 
-/// Who may read a file.
+/// Who may read a file or a folder.
 #[derive(Clone, Copy)]
 pub enum Readers {
     /// This user alone.
@@ -42,20 +52,65 @@ pub enum Readers {
     Anyone = 0o644,
 }
 
-/// Replaces the file at `path`, durably and whole or not at all.
-pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileError> {
-    let write = || -> io::Result<()> {
+/// Makes the folder if there is none, and syncs its entry and those above it. It syncs old ones too,
+/// since whoever made them may not have.
+pub fn make_folder(path: &Path, readers: Readers) -> Result<(), FileError> {
+    let make = || -> io::Result<()> {
+        let mode = match readers {
+            Readers::Owner => 0o700,
+            Readers::Anyone => 0o777,
+        };
         let path = std::path::absolute(path)?;
-        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        fs::create_dir_all(folder)?;
+        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+        let (path, device) = (path.canonicalize()?, path.metadata()?.dev());
+        for above in path.ancestors().skip(1) {
+            if above.metadata()?.dev() != device {
+                break;
+            }
+            match File::open(above) {
+                // Such as a home that may only be passed through. We have not made it.
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                folder => folder?.sync_all()?,
+            }
+        }
+        Ok(())
+    };
+    make().map_err(|cause| FileError::new("make the folder", path, cause))
+}
+
+/// Replaces the file at `path`, durably and whole or not at all. See [`FileError::has_replaced`].
+pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileError> {
+    let folder = folder_of(path);
+    if !folder.is_dir() {
+        make_folder(folder, Readers::Anyone)?;
+    }
+    let write = || -> io::Result<()> {
         let permissions = Permissions::from_mode(readers as u32);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
-        draft.persist(&path)?;
-        File::open(folder)?.sync_all()
+        draft.persist(path)?;
+        Ok(())
     };
-    write().map_err(|cause| FileError::new("write", path, cause))
+    write().map_err(|cause| FileError::new("write", path, cause))?;
+    sync(folder).map_err(|cause| FileError::new("finish writing", path, Unsynced(cause)))
+}
+
+/// Deletes the file at `path` durably, also if an earlier attempt was cut short.
+pub fn remove(path: &Path) -> Result<(), FileError> {
+    let removed = match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => sync(folder_of(path)),
+    };
+    removed.map_err(|cause| FileError::new("delete", path, cause))
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
 }
 
 /// Reads a network file.

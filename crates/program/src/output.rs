@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use serde::Serialize;
 
 pub use crate::notice;
@@ -33,6 +33,13 @@ impl Format {
     /// Prints `value` as one line of JSON, or else `text`.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> Result<()> {
         if self.json { line(serde_json::to_string(value)?) } else { line(text) }
+    }
+
+    /// As [`Format::print`], for a command that cannot simply be repeated. A failure says what is `done`,
+    /// even to one who has stopped reading.
+    pub fn print_after(self, done: &str, value: &impl Serialize, text: impl Display) -> Result<()> {
+        let printed = self.print(value, text);
+        printed.map_err(|error| anyhow!("cannot print the result ({error}), but {done}"))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Starting the parts, and stopping them all when one ends.
 
-use std::fs::{self, DirBuilder, Permissions};
+use std::fs::{self, Permissions};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -13,6 +13,7 @@ use futures_util::FutureExt;
 use futures_util::future::select_all;
 use thistle_client::Client;
 use thistle_embed::local::Desk;
+use thistle_program::files::{Readers, make_folder};
 use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::Wallet;
 use tokio::runtime::{self, Runtime};
@@ -27,6 +28,7 @@ use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
 use crate::{Args, api, listener};
 
+const BOOKS_FOLDER: &str = "books";
 const HTTP_THREADS: usize = 2;
 const OWNER_ONLY: u32 = 0o700;
 
@@ -58,9 +60,9 @@ impl Server {
     ) -> Result<Self> {
         let connections = listener::make_room()?;
         let folder = wallet_folder.join("shop");
+        make_folder(&folder, Readers::Owner)?;
         // Whatever the modes of the files within, also in a folder of an earlier release or from a backup.
-        (DirBuilder::new().recursive(true).mode(OWNER_ONLY).create(&folder))
-            .and_then(|()| fs::set_permissions(&folder, Permissions::from_mode(OWNER_ONLY)))
+        fs::set_permissions(&folder, Permissions::from_mode(OWNER_ONLY))
             .with_context(|| format!("cannot make {} a private folder", folder.display()))?;
         let token = |name| secret(&folder, name, &hex::encode(client.random_bytes::<32>()));
         let tokens =
@@ -69,12 +71,9 @@ impl Server {
             secret(&folder, "webhook.secret", &webhook::new_secret(client.random_bytes()))?;
         let webhook =
             args.webhook.as_ref().map(|url| Webhook::new(url, &webhook_secret)).transpose()?;
-        let books = folder.join("books");
+        let books = folder.join(BOOKS_FOLDER);
         let open = || Books::open(Box::new(DiskStore::open(&books)?), wallet.address());
-        let (clerk, clerk_thread) = Clerk::start(
-            open()
-                .with_context(|| format!("cannot open the shop's books in {}. Without that folder they are rebuilt from the wallet", books.display()))?,
-        );
+        let (clerk, clerk_thread) = Clerk::start(open().map_err(|it| books_failed(it, &books))?);
 
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(HTTP_THREADS)
@@ -141,7 +140,8 @@ impl Server {
 
     /// As [`Self::run`], until `stop` ends. Payments under way are finished at the next start.
     pub async fn run_until(self, stop: impl Future<Output = ()>) -> Result<()> {
-        let Self { wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } = self;
+        let Self { folder, wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } =
+            self;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
         wallet.go_online();
         let ended = tokio::select! {
@@ -160,9 +160,22 @@ impl Server {
         let kept = clerk_thread
             .join()
             .map_err(|_| anyhow!("the thread that keeps the shop's books panicked"))?;
-        kept.context(
-            "the shop's books cannot be kept. The money is safe; repair the disk, and start again",
-        )?;
+        kept.map_err(|error| books_failed(error.into(), &folder.join(BOOKS_FOLDER)))?;
         ended
+    }
+}
+
+/// Says what to do. Damaged books are not rebuilt unasked, as other stores are: new ones may number the
+/// events differently, and a shop that kept its cursor would then miss some or credit some twice.
+fn books_failed(error: anyhow::Error, books: &Path) -> anyhow::Error {
+    let books = books.display();
+    match error.downcast_ref() {
+        Some(StoreError::Damaged(reason)) => anyhow!(
+            "the shop's books are damaged ({reason}). The money is safe. Move {books} away and start \
+             again, which rebuilds them from the wallet. Then read the events from 0, and skip the ids \
+             that you know"
+        ),
+        _ => error
+            .context(format!("the money is safe, but the shop's books in {books} cannot be used")),
     }
 }

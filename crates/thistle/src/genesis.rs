@@ -11,7 +11,7 @@ use thistle_overlay::{Peer, Quorum};
 use thistle_program::files::{GENESIS_FILE, NETWORK_FILE};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::Seed;
-use thistle_wallet_cli::{Passphrase, choose_passphrase};
+use thistle_wallet_cli::{Passphrase, choose_passphrase, how_to_see_words};
 
 use crate::outlook::{self, Plan};
 
@@ -95,7 +95,8 @@ pub fn run(args: &Args) -> Result<()> {
     })?;
     let (id, words) = (founding.network.id(), thistle_wallet_cli::seed_words(&seed));
     let (network, treasury) = (args.dir.join(NETWORK_FILE), args.dir.join(TREASURY_FOLDER));
-    args.format.print(
+    args.format.print_after(
+        &format!("the network was made. {}", how_to_see_words(&treasury)),
         &json!({"network_id": id, "network": network, "treasury": treasury, "seed_words": words,
             "ticket_price": terms.ticket_price, "outlook": outlooks}),
         format_args!(

@@ -23,7 +23,7 @@ use thistle_program::output::Format;
 
 pub use crate::passphrase::{choose_passphrase, passphrase_from_environment};
 pub use crate::session::Session;
-pub use crate::setup::create_funded;
+pub use crate::setup::{create_funded, how_to_see_words};
 
 const EXAMPLES: &str = "\
 Examples:

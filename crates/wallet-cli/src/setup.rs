@@ -1,5 +1,6 @@
 //! Making wallets, and showing their secrets.
 
+use std::cell::Cell;
 use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
@@ -7,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use serde_json::json;
 use thistle_embed::local::{self, Directory, Passphrase, Past, Secret, new_seed, seed_words};
 use thistle_money::Note;
+use thistle_program::files::FileError;
 use thistle_program::output::Format;
 use thistle_wallet::Seed;
 use zeroize::Zeroizing;
@@ -56,18 +58,36 @@ pub fn create_funded(
     .map(drop)
 }
 
+/// For one who was not shown the seed words of the new wallet in `folder`.
+pub fn how_to_see_words(folder: &Path) -> String {
+    format!("Write down what `thistle wallet --dir {} seed-words` shows", folder.display())
+}
+
 pub fn create(directory: &Directory, file: &NetworkFile, format: Format) -> Result<()> {
     let seed = new_seed();
     let secret = || Ok(Secret::Seed(seed.0));
+    let chosen = Cell::new(None);
+    let made = format!("the wallet was made. {}", how_to_see_words(directory.path()));
     let session = local::Session::make(
         directory.clone(),
         &file.network,
         secret,
-        choose_passphrase,
+        || choose_passphrase().inspect(|it| chosen.set(Some(it.clone()))),
         Past::None(&[]),
-    )?;
+    );
+    let has_own_keys = || {
+        let chosen = || chosen.take().context("no passphrase was chosen");
+        directory.unlock(chosen).is_ok_and(|it| it == Secret::Seed(seed.0))
+    };
+    let session = match session {
+        Err(error) if has_own_keys() => {
+            bail!("{error:#}. But {made}")
+        }
+        session => session?,
+    };
     let (address, words) = (session.wallet.address(), seed_words(&seed));
-    format.print(
+    format.print_after(
+        &made,
         &json!({ "address": address, "seed_words": words }),
         format_args!(
             "Write down these seed words. They restore all your money, for you or for anyone who \
@@ -128,8 +148,15 @@ pub fn show_seed_words(directory: &Directory, format: Format) -> Result<()> {
 
 pub fn change_passphrase(directory: &Directory, format: Format) -> Result<()> {
     let secret = directory.unlock(ask_passphrase)?;
-    directory.save_secret(&secret, &choose_passphrase_from(NEW_PASSPHRASE_VARIABLE)?)?;
-    format.print(
+    match directory.save_secret(&secret, &choose_passphrase_from(NEW_PASSPHRASE_VARIABLE)?) {
+        Err(error) if error.downcast_ref().is_some_and(FileError::has_replaced) => bail!(
+            "{error}. So the new passphrase holds for now. Keep both, and run this again with the \
+             one that opens the wallet"
+        ),
+        saved => saved.context("the passphrase was not changed")?,
+    }
+    format.print_after(
+        "the passphrase was changed",
         &json!({ "changed": true }),
         "Changed. Old backups still open with the old passphrase.",
     )

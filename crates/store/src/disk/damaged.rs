@@ -61,6 +61,12 @@ pub fn set_aside(store: &Path) -> io::Result<PathBuf> {
     Ok(place)
 }
 
+/// [`set_aside`], for a store that holds no last copy of anything. It first deletes the earlier ones.
+pub fn set_aside_alone(store: &Path) -> io::Result<PathBuf> {
+    list(store).iter().try_for_each(fs::remove_dir_all)?;
+    set_aside(store)
+}
+
 /// Whether a crash interrupted [`set_aside`].
 pub(super) fn is_half_moved(store: &Path) -> io::Result<bool> {
     store.join(GATHERING).try_exists()

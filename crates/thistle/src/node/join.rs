@@ -16,7 +16,7 @@ use thistle_overlay::Peer;
 use thistle_program::files::{NETWORK_FILE, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::{Driver, names, random_seed};
-use thistle_store::DiskStore;
+use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_wallet::Wallet;
 use thistle_wallet_cli::Session;
 
@@ -117,7 +117,7 @@ fn buy_ticket(
     };
     let node = node.map_or_else(create, Ok)?;
     node.bind(&network)?;
-    let mut progress = DiskStore::open(node.ticket_path())?;
+    let mut progress = open_progress(&node.ticket_path())?;
     session.sync(None)?;
 
     notice!("a ticket costs {} tokens", network.rules().ticket_price);
@@ -136,6 +136,27 @@ fn buy_ticket(
     };
     node.admit(&renewed.unwrap_or(network), &admission)?;
     Ok(node)
+}
+
+/// The network has all that a join has done, so a damaged record of that gives way to an empty one.
+fn open_progress(path: &Path) -> Result<DiskStore> {
+    let open = || -> Result<_, StoreError> {
+        match DiskStore::open(path) {
+            Err(StoreError::Damaged(reason)) => {
+                let place = damaged::set_aside_alone(path)?;
+                notice!(
+                    "the record of this join is damaged ({reason}), and has been moved to {}. The \
+                     join goes on from what the network shows, and does not pay twice",
+                    place.display()
+                );
+                DiskStore::open(path)
+            }
+            opened => opened,
+        }
+    };
+    open().with_context(|| {
+        format!("cannot open {}. Keep the node's directory, and join again in it", path.display())
+    })
 }
 
 /// A group that has just answered. Saved routes may name members that have left since.

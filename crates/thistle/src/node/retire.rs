@@ -36,6 +36,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
             follow(&node)?;
         }
     }
+    NodeDirectory::delete_retired_key(directory).context("the node has retired")?;
     format.print(
         &json!({"retired": true}),
         "The node has retired. Others hold all its records.\n\

@@ -24,7 +24,12 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     }
     match NodeDirectory::open(directory) {
         // Not a failure, or a service manager would keep starting it.
-        Err(retired @ DaemonError::Retired(_)) => tracing::info!("{retired}"),
+        Err(retired @ DaemonError::Retired(_)) => {
+            tracing::info!("{retired}");
+            if let Err(error) = NodeDirectory::delete_retired_key(directory) {
+                tracing::error!("{error}");
+            }
+        }
         node => drop(thistle_daemon::run(&node?, ())?),
     }
     Ok(())

@@ -46,7 +46,8 @@ pub struct FoundArgs {
 
 pub fn init(directory: &Path, settings: &Settings, format: Format) -> Result<()> {
     let peer = NodeDirectory::create(directory, &settings.config())?.peer();
-    format.print(&peer, Founders::new(vec![peer]))
+    let entry = Founders::new(vec![peer]);
+    format.print_after(&format!("the node was made. Its entry is:\n\n{entry}"), &peer, entry)
 }
 
 pub fn found(directory: &Path, args: &FoundArgs, format: Format) -> Result<()> {

@@ -104,7 +104,6 @@ fn damaged_stores_on_disks_of_their_own_are_rebuilt_there() {
 }
 
 #[test]
-#[should_panic(expected = "the key stays")] // Known bug: retired-node-keeps-its-key
 fn a_retirement_that_was_cut_short_still_deletes_the_key() {
     let folder = Folder::new();
     folder.run("node init --dir node --listen 127.0.0.1:7400");

@@ -83,7 +83,6 @@ fn a_paid_join_resumes_although_a_network_file_was_put_in_its_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the store is damaged")] // Known bug: damaged-ticket-blocks-join
 fn a_paid_join_resumes_although_its_progress_is_damaged() {
     let folder = Folder::new();
     found(&folder, 7);

@@ -8,6 +8,7 @@ mod devnet;
 #[cfg(target_os = "linux")]
 mod disk_faults;
 mod embedded;
+mod failed_writes;
 mod folders;
 mod foreign_stores;
 #[cfg(target_os = "linux")]

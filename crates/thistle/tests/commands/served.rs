@@ -1,9 +1,15 @@
 //! `wallet serve` as a process, beside other commands and with the system's certificates.
 
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::Command;
 
+use thistle_store::{DiskStore, Table};
+
 use crate::holder::Scene;
-use crate::support::{Process, free_address};
+use crate::operator::http;
+use crate::support::{Process, free_address, wait_until};
 
 const SERVE: &str = "--supervised wallet --dir alice serve --listen 127.0.0.1:0";
 
@@ -57,4 +63,43 @@ fn a_webhook_trusts_the_systems_certificates_and_no_others() {
     assert!(!receiver.log().contains("POST"));
     let _server = serve("ca.crt");
     receiver.wait_for_line("webhook-id: received-");
+}
+
+#[test]
+fn a_server_that_meets_damage_in_its_books_gives_advice_that_works() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    let serve = || {
+        let mut server = Process::start(folder.command(SERVE), folder.path("serve.log"));
+        server.wait_for_line("Tokens:");
+        let log = server.log();
+        let address = log.lines().find_map(|line| line.strip_prefix("Serving on http://"));
+        (server, address.unwrap().to_owned())
+    };
+    drop(serve());
+    // Old events lie in a file that is read only when they are asked for.
+    let events = (1..=1000_u64).map(|number| (number.to_be_bytes().to_vec(), vec![7; 64]));
+    let books = folder.path("alice/shop/books");
+    DiskStore::open(&books).unwrap().import(Table(2), events).unwrap();
+    let file = fs::read_dir(books.join("tree/tables")).unwrap().next().unwrap().unwrap().path();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[100] ^= 1;
+    fs::write(file, bytes).unwrap();
+
+    let token = folder.read("alice/shop/full.token");
+    let request = format!(
+        "GET /v1/events HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+         Authorization: Bearer {}\r\n\r\n",
+        token.trim()
+    );
+    let (mut server, address) = serve();
+    let mut connection = TcpStream::connect(address).unwrap();
+    connection.write_all(request.as_bytes()).unwrap();
+    assert_eq!(server.end().code(), Some(1));
+    let log = server.log();
+    assert!(log.contains("Move alice/shop/books away") && log.contains("from 0"), "{log}");
+
+    fs::rename(books, folder.path("damaged-books")).unwrap();
+    let (_server, address) = serve();
+    wait_until("the events are back", || http(&address, request.as_bytes()).contains("received-"));
 }

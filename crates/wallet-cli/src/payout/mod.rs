@@ -283,7 +283,7 @@ impl<'a> Run<'a> {
 
     fn remove_marker(&mut self) -> Result<()> {
         if self.marker.take().is_some() {
-            std::fs::remove_file(self.session.directory.unfinished_payout())?;
+            thistle_program::files::remove(&self.session.directory.unfinished_payout())?;
         }
         Ok(())
     }
