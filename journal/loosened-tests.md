@@ -96,5 +96,4 @@ Independent testers and a reviewer (models) read these.
 | `a_newcomer_leaves_every_payment_under_ten_round_trips` | It has the same limit and more seeds, but no longer plays a newcomer beside a crashed member. That took 10.9 round trips. |
 | `_may_meet_a_stall`, in `checks/user/payouts.py` | It accepts any fault within 60 s, and should require a stall, a split or a lost quorum. |
 | `derived_ids.rs` | Lookalike ids no longer follow a real refusal. |
-| `a_copy_that_lacks_a_page_holds_back_only_payments_whose_terms_it_lacks` | Its order was reversed, which [hides a bug](bugs/early-deposit-differs-beside-unrelated-page.md). |
 | `a_dead_cell_stays_listed_while_all_nodes_restart` | Nodes that had no list [go unchecked for 75 s](bugs/restart-unlists-dead-cell.md) after the restart. It needs a check of what clients are told. |

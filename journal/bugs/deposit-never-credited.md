@@ -23,4 +23,4 @@ No money is lost, and the last running total is right. `?status=paid` is no reme
 
 **Cost.** A deposit that really came before its invoice names it at a copy that lacks an earlier page, and not at the others. The manual says to credit by `memo` and `amount`, which no order changes.
 
-**What is left.** The [running total](overpaid-beside-a-stall.md) of a copy that lacks a page is too low, so crediting by its rise stays wrong. Holding deposits back would stop an exchange beside a dead cell.
+**What it left.** The [running total](overpaid-beside-a-stall.md) of a copy that lacked a page was too low. That fix replaced this one: such deposits wait for the page.

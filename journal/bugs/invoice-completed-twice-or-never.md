@@ -16,4 +16,4 @@ Terms from 0.1.0 and 0.2.0 reach the archive after their payments, so they count
 **Cost.** The event of an invoice's payment comes one page later: 1 round trip, and 2 or more for a run's first page or beside another copy. A quiet shop writes a page for each such payment. No such event comes while the archive cannot be written,
 nor at a watch-only server before a copy with the seed has archived the payment. Each start goes through the whole history before it makes events. The wallet's store has two more tables.
 
-**What is left.** The order can differ for [an overpaid invoice beside a stalled cell](overpaid-beside-a-stall.md), for invoices that are not `backed_up`, and for what 0.3.0 had read: its store does not say in which order payments and terms came.
+**What is left.** The order can differ for invoices that are not `backed_up`, and for what 0.3.0 had read: its store does not say in which order payments and terms came.

@@ -18,5 +18,9 @@ Books that are rebuilt after the main server's upgrade have the main server's ev
 
 **Test.** `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice`, which is expected to fail.
 
-**A related case.** An independent tester (a model) of upgrades took a shop from 0.2.0 through 0.3.0. An invoice that was paid before it was made is then completed by `matched` at the upgraded server, and by the payment's own event at a restored copy.
+## Related cases
+
+An invoice that is not `backed_up` is in no page, so other copies cannot know it.
+
+An independent tester (a model) of upgrades took a shop from 0.2.0 through 0.3.0. An invoice that was paid before it was made is then completed by `matched` at the upgraded server, and by the payment's own event at a restored copy.
 Release 0.3.0 archived those terms with no date and no `Past`, and a name's first value is final, so the restored copy cannot tell that the payment was early. By reading, a shop that heard 0.2.0 knows the payment's id, and so delivers once, on the `matched` event. No fix was tried.

@@ -1,17 +1,38 @@
-# An invoice that is overpaid beside a stalled cell can be completed by two events
+# An invoice that was overpaid beside a stalled cell could be completed by two events
 
-This is open. It is what is left of [stalled-page-reorders-events](stalled-page-reorders-events.md).
+It was left by [stalled-page-reorders-events](stalled-page-reorders-events.md).
 
 **Found by.** The developer (a model) who fixed that, by reading.
 
-**How it shows.** An invoice is paid and delivered, and a cell stalls that has the payment's page. The customer pays in full again, and a copy that lacks the page flags that payment too. A shop that skips known ids delivers a second time.
-More generally, the payments that such a copy sees must cover the invoice without those that are hidden. In the same way, the `invoice.received` of a deposit's event lacks the hidden deposits. Each deposit still has one event, with its own `amount`.
+**How it showed.** An invoice is paid and delivered, and a cell stalls that has the payment's page. The customer pays in full again, and a copy that lacks the page flags that payment too. A shop that skips known ids delivers a second time.
+In the same way, the `invoice.received` of a deposit's event lacked the hidden deposits.
 
-By reading, one more case is open, with no overpayment: a copy that lacks a page archives some of the same payments or terms again, in another order. Other copies that lack the page take that order.
+**Cause.** A copy that lacked a page guessed that it had nothing of an invoice, if the payments in sight covered that, or if it took deposits.
 
-**Why no copy can do better.** Let a copy lack a page, and get a payment that covers an open invoice. If the page holds an earlier payment that completed the invoice, this one must not. If it holds none, this one must.
-The copy sees the same in both cases, and the page's writer may have told its shop already. So it either waits for the cell or is wrong in one case. Waiting was tried: beside a cell that never reopens, no customer who pays once gets the order.
+**Why no guess works.** Let a copy lack a page, and get a payment that covers an open invoice. If the page holds an earlier payment that completed the invoice, this one must not. If it holds none, this one must.
+The copy sees the same in both cases, and the page's writer may have told its shop already. So it must wait, or learn what the page holds from somewhere else.
 
-**What would fix it.** Pages that count only once two of three cells have them, which triples the archive. Or an event for completion whose id comes from the invoice, which breaks shops that follow 0.3.0's reference.
+**Fix.** The guesses are deleted, and with them `Past::Repeated`. An invoice's lines wait while an earlier unread place may have others (`held.rs`).
 
-**Tests.** `copies_agree_on_an_invoice_that_is_paid_again_in_full_beside_a_hole` and `a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one` are expected to fail.
+That alone would stop all invoices' events at any copy that is restored beside a dead cell, and a large archive has a page in nearly every cell. So each page now has a summary of the one before, with 4 bytes of a hash for each
+invoice on it (`summaries.rs`). A summary is made only of a decided page. An invoice that it does not name has no line there, so its events are those of every other copy, and need not wait.
+
+**Tests.** `copies_agree_on_an_invoice_that_is_paid_again_in_full_beside_a_hole` and `a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one`, which were expected to fail. For the summaries,
+`a_copy_that_lacks_a_page_of_other_invoices_holds_back_no_line_even_after_a_restart` and `a_part_that_came_before_the_hidden_page_counts_and_a_late_summary_releases_the_rest`.
+
+**Tests that changed.** These asked for a guess. Each still asks for the first copy's order once the cell has reopened.
+
+| Test | During the stall it now asks for |
+|---|---|
+| `a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it`, `a_part_that_came_before_the_hidden_page_counts_toward_the_cover` | The same lines, once the page has a summary. They are the two tests of summaries. |
+| `terms_that_a_rebuilt_store_offers_again…`, `a_deposit_follows_its_terms…`, and `a_store_that_is_rebuilt_beside_hidden_terms…` on real processes | The invoice's whole total, and no event until the page is read |
+| `a_payment_in_full_before_terms…`, `a_copy_that_lacks_a_page_holds_back_only…` | No wait for an invoice that the hidden page lacks |
+
+**Cost.** Pages have a new record, of 13 bytes and 4 for each invoice, and the wallet's store has two more tables. The events of an invoice that is on a hidden page wait for the cell, and never come if that never reopens.
+Those of all invoices do so if the place has no summary: no copy that read it has written since, its summary is hidden too, or it is from an earlier release. That includes an empty place that stalled while the wallet was not served.
+The invoice is still made, answered and listed as `paid`, and a copy that has the page is not held up.
+
+**Rejected on paper.** Pages that count only once two of three cells have them, which triples the archive. An event for completion whose id comes from the invoice, which breaks shops that follow 0.3.0's reference.
+
+**A lead, from reading.** A server closes its leased place when that stalls under its page, and writes the records again. If the first page was decided all the same, a copy that reads it has those lines earlier.
+The order then differs if another copy archived a line of the same invoice in between. No test or run has shown it.

@@ -14,4 +14,4 @@ Not offering them again would have left the rebuilt server without any event for
 
 **Tests.** `terms_that_a_rebuilt_store_offers_again_put_no_payment_before_them_at_other_copies` and `terms_that_were_made_twice_with_one_amount_make_no_event`. On real processes, `a_store_that_is_rebuilt_beside_hidden_terms_has_no_copy_complete_their_invoice_again`.
 
-**Cost.** One byte after such terms.
+**Cost.** One byte after such terms. [A later fix](overpaid-beside-a-stall.md) deleted that byte: such payments wait for the page too.

@@ -28,4 +28,4 @@ They replace a test that asked for one order of all attachments, which no event 
 
 **Cost.** Beside a cell that never reopens, a part has no event until the rest comes, and an invoice that was paid in full before it was made is `paid` with no event. The wallet's store keeps a total for each invoice's memo, and the books have one more table.
 
-**What is left.** [Overpaid invoices, and the running totals of deposits](overpaid-beside-a-stall.md).
+**What it left.** [Overpaid invoices, and the running totals of deposits](overpaid-beside-a-stall.md). That fix deleted the rule about cover.

@@ -26,6 +26,7 @@ use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
 use crate::outbox::{Letter, PlainLetter};
 use crate::pages::{MAX_SKIPPED, Until};
+use crate::summaries::Summary;
 use crate::tight::{TightArrival, TightPlan};
 use crate::turns::{Offer, Turns};
 use crate::{Wallet, WalletError};
@@ -100,6 +101,8 @@ pub(crate) enum Record {
     Undelivered(Letter),
     /// [`Record::ShortNonce`], from a writer that had seen every earlier place decided.
     WholeNonce([u8; 16]),
+    /// Which invoices an earlier page has lines of.
+    Summary(Summary),
 }
 
 impl Record {
@@ -224,13 +227,14 @@ impl Books {
     fn draft_page(&self, view: &ViewKeys) -> Result<Draft, StoreError> {
         let mut draft = Draft { chores_end: self.totals.first_chore, ..Draft::default() };
         let end = self.totals.next_chore.min(self.totals.first_chore + MAX_CHORES_PER_PAGE);
-        let mut size_bytes = 0;
+        // Or a busy shop's pages would have no room for them.
+        let mut size_bytes = borsh::object_length(&self.unwritten_summaries(MAX_RECORDS_BYTES)?)?;
         while draft.chores_end < end {
             match self.store.load(CHORES, &draft.chores_end.to_be_bytes())? {
                 Some(Chore::Archive(record)) if self.is_archived(&record, view)? => {}
                 Some(Chore::Archive(record)) => {
                     size_bytes += borsh::object_length(&record)?;
-                    if size_bytes > MAX_RECORDS_BYTES {
+                    if size_bytes > MAX_RECORDS_BYTES && !draft.records.is_empty() {
                         break;
                     }
                     draft.records.push(record);
@@ -365,16 +369,31 @@ impl Wallet {
         self.write(|books| {
             books.mark_read(number);
             books.index_page(number, records, now_unix_ms);
+            let mut lines = Vec::new();
+            for (index, record) in records.iter().enumerate() {
+                match record {
+                    Record::Summary(summary) => books.take_in_summary(summary),
+                    Record::Attachment(name, _) => {
+                        lines.push((index, Line::Attached(name.clone())))
+                    }
+                    _ => lines.extend(
+                        record.arrival(view).map(|it| (index, Line::Received(it.posting().into()))),
+                    ),
+                }
+            }
+            if !self.is_watch_only() {
+                books.offer_summary(&Summary::new(number, lines.iter().map(|(_, it)| it.name())));
+            }
             let mut held = BTreeSet::new();
-            for (index, record) in (0..).zip(records) {
-                let line = match record {
-                    Record::Attachment(name, value) => books
-                        .record_attachment(number, name, value)?
-                        .then(|| Line::Attached(name.clone())),
-                    _ => record.arrival(view).map(|it| Line::Received(it.posting().into())),
+            for (index, line) in lines {
+                let counts = match &records[index] {
+                    Record::Attachment(name, value) => {
+                        books.record_attachment(number, name, value)?
+                    }
+                    _ => true,
                 };
-                if let Some(line) = line {
-                    held.extend(books.index_line((number, index), line)?);
+                if counts {
+                    held.extend(books.index_line((number, index as u64), line)?);
                 }
             }
             held.iter().try_for_each(|name| books.review_held(name, self.is_watch_only()))
@@ -508,8 +527,9 @@ impl Wallet {
             Record::Recalled(posting, order) => {
                 self.write(|books| books.post_recalled(*posting, order))
             }
-            // An attachment counts only when its page is indexed.
-            Record::Nonce(_) | Record::ShortNonce(_) | Record::Attachment(..) => Ok(()),
+            Record::Nonce(_) | Record::ShortNonce(_) => Ok(()),
+            // These count only when their page is indexed.
+            Record::Attachment(..) | Record::Summary(_) => Ok(()),
             Record::WholeNonce(_) => self.change(|books| books.vouch_for_places(place)),
             Record::Lifted { .. } => Ok(()),
             Record::Closed(number) => self.change(|books| books.close_place(number)),

@@ -86,8 +86,8 @@ impl Wallet {
         self.write(|books| {
             books.store.save(ATTACHMENTS, name.as_bytes(), &offer);
             if self.is_watch_only() {
-                books.release_all(&name)?;
-                return books.chronicle_line(Line::Attached(name));
+                books.chronicle_line(Line::Attached(name.clone()))?;
+                return books.review_held(&name, true);
             }
             books.add_chore(&Chore::Archive(Record::Attachment(offer.name, offer.value)));
             books.hurry_chores();

@@ -2,7 +2,7 @@
 //!
 //! The history has them in the order in which this copy met them. The chronicle's order is the same on every
 //! copy and after a restore, unless a stalled cell has hidden a page for a while. Even then each invoice's lines
-//! keep their order where it matters: see `held`.
+//! keep their order: see `held`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::{Amount, OneTimeKey};

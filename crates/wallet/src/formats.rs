@@ -16,6 +16,7 @@ use crate::keyring::{Keyring, Lasting};
 use crate::order::{Generation, Refusal};
 use crate::outbox::{Letter, PlainLetter};
 use crate::payment::Order;
+use crate::summaries::Summary;
 use crate::{Payee, Payment, Recipient, Seed, WalletError, address_of};
 
 const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
@@ -266,7 +267,13 @@ fn short_records_give_everything_back_and_keep_their_encodings() {
 fn a_nonce_that_vouches_and_what_follows_terms_keep_their_encodings() {
     let nonce = borsh::to_vec(&Record::WholeNonce([4; 16])).unwrap();
     assert_eq!((nonce[0], &nonce[1..]), (20, &[4; 16][..]));
-    assert_eq!(borsh::to_vec(&[Past::Open, Past::Completed, Past::Repeated]).unwrap(), [0, 1, 2]);
+    assert_eq!(borsh::to_vec(&[Past::Open, Past::Completed]).unwrap(), [0, 1]);
+}
+
+#[test]
+fn a_summary_keeps_its_encoding_and_its_marks() {
+    let summary = Record::Summary(Summary::new(7, ["invoice:a", "tea", "invoice:a"].into_iter()));
+    assert_eq!(hex::encode(borsh::to_vec(&summary).unwrap()), "15070000000000000001000000e5dc800c");
 }
 
 /// A final payment to one of the addresses of [`keys`].

@@ -1,10 +1,9 @@
-//! An invoice's terms and payments stay out of the chronicle while an unread page could change which of
-//! them completes it.
+//! An invoice's terms and payments stay out of the chronicle while an earlier page that is unread may have
+//! others, since each event tells of all that came before it.
 //!
-//! Lines that follow an unread place are held for each invoice apart, and go in, in the order of their
-//! pages, once no earlier place is unread. They go in sooner if the payments in sight cover the invoice:
-//! the unread page then has no other payment to it, unless it is overpaid. So a copy beside a dead cell
-//! still bills and delivers, and what waits is mostly a part, on which no shop delivers.
+//! They are held for each invoice apart, and go in, in the order of their pages, once every earlier place is
+//! read or has a summary without that invoice. Nothing is guessed from the lines in sight. Meanwhile a `Held`
+//! fact tells what they come to, so a copy beside a dead cell still bills and knows what is paid.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -16,7 +15,7 @@ use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use crate::books::Books;
 use crate::chronicle::Line;
-use crate::{Attachment, INVOICE_PREFIX, Past, Terms, Wallet, WalletError};
+use crate::{INVOICE_PREFIX, Wallet, WalletError};
 
 /// The hash of a memo, a place and a record's index there, to the line.
 const HELD: Table = Table(35);
@@ -45,11 +44,6 @@ fn prefix_of(memo: &str) -> [u8; 32] {
     hash("thistle/unmatched", &memo).0
 }
 
-/// Whether the archive says that these terms are older than any payment before them.
-fn were_made_first(terms: Terms, attachment: &Attachment) -> bool {
-    Past::of(attachment).map_or(terms.is_of_first_format(), |past| past != Past::Open)
-}
-
 impl Books {
     /// Chronicles a line of a decided page, or holds it and gives its name, for [`Books::review_held`].
     pub(crate) fn index_line(
@@ -66,7 +60,7 @@ impl Books {
         for outdone in held.extract_if(.., |it| new.is_terms() && it.is_terms()) {
             self.store.delete(HELD, &outdone.key());
         }
-        if self.follows_unread_place(&new) {
+        if self.must_wait(&new) {
             self.store.save(HELD, &new.key(), &new);
             return Ok(Some(name));
         }
@@ -82,36 +76,17 @@ impl Books {
         is_watch_only: bool,
     ) -> Result<(), StoreError> {
         let lines = self.held(&prefix_of(name))?.into_iter();
-        let (mut held, free): (Vec<_>, _) = lines.partition(|it| self.follows_unread_place(it));
+        let (held, free): (Vec<_>, _) = lines.partition(|it| self.must_wait(it));
         self.release(free)?;
-        let attachment = self.shown_attachment(name, is_watch_only)?;
-        let Some(attachment) = attachment.filter(|_| !held.is_empty()) else { return Ok(()) };
-        let terms = Terms::of(&attachment).ok();
-        let due = terms.and_then(|terms| terms.amount);
-        // An exchange credits a deposit by its amount, and wants it to name the invoice.
-        if due.is_none() || terms.is_some_and(|terms| were_made_first(terms, &attachment)) {
-            held.sort_by_key(|it| !it.is_terms());
+        if held.is_empty() || self.shown_attachment(name, is_watch_only)?.is_none() {
+            return Ok(());
         }
-        let Some(due) = due else { return self.release(held) };
         let received = self.total_with(name, &held)?;
-        // Payments that cover it before its terms may have come early, or followed terms on the unread page.
-        let early = &held[..held.iter().position(Held::is_terms).unwrap_or(0)];
-        let is_in_doubt =
-            self.chronicled_total(name)? < due && self.total_with(name, early)? >= due;
-        match received >= due && !is_in_doubt {
-            true => self.release(held),
-            false => self.chronicle_line(Line::Held(name.to_owned(), received)),
-        }
+        self.chronicle_line(Line::Held(name.to_owned(), received))
     }
 
-    /// For terms that no page has, and that therefore follow all payments so far.
-    pub(crate) fn release_all(&mut self, name: &str) -> Result<(), StoreError> {
-        let held = self.held(&prefix_of(name))?;
-        self.release(held)
-    }
-
-    fn follows_unread_place(&self, held: &Held) -> bool {
-        self.places.unread.first().is_some_and(|unread| *unread < held.position.0)
+    fn must_wait(&self, held: &Held) -> bool {
+        self.places.may_hide_before(held.position.0, held.line.name())
     }
 
     /// What the chronicle would have for `name` with these lines. Several pages may have one payment.
@@ -149,7 +124,7 @@ impl Books {
 }
 
 impl Wallet {
-    /// Reviews all held lines, if a place has been read since the last time. It ends a reading, since each
+    /// Reviews all held lines, if a place has been read or summarised since the last time. It ends a reading, since each
     /// of the pages that have reopened together may hold an earlier line of the same invoice.
     pub(crate) fn release_held(&self) -> Result<(), WalletError> {
         if !self.read(|books| Ok(books.places.needs_review))? {
@@ -159,8 +134,7 @@ impl Wallet {
             books.set_needs_review(false);
             let mut held = books.held(&[])?;
             held.sort_by_key(|it| it.position);
-            let (held, free): (Vec<_>, _) =
-                held.into_iter().partition(|it| books.follows_unread_place(it));
+            let (held, free): (Vec<_>, _) = held.into_iter().partition(|it| books.must_wait(it));
             books.release(free)?;
             let names = BTreeSet::from_iter(held.iter().map(|it| it.line.name()));
             names.into_iter().try_for_each(|name| books.review_held(name, self.is_watch_only()))

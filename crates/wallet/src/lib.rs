@@ -50,6 +50,7 @@ mod pursuits;
 mod register;
 mod search;
 mod slots;
+mod summaries;
 mod survey;
 mod sync;
 mod tending;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use thistle_client::{Client, Decision, Peeked, Prepared};
 
-use crate::archive::{Chore, Record};
+use crate::archive::{Chore, MAX_RECORDS_BYTES, Record};
 use crate::books::Books;
 use crate::gaps::Gaps;
 use crate::keyring::Lasting;
@@ -150,6 +150,10 @@ impl Wallet {
             })?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
         records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
+        records.extend(self.read(|books| {
+            let used_bytes = borsh::object_length(&records)?;
+            books.unwritten_summaries(MAX_RECORDS_BYTES.saturating_sub(used_bytes))
+        })?);
         let nonce = if self.has_passed_places()? { Record::ShortNonce } else { Record::WholeNonce };
         records.push(nonce(self.client().random_bytes()));
         let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;

@@ -57,8 +57,6 @@ pub enum Past {
     Open,
     /// Of the first format: one had. It counts as made before its payments, and no other event completes it.
     Completed,
-    /// It was made before its payments, on a page that its server's rebuilt store has not read.
-    Repeated,
 }
 
 impl Past {

@@ -217,10 +217,6 @@ impl Books {
         format!("matched-{}", hex::encode(Sha256::digest(name.expect("memory takes it"))))
     }
 
-    pub(super) fn has_match(&self, reference: &str, terms: Terms) -> Result<bool, StoreError> {
-        self.has_event(&self.match_id(reference, terms))
-    }
-
     fn has_event(&self, id: &str) -> Result<bool, StoreError> {
         Ok(self.store.get(EVENT_IDS, id.as_bytes())?.is_some())
     }

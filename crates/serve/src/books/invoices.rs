@@ -61,8 +61,6 @@ impl Books {
         let mut value = terms.to_bytes();
         if terms.is_of_first_format() {
             past.serialize(&mut value)?;
-        } else if !self.is_awaited(reference)? && !self.has_match(reference, *terms)? {
-            Past::Repeated.serialize(&mut value)?;
         }
         Ok(value)
     }

@@ -122,7 +122,7 @@ fn a_foreseen_invoice_shows_its_money_at_once_and_gets_the_same_events_later() {
                     books.record(received(key, 5, "invoice:a")).unwrap();
                 }
             }
-            assert_eq!(past(&books), (made_after == 0).then_some(Past::Repeated));
+            assert_eq!(past(&books), None);
             serde_json::to_value(books.page(0, 9, true).unwrap()).unwrap()
         });
         assert_eq!(lists[0], lists[1]);

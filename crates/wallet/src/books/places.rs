@@ -1,11 +1,14 @@
 //! The archive's places that this copy has gone past without a page.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use thistle_store::{StoreError, StoreExt};
+use thistle_store::{StoreError, StoreExt, Table};
 
 use super::{Books, HOLES, PASSED_PLACES};
+use crate::summaries::Summary;
 
+/// An unread place to its summary.
+const SUMMARIES: Table = Table(37);
 const LEASED: &[u8] = b"leased";
 const NEEDS_REVIEW: &[u8] = b"needs-review";
 const VOUCHED: &[u8] = b"vouched";
@@ -14,14 +17,24 @@ const VOUCHED: &[u8] = b"vouched";
 pub(crate) struct Places {
     /// They may hold a page. Whatever is said of the archive as a whole is unknown while there is one.
     pub unread: BTreeSet<u64>,
+    /// What later pages say of unread ones.
+    summaries: BTreeMap<u64, Summary>,
     /// The archive says that nothing depends on what they hold.
     pub closed: BTreeSet<u64>,
     /// The last place that a page has kept for its own writer.
     pub leased: Option<u64>,
     /// Some page's writer had seen all places before this one decided.
     pub vouched: u64,
-    /// A place has ceased to be unread since the held lines were last reviewed.
+    /// A place has ceased to be unread, or has got a summary, since the held lines were last reviewed.
     pub needs_review: bool,
+}
+
+impl Places {
+    /// Whether an unread place before `end` may have the terms of this invoice, or a payment to it.
+    pub fn may_hide_before(&self, end: u64, name: &str) -> bool {
+        let may_have = |place| self.summaries.get(place).is_none_or(|it| it.may_have(name));
+        self.unread.range(..end).any(may_have)
+    }
 }
 
 impl Books {
@@ -29,6 +42,9 @@ impl Books {
         for (_, (number, is_closed)) in self.range(PASSED_PLACES, &[], usize::MAX)? {
             let places = &mut self.places;
             if is_closed { &mut places.closed } else { &mut places.unread }.insert(number);
+        }
+        for (_, summary) in self.range::<Summary>(SUMMARIES, &[], usize::MAX)? {
+            self.places.summaries.insert(summary.place, summary);
         }
         self.places.leased = self.store.load(HOLES, LEASED)?;
         self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
@@ -42,7 +58,18 @@ impl Books {
         }
     }
 
+    pub fn summarise_unread(&mut self, summary: &Summary) {
+        if self.places.unread.contains(&summary.place) {
+            self.store.save(SUMMARIES, &summary.place.to_be_bytes(), summary);
+            self.places.summaries.insert(summary.place, summary.clone());
+            self.set_needs_review(true);
+        }
+    }
+
     fn strike_unread(&mut self, number: u64) -> bool {
+        if self.places.summaries.remove(&number).is_some() {
+            self.store.delete(SUMMARIES, &number.to_be_bytes());
+        }
         let was_unread = self.places.unread.remove(&number);
         if was_unread {
             self.set_needs_review(true);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use thistle_money::Amount;
-use thistle_wallet::{Fact, Past, Payment, Terms};
+use thistle_wallet::{Fact, Payment, Terms};
 use thistle_world::Id;
 
 use crate::completeness::are_apart;
@@ -67,21 +67,23 @@ impl Scene {
 
 fn take(town: &mut Town, payer: &Holder, copy: &Holder, step: Step) {
     match step {
-        Step::Bill(amount) => bill(town, copy, amount, None),
+        Step::Bill(amount) => bill(town, copy, amount),
         Step::Pay(units) => {
             town.send(payer, Payment { id: None, ..named(MEMO, copy, units) }).unwrap();
             town.sync(copy);
         }
-        Step::Other => drop(town.attach(copy, "other", 1)),
+        Step::Other => {
+            let name = format!("invoice:{:?}", town.world.now());
+            town.attach(copy, &name, 1);
+        }
     }
 }
 
-fn bill(town: &mut Town, copy: &Holder, amount: Option<u64>, past: Option<Past>) {
+fn bill(town: &mut Town, copy: &Holder, amount: Option<u64>) {
     let terms = Terms { amount: amount.map(Amount), lifetime_s: None, created_unix_ms: 1 };
-    let past = past.map(|past| borsh::to_vec(&past).unwrap()).unwrap_or_default();
     let wallet = copy.wallet.clone();
     town.world.block_on(copy.id, async move {
-        assert!(wallet.attach(MEMO.into(), [terms.to_bytes(), past].concat()).unwrap());
+        assert!(wallet.attach(MEMO.into(), terms.to_bytes()).unwrap());
         wallet.await_archived(MEMO).await.unwrap();
     });
 }
@@ -103,7 +105,10 @@ fn lines(copy: &Holder) -> Vec<Step> {
 }
 
 fn held_total(copy: &Holder) -> Option<u64> {
-    let total = |fact| if let Fact::Held(_, total) = fact { Some(total.0) } else { None };
+    let total = |fact| match fact {
+        Fact::Held(terms, total) if terms.name == MEMO => Some(total.0),
+        _ => None,
+    };
     copy.wallet.chronicle(0, usize::MAX).unwrap().into_iter().filter_map(total).next_back()
 }
 
@@ -121,10 +126,11 @@ fn copies_agree_on_an_invoice_that_is_paid_in_parts_whichever_page_a_hole_hid() 
 }
 
 #[test]
-fn a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it() {
-    let mut scene = Scene::new(&[Step::Other], 0);
+fn a_copy_that_lacks_a_page_of_other_invoices_holds_back_no_line_even_after_a_restart() {
+    let mut scene = Scene::new(&[Step::Other, Step::Other], 0);
     let restored = scene.restore(&[DUE, Step::Pay(4)]);
-    assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(4)));
+    assert_eq!(lines(&restored), [DUE, Step::Pay(4)]);
+    let restored = scene.town.run_again(&restored);
     take(&mut scene.town, &scene.payer, &restored, Step::Pay(6));
     let all = [DUE, Step::Pay(4), Step::Pay(6)];
     assert_eq!(lines(&restored), all);
@@ -132,19 +138,25 @@ fn a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it(
 }
 
 #[test]
-fn a_part_that_came_before_the_hidden_page_counts_toward_the_cover() {
+fn a_part_that_came_before_the_hidden_page_counts_and_a_late_summary_releases_the_rest() {
     let mut scene = Scene::new(&[DUE, Step::Pay(4), Step::Other], 2);
     let restored = scene.restore(&[Step::Pay(6)]);
+    assert_eq!((lines(&restored), held_total(&restored)), (vec![DUE, Step::Pay(4)], Some(10)));
+    take(&mut scene.town, &scene.payer, &scene.first, Step::Other);
+    scene.town.sync(&restored);
+    assert!(restored.wallet.balance().has_stalled_records);
     assert_eq!(lines(&restored), [DUE, Step::Pay(4), Step::Pay(6)]);
 }
 
 #[test]
-fn a_payment_in_full_before_terms_waits_to_learn_whether_the_hidden_page_has_them() {
+fn a_payment_in_full_before_terms_waits_only_if_the_hidden_page_has_them() {
     let paid = Step::Pay(10);
-    for (hidden, all) in [(DUE, [DUE, paid]), (Step::Other, [paid, DUE])] {
+    for (hidden, all, shown, held) in
+        [(DUE, [DUE, paid], 0, Some(10)), (Step::Other, [paid, DUE], 2, None)]
+    {
         let mut scene = Scene::new(&[hidden, paid], 0);
         let restored = scene.restore(&[DUE]);
-        assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(10)));
+        assert_eq!((&lines(&restored)[..], held_total(&restored)), (&all[..shown], held));
         assert_eq!(scene.reopen(&restored), [all; 2]);
     }
 }
@@ -153,11 +165,10 @@ fn a_payment_in_full_before_terms_waits_to_learn_whether_the_hidden_page_has_the
 fn terms_that_a_rebuilt_store_offers_again_put_no_payment_before_them_at_other_copies() {
     let all = [DUE, Step::Pay(10)];
     let mut scene = Scene::new(&all, 0);
-    let rebuilt = scene.restore(&[]);
-    bill(&mut scene.town, &rebuilt, Some(10), Some(Past::Repeated));
+    scene.restore(&[DUE]);
     let other = scene.restore(&[]);
-    assert_eq!(lines(&other), all, "a `matched` event completes it again");
-    assert_eq!(scene.reopen(&other), [all; 2]);
+    assert_eq!((lines(&other), held_total(&other)), (vec![], Some(10)));
+    assert_eq!(scene.reopen(&other), [all; 2], "a `matched` event completes it again");
 }
 
 #[test]
@@ -165,24 +176,33 @@ fn a_deposit_follows_its_terms_although_they_are_hidden_and_made_again() {
     let account = Step::Bill(None);
     let mut scene = Scene::new(&[account, Step::Pay(100)], 0);
     let restored = scene.restore(&[Step::Pay(7), account]);
+    assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(107)));
     let all = [account, Step::Pay(100), Step::Pay(7)];
-    assert_eq!(lines(&restored), all, "its deposits name no invoice");
+    assert_eq!(scene.reopen(&restored), [all; 2], "its deposits name no invoice");
+}
+
+#[test]
+fn a_deposit_stays_before_its_account_although_a_hole_hid_an_earlier_page() {
+    let all = [Step::Pay(7), Step::Bill(None)];
+    let mut scene = Scene::new(&[Step::Other, all[0], all[1]], 0);
+    let restored = scene.restore(&[]);
+    assert_eq!(lines(&restored), all);
     assert_eq!(scene.reopen(&restored), [all; 2]);
 }
 
-/// To keep the order, a copy could complete no invoice for as long as the cell is stalled.
 #[test]
-#[should_panic(expected = "the orders differ")] // Known bug: overpaid-beside-a-stall
 fn copies_agree_on_an_invoice_that_is_paid_again_in_full_beside_a_hole() {
-    let mut scene = Scene::new(&[DUE, Step::Pay(10)], 1);
-    let restored = scene.restore(&[Step::Pay(11)]);
-    let [first, restored] = scene.reopen(&restored);
-    assert_eq!((first.len(), restored.len()), (3, 3));
-    assert_eq!(first, restored, "the orders differ");
+    // The second has a summary of the hidden page.
+    for steps in [&[DUE, Step::Pay(10)][..], &[DUE, Step::Pay(10), Step::Other]] {
+        let mut scene = Scene::new(steps, 1);
+        let restored = scene.restore(&[Step::Pay(11)]);
+        let [first, restored] = scene.reopen(&restored);
+        assert_eq!((first.len(), restored.len()), (3, 3));
+        assert_eq!(first, restored, "the orders differ");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the running totals differ")] // Known bug: overpaid-beside-a-stall
 fn a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one() {
     let mut scene = Scene::new(&[Step::Bill(None), Step::Pay(100)], 1);
     let restored = scene.restore(&[Step::Pay(7)]);
