@@ -23,4 +23,8 @@ Books that are rebuilt after the main server's upgrade have the main server's ev
 An invoice that is not `backed_up` is in no page, so other copies cannot know it.
 
 An independent tester (a model) of upgrades took a shop from 0.2.0 through 0.3.0. An invoice that was paid before it was made is then completed by `matched` at the upgraded server, and by the payment's own event at a restored copy.
-Release 0.3.0 archived those terms with no date and no `Past`, and a name's first value is final, so the restored copy cannot tell that the payment was early. By reading, a shop that heard 0.2.0 knows the payment's id, and so delivers once, on the `matched` event. No fix was tried.
+Release 0.3.0 archived those terms with no date and no `Past`, and a name's first value is final, so the restored copy cannot tell that the payment was early. By reading, a shop that heard 0.2.0 knows the payment's id, and so delivers once, on the `matched` event.
+
+No rule for a restored copy suits every shop, since the released versions have already given the payment's id two meanings. Release 0.2.0 gave it with no invoice, and a restore of 0.3.0 gave it as the completion.
+The upgraded books could archive a mark that has restored copies make their `matched` event. That would help a shop that heard 0.2.0 and changes copies before it has read that event. It would have a shop that heard
+the restore deliver twice. The archive does not say which a shop has heard, so this was rejected on paper. `books_that_went_through_each_release_complete_an_invoice_as_restored_ones_do` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `an_old_watch_only_store_chronicles_a_payment_that_it_met_just_before_its_page`.
 
-**Cost.** One reading of the archive, and the older bug is open for all such stores.
+**Cost.** One reading of the archive. The older bug was open for all such stores, until a second fix.

@@ -36,11 +36,11 @@ impl Books {
         self.store.save(REGISTER, &place.to_be_bytes(), page);
     }
 
-    pub fn forget_register(&mut self) -> Result<(), StoreError> {
-        for (place, _) in self.range::<Vec<u8>>(REGISTER, &[], usize::MAX)? {
-            self.store.delete(REGISTER, &place);
-        }
-        Ok(())
+    /// Returns whether it had any page.
+    pub fn forget_register(&mut self) -> Result<bool, StoreError> {
+        let pages = self.range::<Vec<u8>>(REGISTER, &[], usize::MAX)?;
+        pages.iter().for_each(|(place, _)| self.store.delete(REGISTER, place));
+        Ok(!pages.is_empty())
     }
 
     fn register_end(&self) -> Result<RegisterEnd, StoreError> {

@@ -272,6 +272,28 @@ fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
     }
 }
 
+/// Release 0.3.0 has counted an early payment of 0.2.0, and has archived the terms with no [`Past`].
+#[test]
+#[should_panic(expected = "another event completes it")] // Known bug: old-books-never-complete
+fn books_that_went_through_each_release_complete_an_invoice_as_restored_ones_do() {
+    let [upgraded, restored] = [true, false].map(|is_upgraded| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        if is_upgraded {
+            books.record(received(0, 10, "invoice:a")).unwrap();
+            books.put_terms("a", terms(10));
+            books.store.save(HEAD, b"head", &(2_u8, &books.owner, books.cursors));
+            books.sync().unwrap();
+            drop(books);
+            books = open(&folder, 1).unwrap();
+        }
+        books.adopt("a", terms(10)).unwrap();
+        books.record(received(0, 10, "invoice:a")).unwrap();
+        field(&books.page(0, 9, true).unwrap(), "completes_invoice")
+    });
+    assert_eq!(upgraded, restored, "another event completes it");
+}
+
 #[test]
 fn the_stored_format_is_pinned() {
     let folder = tempfile::tempdir().unwrap();

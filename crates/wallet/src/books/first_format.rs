@@ -6,9 +6,10 @@ use thistle_money::ViewKeys;
 use thistle_store::{StoreError, Table};
 
 use super::{Books, CHORES, Fate, OUTBOX};
+use crate::INVOICE_PREFIX;
 use crate::archive::Chore;
 use crate::chronicle::Line;
-use crate::history::Cause;
+use crate::history::{Cause, Posting};
 use crate::keyring::Keyring;
 use crate::outbox::PlainLetter;
 
@@ -28,9 +29,12 @@ impl Books {
             self.keep_letter(&letter.into());
         }
         self.store.delete(CHANGES, b"last");
+        let mut has_forgotten = false;
         for (serial, name) in self.range::<String>(CHANGES, &[], usize::MAX)? {
             self.store.delete(CHANGES, &serial);
-            if !(keys.is_watch_only() && self.forget_archived(&name)?) {
+            if keys.is_watch_only() && self.forget_archived(&name)? {
+                has_forgotten = true;
+            } else {
                 self.chronicle_line(Line::Attached(name))?;
             }
         }
@@ -38,8 +42,29 @@ impl Books {
             return self.chronicle_history(&keys.view);
         }
         // It may have taken in pages that lost their places, so it reads the archive again.
-        self.totals.next_page = 0;
-        self.forget_register()
+        let end = std::mem::take(&mut self.totals.next_page);
+        has_forgotten |= self.forget_register()?;
+        if has_forgotten { Ok(()) } else { self.keep_pages_of_payments(end) }
+    }
+
+    /// A watcher went past a page only once that was decided, so its history has the payments of the pages
+    /// before `end`. If those had nothing else, it can do without one, unless their order matters.
+    fn keep_pages_of_payments(&mut self, end: u64) -> Result<(), StoreError> {
+        let mut needs_order = false;
+        self.visit_postings(|books, Posting { cause, memo, .. }| {
+            needs_order |= matches!(cause, Cause::Received { .. })
+                && memo.starts_with(INVOICE_PREFIX)
+                && books.attachment(&memo)?.is_none();
+            Ok(())
+        })?;
+        if needs_order {
+            return Ok(());
+        }
+        self.set_known_places(end);
+        self.visit_postings(|books, posting| match posting.cause {
+            Cause::Received { .. } => books.chronicle_line(Line::Received(posting.into())),
+            _ => Ok(()),
+        })
     }
 
     /// The order of the pages is not known, so all payments follow all attachments.
@@ -50,19 +75,26 @@ impl Books {
                 unarchived.extend(record.arrival(view).map(|arrival| arrival.output.key));
             }
         }
+        self.visit_postings(|books, posting| match &posting.cause {
+            Cause::Received { .. } if !unarchived.contains(&posting.output.key) => {
+                books.chronicle_line(Line::Received(posting.into()))
+            }
+            Cause::Sent { transaction, id: Some(_), .. }
+                if books.fate(transaction)? == Some(Fate::Seen) =>
+            {
+                books.archive_recalled(posting)
+            }
+            _ => Ok(()),
+        })
+    }
+
+    fn visit_postings(
+        &mut self,
+        mut visit: impl FnMut(&mut Self, Posting) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         for after in (0..self.totals.last_sequence).step_by(POSTINGS_AT_ONCE) {
             for (_, posting) in self.postings(after, POSTINGS_AT_ONCE)? {
-                match &posting.cause {
-                    Cause::Received { .. } if !unarchived.contains(&posting.output.key) => {
-                        self.chronicle_line(Line::Received(posting.into()))?;
-                    }
-                    Cause::Sent { transaction, id: Some(_), .. }
-                        if self.fate(transaction)? == Some(Fate::Seen) =>
-                    {
-                        self.archive_recalled(posting)?;
-                    }
-                    _ => {}
-                }
+                visit(self, posting)?;
             }
         }
         Ok(())

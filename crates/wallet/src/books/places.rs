@@ -9,6 +9,7 @@ use crate::summaries::Summary;
 
 /// An unread place to its summary.
 const SUMMARIES: Table = Table(37);
+const KNOWN: &[u8] = b"known";
 const LEASED: &[u8] = b"leased";
 const NEEDS_REVIEW: &[u8] = b"needs-review";
 const VOUCHED: &[u8] = b"vouched";
@@ -21,6 +22,8 @@ pub(crate) struct Places {
     summaries: BTreeMap<u64, Summary>,
     /// The archive says that nothing depends on what they hold.
     pub closed: BTreeSet<u64>,
+    /// The upgraded store has all that the places before this one hold, but for those that were unread.
+    known: u64,
     /// The last place that a page has kept for its own writer.
     pub leased: Option<u64>,
     /// Some page's writer had seen all places before this one decided.
@@ -47,13 +50,21 @@ impl Books {
             self.places.summaries.insert(summary.place, summary);
         }
         self.places.leased = self.store.load(HOLES, LEASED)?;
+        self.places.known = self.store.load(HOLES, KNOWN)?.unwrap_or(0);
         self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
         self.places.needs_review = self.store.load(HOLES, NEEDS_REVIEW)?.unwrap_or(false);
         Ok(())
     }
 
+    pub(super) fn set_known_places(&mut self, end: u64) {
+        self.places.known = end;
+        self.store.save(HOLES, KNOWN, &end);
+    }
+
     pub fn leave_unread(&mut self, number: u64) {
-        if !self.places.closed.contains(&number) && self.places.unread.insert(number) {
+        if number < self.places.known && !self.places.unread.contains(&number) {
+            self.close_place(number);
+        } else if !self.places.closed.contains(&number) && self.places.unread.insert(number) {
             self.store.save(PASSED_PLACES, &number.to_be_bytes(), &(number, false));
         }
     }

@@ -177,9 +177,24 @@ fn upgrade_watcher_beside_a_hole(place: u64, attached: &[&str]) {
 }
 
 #[test]
-#[should_panic(expected = "lacks a page that it had")] // Known bug: watch-only-loses-pages
 fn an_old_watch_only_store_without_values_needs_no_page_again() {
     upgrade_watcher_beside_a_hole(0, &[]);
+}
+
+#[test]
+fn an_old_watch_only_store_chronicles_a_payment_to_anothers_invoice_only_from_its_page() {
+    let mut town = Town::new(1, 7, &[(2, 1000)]);
+    let (payer, shop, watcher) = (town.create(2), town.create(1), watch_only(&mut town, 1));
+    town.send(&payer, named("invoice:a", &shop, 1)).unwrap();
+    town.go_online(&shop);
+    town.wait_for(&shop, 1);
+    town.sync(&watcher);
+    assert_eq!(watcher.received(), ["invoice:a"]);
+    let upgraded = watch_only_on(&mut town, 1, in_first_format(&watcher, &[]));
+    assert_eq!(names(&upgraded), [""; 0], "no page has given its place");
+    town.sync(&shop);
+    town.sync(&upgraded);
+    assert_eq!(names(&upgraded), ["invoice:a"]);
 }
 
 #[test]
