@@ -10,5 +10,4 @@
 
 **Test.** `a_program_cancels_a_payout_by_its_name` in `crates/thistle/tests/commands/interrupted_payouts.rs`.
 
-**Cost.** A cancel reads the archive. If a stalled cell hides part of that, an id that this copy was never asked to pay gets 504.
-An id that it was asked to pay is taken to mean that payment, unless a readable page has a payout of that name.
+**Cost.** A cancel reads the archive. If a stalled cell hides part of that, it gets 504. An exception for ids that this copy was asked to pay [was wrong](cancel-says-paid-for-unpaid-id.md), since a payout may have the same name.

@@ -68,6 +68,17 @@ pub enum Error {
         .0.map(|why| format!(" ({why})")).unwrap_or_default()
     )]
     Unfinished(Option<Waiting>),
+    /// A cancel has stopped its id, but came too late for a payout that has the id for its name.
+    #[error(
+        "no payment with this id has been made, and it is stopped. But a payout of this name had paid \
+         {paid} of its {batches} batches; any others are stopped"
+    )]
+    PayoutPaid {
+        /// How many batches had paid.
+        paid: usize,
+        /// How many the payout has booked.
+        batches: usize,
+    },
     /// The wallet's receipts do not begin with those that the cursor stands for.
     #[error(
         "this cursor is from another wallet, or from before this one was rebuilt. Follow from the \

@@ -5,8 +5,8 @@ use std::time::Duration;
 use thistle_client::Client;
 use thistle_money::{Amount, NetworkId};
 use thistle_wallet::{
-    InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt, Recipient,
-    SendError, Wallet, WalletError,
+    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
+    Recipient, SendError, Wallet, WalletError,
 };
 
 use crate::session::unix_ms;
@@ -119,27 +119,24 @@ impl Handle {
     /// Stops the payment with this id on every copy of the wallet, and says whether it had already paid.
     /// It is stored first, and goes on after a time-out or a restart. To pay after all, take a new id.
     ///
-    /// A payout's `--id` stops its batches, and has paid if any has. So while a stalled cell hides part of
-    /// the archive, an id that this copy was never asked to pay is stopped, but gets no answer.
+    /// It also stops a payout that has the id for its `--id`, and says "no" only if that has not paid
+    /// either. It fails with [`Error::PayoutPaid`] if it has, and with [`WalletError::UnreadPages`] while a
+    /// stalled cell may hide one. Either way no payment has the id, or ever will.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience, archive_patience) = (id.into(), self.patience, self.archive_patience());
         self.call(async move |wallet, client| {
             check_id(&id)?;
-            let was_ordered = match wallet.order(&id)? {
-                OrderState::UnderWay(_) | OrderState::Paid(_) => true,
-                _ => wallet.refused_orders()?.iter().any(|order| order.id == id),
-            };
             let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
                 return Err(unfinished(&wallet, &id).await?);
             };
-            let found = found.map_err(unstopped)?;
-            let is_paid = found.is_paid || found.paid_batches > 0;
-            if is_paid {
-                await_archive(&wallet, &client, archive_patience).await;
-            } else if found.may_miss_batches && (found.batches > 0 || !was_ordered) {
-                return Err(unstopped(WalletError::UnreadPages));
-            }
-            Ok(is_paid)
+            let answer = match found.map_err(unstopped)? {
+                Cancelled::Unpaid { .. } => return Ok(false),
+                Cancelled::MayMissBatches => return Err(unstopped(WalletError::UnreadPages)),
+                Cancelled::Paid => Ok(true),
+                Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
+            };
+            await_archive(&wallet, &client, archive_patience).await;
+            answer
         })
     }
 

@@ -94,6 +94,7 @@ fn failure(error: Error) -> Failure {
         Error::Send(error) => error.into(),
         Error::InvalidRequest(_) => Code::Invalid.because(error),
         Error::Expired => Code::Expired.because(error),
+        Error::PayoutPaid { .. } => Code::Conflict.because(error),
         Error::Busy => Failure::busy(),
         _ => Code::OutcomeUnknown.because(
             "the payment is not finished, and may still complete; repeat this request, with the same id",
@@ -159,6 +160,12 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
             Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
         }
         (OrderState::Refused(SendError::IdClosed), _) | (_, Some(IdPeek::Closed)) => {
+            if wallet.is_cancelling_name(id)? {
+                return Err(Code::OutcomeUnknown.because(
+                    "a payment with this id is stopped, but its cancel has yet to stop any payout of \
+                     this name; ask again",
+                ));
+            }
             Err(SendError::IdClosed.into())
         }
         (OrderState::Refused(error @ SendError::Burnt), Some(_)) => Err(error.into()),

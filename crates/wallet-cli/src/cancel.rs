@@ -25,24 +25,23 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let is_id = (1..=MAX_ID_BYTES).contains(&id.len());
     let is_booked = session.wallet.payout_names()?.values().any(|name| name == id);
     ensure!(is_id || is_booked, SendError::Invalid(InvalidPayment::Id));
-    let Cancelled { is_paid, batches, paid_batches, may_miss_batches } =
-        in_time(session, patience, async |wallet| wallet.cancel_by_name(id).await)?;
+    let cancelled = in_time(session, patience, async |wallet| wallet.cancel_by_name(id).await)?;
+    let batches = match cancelled {
+        Cancelled::Unpaid { batches } => batches,
+        Cancelled::Paid => {
+            bail!("the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`")
+        }
+        Cancelled::MayMissBatches => bail!(
+            "no `send` with the id {id:?} has paid, or will. But a stalled cell holds part of the archive, \
+             where a payout with this --id may be booked. Such rows are NOT stopped, and may have paid. In \
+             each copy that has run it, `cancel` the ids that `history` shows as waiting"
+        ),
+        Cancelled::PayoutPaid { paid, batches } => bail!(
+            "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
+             {id:?}, which have paid. All else of that name is stopped; `payout --status` lists the rows"
+        ),
+    };
     let is_send = earlier.iter().any(|untold| untold.id == *id);
-    ensure!(
-        !is_paid,
-        "the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`"
-    );
-    ensure!(
-        !may_miss_batches,
-        "no `send` with the id {id:?} has paid, or will. But a stalled cell holds part of the archive, \
-         where a payout with this --id may be booked. Such rows are NOT stopped, and may have paid. In \
-         each copy that has run it, `cancel` the ids that `history` shows as waiting"
-    );
-    ensure!(
-        paid_batches == 0,
-        "it is too late to cancel {paid_batches} of the {batches} batches of the payout with --id \
-         {id:?}, which have paid. All else of that name is stopped; `payout --status` lists the rows"
-    );
     if !is_send
         && let Some(batch) = payout::nameless_batch(session)?
         && batch != *id

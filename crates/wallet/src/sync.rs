@@ -34,6 +34,11 @@ impl Wallet {
         self.run(async |wallet| {
             let _asking = wallet.0.freshness.ask();
             let mut report = wallet.sync_now().await?;
+            // A command ends with its sync, and must not leave a cancel half done.
+            if wallet.count_cancels()? > 0 {
+                wallet.wait_while_progressing(|| wallet.count_cancels()).await?;
+                wallet.durable().await?;
+            }
             if wallet.count_orders() > 0 {
                 wallet.wait_while_progressing(|| Ok(wallet.count_orders())).await?;
                 report = SyncReport { received: report.received, ..wallet.sync_now().await? };

@@ -4,7 +4,8 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
-use thistle_embed::Handle;
+use thistle_embed::{Error, Handle, Pay};
+use thistle_money::Amount;
 
 use crate::holder::Scene;
 use crate::support::{Folder, TOKEN};
@@ -348,15 +349,32 @@ fn a_program_cancels_a_payout_by_its_name() {
     let folder = &scene.folder;
     let cancel = || {
         let office = Handle::open(folder.path("office"), "").wait().unwrap();
-        let is_paid = office.cancel("march").wait().unwrap();
+        let is_paid = office.cancel("march").wait();
         office.close().wait().unwrap();
         is_paid
     };
-    assert!(!cancel());
+    assert!(!cancel().unwrap());
     folder.run("wallet --dir alice sync");
     assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
     folder.run("wallet --dir alice payout pay.csv --id march");
-    assert!(cancel());
+    assert!(matches!(cancel(), Err(Error::PayoutPaid { paid: 1, batches: 1 })));
+}
+
+#[test]
+fn a_cancel_does_not_call_a_refused_payment_paid_for_a_payout_of_its_name() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    folder.write("pay.csv", &format!("address,amount\n{bob},5"));
+    folder.run("wallet --dir alice payout pay.csv --id 1042");
+    let open = |copy| Handle::open(folder.path(copy), "").wait().unwrap();
+    let [alice, office] = ["alice", "office"].map(open);
+    assert!(alice.pay(Pay::new("1042", bob, Amount(500 * TOKEN))).wait().unwrap_err().is_refusal());
+    // The office was never asked to pay it.
+    for copy in [office, alice] {
+        let answer = copy.cancel("1042").wait();
+        assert!(matches!(answer, Err(Error::PayoutPaid { paid: 1, batches: 1 })), "{answer:?}");
+    }
 }
 
 #[test]

@@ -12,8 +12,8 @@ use serde_json::Value;
 use thistle_client::{Client, Host, Peeked};
 use thistle_crypto::{PublicKey, SecretKey, hash};
 use thistle_daemon::control;
-use thistle_embed::Handle;
 use thistle_embed::local::{Directory, Session, seed_words};
+use thistle_embed::{Handle, Pay};
 use thistle_money::{Address, Amount, NetworkId, OneTimeKey, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
@@ -21,7 +21,7 @@ use thistle_wallet::bookings::{Digest, ROWS_PER_BATCH};
 use thistle_wallet::{Seed, Wallet, address_of};
 
 use crate::interrupted_payouts::{build_shim, leave_waiting};
-use crate::support::{Folder, Process, wait_until};
+use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const NODES: usize = 16;
 const NETWORK: &str = "net/network.toml";
@@ -275,6 +275,26 @@ fn a_cancel_does_not_claim_to_have_stopped_a_payout_whose_booking_is_hidden() {
     folder.run(&format!("wallet --dir office cancel {}", ids[0]));
     let office = Handle::open(folder.path("office"), "").wait().unwrap();
     let error = office.cancel(&name).wait().unwrap_err();
+    assert!(error.to_string().contains("stalled cell"), "{error}");
+}
+
+#[test]
+fn a_cancel_does_not_take_a_hidden_payout_for_the_payment_of_its_name() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    let payee = stall.payee();
+    let (_, name) = stall.payer(Some(HIDDEN), HIDDEN, |payer| {
+        let (name, _) = stall.payout(payer, 1, false, &[false]);
+        let office = Handle::open(folder.path("office"), "").wait().unwrap();
+        let refused = office.pay(Pay::new(&name, payee, Amount(500 * TOKEN))).wait();
+        assert!(refused.unwrap_err().is_refusal());
+        office.close().wait().unwrap();
+        leave_waiting(folder, &format!("{name} --id {name}"));
+        name
+    });
+    stall.begin();
+    let office = Handle::open(folder.path("office"), "").wait().unwrap();
+    let error = office.cancel(&name).wait().expect_err("it said that nothing of that name pays");
     assert!(error.to_string().contains("stalled cell"), "{error}");
 }
 

@@ -70,6 +70,8 @@ const UNPAID: Table = Table(51);
 const REFUSED_AT: Table = Table(52);
 /// Ids of transactions that were found in a spend, until their plans say which orders they paid.
 pub(crate) const UNTOLD: Table = Table(53);
+/// Name to [`NameCancel`](crate::order::NameCancel), for cancels that may have batches left to stop.
+const NAME_CANCELS: Table = Table(54);
 /// A claim's id to when it was first found unpaid, or was archived if that was much later, and the state of the waking of dormant notes.
 pub(crate) const PARKED_SINCE: Table = Table(20);
 /// Page number to itself and the date of its oldest note, for archive pages that hold unpaid notes.

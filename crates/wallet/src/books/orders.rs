@@ -5,8 +5,8 @@ use thistle_crypto::Hash;
 use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, CANCELS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
-use crate::order::{Generation, Refusal, Stop};
+use super::{Books, CANCELS, MINTED, NAME_CANCELS, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
+use crate::order::{Generation, NameCancel, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt};
 
@@ -143,6 +143,22 @@ impl Books {
             self.store.delete(CANCELS, id.as_bytes());
         }
         next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next, now_unix_ms))
+    }
+
+    pub fn name_cancel(&self, name: &str) -> Result<Option<NameCancel>, StoreError> {
+        self.store.load(NAME_CANCELS, name.as_bytes())
+    }
+
+    pub fn name_cancels(&self) -> Result<Vec<NameCancel>, StoreError> {
+        Ok(self.range(NAME_CANCELS, &[], usize::MAX)?.into_iter().map(|(_, it)| it).collect())
+    }
+
+    pub fn save_name_cancel(&mut self, cancel: &NameCancel) {
+        self.store.save(NAME_CANCELS, cancel.name.as_bytes(), cancel);
+    }
+
+    pub fn end_name_cancel(&mut self, name: &str) {
+        self.store.delete(NAME_CANCELS, name.as_bytes());
     }
 
     pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {

@@ -1,72 +1,171 @@
 //! Cancelling what a user names: an id, and the batches of any payout with that name.
 //!
 //! The name is stopped as an id, and then the register is read. A payout books, and then looks at that
-//! id, so one of the two sees the other.
+//! id, so one of the two sees the other. Such a cancel is on disk until all that it found has a verdict.
+//!
+//! No copy can tell which of the two a user means, since an order may wait unseen at another. So both
+//! are stopped, "paid" is said only of the payment, and "not paid" only if it holds for both.
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{try_join, try_join_all};
 
-use super::cancel::is_derived;
+use super::cancel::{cancel_of, is_derived};
 use crate::{Wallet, WalletError};
 
 /// What [`Wallet::cancel_by_name`] found. All that it found unpaid is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cancelled {
-    /// A payment with this very id had been made.
-    pub is_paid: bool,
-    /// How many batches a payout of this name has booked.
-    pub batches: usize,
-    /// How many of those had paid.
-    pub paid_batches: usize,
-    /// Part of the archive cannot be read. Batches that are booked there are not stopped, and may have paid.
-    pub may_miss_batches: bool,
+pub enum Cancelled {
+    /// Nothing of that name has paid.
+    Unpaid {
+        /// How many batches a payout of this name has booked.
+        batches: usize,
+    },
+    /// The payment with this very id had been made.
+    Paid,
+    /// No payment has this id, but a payout of this name had paid some rows.
+    PayoutPaid {
+        /// How many batches had paid.
+        paid: usize,
+        /// How many it has booked.
+        batches: usize,
+    },
+    /// No payment has this id, but part of the archive cannot be read. Batches that are booked there are
+    /// not stopped, and may have paid.
+    MayMissBatches,
+}
+
+/// A cancel of a name that has yet to end. It is stored.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct NameCancel {
+    pub name: String,
+    /// A later cancel of the name takes over the record.
+    nonce: [u8; 16],
+    /// It stops each batch once, or a payout that is run again beside a stall could never pay.
+    batches: BTreeSet<String>,
 }
 
 impl Wallet {
-    /// [Cancels](Wallet::cancel) the id, and each batch of the payout that has it for a name. What this
-    /// copy knows of them is stopped on disk before any node answers.
+    /// [Cancels](Wallet::cancel) the id, and each batch of the payout that has it for a name. It goes on
+    /// without its caller, and after a restart.
     pub async fn cancel_by_name(&self, name: &str) -> Result<Cancelled, WalletError> {
-        let known = self.batches_of(name)?;
-        let stop_the_rest = async {
-            // A stalled name has no verdict, which must not spare the batches.
-            let early = self.unless_id_stalled(name, self.cancel(name.to_owned())).await;
-            let Some(is_paid) = early else {
-                self.stop_new_batches(name, &known).await?;
-                let is_paid = self.cancel(name.to_owned()).await?;
-                return Ok(Cancelled { is_paid, ..self.stop_new_batches(name, &known).await? });
-            };
-            Ok(Cancelled { is_paid: is_paid?, ..self.stop_new_batches(name, &known).await? })
-        };
-        let (rest, paid) = try_join(stop_the_rest, self.count_paid(known.iter())).await?;
-        Ok(Cancelled { paid_batches: rest.paid_batches + paid, ..rest })
+        let (cancel, batches) = self.store_name_cancel(name)?;
+        self.run(async move |wallet| wallet.decide_name_cancel(cancel, batches).await).await
     }
 
-    /// Reads the register, and stops the batches that are not among the `known` ones.
+    /// Whether this copy has a [cancel of the name](Wallet::cancel_by_name) that has yet to end.
+    pub fn is_cancelling_name(&self, name: &str) -> Result<bool, WalletError> {
+        Ok(self.read(|books| books.name_cancel(name))?.is_some())
+    }
+
+    /// Picks up those that an earlier run left unfinished.
+    pub(super) fn reload_name_cancels(&self) -> Result<(), WalletError> {
+        for cancel in self.read(|books| books.name_cancels())? {
+            self.spawn(async move |wallet| {
+                wallet.awake().await?;
+                wallet.decide_name_cancel(cancel, Vec::new()).await.map(drop)
+            });
+        }
+        Ok(())
+    }
+
+    /// How many cancels have yet to end, but for those that wait for a stalled cell.
+    pub(crate) fn count_cancels(&self) -> Result<u64, WalletError> {
+        let (ids, names) =
+            self.read(|books| Ok((books.cancelled_ids()?, books.name_cancels()?)))?;
+        let (stalled, moving): (Vec<_>, Vec<_>) = ids.iter().partition(|id| self.is_id_stalled(id));
+        let waits =
+            |it: &NameCancel| stalled.iter().any(|id| **id == it.name || it.batches.contains(*id));
+        Ok((moving.len() + names.iter().filter(|it| !waits(it)).count()) as u64)
+    }
+
+    /// All of it reaches the disk together. Returns the batches that this copy knows of.
+    fn store_name_cancel(&self, name: &str) -> Result<(NameCancel, Vec<String>), WalletError> {
+        self.0.keys.spending()?;
+        let (nonce, batches) = (self.client().random_bytes(), BTreeSet::new());
+        let mut cancel = NameCancel { name: name.to_owned(), nonce, batches };
+        self.store_cancel(name, cancel_of(name))?;
+        self.change(|books| books.save_name_cancel(&cancel))?;
+        let batches = self.store_batch_cancels(&mut cancel)?;
+        Ok((cancel, batches))
+    }
+
+    /// Returns the batches that are new to this cancel.
+    fn store_batch_cancels(&self, cancel: &mut NameCancel) -> Result<Vec<String>, WalletError> {
+        let booked = self.payout_names()?.into_iter().filter(|(_, payout)| *payout == cancel.name);
+        let booked: BTreeSet<_> = booked.map(|(id, _)| id).collect();
+        let new: Vec<_> = booked.difference(&cancel.batches).cloned().collect();
+        for id in &new {
+            self.store_cancel(id, cancel_of(id))?;
+            cancel.batches.insert(id.clone());
+        }
+        if !new.is_empty() && self.holds_record(cancel)? {
+            self.change(|books| books.save_name_cancel(cancel))?;
+        }
+        Ok(new)
+    }
+
+    fn holds_record(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
+        let stored = self.read(|books| books.name_cancel(&cancel.name))?;
+        Ok(stored.is_some_and(|it| it.nonce == cancel.nonce))
+    }
+
+    async fn decide_name_cancel(
+        &self,
+        mut cancel: NameCancel,
+        known: Vec<String>,
+    ) -> Result<Cancelled, WalletError> {
+        let name = cancel.name.clone();
+        let stop_the_rest = async {
+            let early = self.unless_id_stalled(&name, self.cancel(name.clone())).await;
+            let (is_paid, paid) = match early {
+                Some(is_paid) => (is_paid?, 0),
+                // A stalled name has no verdict, which must not spare the batches.
+                None => {
+                    let (_, paid) = self.stop_new_batches(&mut cancel).await?;
+                    (self.cancel(name.clone()).await?, paid)
+                }
+            };
+            let (is_whole, more) = self.stop_new_batches(&mut cancel).await?;
+            Ok((is_paid, is_whole, paid + more))
+        };
+        let ((is_paid, is_whole, paid), more) =
+            try_join(stop_the_rest, self.count_paid(known)).await?;
+        // Those of an earlier run go on by their own records.
+        try_join_all(cancel.batches.iter().map(|id| self.await_cancel(id))).await?;
+        if self.holds_record(&cancel)? {
+            self.change(|books| books.end_name_cancel(&name))?;
+            self.0.progress.notify_all();
+        }
+        self.durable().await?;
+        let batches = cancel.batches.len();
+        Ok(match paid + more {
+            _ if is_paid => Cancelled::Paid,
+            _ if !is_whole => Cancelled::MayMissBatches,
+            0 => Cancelled::Unpaid { batches },
+            paid => Cancelled::PayoutPaid { paid, batches },
+        })
+    }
+
+    /// Reads the register, and stops the batches that are new in it. Returns whether it could read all,
+    /// and how many of those had paid.
     async fn stop_new_batches(
         &self,
-        name: &str,
-        known: &BTreeSet<String>,
-    ) -> Result<Cancelled, WalletError> {
+        cancel: &mut NameCancel,
+    ) -> Result<(bool, usize), WalletError> {
         let read = async |_| match self.read_archive().await {
             Err(WalletError::UnreadPages | WalletError::UndecidedPage) => Ok(false),
             read => read.map(|()| true),
         };
         // A derived id is a payment's own, and the way to cancel a batch whose booking is hidden.
-        let may_miss_batches = !is_derived(name) && !self.persist(read).await?;
-        let all = self.batches_of(name)?;
-        let paid_batches = self.count_paid(all.difference(known)).await?;
-        Ok(Cancelled { is_paid: false, batches: all.len(), paid_batches, may_miss_batches })
-    }
-
-    fn batches_of(&self, name: &str) -> Result<BTreeSet<String>, WalletError> {
-        let names = self.payout_names()?.into_iter();
-        Ok(names.filter(|(_, payout)| payout == name).map(|(id, _)| id).collect())
+        let is_whole = is_derived(&cancel.name) || self.persist(read).await?;
+        Ok((is_whole, self.count_paid(self.store_batch_cancels(cancel)?).await?))
     }
 
     /// Cancels the ids, and counts those that had paid.
-    async fn count_paid(&self, ids: impl Iterator<Item = &String>) -> Result<usize, WalletError> {
-        let paid = try_join_all(ids.map(|id| self.cancel(id.clone()))).await?;
+    async fn count_paid(&self, ids: Vec<String>) -> Result<usize, WalletError> {
+        let paid = try_join_all(ids.into_iter().map(|id| self.cancel(id))).await?;
         Ok(paid.into_iter().filter(|is_paid| *is_paid).count())
     }
 }

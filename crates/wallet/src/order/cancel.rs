@@ -25,7 +25,7 @@ pub(super) fn is_derived(id: &str) -> bool {
 }
 
 /// What a cancel does to the id.
-fn cancel_of(id: &str) -> Stop {
+pub(super) fn cancel_of(id: &str) -> Stop {
     if is_derived(id) { Stop::Refuse } else { Stop::Close }
 }
 
@@ -141,7 +141,7 @@ impl Wallet {
     }
 
     /// Returns the strongest stop that the id waits for.
-    fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
+    pub(super) fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
         let stop = self.write(|books| books.add_cancel(id, stop))?;
         if let Some(handle) = self.0.orders.find(id) {
             handle.withdraw();

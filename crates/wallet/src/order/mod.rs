@@ -34,6 +34,7 @@ use futures_util::future::select_ok;
 use thistle_crypto::{Hash, hash};
 
 pub use by_name::Cancelled;
+pub(crate) use by_name::NameCancel;
 pub use early::MAX_EARLY_IDS;
 pub(crate) use fate::{Generation, Stop};
 pub(crate) use state::Refusal;
@@ -324,6 +325,7 @@ impl Wallet {
             }
         }
         self.reload_half_done()?;
-        self.reload_cancels()
+        self.reload_cancels()?;
+        self.reload_name_cancels()
     }
 }
