@@ -20,5 +20,14 @@ A correction of all three cells still ended nothing. Ending every unfinished pay
 
 **Tests.** `a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row` and `a_takeover_that_would_end_nothing_pays_without_the_option_or_with_again`, in the same file.
 
-**Cost.** A script that passes the option on every run stops at an unrelated unfinished payout. A file that does take a payout over is taken to mean only those that it names:
-beside them, such a row cannot be told from a new one.
+**Cost.** A script that passes the option on every run stops at an unrelated unfinished payout.
+
+## A file that takes one payout over, and corrects another
+
+The rule above was content once any payout was ended, so a row that corrected all three cells of a second payout's was paid beside it.
+
+**Fix.** It now goes by rows. While a payout is spared, each row must share a cell with an ended row of its own. The exception for the mark that 0.2.0 leaves in a folder is deleted.
+
+**Test.** `a_takeover_of_one_payout_does_not_pay_beside_the_wrong_row_of_another`, in the same file.
+
+**Cost.** A takeover with new rows needs `--again`, or a second file, while an unrelated payout is unfinished. A row that shares a cell with an ended one is taken to correct that one.

@@ -106,9 +106,8 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
              --ignore-unfinished. Later payouts will not need it"
         );
     }
-    if is_takeover && !leave.again && rivals.is_empty() && due.rows().next().is_some() {
-        let is_ours = |mark: Mark| is_alike(mark) || due.by_payee.contains_key(&mark.payee);
-        ensure_takeover_has_a_target(file, past, &others, is_ours)?;
+    if is_takeover && !leave.again {
+        ensure_takeover_spares_no_target(&due, &others, &rivals)?;
     }
     if !leave.again && !is_begun {
         ensure_none_untold(plan, past)?;
@@ -176,26 +175,38 @@ fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<()> {
     )
 }
 
-/// A file that corrects every cell of a row shares nothing with it, and would be paid beside it.
-fn ensure_takeover_has_a_target(
-    file: &File,
-    past: &Past,
+/// A row that corrects every cell of another shares nothing with it, and would be paid beside it. So
+/// while a payout is spared, each row must stand for one that the takeover ends.
+fn ensure_takeover_spares_no_target(
+    due: &Due,
     others: &Others,
-    is_ours: impl Fn(Mark) -> bool,
+    rivals: &BTreeSet<String>,
 ) -> Result<()> {
-    let has_ended_one = past.marked.is_some_and(|digest| digest != file.digest)
-        || others.all.iter().any(|it| it.rows(|id| past.just_ended.contains(id)).any(&is_ours));
-    let is_open = |it: &&Other| it.rows(|id| past.is_open(id)).next().is_some();
-    match others.all.iter().rfind(is_open).filter(|_| !has_ended_one) {
-        None => Ok(()),
-        Some(open) => bail!(
+    let is_ended = |id: &String| rivals.contains(id) || due.past.just_ended.contains(id);
+    let is_spared = |id: &String| due.past.is_open(id) && !rivals.contains(id);
+    let Some(spared) = others.all.iter().rfind(|it| it.rows(is_spared).next().is_some()) else {
+        return Ok(());
+    };
+    let mut ended: Vec<Mark> = others.all.iter().flat_map(|it| it.rows(is_ended)).collect();
+    let mut rows: Vec<_> = due.rows().collect();
+    rows.sort_by_key(|(_, row)| row.line);
+    cross_off(&mut rows, &mut ended, |mark| mark);
+    cross_off(&mut rows, &mut ended, |mark| mark.payee);
+    cross_off(&mut rows, &mut ended, |mark| mark.units);
+    ended.retain(|mark| mark.has_memo());
+    cross_off(&mut rows, &mut ended, |mark| mark.memo);
+    let problem = "it stands for no row that would be ended";
+    refuse(
+        rows.into_iter().map(|(_, row)| (row.line, problem.to_owned())),
+        "may correct a payout that is not taken over",
+        &format!(
             "--ignore-unfinished would not end {}, which is unfinished: no row shares an address, an \
-             amount or a memo with its unpaid ones. If this file replaces it, first `cancel` its \
-             --id, or the ids that `history` shows as waiting, and leave the option out. If both are \
-             owed, leave the option out, or add --again",
-            open.name
+             amount or a memo with its unpaid ones. If these rows replace it, first `cancel` its \
+             --id, or the ids that `history` shows as waiting, and pay them from a file of their own \
+             without the option. If both are owed, pay them so too, or add --again",
+            spared.name
         ),
-    }
+    )
 }
 
 /// How many there are of each.

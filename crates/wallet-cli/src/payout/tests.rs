@@ -465,6 +465,20 @@ fn a_takeover_that_corrects_every_cell_does_not_pay_beside_the_wrong_row() {
 }
 
 #[test]
+fn a_takeover_of_one_payout_does_not_pay_beside_the_wrong_row_of_another() {
+    let mut treasury = Treasury { memo: "Marhc", ..Treasury::default() };
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    treasury.memo = "March";
+    treasury.run("bonus", &[(3, 30)], Leave::default(), 0).unwrap();
+    let error = treasury.try_refusal("fix", &[(3, 31), (2, 11)], IGNORE);
+    assert!(error.contains("would not end the payout with --id \"march\""), "{error}");
+    assert!(error.contains("row 3:") && !error.contains("row 2:"), "{error}");
+    assert_eq!(treasury.run("fix", &[(3, 31)], IGNORE, 9).unwrap(), 1);
+    treasury.refuses("bonus", &[(3, 30)], "was taken over");
+    assert_eq!(treasury.pay("rest", &[(2, 11)]), 1);
+}
+
+#[test]
 fn a_takeover_that_corrects_an_address_ends_the_payout_of_the_wrong_one() {
     for (memo, units) in [("", 10), ("March", 10), ("March", 11)] {
         let mut treasury = Treasury { memo: "Bonus", ..Treasury::default() };
