@@ -90,11 +90,18 @@ def test_a_correction_of_a_forgotten_payout_needs_an_earlier_release(
     assert {"takeover", "late_takeover"} & rivals.rules()
 
 
-def test_a_stalled_cell_is_blamed_only_beside_a_fault() -> None:
+@pytest.mark.parametrize(
+    ("kind", "no_quorum", "can_stall"),
+    [("stall", False, True), ("split", False, True), ("kill", True, True)]
+    + [(kind, False, False) for kind in ("kill", "pause", "wipe", "loss", "cut-off")],
+)
+def test_a_stalled_cell_is_blamed_only_beside_a_fault_that_can_stop_a_group(
+    kind: str, no_quorum: bool, can_stall: bool
+) -> None:
     rivals = Rivals()
     rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
     refused = rivals.payout("c", 1, VEILED)
     assert "late_takeover" in rivals.rules()
-    fault = rivals.add("fault", {"fault": "stall", "nodes": [], "no_quorum": False}, None)
+    fault = rivals.add("fault", {"fault": kind, "nodes": [], "no_quorum": no_quorum}, None)
     fault["start_s"] = refused["start_s"]
-    assert "late_takeover" not in rivals.rules()
+    assert ("late_takeover" not in rivals.rules()) == can_stall

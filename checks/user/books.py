@@ -39,6 +39,10 @@ def is_told_paid(send: Entry) -> bool:
     return "has already been paid" in send["error"]
 
 
+def can_stop_a_group(fault: Entry) -> bool:
+    return bool(fault["about"]["no_quorum"]) or fault["about"].get("fault") in ("split", "stall")
+
+
 def name_of(entry: Entry) -> str:
     return f"`{' '.join(entry['arguments'])}` of {entry['about'].get('folder')} at {entry['start_s']:.3f}"
 

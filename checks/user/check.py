@@ -5,7 +5,7 @@ import math
 from collections import Counter, defaultdict
 
 from user import answers, deliveries, events, payouts, seeds
-from user.books import REFUSED, Books, name_of, trace
+from user.books import REFUSED, Books, can_stop_a_group, name_of, trace
 from user.program import KILLED, PATIENCE_S, Entry
 from verdict import Verdict, Violation, Violations
 
@@ -173,9 +173,7 @@ def _met_long_outage(books: Books, entry: Entry) -> bool:
         is_listed = (
             until_s - fault["start_s"] >= LISTED_AFTER_S and entry["start_s"] < fault["end_s"] + RELISTED_S
         )
-        if (fault["about"]["no_quorum"] or fault["about"].get("fault") in ("split", "stall")) and (
-            has_waited or is_listed
-        ):
+        if can_stop_a_group(fault) and (has_waited or is_listed):
             return True
     return False
 

@@ -4,7 +4,7 @@ import math
 import re
 from collections import Counter
 
-from user.books import Books, name_of, trace
+from user.books import Books, can_stop_a_group, name_of, trace
 from user.program import Entry
 from verdict import Violation, Violations
 
@@ -86,7 +86,7 @@ def _may_be_called(books: Books, run: Entry, name: str, refused: Entry) -> bool:
 
 
 def _may_meet_a_stall(books: Books, run: Entry) -> bool:
-    faults = (entry for entry in books.record if entry["kind"] == "fault")
+    faults = (entry for entry in books.record if entry["kind"] == "fault" and can_stop_a_group(entry))
     return any(it["start_s"] < run["end_s"] and run["start_s"] < it["end_s"] + LISTED_S for it in faults)
 
 
