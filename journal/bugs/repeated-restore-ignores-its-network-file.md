@@ -8,6 +8,6 @@
 
 **Fix.** In both, the given file replaces the folder's, if it is of the same network.
 
-**Test.** `a_repeated_restore_takes_the_network_file_that_it_is_given` in `crates/thistle/tests/commands/untold.rs`.
+**Test.** `a_repeated_restore_takes_the_network_file_that_works` in `crates/thistle/tests/commands/untold.rs`.
 
-**Cost.** An older file replaces a newer one too.
+**Cost.** An older file replaced a newer one too, [which was a bug](repeated-restore-loses-fresh-network-file.md).

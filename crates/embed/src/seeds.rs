@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use thistle_client::Client;
 use thistle_program::files::{Readers, nobody_answers};
 use thistle_program::home;
+use thistle_protocol::Network;
 use thistle_runtime::Driver;
 
 use crate::directory::Directory;
@@ -23,6 +24,8 @@ const RETRY: Duration = Duration::from_secs(60);
 const NOTICE_AFTER: Duration = Duration::from_secs(10);
 /// How long a wallet that closes waits for a check.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a file that is to replace the folder's may take to lead to the network.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Seeds {
     client: Client,
@@ -104,6 +107,31 @@ impl Seeds {
         let check = client.timeout(CLOSING_PATIENCE, check(&client, &self.directory));
         driver.block_on(&mut host, check)?.context("it took too long")?
     }
+}
+
+/// Puts the `given` file in place of the folder's, unless it leads nowhere, and returns the folder's file.
+/// Either may be the older one, and only their seeds can tell.
+pub(crate) fn adopt(directory: &Directory, given: &Network) -> Result<Network> {
+    if *given != directory.network()? {
+        let (mut driver, mut host) = Driver::host(given)?;
+        let client = host.client();
+        // Half of a command's time is left for the folder's own file.
+        let patience = directory.at_most(2 * TRIAL_PATIENCE) / 2;
+        let trial = client.timeout(patience, async {
+            match client.would_do_as_seeds(&given.seeds).await {
+                true => Ok(given.clone()),
+                false => client.renew_seeds(given).await,
+            }
+        });
+        match driver.block_on(&mut host, trial)? {
+            Some(Ok(file)) => directory.save_network(&file)?,
+            _ => directory.tell(&format!(
+                "Too few seeds of the given network file answer, so {} is kept.",
+                directory.network_file().display()
+            )),
+        }
+    }
+    directory.network()
 }
 
 /// Returns whether a check has succeeded.

@@ -20,7 +20,7 @@ use crate::Error;
 use crate::directory::Directory;
 use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
-use crate::seeds::Seeds;
+use crate::seeds::{self, Seeds};
 use crate::vault::Passphrase;
 
 /// The longest that a command which pays waits for the archive. The next sync does what it leaves.
@@ -102,7 +102,7 @@ impl Session {
     }
 
     /// Opens the wallet in `directory` if it is the very one that [`Session::make`] would make there.
-    /// `network_file` replaces the folder's own.
+    /// `network_file` replaces the folder's own, if it leads to the network.
     pub fn open_as(
         directory: Directory,
         network_file: &Path,
@@ -115,7 +115,7 @@ impl Session {
         let own = directory.unlock(passphrase).with_context(occupied)?;
         ensure!(own == *secret, occupied());
         let lock = directory.lock()?;
-        directory.save_network(&network)?;
+        let network = seeds::adopt(&directory, &network)?;
         Self::start(Socket::open(&directory, &network)?, directory, secret, lock, true)
     }
 

@@ -251,7 +251,7 @@ fn a_request_that_waits_is_not_paid_again_under_an_id() {
 }
 
 #[test]
-fn a_repeated_restore_takes_the_network_file_that_it_is_given() {
+fn a_repeated_restore_takes_the_network_file_that_works() {
     let scene = Scene::new();
     let folder = &scene.folder;
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -265,6 +265,10 @@ fn a_repeated_restore_takes_the_network_file_that_it_is_given() {
     let again = restore_alice(folder, "again", &format!("--network {NETWORK} --timeout 30"));
     assert!(again.status.success(), "it kept the old file: {}", complaint(again));
     assert_eq!(folder.synced_balance("again"), 100 * TOKEN);
+
+    fs::remove_file(folder.path("again/routes")).unwrap();
+    let stale = restore_alice(folder, "again", "--network old.toml --timeout 30");
+    assert!(stale.status.success(), "it lost the fresh file: {}", complaint(stale));
 }
 
 #[test]
