@@ -32,6 +32,7 @@
 //! [`local`] has the parts beneath the handle, for a program that drives the wallet on its own thread.
 
 mod calls;
+mod cancels;
 mod directory;
 mod error;
 mod handle;

@@ -16,12 +16,12 @@ use thistle_store::{DiskStore, StoreError};
 use thistle_wallet::{Config, Seed, Wallet, WalletError};
 use tokio::sync::oneshot;
 
-use crate::Error;
 use crate::directory::Directory;
 use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
 use crate::seeds::{self, Seeds};
 use crate::vault::Passphrase;
+use crate::{Error, cancels};
 
 /// The longest that a command which pays waits for the archive. The next sync does what it leaves.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(60);
@@ -177,6 +177,7 @@ impl Session {
             opened => opened?,
         };
         home::bind(directory.path(), network.id())?;
+        cancels::keep(&wallet, &directory)?;
         if wallet.last_sequence() == 0
             && let Ok(notes) = fs::read_to_string(directory.first_notes())
         {

@@ -272,6 +272,23 @@ fn a_repeated_restore_takes_the_network_file_that_works() {
 }
 
 #[test]
+fn a_cancel_that_got_no_answer_outlives_a_damaged_store() {
+    let (folder, _, bob) = outage();
+    let folder = &folder;
+    restore_alice(folder, "office", &format!("--network {NETWORK} --timeout 1"));
+    for command in [&format!("alice send {bob} 1 --id rent"), "office cancel rent"] {
+        folder.refuses(&format!("wallet --dir {command} --timeout 1"), "may or may not");
+    }
+    let _devnet = heal(folder);
+    folder.write("office/store/head", "damaged");
+    assert_eq!(folder.synced_balance("office"), 100 * TOKEN);
+    folder.output("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
+    let mut files = fs::read_dir(folder.path("office")).unwrap();
+    assert!(!files.any(|it| it.unwrap().file_name().to_string_lossy().contains("cancel")));
+}
+
+#[test]
 fn history_says_that_a_cancel_is_waiting() {
     let (folder, _, bob) = outage();
     for command in [&format!("send {bob} 1 --id rent"), "cancel rent"] {

@@ -59,15 +59,40 @@ impl Wallet {
         Ok(self.read(|books| books.name_cancel(name))?.is_some())
     }
 
+    /// Has `observer` told the name and `true` as each such cancel is stored, and `false` as it ends. It must
+    /// not call the wallet. What it records outlives the store, for [`Wallet::recall_cancel`].
+    pub fn observe_cancels(&self, observer: impl Fn(&str, bool) + 'static) {
+        self.0.orders.cancels.observer.replace(Some(Box::new(observer)));
+    }
+
+    /// Stores a cancel of the name, unless the store still has it. It goes on as after a restart.
+    pub fn recall_cancel(&self, name: &str) -> Result<(), WalletError> {
+        if !self.is_cancelling_name(name)? {
+            let (cancel, batches) = self.store_name_cancel(name)?;
+            self.resume_name_cancel(cancel, batches);
+        }
+        Ok(())
+    }
+
     /// Picks up those that an earlier run left unfinished.
     pub(super) fn reload_name_cancels(&self) -> Result<(), WalletError> {
         for cancel in self.read(|books| books.name_cancels())? {
-            self.spawn(async move |wallet| {
-                wallet.awake().await?;
-                wallet.decide_name_cancel(cancel, Vec::new()).await.map(drop)
-            });
+            self.resume_name_cancel(cancel, Vec::new());
         }
         Ok(())
+    }
+
+    fn resume_name_cancel(&self, cancel: NameCancel, known: Vec<String>) {
+        self.spawn(async move |wallet| {
+            wallet.awake().await?;
+            wallet.decide_name_cancel(cancel, known).await.map(drop)
+        });
+    }
+
+    fn tell_of_cancel(&self, name: &str, is_under_way: bool) {
+        if let Some(observer) = &*self.0.orders.cancels.observer.borrow() {
+            observer(name, is_under_way);
+        }
     }
 
     /// How many cancels have yet to end, but for those that wait for a stalled cell.
@@ -86,6 +111,7 @@ impl Wallet {
         let (nonce, batches) = (self.client().random_bytes(), BTreeSet::new());
         let mut cancel = NameCancel { name: name.to_owned(), nonce, batches };
         self.store_cancel(name, cancel_of(name))?;
+        self.tell_of_cancel(name, true);
         self.change(|books| books.save_name_cancel(&cancel))?;
         let batches = self.store_batch_cancels(&mut cancel)?;
         Ok((cancel, batches))
@@ -135,6 +161,7 @@ impl Wallet {
         // Those of an earlier run go on by their own records.
         try_join_all(cancel.batches.iter().map(|id| self.await_cancel(id))).await?;
         if self.holds_record(&cancel)? {
+            self.tell_of_cancel(&name, false);
             self.change(|books| books.end_name_cancel(&name))?;
             self.0.progress.notify_all();
         }

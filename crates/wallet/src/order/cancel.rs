@@ -4,6 +4,8 @@
 //! Meanwhile the id's order stands still, and this copy proposes nothing that would pay it. A cancel
 //! wakes no other order.
 
+use std::cell::RefCell;
+
 use hex::FromHex;
 use thistle_client::sync::Notify;
 use thistle_crypto::{PublicKey, hash};
@@ -52,11 +54,14 @@ impl Payment {
     }
 }
 
+type Observer = Box<dyn Fn(&str, bool)>;
+
 #[derive(Default)]
 pub(crate) struct Cancels {
     turns: Pursuits,
     /// Notified when a cancel is stored, and when it has its verdict.
     changed: Notify,
+    pub observer: RefCell<Option<Observer>>,
 }
 
 impl Wallet {

@@ -1,0 +1,51 @@
+//! The cancels that have yet to end, each in a file beside the store.
+//!
+//! An order that is lost with a damaged store pays nothing. A cancel that is lost would let another copy
+//! pay, and the network cannot bring it back.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use thistle_crypto::hash;
+use thistle_program::files::{Readers, replace};
+use thistle_wallet::Wallet;
+
+use crate::directory::Directory;
+
+const PREFIX: &str = "unfinished-cancel-";
+
+/// Gives the wallet the cancels that its store has lost, and keeps the files in step from now on.
+pub(crate) fn keep(wallet: &Wallet, directory: &Directory) -> Result<()> {
+    for entry in fs::read_dir(directory.path())? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+            let path = entry.path();
+            let name =
+                fs::read_to_string(&path).ok().filter(|it| entry.file_name() == *file_of(it));
+            wallet.recall_cancel(&name.with_context(|| {
+                format!(
+                    "cannot read {}, which records a `cancel` that got no answer. Delete the file, \
+                     and repeat that `cancel`",
+                    path.display()
+                )
+            })?)?;
+        }
+    }
+    let folder = directory.path().to_owned();
+    wallet.observe_cancels(move |name, is_under_way| {
+        let path = folder.join(file_of(name));
+        let kept: Result<()> = match is_under_way {
+            true => replace(&path, name.as_bytes(), Readers::Owner).map_err(Into::into),
+            false => fs::remove_file(&path).map_err(Into::into),
+        };
+        // The store has the cancel, and a failing disk must not keep it from the network.
+        if let Err(error) = kept {
+            tracing::warn!(%error, "a cancel's file was not kept in step");
+        }
+    });
+    Ok(())
+}
+
+fn file_of(name: &str) -> String {
+    format!("{PREFIX}{}", hex::encode(&hash("thistle/unfinished-cancel", &name).0[..16]))
+}
