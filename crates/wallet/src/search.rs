@@ -5,6 +5,7 @@
 //!                    └─► read the archive ───┘                   └─► archive, and clear
 //! ```
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
@@ -31,6 +32,8 @@ type Listing = (u32, Rc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
     pub coins: Survey<'a>,
+    /// The claims that it has tried in vain.
+    unanswered: RefCell<BTreeSet<Hash>>,
 }
 
 async fn take_listed(
@@ -48,7 +51,14 @@ async fn take_listed(
 
 impl<'a> Search<'a> {
     pub fn new(wallet: &'a Wallet) -> Self {
-        Self { wallet, coins: Survey::new(wallet) }
+        Self { wallet, coins: Survey::new(wallet), unanswered: RefCell::default() }
+    }
+
+    /// Whether the archive has brought a note since the search tried them, as it may whenever this copy writes
+    /// to it. An online wallet tries such a note by itself.
+    pub fn has_left_notes(&self) -> bool {
+        let is_untried = |id| !self.unanswered.borrow().contains(id);
+        !self.wallet.is_online() && self.wallet.0.claims.unanswered().iter().any(is_untried)
     }
 
     /// The whole search. It fails if an inbox or the archive is out of reach, but does the rest first.
@@ -58,6 +68,7 @@ impl<'a> Search<'a> {
         let start = freshness.start();
         let (is_online, strays) = (wallet.is_online(), self.coins.begin()?);
         let (found, surveyed) = join(self.collect(), self.coins.look_at_rest()).await;
+        self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
         surveyed?;
         wallet.heed_holes()?;
         if found.is_ok() {

@@ -65,6 +65,9 @@ impl Wallet {
             // A merge or a page may have met another copy's work.
             search.coins.check(false).await?;
         }
+        if result.is_ok() && search.has_left_notes() {
+            result = Search::new(self).run().await;
+        }
         self.durable().await?;
         result?;
         let unknown_notes = self.0.claims.unanswered().len() as u64;

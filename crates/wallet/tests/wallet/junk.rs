@@ -168,3 +168,23 @@ fn a_flood_of_empty_promises_holds_up_payments_for_seconds_at_most() {
     assert!(waits[9] < Duration::from_secs(5), "{waits:?}");
     assert!(waits[..9].iter().all(|wait| *wait < ROUND_TRIP * 15), "{waits:?}");
 }
+
+#[test]
+fn a_restore_tries_a_note_that_another_copy_archives_meanwhile() {
+    for trips in 0..40 {
+        let mut town = Town::new(1, 7, &[(1, 1000)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let note = loosen(&mut town, &payer, 100).promise(&town, &shop, 0).1;
+        // The restored copy has this to archive, and so reads the archive once more.
+        town.send(&payer, plain(&shop, 70)).unwrap();
+        let (restored, other) = (town.seed_only(2), shop.wallet.clone());
+        let wallet = restored.wallet.clone();
+        let sync = town.world.spawn(restored.id, async move { wallet.sync().await });
+        town.world.run_for(ROUND_TRIP * trips / 2);
+        other.import(&note).unwrap();
+        let _archiving = town.world.spawn(shop.id, async move { other.archive().await });
+        let report = town.world.finish(sync).unwrap();
+        assert_eq!((report.unknown_notes, report.unfinished), (0, 0), "after {trips}");
+        assert_eq!(restored.wallet.balance(), settled(70), "after {trips}");
+    }
+}
