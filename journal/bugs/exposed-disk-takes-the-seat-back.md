@@ -15,3 +15,6 @@ If the copy's incarnation came late in that second, it did not ask again, and no
 
 **What stays.** A process that has yet to hear of its copy's incarnation still calls itself a member, for a few seconds. In 1 seed of the 400 all three originals exited: their reports had
 reopened the group, and each copy then became a member before its original had the seat back.
+
+A later sweep of 1,000 seeds had that once too. The three copies were then sealed members, and the test's coin could be spent, so nothing was lost. In 5 seeds a seat took a third incarnation. In the one that was traced, the copy had
+exited when its incarnation took effect, and the original then refilled as a wiped node does. Four of the 5 were run on, and ended with one process for each seat and the coin spent.
