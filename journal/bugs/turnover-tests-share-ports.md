@@ -12,3 +12,6 @@
 **Test.** `a_port_is_claimed_although_no_node_has_bound_it`, in `crates/thistle/tests/commands/turnover.rs`.
 
 **Cost.** None.
+
+**A like fault.** Tests that start an earlier release's nodes, at fixed addresses, took turns by a lock in `TMPDIR`, so runs with different ones did not. One such run failed in
+`so_are_the_stores_of_earlier_releases_which_name_no_owner`, with no log, so the link is by reading. The lock now has one place, and that test shows the node's log.

@@ -33,7 +33,8 @@ fn assert_refused(folder: &Folder, node: &str, store: &Path) {
     let before = rows(&mounted);
     let mut run = folder.start(&format!("node run --dir {node}"), "run.log");
     wait_until("it has decided", || run.has_ended() || run.log().contains("started"));
-    assert!(run.log().contains("another node or network"), "it took {}", store.display());
+    let log = run.log();
+    assert!(log.contains("another node or network"), "it took {}:\n{log}", store.display());
     assert_eq!(run.end().code(), Some(1));
     assert!(rows(&mounted) == before, "the store was changed");
     fs::remove_dir_all(&mounted).unwrap();

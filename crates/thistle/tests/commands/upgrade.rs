@@ -23,8 +23,9 @@ fn memos(folder: &Folder, wallet: &str) -> Vec<String> {
 }
 
 /// The addresses of a release's nodes are in their files, so tests that start one take turns by this lock.
+/// The whole machine shares those addresses, so its place does not follow `TMPDIR`.
 pub fn take_turn(release: &str) -> File {
-    let turn = File::create(std::env::temp_dir().join(format!("thistle-{release}.lock"))).unwrap();
+    let turn = File::create(format!("/tmp/thistle-{release}.lock")).unwrap();
     turn.lock().unwrap();
     turn
 }
