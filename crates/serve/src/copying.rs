@@ -5,7 +5,8 @@
 //! - What a payment does to its invoice depends on what came before it. So terms, and payments with an
 //!   invoice's memo, are copied from the wallet's chronicle, whose order is the archive's.
 //! - A payment that another copy made waits until the archive says whom it paid. If that takes minutes, its
-//!   event goes ahead, and another one tells the rest.
+//!   event goes ahead, and another one tells the rest. The archive gets a mark of that, so that all copies
+//!   make the second event.
 //!
 //! Each run goes through the wallet from its start, since its store may have been rebuilt.
 
@@ -37,6 +38,8 @@ const MAX_READING_GAP: Duration = Duration::from_secs(5);
 const PAYEE_PATIENCE_MS: u64 = 120_000;
 /// Served copies collect the same payments. While another writes pages, it has this long to archive one.
 const WRITER_PATIENCE: Duration = Duration::from_secs(1);
+/// With a key, the name of an empty attachment: some copy has made that payment's event without its payee.
+const UNNAMED_PREFIX: &str = "unnamed:";
 
 /// How much of the wallet is in the books, in this run.
 #[derive(Clone, Copy, Default)]
@@ -51,6 +54,7 @@ pub(crate) struct Copied {
 
 enum Step {
     Record(Entry),
+    Name(Entry),
     Adopt(String, Terms, Option<Past>),
     Foresee(String, Terms, Amount),
 }
@@ -109,6 +113,15 @@ impl<'a> Copier<'a> {
         }
     }
 
+    /// Open invoices of the first format count from where the archive has them. So they must be on their way
+    /// there before the wallet collects what came while it was stopped for the upgrade.
+    pub async fn attach_awaited_invoices(&self) -> Result<()> {
+        for (reference, value) in self.ask(|books| books.awaited_of_first_format()).await? {
+            self.wallet.attach(memo_of(&reference), value)?;
+        }
+        Ok(())
+    }
+
     /// Runs until the wallet or the books fail.
     pub async fn run(&self) -> Result<Infallible> {
         // A store that is behind may lack the terms that `take_facts` looks ahead for.
@@ -131,6 +144,7 @@ impl<'a> Copier<'a> {
         let job = self.ask(move |books| {
             steps.into_iter().try_for_each(|step| match step {
                 Step::Record(entry) => books.record(entry),
+                Step::Name(entry) => books.record_name(entry),
                 Step::Adopt(reference, terms, Some(Past::Completed)) => {
                     books.adopt_completed(&reference, terms)
                 }
@@ -181,7 +195,7 @@ impl<'a> Copier<'a> {
                 if matches!(entry.kind, Kind::Sent { .. }) {
                     self.wallet.hurry_archive()?;
                 }
-                at.steps.push(Step::Record(entry));
+                self.record(entry, &mut at.steps)?;
             } else if let Some(place) = self.wallet.place_in_chronicle(&entry.key)? {
                 self.take_facts(at, place)?;
                 if at.last_fact < place {
@@ -209,6 +223,10 @@ impl<'a> Copier<'a> {
                 Fact::Attached(attachment) => {
                     if let Some(reference) = reference_in(&attachment.name) {
                         at.steps.push(Step::adopt(reference, &attachment)?);
+                    } else if let Some(Ok(key)) =
+                        attachment.name.strip_prefix(UNNAMED_PREFIX).map(str::parse)
+                    {
+                        at.steps.extend(self.wallet.sent_entry(&key)?.map(Step::Name));
                     }
                 }
                 Fact::Held(attachment, received) => {
@@ -229,6 +247,16 @@ impl<'a> Copier<'a> {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// For an entry that is no invoice's.
+    fn record(&self, entry: Entry, steps: &mut Vec<Step>) -> Result<(), WalletError> {
+        let was_unnamed = matches!(entry.kind, Kind::Sent { .. })
+            && self.wallet.attachment(&unnamed_mark(&entry))?.is_some();
+        let name = was_unnamed.then(|| Step::Name(entry.clone()));
+        steps.push(Step::Record(entry));
+        steps.extend(name);
         Ok(())
     }
 
@@ -269,8 +297,9 @@ impl<'a> Copier<'a> {
         {
             let entry = self.wallet.history(sequence - 1, 1)?.pop();
             match (entry, since) {
-                (Some(entry), _) if !self.is_untold(&entry)? => steps.push(Step::Record(entry)),
+                (Some(entry), _) if !self.is_untold(&entry)? => self.record(entry, &mut steps)?,
                 (Some(entry), Some(since)) if is_given_up(since) => {
+                    self.wallet.attach(unnamed_mark(&entry), Vec::new())?;
                     steps.push(Step::Record(entry));
                     self.given_up.borrow_mut().push(sequence);
                 }
@@ -319,6 +348,10 @@ impl<'a> Copier<'a> {
             after = last;
         }
     }
+}
+
+fn unnamed_mark(entry: &Entry) -> String {
+    format!("{UNNAMED_PREFIX}{}", entry.key)
 }
 
 fn is_for_invoice(entry: &Entry) -> bool {

@@ -143,6 +143,7 @@ impl Server {
         let Self { folder, wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } =
             self;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
+        let attached = copier.attach_awaited_invoices().await;
         wallet.go_online();
         let ended = tokio::select! {
             () = stop => Ok(()),
@@ -150,7 +151,7 @@ impl Server {
             served = desk.serve(&wallet, &client) => {
                 Err(served.map_or_else(Into::into, |()| anyhow!("the HTTP server has stopped")))
             }
-            Err(error) = copier.run() => Err(error),
+            Err(error) = async { attached?; copier.run().await } => Err(error),
         };
         drop(desk);
         runtime.shutdown_timeout(STOP_PATIENCE);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use thistle_client::sync::Notify;
 use thistle_client::{Client, Task};
-use thistle_money::{Input, ViewKeys, WalletAddress, WalletKeys};
+use thistle_money::{Input, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
 use thistle_protocol::Time;
 use thistle_store::{MemoryStore, Store, StoreError};
 
@@ -17,6 +17,7 @@ use crate::books::{Books, End};
 use crate::claim::Claims;
 use crate::dispatch::Queue;
 use crate::freshness::Freshness;
+use crate::history::Direction;
 use crate::inboxes::{InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::online::Online;
@@ -189,6 +190,14 @@ impl Wallet {
     /// that remembers the last number misses none and sees none twice, whatever crashes.
     pub fn history(&self, after: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {
         self.entries(after, self.last_sequence(), limit)
+    }
+
+    /// The entry of the outgoing payment to this key.
+    pub fn sent_entry(&self, key: &OneTimeKey) -> Result<Option<Entry>, WalletError> {
+        self.read(|books| {
+            let Some(sequence) = books.sequence_of(Direction::Out, key)? else { return Ok(None) };
+            Ok(Some(books.posting(sequence)?.entry(sequence, self.0.keys.network)))
+        })
     }
 
     fn entries(&self, after: u64, last: u64, limit: usize) -> Result<Vec<Entry>, WalletError> {

@@ -182,11 +182,13 @@ impl Books {
         Ok(())
     }
 
-    fn record_name(&mut self, entry: Entry) -> Result<(), StoreError> {
+    /// Tells the payee of a payment whose `sent` event, here or at another copy, lacked it.
+    pub fn record_name(&mut self, entry: Entry) -> Result<(), StoreError> {
         let Entry { unix_ms, key, memo, kind, .. } = entry;
         let id = format!("named-{key}");
         if let Kind::Sent { transaction, to, id: payment_id } = kind
             && (payment_id.is_some() || to.is_some())
+            && self.has_event(&format!("sent-{key}"))?
             && !self.has_event(&id)?
         {
             let kind = EventKind::Named { payment_id, to, transaction };

@@ -65,6 +65,18 @@ impl Books {
         Ok(value)
     }
 
+    /// Their references, each with what the archive is to hold.
+    pub fn awaited_of_first_format(&self) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        let mut offers = Vec::new();
+        for (name, ()) in self.store.range(AWAITED, &[], usize::MAX)? {
+            let invoice = self.invoice(&String::from_utf8_lossy(&name))?;
+            if let Some(invoice) = invoice.filter(|it| it.terms.is_of_first_format()) {
+                offers.push((invoice.reference.clone(), self.to_archive(&invoice)?));
+            }
+        }
+        Ok(offers)
+    }
+
     /// Shows an invoice as it stands, ahead of its events.
     pub fn foresee(
         &mut self,

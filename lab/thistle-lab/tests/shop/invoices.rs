@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use thistle_bench::Api;
 use thistle_history::FaultKind;
+use thistle_store::{DiskStore, Store, StoreExt, Table};
 
 use crate::market::{Market, address, assert_fails, copy_folder};
 
@@ -205,4 +206,27 @@ fn in_an_outage_what_cannot_be_known_is_unknown_and_no_two_copies_take_one_refer
         assert_eq!(known(&market, api, "during")["amount"], winner["amount"]);
     }
     assert_fails(api, "/v1/invoices/never", None, 404, "no invoice");
+}
+
+#[test]
+fn deposits_that_come_during_an_upgrade_name_their_invoices_of_the_first_format() {
+    let mut market = Market::open(None);
+    let (to, accounts) = (address(&market.shop), ["a", "b", "c", "d"]);
+    market.reopen_shop(None, |market| {
+        let books = market.shop_folder().join("shop/books");
+        std::fs::remove_dir_all(&books).unwrap();
+        let mut store = DiskStore::open(&books).unwrap();
+        // So many that archiving them takes longer than collecting.
+        for reference in (0..5000).map(|it| it.to_string()).chain(accounts.map(str::to_owned)) {
+            store.save(Table(1), reference.as_bytes(), &(1000_u64, 0_u64));
+        }
+        store.sync().unwrap();
+        for account in accounts {
+            market.pay(account, &to, 7, &format!("invoice:{account}"));
+        }
+    });
+    for event in market.events(&market.shop.full, 4) {
+        let told = json!([event["type"], event["invoice"]["received"]]);
+        assert_eq!(told, json!(["received", 7]), "it names no invoice: {event}");
+    }
 }

@@ -8,7 +8,7 @@ use thistle_money::Amount;
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Payment, Receipt, Seed, Wallet};
 
-use crate::market::{Market, address};
+use crate::market::{LIMIT, Market, address};
 
 /// Runs `work` in a copy of the shop's wallet, which does nothing more until it is run again.
 fn run_copy<T>(market: &Market, disk: &MemoryStore, work: impl AsyncFnOnce(&Wallet) -> T) -> T {
@@ -74,4 +74,10 @@ fn a_payment_that_is_archived_minutes_late_is_named_by_an_event() {
         Vec::from_iter(events[1..].iter().map(told)),
         [json!(["sent", 7, key]), json!(["named", 0, key])]
     );
+    // A shop that changes copies skips the restored one's `sent`, which has the payee.
+    let restored = market.restore_shop("restored");
+    let has_name =
+        |_: &_| market.events(&restored.full, 2).iter().any(|it| it["id"] == events[2]["id"]);
+    let named = market.fleet.wait_until(LIMIT, "the restored copy names it", has_name);
+    named.expect("another copy has no `named` event");
 }
