@@ -16,4 +16,4 @@ Two near copies could pass one hand between them and keep a third out, so there 
 **What is left.** Writers that have raised the same hand still race each other. A hand in a stalled cell does nothing.
 `many_busy_copies_let_a_far_one_write` in `crates/wallet/tests/wallet/crowds.rs` shows the first, and is expected to fail: five near copies keep a far one out for all of 30 s.
 
-**An attempt that failed.** With a third hand, raised after eight losses, the far copy was still out after 30 s. A fix needs a queue with a place for each writer.
+**Attempts that failed.** With a third hand, raised after eight losses, the far copy was still out after 30 s. With one raised after 8 s of waiting, it took 25 s. A fix needs a queue with a place for each writer.
