@@ -292,9 +292,7 @@ impl Life {
         let ticket = self.ticket.as_ref().filter(|_| fact.seat.stage == Stage::SEATED);
         let admission = ticket.map(|(_, admission)| Box::new(admission.clone()));
         context.send_seats(jury, &Message::Petition { fact: *fact, admission });
-        if context.seat().is_some_and(|own| context.has_moved(&own)) {
-            sightings::spread(context, fact.position(), fact.seat.peer());
-        }
+        sightings::tell_neighbours(context, fact.seat.address);
         // A live seat is in its own jury.
         votes.endorse_if_spared(context, *fact);
     }

@@ -137,6 +137,9 @@ pub enum Message {
     SeekOwn,
     /// Those that I have.
     Found(Vec<Fact>),
+
+    /// [`Self::Sighted`], in the mover's own words, for an address that is less public than its seat's.
+    Withdrawn { peer: Peer, signature: Signature },
 }
 
 impl Message {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use thistle_crypto::PublicKey;
+use thistle_crypto::{Hash, PublicKey, Signature, hash};
 use thistle_overlay::{Peer, Position, Seat};
 
 use crate::context::Context;
@@ -16,9 +16,29 @@ use crate::message::Message;
 /// How many groups' worth of nodes around a mover are told.
 const TOLD_GROUPS: usize = 2;
 
-/// Tells the nodes around `position` where its node may be.
-pub fn spread(context: &mut Context, position: Position, peer: Peer) {
-    context.send_seats(&told(context, position), &Message::Sighted(peer));
+/// What a mover signs. It holds only until its seat next changes.
+fn digest(context: &Context, peer: Peer) -> Option<Hash> {
+    let rank = context.book.get(&peer.key)?.rank();
+    Some(hash("thistle/withdrawn", &(context.network, peer, rank)))
+}
+
+fn sighting(peer: Peer, signature: Option<Signature>) -> Message {
+    signature.map_or(Message::Sighted(peer), |signature| Message::Withdrawn { peer, signature })
+}
+
+/// If this node has moved: its seat, and its word that it is at `address`.
+fn own_word(context: &Context, address: SocketAddr) -> Option<(Seat, Message)> {
+    let own = context.seat().filter(|own| context.has_moved(own))?;
+    let peer = Peer { key: context.key, address };
+    let digest = digest(context, peer).filter(|_| !knocks::may_name(own.peer(), address));
+    Some((own, sighting(peer, digest.map(|digest| context.secret.sign(&digest)))))
+}
+
+/// If this node has moved, tells the nodes around it where it asks to be.
+pub fn tell_neighbours(context: &mut Context, address: SocketAddr) {
+    if let Some((own, word)) = own_word(context, address) {
+        context.send_seats(&told(context, own.position), &word);
+    }
 }
 
 fn told(context: &Context, position: Position) -> Vec<Seat> {
@@ -27,11 +47,10 @@ fn told(context: &Context, position: Position) -> Vec<Seat> {
 
 /// If this node has moved, has one contact pass that on. Its neighbours may all have moved too.
 pub fn tell_contact(context: &mut Context) {
-    if context.seat().is_some_and(|own| context.has_moved(&own))
+    if let Some((_, word)) = own_word(context, context.address)
         && let Some(contact) = context.any_contact()
     {
-        let own = Peer { key: context.key, address: context.address };
-        context.send(contact, &Message::Sighted(own));
+        context.send(contact, &word);
     }
 }
 
@@ -51,8 +70,8 @@ pub fn located(context: &mut Context, key: PublicKey, echo: u64, address: Socket
     let peer = Peer { key, address };
     let is_news = echo == nonce(context, peer) && context.book.reroute(peer);
     // If both have moved, the other has yet to find this node.
-    if is_news && context.seat().is_some_and(|own| context.has_moved(&own)) {
-        context.send(peer, &Message::Sighted(Peer { key: context.key, address: context.address }));
+    if is_news && let Some((_, word)) = own_word(context, context.address) {
+        context.send(peer, &word);
     }
     is_news
 }
@@ -61,27 +80,42 @@ pub fn located(context: &mut Context, key: PublicKey, echo: u64, address: Socket
 ///
 /// One such word must not make this node send there. But a jury that has moved into a private
 /// network all at once has nobody else to bring it together, so `f+1` of one group may.
+/// The neighbour's own signature counts as one of them.
 #[derive(Default)]
 pub struct Sightings(BTreeMap<(PublicKey, PublicKey), SocketAddr>);
 
 impl Sightings {
-    /// Takes [`Message::Sighted`].
-    pub fn sighted(&mut self, context: &mut Context, from: Peer, peer: Peer) {
+    /// Takes [`Message::Sighted`] or [`Message::Withdrawn`].
+    pub fn sighted(
+        &mut self,
+        context: &mut Context,
+        from: Peer,
+        peer: Peer,
+        signature: Option<Signature>,
+    ) {
         let roster = context.book.roster();
         let (Some(&teller), Some(&seat)) = (roster.get(&from.key), roster.get(&peer.key)) else {
             return;
         };
         let may_name = knocks::may_name(from, peer.address);
-        if seat.address != peer.address && (may_name || self.is_attested(context, teller, peer)) {
+        if seat.address != peer.address
+            && (may_name || self.is_attested(context, teller, peer, signature))
+        {
             locate(context, peer);
         }
         if may_name && from.key == peer.key {
-            spread(context, seat.position, peer);
+            context.send_seats(&told(context, seat.position), &sighting(peer, signature));
         }
     }
 
     /// Notes the word of `teller`, if this node is itself moving to such an address.
-    fn is_attested(&mut self, context: &Context, teller: Seat, peer: Peer) -> bool {
+    fn is_attested(
+        &mut self,
+        context: &Context,
+        teller: Seat,
+        peer: Peer,
+        signature: Option<Signature>,
+    ) -> bool {
         let is_concerned = |own: Seat| {
             context.has_moved(&own)
                 && knocks::may_name(Peer { address: context.address, ..own.peer() }, peer.address)
@@ -91,6 +125,10 @@ impl Sightings {
             return false;
         }
         self.0.insert((peer.key, teller.key), peer.address);
+        let claim = digest(context, peer).zip(signature);
+        if claim.is_some_and(|(digest, signature)| peer.key.verify(&digest, &signature)) {
+            self.0.insert((peer.key, peer.key), peer.address);
+        }
         let agrees = |seat: &Seat| self.0.get(&(peer.key, seat.key)) == Some(&peer.address);
         context.book.witnesses(teller.position, agrees).is_some()
     }

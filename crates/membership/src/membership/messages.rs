@@ -200,7 +200,10 @@ impl Membership {
                     context.send(from, &page);
                 }
             }
-            Message::Sighted(peer) => self.sightings.sighted(context, from, peer),
+            Message::Sighted(peer) => self.sightings.sighted(context, from, peer, None),
+            Message::Withdrawn { peer, signature } => {
+                self.sightings.sighted(context, from, peer, Some(signature))
+            }
             Message::Located { nonce, address } => {
                 if sightings::located(context, from.key, nonce, address) {
                     votes.roster_changed(context);

@@ -67,6 +67,12 @@ fn messages_keep_their_encoding() {
         Message::Failing { position: Position(2) }.encode(),
         [1, 25, 2, 0, 0, 0, 0, 0, 0, 0]
     );
+    let (peer, signature) = (fact().seat.peer(), Signature([3; 64]));
+    let sighted = &Message::Sighted(peer).encode()[2..];
+    assert_eq!(
+        Message::Withdrawn { peer, signature }.encode(),
+        [&[1, 30], sighted, &[3; 64]].concat()
+    );
     assert_eq!(
         hash("pin", &encoded).to_string(),
         "90544ab66f22546f3c588e6899fca066885af9c41e89c0668507d038e72fcb36"

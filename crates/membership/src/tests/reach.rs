@@ -81,6 +81,22 @@ fn a_whole_group_that_moves_from_public_addresses_to_private_ones_finds_itself_a
 }
 
 #[test]
+fn five_of_seven_that_move_to_private_addresses_find_each_other_through_the_two_that_stay() {
+    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
+    for seed in 0..5 {
+        let mut fleet = Fleet::found_at(public, 7, 2, seed);
+        (2..7).for_each(|number| fleet.kill(number));
+        for number in 2..7 {
+            fleet.nodes[number].peer.address = address(500 + number);
+            fleet.start(number);
+        }
+        fleet.run_until(seconds(30), |fleet| {
+            (2..7).all(|it| fleet.seat(it).address == address(500 + it)) && fleet.is_settled()
+        });
+    }
+}
+
+#[test]
 fn a_node_returns_to_its_operators_address_when_only_that_works() {
     let mut fleet = Fleet::found(12, 1);
     for to in [SocketAddr::new(address(500).ip(), 31_000), address(4)] {

@@ -6,10 +6,11 @@ use thistle_crypto::{PublicKey, hash};
 use thistle_overlay::Peer;
 use thistle_protocol::reach::{Message as Aside, Reason};
 
-use super::fleet::Fleet;
+use super::fleet::{Fleet, secret};
 use super::reach::forged_occupancy;
 use super::wire::seconds;
 use crate::Action;
+use crate::fact::Fact;
 use crate::message::Message;
 
 const PUBLIC: &str = "198.51.100.7:7000";
@@ -70,10 +71,26 @@ fn no_message_from_a_public_address_has_a_node_send_to_a_private_one() {
     }
 }
 
+/// Seven nodes at public addresses, of which node 0 may be on its way to another.
+fn public_fleet(moved_to: Option<&str>) -> Fleet {
+    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
+    let mut fleet = Fleet::found_at(public, 7, 2, 1);
+    if let Some(address) = moved_to {
+        fleet.kill(0);
+        // Its move is never decided.
+        fleet.filter = Some(Box::new(|_, _, message| {
+            (!matches!(message, Message::Petition { .. })).then_some(message)
+        }));
+        fleet.nodes[0].peer.address = address.parse().unwrap();
+        fleet.start(0);
+        fleet.run_for(seconds(3));
+    }
+    fleet
+}
+
 #[test]
 fn public_members_can_point_a_node_at_a_private_address_only_if_it_has_moved_there_and_three_agree()
 {
-    let public = |number: usize| SocketAddr::from(([198, 51, 100, number as u8], 7000));
     for (moved_to, tellers, target, expected) in [
         (Some("10.9.0.1:7000"), 3, "10.9.0.9:1", 1),
         (Some("10.9.0.1:7000"), 2, "10.9.0.9:1", 0),
@@ -81,22 +98,32 @@ fn public_members_can_point_a_node_at_a_private_address_only_if_it_has_moved_the
         (Some(THIRD_PARTY), 3, "10.9.0.9:1", 0),
         (None, 3, "10.9.0.9:1", 0),
     ] {
-        let mut fleet = Fleet::found_at(public, 7, 2, 1);
-        if let Some(address) = moved_to {
-            fleet.kill(0);
-            // Its move is never decided.
-            fleet.filter = Some(Box::new(|_, _, message| {
-                (!matches!(message, Message::Petition { .. })).then_some(message)
-            }));
-            fleet.nodes[0].peer.address = address.parse().unwrap();
-            fleet.start(0);
-            fleet.run_for(seconds(3));
-        }
+        let mut fleet = public_fleet(moved_to);
         let address = target.parse().unwrap();
         let sighted = Message::Sighted(Peer { address, ..fleet.nodes[6].peer });
         let words = Vec::from_iter((1..=tellers).map(|it| (fleet.nodes[it].peer, sighted.clone())));
         let sent = sent_to(&mut fleet, address, &[], &words);
         assert_eq!(sent, expected, "at {moved_to:?}, {tellers} named {target}");
+    }
+}
+
+#[test]
+fn a_movers_signature_is_one_of_the_three_only_if_it_is_its_own_and_current() {
+    for (moved_to, tellers, signer, moves, expected) in [
+        (Some("10.9.0.1:7000"), [1, 2], 6, 0, 1),
+        (Some("10.9.0.1:7000"), [1, 6], 6, 0, 0),
+        (Some("10.9.0.1:7000"), [1, 2], 2, 0, 0),
+        (Some("10.9.0.1:7000"), [1, 2], 6, 1, 0),
+        (None, [1, 2], 6, 0, 0),
+    ] {
+        let mut fleet = public_fleet(moved_to);
+        let peer = Peer { address: "10.9.0.9:1".parse().unwrap(), ..fleet.nodes[6].peer };
+        let rank = Fact { moves, ..fleet.fact(6) }.rank();
+        let digest = hash("thistle/withdrawn", &(fleet.network.id(), peer, rank));
+        let word = Message::Withdrawn { peer, signature: secret(signer).sign(&digest) };
+        let words = tellers.map(|it| (fleet.nodes[it].peer, word.clone()));
+        let sent = sent_to(&mut fleet, peer.address, &[], &words);
+        assert_eq!(sent, expected, "at {moved_to:?}, from {tellers:?}, signed by {signer}");
     }
 }
 
