@@ -310,7 +310,7 @@ impl Node {
             self.tick()?;
         }
         self.duties.advance(&mut self.shared)?;
-        if self.holes.wants_a_look(self.shared.now) {
+        if self.holes.wants_a_look(&self.shared) {
             let status = self.own_status();
             self.holes.look(&mut self.shared, &status);
         }
@@ -425,6 +425,7 @@ impl Node {
 impl Machine for Node {
     fn handle(&mut self, now: Time, from: Peer, message: Message) {
         self.shared.membership.heard_from(&from);
+        self.holes.heard_from(self.shared.now, &from.key);
         self.guarded(now, |node| node.route(from, message));
     }
 

@@ -4,18 +4,24 @@ use std::time::Duration;
 
 use thistle_protocol::Time;
 
-/// How much unused time may be spent at once.
+/// How much unused time bulk work may spend at once.
 const BURST: Duration = Duration::from_millis(20);
 
 pub(crate) struct Pacer {
     units_per_s: u32,
+    burst: Duration,
     free_at: Time,
     turn_at: Time,
 }
 
 impl Pacer {
     pub fn new(units_per_s: u32) -> Self {
-        Self { units_per_s: units_per_s.max(1), free_at: Time(0), turn_at: Time(0) }
+        Self::saving(units_per_s, BURST)
+    }
+
+    /// One that may spend at once what it has left unused for up to `burst`.
+    pub fn saving(units_per_s: u32, burst: Duration) -> Self {
+        Self { units_per_s: units_per_s.max(1), burst, free_at: Time(0), turn_at: Time(0) }
     }
 
     /// When the work done so far is paid off.
@@ -41,7 +47,7 @@ impl Pacer {
     }
 
     pub fn charge(&mut self, now: Time, units: usize) {
-        let earliest = Time(now.0.saturating_sub(BURST.as_micros() as u64));
+        let earliest = Time(now.0.saturating_sub(self.burst.as_micros() as u64));
         let cost = Duration::from_secs(units as u64) / self.units_per_s;
         self.free_at = self.free_at.max(earliest) + cost;
     }

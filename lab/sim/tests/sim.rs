@@ -157,3 +157,10 @@ fn a_fleet_whose_links_were_choked_works_off_its_backlog() {
     let report = outage(320, 20, 30, 80);
     assert!(report.p99_ms_by_10_s.iter().rev().take(2).all(|p99| *p99 < Some(1000)), "{report:?}");
 }
+
+/// It is long enough for cells all over the fleet to be listed as stalled.
+#[test]
+fn so_does_one_that_was_choked_for_longer() {
+    let report = outage(320, 20, 45, 130);
+    assert!(report.p99_ms_by_10_s.iter().rev().take(2).all(|p99| *p99 < Some(1000)), "{report:?}");
+}

@@ -5,7 +5,9 @@
 //! no chain of liars can list a cell or take one off. While nothing is stalled, nothing is sent.
 
 mod briefing;
+mod hints;
 mod inquiry;
+mod leads;
 mod own;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +21,9 @@ use thistle_protocol::{Message as Envelope, Time};
 use thistle_store::{Store, StoreExt};
 
 use self::briefing::{Briefing, SEALS_WITHIN};
-use self::inquiry::Inquiry;
+use self::hints::Hints;
+use self::inquiry::{Inquiry, ask};
+use self::leads::Leads;
 use self::own::{LISTED_AFTER, Own};
 use crate::pacer::Pacer;
 use crate::records::META;
@@ -41,11 +45,15 @@ const STEPS_PER_RECHECK: u32 = 80;
 /// are dead, so it also goes to the next few in the roster.
 const FANOUT: usize = 6;
 const SUCCESSORS: usize = 3;
-/// Bounds on the work that rumours, which may be false, can cause in one step.
-const MAX_TELLERS: usize = 16;
-const MAX_LEADS_PER_STEP: usize = 32;
-/// What clients may be sent, at 16 bytes a cell.
-const HINTED_CELLS_PER_S: u32 = 500_000;
+/// Full links make cells look stalled everywhere, so what is sent about stalls must not fill them, however
+/// many are listed. Each question draws one answer. A rumour counts once for each datagram's worth of cells.
+const QUESTIONS_PER_S: u32 = 10;
+const RUMOURS_PER_S: u32 = 2;
+const CELLS_PER_DATAGRAM: usize = 64;
+/// What was left unused for this long may be sent at once, so that news of a real loss does not wait.
+const SAVED_UP: Duration = Duration::from_secs(20);
+/// Bounds the work of one step, since a cell whose members have just been asked costs no question.
+const MAX_CELLS_PER_STEP: usize = 256;
 
 pub(crate) struct HoleList {
     own: Own,
@@ -56,13 +64,16 @@ pub(crate) struct HoleList {
     was_asked: bool,
     probed_at: Option<Time>,
     inquiry: Inquiry,
-    /// Cells to ask about, by who differed from this node on them.
-    leads: BTreeMap<PublicKey, Vec<Cell>>,
+    leads: Leads,
+    questions: Pacer,
+    rumours: Pacer,
     known: Holes,
+    /// It has changed since it was last told.
+    is_untold: bool,
     /// What clients are told, and its digest.
     listed: Holes,
     digest: u32,
-    hints: Pacer,
+    hints: Hints,
     looked_at: Time,
     look_at: Time,
     step_at: Option<Time>,
@@ -89,11 +100,14 @@ impl HoleList {
             was_asked: false,
             probed_at: None,
             inquiry: Inquiry::default(),
-            leads: BTreeMap::new(),
+            leads: Leads::default(),
+            questions: Pacer::saving(QUESTIONS_PER_S, SAVED_UP),
+            rumours: Pacer::saving(RUMOURS_PER_S, SAVED_UP),
             known: Holes::default(),
+            is_untold: false,
             listed: Holes::default(),
             digest: 0,
-            hints: Pacer::new(HINTED_CELLS_PER_S),
+            hints: Hints::new(),
             looked_at: Time(0),
             look_at: Time(0),
             step_at: None,
@@ -127,8 +141,7 @@ impl HoleList {
 
     /// Sends the list to a client whose request `id` showed the digest of another.
     pub fn correct(&mut self, shared: &mut Shared, client: Peer, id: u64, digest: u32) {
-        if digest != self.digest && self.hints.is_free(shared.now) {
-            self.hints.charge(shared.now, 2 * self.listed.cells().len());
+        if digest != self.digest && self.hints.admit(shared, &self.listed, digest) {
             // One copy goes with an answer that leaves at once, and one with an answer that waits for the disk.
             let hint = Message::Hint { id, holes: self.listed.clone() };
             send(shared, client, hint.clone());
@@ -150,37 +163,45 @@ impl HoleList {
                 let stalled = report.stalled.clone();
                 if let Some(mut news) = self.inquiry.hear(shared.now, from.key, report) {
                     news.retain(|cell| stalled.lists(cell) != self.known.lists(cell));
-                    self.follow_up(shared, from.key, news);
+                    self.follow_up(shared, from.key, news, None);
                     self.step_soon(shared);
                 }
             }
             Message::Rumour(holes) => {
-                self.follow_up(shared, from.key, holes.difference(&self.known).collect());
+                let cells = holes.difference(&self.known).collect();
+                self.follow_up(shared, from.key, cells, Some(holes));
             }
             Message::Hint { .. } => {}
         }
     }
 
-    pub fn wants_a_look(&self, now: Time) -> bool {
-        self.look_at <= now
+    /// Notes any authenticated message. It is cheap.
+    pub fn heard_from(&mut self, now: Time, key: &PublicKey) {
+        self.own.heard_from(now, key);
+    }
+
+    pub fn wants_a_look(&self, shared: &Shared) -> bool {
+        let misses_any = || shared.membership.silent_members(shared.now).next().is_some();
+        self.look_at <= shared.now || self.looked_at + WARY_LOOK <= shared.now && misses_any()
     }
 
     /// Looks at the node's own cells and neighbours, and follows up what the list does not show.
     pub fn look(&mut self, shared: &mut Shared, status: &Status) {
         if self.briefing == Briefing::Due && status.phase != Phase::Starting {
             self.briefing = Briefing::begin(shared.now, step(shared));
+            self.set_pace();
             self.own.doubt_all(shared.now + SEALS_WITHIN);
             self.step_soon(shared);
         }
         let before = self.own.report.stalled.clone();
-        if self.own.look(shared, status) {
+        if self.own.look(shared, status) && self.questions.is_free(shared.now) {
             // A member watches only some of the others, and would notice their loss much later.
             let cells = self.own.deserted(shared, Duration::ZERO);
             let groups =
                 Vec::from_iter(cells.iter().map(|cell| shared.roster().group(cell.first())));
             let members = groups.iter().flat_map(|group| group.members());
             let members = BTreeMap::from_iter(members.map(|seat| (seat.key, seat.peer())));
-            members.into_values().for_each(|member| send(shared, member, Message::Ask));
+            members.into_values().for_each(|member| ask(shared, member, &mut self.questions));
         }
         // A member that has said that it is starting counts as missing until it answers a ping.
         let is_rested = self.probed_at.is_none_or(|at| shared.now - at >= CALM_LOOK);
@@ -208,7 +229,7 @@ impl HoleList {
             !(self.own.is_ailing() || self.own.misses_any() || is_probing) && known.is_empty();
         self.looked_at = shared.now;
         self.look_at = shared.now + if is_calm && self.is_ready() { CALM_LOOK } else { WARY_LOOK };
-        self.follow_up(shared, shared.key, leads);
+        self.follow_up(shared, shared.key, leads, None);
     }
 
     /// To a node that is cut off, every cell looks deserted.
@@ -225,39 +246,52 @@ impl HoleList {
         }
         let (now, step) = (shared.now, step(shared));
         self.step_at = None;
-        self.inquiry.step(shared, step);
+        self.inquiry.step(shared, step, &mut self.questions);
         let known = self.inquiry.judge(shared, &self.known, self.is_in_touch());
-        let mut hearers = usize::from(self.tell_at <= now && !known.is_empty());
         let (is_news, is_briefed) =
             (known != self.known, matches!(self.briefing, Briefing::Until(end) if end <= now));
         if is_briefed {
             self.briefing = Briefing::Over;
+            self.set_pace();
         }
         if (is_news || is_briefed) && self.is_ready() {
             shared.records.store_mut().save(META, KEY, &known);
         }
         if is_news {
             self.believe(known);
-            self.tell_successors(shared);
-            hearers = FANOUT;
+            self.is_untold = true;
         }
-        if self.tell_at <= now {
-            self.tell_at = now + step * STEPS_PER_TELLING;
-        }
-        self.tell(shared, hearers);
-        let mut doubts = self.take_leads();
+        self.tell(shared);
+        self.leads.weigh(&self.known, |cell| self.inquiry.awaits_word_of(shared, cell));
         if self.briefing.is_under_way() {
-            doubts.insert(Prefix::of(Position(shared.rng.random()), 64).cell());
+            let cell = Prefix::of(Position(shared.rng.random()), 64).cell();
+            self.inquiry.ask_about(shared, (cell, now), &mut self.questions);
         }
         // What was only slow to start must be off the list again when a briefing ends.
         if self.recheck_at <= now || self.briefing.is_under_way() {
             self.recheck_at = now + step * STEPS_PER_RECHECK;
-            doubts.extend(self.known.cells().iter().chain(self.own.report.stalled.cells()));
+            let cells = self.known.cells().iter().chain(self.own.report.stalled.cells());
+            self.leads.recheck(cells.map(|cell| (*cell, now)));
         }
-        doubts.into_iter().for_each(|cell| self.inquiry.ask_about(shared, cell));
-        if !self.leads.is_empty() || self.inquiry.is_waiting() || self.briefing.is_under_way() {
+        for _ in 0..MAX_CELLS_PER_STEP {
+            let lead = self.questions.is_free(now).then(|| self.leads.pop(&mut shared.rng));
+            let Some(lead) = lead.flatten() else { break };
+            self.inquiry.ask_about(shared, lead, &mut self.questions);
+        }
+        let is_waiting = self.is_untold || !self.leads.is_empty() || self.inquiry.is_waiting();
+        if is_waiting || self.briefing.is_under_way() {
             self.step_soon(shared);
         }
+    }
+
+    /// Sets what may be sent. A briefing is short, happens once, and must end with the whole list.
+    fn set_pace(&mut self) {
+        let [questions, rumours] = match self.briefing.is_under_way() {
+            true => [u32::MAX; 2],
+            false => [QUESTIONS_PER_S, RUMOURS_PER_S],
+        };
+        self.questions = Pacer::saving(questions, SAVED_UP);
+        self.rumours = Pacer::saving(rumours, SAVED_UP);
     }
 
     /// A calm look waits for the node's next turn, so that an idle node wakes no more often.
@@ -279,48 +313,52 @@ impl HoleList {
         self.step_at.get_or_insert(shared.now + step(shared));
     }
 
-    fn follow_up(&mut self, shared: &mut Shared, teller: PublicKey, mut cells: Vec<Cell>) {
-        if cells.is_empty() {
+    fn follow_up(
+        &mut self,
+        shared: &mut Shared,
+        teller: PublicKey,
+        cells: Vec<Cell>,
+        rumour: Option<Holes>,
+    ) {
+        if !cells.is_empty() {
+            // An answer that comes within a step may be older than the teller's news.
+            let since = shared.now + step(shared);
+            let leads = cells.into_iter().map(|cell| (cell, since)).collect();
+            self.leads.note(&mut shared.rng, teller, leads, rumour);
+            self.step_soon(shared);
+        }
+    }
+
+    /// Tells a changed list to many nodes, and any other to one from time to time.
+    fn tell(&mut self, shared: &mut Shared) {
+        let is_due = self.tell_at <= shared.now;
+        if is_due {
+            self.tell_at = shared.now + step(shared) * STEPS_PER_TELLING;
+        }
+        if !self.rumours.is_free(shared.now) {
             return;
         }
-        // Tellers that arrive first, and cells that are named first, must not keep the others out.
-        if self.leads.len() == MAX_TELLERS {
-            let dropped = self.leads.keys().nth(shared.rng.random_range(..MAX_TELLERS)).copied();
-            self.leads.retain(|key, _| Some(*key) != dropped);
-        }
-        let start = shared.rng.random_range(..cells.len());
-        cells.rotate_left(start);
-        self.leads.insert(teller, cells);
-        self.step_soon(shared);
-    }
-
-    fn take_leads(&mut self) -> BTreeSet<Cell> {
-        let share = MAX_LEADS_PER_STEP / self.leads.len().max(1);
-        let mut taken = BTreeSet::new();
-        self.leads.retain(|_, cells| {
-            taken.extend(cells.drain(..share.min(cells.len())));
-            !cells.is_empty()
-        });
-        taken
-    }
-
-    fn tell_successors(&self, shared: &mut Shared) {
-        let (live, own) = (shared.roster().live(), shared.roster().get(&shared.key));
-        let after = own.map_or(0, |own| live.partition_point(|it| it.position <= own.position));
-        let next = live[after..].iter().chain(&live[..after]).take(SUCCESSORS);
-        for peer in Vec::from_iter(next.map(Seat::peer)) {
-            send(shared, peer, Message::Rumour(self.known.clone()));
-        }
-    }
-
-    fn tell(&self, shared: &mut Shared, hearers: usize) {
+        let (mut hearers, strangers) = match std::mem::take(&mut self.is_untold) {
+            true => (successors(shared), FANOUT),
+            false => (Vec::new(), usize::from(is_due && !self.known.is_empty())),
+        };
         let fleet = shared.roster().live().len();
-        for _ in 0..hearers.min(fleet) {
+        for _ in 0..strangers.min(fleet) {
             let index = shared.rng.random_range(..fleet);
-            let peer = Seat::peer(&shared.roster().live()[index]);
-            send(shared, peer, Message::Rumour(self.known.clone()));
+            hearers.push(shared.roster().live()[index].peer());
+        }
+        let datagrams = 1 + self.known.cells().len() / CELLS_PER_DATAGRAM;
+        self.rumours.charge(shared.now, hearers.len() * datagrams);
+        for hearer in hearers {
+            send(shared, hearer, Message::Rumour(self.known.clone()));
         }
     }
+}
+
+fn successors(shared: &Shared) -> Vec<Peer> {
+    let (live, own) = (shared.roster().live(), shared.roster().get(&shared.key));
+    let after = own.map_or(0, |own| live.partition_point(|it| it.position <= own.position));
+    live[after..].iter().chain(&live[..after]).take(SUCCESSORS).map(Seat::peer).collect()
 }
 
 fn step(shared: &Shared) -> Duration {

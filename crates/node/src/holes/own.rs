@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use foldhash::HashMap;
 use thistle_crypto::PublicKey;
 use thistle_handover::{CellState, CellStatus};
 use thistle_overlay::{Cell, Prefix};
@@ -14,11 +15,15 @@ use crate::shared::Shared;
 
 /// A restart or a short partition ends sooner than this, and is better waited out.
 pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
+/// The same, from the last word of members that say nothing. It leaves 3 s of the 30 for the news to spread.
+const STOPPED_AFTER: Duration = Duration::from_secs(27);
 
 #[derive(Default)]
 pub(super) struct Own {
     /// This node's cells that have not worked since they stalled, and from when each is reported.
     ailing: Vec<(Cell, Time)>,
+    /// When each member of its cells was last heard, or else became one. A silence is noticed much later.
+    heard: HashMap<PublicKey, Time>,
     /// Since when each silent member has been so.
     missed: BTreeMap<PublicKey, Time>,
     pub report: Report,
@@ -38,8 +43,31 @@ impl Own {
         !self.missed.is_empty()
     }
 
+    pub fn heard_from(&mut self, now: Time, key: &PublicKey) {
+        self.heard.get_mut(key).into_iter().for_each(|heard| *heard = now);
+    }
+
+    /// Returns whether another neighbour has fallen silent.
+    fn note_silences(&mut self, shared: &Shared, status: &Status) -> bool {
+        let members = status.cells.iter().flat_map(|cell| &cell.members);
+        let heard = |key| (key, self.heard.get(&key).copied().unwrap_or(shared.now));
+        self.heard = members.map(|peer| heard(peer.key)).collect();
+        let since = |(key, since)| (key, self.missed.get(&key).copied().unwrap_or(since));
+        let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
+        let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
+        self.missed = missed;
+        has_news
+    }
+
+    /// Whether a member is silent, and has long sent nothing at all. On a full link some word gets through.
+    fn has_stopped(&self, now: Time, key: &PublicKey) -> bool {
+        self.missed.contains_key(key)
+            && self.heard.get(key).is_some_and(|it| now - *it >= STOPPED_AFTER)
+    }
+
     /// Returns whether another neighbour has fallen silent.
     pub fn look(&mut self, shared: &Shared, status: &Status) -> bool {
+        let has_news = self.note_silences(shared, status);
         let (mut ailing, mut working, mut unsure) = (Vec::new(), Vec::new(), Vec::new());
         for it @ CellStatus { name, state, members, .. } in &status.cells {
             let cell: Cell = name.parse().expect("a cell's name leads back to it");
@@ -48,7 +76,10 @@ impl Own {
             let due = earlier.map(|(_, due)| *due).min();
             let due = match state {
                 _ if status.stalled.iter().any(|stall| stall.cell == *name) => {
-                    due.or(Some(shared.now + LISTED_AFTER))
+                    let stopped = members.iter().filter(|it| self.has_stopped(shared.now, &it.key));
+                    let is_lost = stopped.count() >= shared.network.quorum().witnesses();
+                    let wait = if is_lost { Duration::ZERO } else { LISTED_AFTER };
+                    due.into_iter().chain([shared.now + wait]).min()
                 }
                 CellState::Sealing | CellState::Stalled => due,
                 CellState::Sealed => {
@@ -68,18 +99,16 @@ impl Own {
             working: Holes::new(working.into_iter().map(|(cell, _)| cell)),
         };
         self.ailing = ailing;
-        let since = |(key, since)| (key, self.missed.get(&key).copied().unwrap_or(since));
-        let missed = BTreeMap::from_iter(shared.membership.silent_members(shared.now).map(since));
-        let has_news = missed.keys().any(|key| !self.missed.contains_key(key));
-        self.missed = missed;
         has_news
     }
 
-    /// The cells that have missed `f+1` members for `span`. None may be left to say so.
+    /// The cells that have missed `f+1` members for `span`, or seen them stop. None may be left to say so.
     pub fn deserted(&self, shared: &Shared, span: Duration) -> Vec<Cell> {
         let (roster, witnesses) = (shared.roster(), shared.network.quorum().witnesses());
-        let is_gone =
-            |key: &PublicKey| self.missed.get(key).is_some_and(|it| shared.now - *it >= span);
+        let is_gone = |key: &PublicKey| {
+            self.missed.get(key).is_some_and(|it| shared.now - *it >= span)
+                || self.has_stopped(shared.now, key)
+        };
         let gone = Vec::from_iter(self.missed.keys().filter(|key| is_gone(key)));
         if gone.len() < witnesses {
             return Vec::new();

@@ -95,6 +95,28 @@ fn a_healthy_network_says_nothing_of_holes_even_with_two_members_gone() {
     assert_eq!(words.get(), 0);
 }
 
+/// Such loss makes most cells look stalled.
+#[test]
+fn a_fleet_that_loses_most_messages_says_little_of_holes_and_forgets_them_afterwards() {
+    const NODES: usize = 100;
+    const LOSSY: Duration = Duration::from_secs(120);
+    let world = &mut Scene::new(NODES).world;
+    let words = Rc::new(Counter::new(0));
+    let counted = Rc::clone(&words);
+    world.filter(move |envelope| {
+        counted.update(|count| count + u64::from(matches!(envelope.message, Message::Holes(_))));
+        Verdict::Pass
+    });
+    world.set_links(Links { loss: 0.85, ..Links::default() });
+    world.run_for(LOSSY);
+    assert!(!all_list(world, Holes::is_empty), "no cell looked stalled");
+    let each_s = words.get() / NODES as u64 / LOSSY.as_secs();
+    assert!(each_s <= 20, "each node sent {each_s} words of holes a second");
+    world.set_links(Links::default());
+    world.run_for(Duration::from_secs(45));
+    assert!(all_list(world, Holes::is_empty));
+}
+
 #[test]
 fn a_node_lists_a_cell_on_the_word_of_three_of_its_members_and_not_of_two() {
     for liars in [2, 3] {

@@ -2,23 +2,27 @@
 
 use std::time::Duration;
 
-use thistle_client::Client;
+use thistle_client::{Client, Task};
+use thistle_handover::{CellState, CellStatus};
 use thistle_money::{Address, OneTimeKey};
 use thistle_node::{Node, Phase, Status};
 use thistle_overlay::Prefix;
 use thistle_protocol::holes::{Holes, Message as Word};
 use thistle_protocol::{Message, position_of};
 use thistle_store::{MemoryStore, Store, Table};
-use thistle_world::{Id, Plan, Purse, Verdict, World};
+use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::Scene;
 
 const KNOWN_WITHIN: Duration = Duration::from_secs(75);
 
-/// Whether every node lists it, but for those that are stalled throughout, and so answer no client.
+/// Whether a node is stalled throughout, and so answers no client.
+fn is_idle(status: Status) -> bool {
+    !status.cells.is_empty() && status.stalled.len() == status.cells.len()
+}
+
+/// Whether every node lists it, but for the idle.
 fn is_listed(world: &World, address: Address) -> bool {
-    let is_idle =
-        |status: Status| !status.cells.is_empty() && status.stalled.len() == status.cells.len();
     world.honest_nodes().all(|(_, node)| node.holes().contains(&address) || is_idle(node.status()))
 }
 
@@ -44,26 +48,72 @@ fn assert_stays_listed(world: &mut World, address: Address) {
     assert!(!has_lapsed, "a dead cell came off a list");
 }
 
+/// Runs until the cell is listed. Its idle members hear nothing of that if `are_deaf`. Gives the nodes that list it.
+fn await_listing(world: &mut World, address: Address, are_deaf: bool) -> Vec<Id> {
+    world.run_for(Duration::from_secs(20));
+    let idle = world.honest_nodes().filter(|(_, node)| are_deaf && is_idle(node.status()));
+    let deaf = Vec::from_iter(idle.map(|(id, _)| id));
+    let filter = world.filter(move |envelope| match envelope.message {
+        Message::Holes(Word::Own(_) | Word::Rumour(_)) if deaf.contains(&envelope.to) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert!(comes_true(world, |world| is_listed(world, address)));
+    world.run_for(Duration::from_secs(1));
+    world.lift(filter);
+    let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
+    let listers = Vec::from_iter(listers.map(|(id, _)| id));
+    assert!(!listers.is_empty());
+    assert!(!are_deaf || listers.len() < world.honest_nodes().count(), "every node has a list");
+    listers
+}
+
 #[test]
 fn a_dead_cell_stays_listed_while_all_nodes_restart() {
-    for gap in [Duration::ZERO, Duration::from_millis(500)] {
-        let (mut scene, address, lost) = lose(3, 1);
-        let world = &mut scene.world;
-        assert!(comes_true(world, |world| is_listed(world, address)));
-        world.run_for(Duration::from_secs(1));
-        let listers = world.honest_nodes().filter(|(_, node)| node.holes().contains(&address));
-        let listers = Vec::from_iter(listers.map(|(id, _)| id));
-        assert!(!listers.is_empty());
+    const BEAT: Duration = Duration::from_millis(250);
+    for (gap, are_deaf) in [(0, false), (500, false), (0, true), (500, true)] {
+        let (Scene { mut world, client }, address, lost) = lose(3, 1);
+        let world = &mut world;
+        let listers = await_listing(world, address, are_deaf);
+        let gap = Duration::from_millis(gap);
+        let beats = (gap * 27 + KNOWN_WITHIN).div_duration_f64(BEAT) as usize;
+        let keys = Vec::from_iter(healthy_keys(world).take(beats));
+        // One client has the list, and keeps asking the dead cell's members too. The others are new.
+        let old = world.client(client);
+        assert!(world.block_on(client, list_after_read(old.clone(), keys[0])).contains(&address));
+        let (reader, dead) = (old.clone(), OneTimeKey(Purse::secret(1).public()));
+        let round = Vec::from_iter(keys.iter().flat_map(|key| [dead, *key]));
+        let _reading = world.spawn(client, async move {
+            for key in round.into_iter().cycle() {
+                assert!(reader.read(key).await.is_err() || key != dead);
+                assert!(reader.holes().contains(&address), "a dead cell came off a client's list");
+            }
+        });
+        let reads = read_at_intervals(world, keys, BEAT);
         for node in world.nodes().into_iter().filter(|node| !lost.contains(node)) {
             world.crash(node);
             world.restart(node);
             world.run_for(gap);
         }
-        let lists = |world: &World, id: &Id| world.node(*id).unwrap().holes().contains(&address);
-        let has_lapsed = comes_true(world, |world| !listers.iter().all(|id| lists(world, id)));
+        // A node that had no list must first notice its stall again. Until then it is part of no quorum.
+        let lost = Vec::from_iter(lost.iter().map(|id| world.peer(*id)));
+        let is_shut = |cell: &CellStatus| {
+            cell.state != CellState::Sealed || lost.iter().all(|it| cell.members.contains(it))
+        };
+        let is_kept = |(id, node): (Id, &Node)| {
+            node.holes().contains(&address)
+                || !listers.contains(&id) && node.status().cells.iter().all(is_shut)
+        };
+        let has_lapsed = comes_true(world, |world| {
+            assert!(old.holes().contains(&address), "a dead cell came off a client's list");
+            !world.honest_nodes().all(is_kept)
+        });
         assert!(!has_lapsed, "a dead cell came off a list");
-        // A node that is stalled throughout may have had no list, and must first notice its stall again.
         assert_stays_listed(world, address);
+        for list in lists_of(reads) {
+            assert!(list.contains(&address), "a new client was served without the dead cell");
+        }
     }
 }
 
@@ -83,6 +133,19 @@ fn a_cell_is_listed_however_many_members_it_has_lost_and_dropped_when_they_retur
         world.run_for(Duration::from_secs(22));
         assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()));
     }
+}
+
+/// Their answers take longer than a step of the inquiry, and they had been given up as silent.
+#[test]
+fn a_cell_is_dropped_when_its_members_return_over_slow_links() {
+    let (mut scene, address, lost) = lose(5, 1);
+    let world = &mut scene.world;
+    assert!(comes_true(world, |world| is_listed(world, address)), "it is not listed");
+    world.set_links(Links { delay: Duration::from_millis(150), ..Links::default() });
+    lost.iter().for_each(|node| world.restart(*node));
+    world.settle();
+    world.run_for(Duration::from_secs(22));
+    assert!(world.honest_nodes().all(|(_, node)| node.holes().is_empty()), "it stays listed");
 }
 
 #[test]
@@ -178,26 +241,21 @@ async fn list_after_read(client: Client, key: OneTimeKey) -> Holes {
     Holes::clone(&client.holes())
 }
 
-/// It takes up to 15 s to notice a silence, and the stall counts from then.
+/// It takes up to 15 s to notice a silence, but the stall counts from the members' last word.
 #[test]
-fn a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed() {
-    assert_listed_after(Duration::from_secs(50));
-}
-
-#[test]
-#[should_panic(expected = "a node lists it late")] // Known bug: stall-listed-late
 fn a_dead_cell_is_listed_half_a_minute_after_its_members_stop() {
-    assert_listed_after(Duration::from_secs(30));
-}
-
-fn assert_listed_after(wait: Duration) {
     for (seed, nodes) in [(1, 10), (1, 12), (2, 30)] {
         let mut scene = Scene::of(Plan { seed, nodes, ..Plan::default() });
         let world = &mut scene.world;
         world.run_for(Duration::from_secs(20 + 2 * seed));
         let address = OneTimeKey(Purse::secret(seed).public()).address();
         world.group(address)[..3].to_vec().into_iter().for_each(|node| world.crash(node));
-        world.run_for(wait);
+        world.run_for(Duration::from_secs(20));
+        assert!(
+            world.honest_nodes().all(|(_, node)| node.holes().is_empty()),
+            "it is listed early"
+        );
+        world.run_for(Duration::from_secs(10));
         assert!(is_listed(world, address), "a node lists it late");
         let (client, key) = (world.client(scene.client), healthy_keys(world).next().unwrap());
         let list = world.block_on(scene.client, list_after_read(client, key));
@@ -225,17 +283,30 @@ fn upgrade(world: &mut World, gap: Duration) {
 fn lists_shown(world: &mut World, dead: &[Address], gap: Duration) -> Vec<Holes> {
     let keys = Vec::from_iter(healthy_keys(world).take(60));
     assert!(dead.iter().all(|address| is_listed(world, *address)));
-    let mut reads = Vec::new();
-    for (key, second) in keys.into_iter().zip(1..) {
-        let id = world.add_client();
-        let client = world.client(id);
-        reads.push(world.spawn(id, async move {
-            client.sleep(Duration::from_secs(second)).await;
-            list_after_read(client, key).await
-        }));
-    }
+    let reads = read_at_intervals(world, keys, Duration::from_secs(1));
     upgrade(world, gap);
     world.run_for(KNOWN_WITHIN);
+    lists_of(reads)
+}
+
+/// Has a new client read each key, `interval` after the one before.
+fn read_at_intervals(
+    world: &mut World,
+    keys: Vec<OneTimeKey>,
+    interval: Duration,
+) -> Vec<Task<Holes>> {
+    let read = |(key, turn)| {
+        let id = world.add_client();
+        let client = world.client(id);
+        world.spawn(id, async move {
+            client.sleep(interval * turn).await;
+            list_after_read(client, key).await
+        })
+    };
+    keys.into_iter().zip(1..).map(read).collect()
+}
+
+fn lists_of(mut reads: Vec<Task<Holes>>) -> Vec<Holes> {
     reads.iter_mut().map(|read| read.try_take().expect("a client is never served")).collect()
 }
 

@@ -163,7 +163,8 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Reply { .. } => "wallet_replies",
         Message::Reach(_) => "pings",
         Message::Replication(_) => "copying",
-        Message::Handover(_) | Message::Notice(_) | Message::Holes(_) => "hearings",
+        Message::Handover(_) | Message::Notice(_) => "hearings",
+        Message::Holes(_) => "stalls",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),
     }
 }
