@@ -94,4 +94,3 @@ Independent testers and a reviewer (models) read these.
 |---|---|
 | The simulator's excuse for losses while a bait is unruled | It waits on the product's own `abstains`, so a node that [abstains wrongly](bugs/newcomers-abstain-for-good.md) can make a seed count for safety only. Seed 48 fails without it. |
 | `a_newcomer_leaves_every_payment_under_ten_round_trips` | It has the same limit and more seeds, but no longer plays a newcomer beside a crashed member. That took 10.9 round trips. |
-| `a_dead_cell_stays_listed_while_all_nodes_restart` | Nodes that had no list [go unchecked for 75 s](bugs/restart-unlists-dead-cell.md) after the restart. It needs a check of what clients are told. |

@@ -1,9 +1,15 @@
-# Five of seven nodes that move to private addresses stay stalled
+# Five of seven nodes that moved to private addresses stayed stalled
 
-This is open. No fix has been tried, and it has no test yet.
+**Found by** an independent tester (a model) of fixes, on real processes.
 
-**Found by** an independent tester (a model) of fixes, on real processes. It repeats, and passes without its trigger.
+**How it showed.** All cells were still stalled after 130 s. Four movers recovered in 5 s, and so did five that moved to public addresses.
 
-**How it shows.** All cells are still stalled after 130 s. Four movers recover in 5 s, and so do five that move to public addresses.
+**Cause.** A node sends to a private address on the word of members at public ones only if three of one group agree, and only two had stayed.
 
-**Cause.** `Sightings::is_attested` needs three members at public addresses to vouch for a private one, and only two stayed.
+**Fix.** The mover signs its new address, those who stayed pass the signature on, and it counts as one of the three. It holds only until the seat next changes. So two liars still cannot aim a node at anything.
+
+**Tests.** `five_of_seven_that_move_to_private_addresses_find_each_other_through_the_two_that_stay` and `a_movers_signature_is_one_of_the_three_only_if_it_is_its_own_and_current`, in `crates/membership`.
+
+**Cost.** The wire has a new message, `Withdrawn`.
+
+**What is left.** With one member left at a public address, its word and the mover's are just what two liars could send. No rule can follow them and [keep strangers out](stranger-reaches-loopback-through-node.md).

@@ -19,4 +19,5 @@ A reopened cell needs 5 answers to come off, where it needed all but 2 to fall s
 **A test that was wrong.** `a_dead_cell_stays_listed_while_all_nodes_restart` excused a node with no list only while it called all its cells stalled, which it cannot do just after a restart.
 When a change of timing left two such nodes, it failed although no list had lost the cell. It now follows each node that listed the cell, with no excuse, and then holds all nodes to the old rule.
 An independent reviewer (a model) agreed that the old test was wrong, and found the new one stricter for those nodes but weaker for the others, which go unchecked for 75 s.
-Whether such a node's empty list can mislead a client just after its restart is untested.
+The test now checks those from the restart on: each must list the cell, or be sealed in no cell that could give a quorum. Two more rounds make sure that there are such nodes.
+It also checks what clients are told: one that has the list must keep it, and a new one every 250 ms must get it with its first answer. The system needed no change.

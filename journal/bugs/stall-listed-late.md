@@ -6,15 +6,17 @@
 
 **Cause.** An idle node misses a neighbour within 15 s. The 30 s were then counted from its next look at the list, up to 15 s later. And a rumour to 6 random nodes often left one node out, until a later telling.
 
-**Fix.** The 30 s count from the first unanswered ping. A changed list also goes to the next 3 nodes in the roster.
+**Fix.** A node notes when it last heard each member of its cells. It reports a stall once three have sent nothing at all for 27 s, and any other stall after 30 s as before. It looks at once when it misses one.
+A changed list also goes to the next 3 nodes in the roster.
 
-**Test.** `a_dead_cell_is_listed_half_a_minute_after_its_members_are_missed`, in `crates/node/tests/node/lasting_holes.rs`.
+**Test.** `a_dead_cell_is_listed_half_a_minute_after_its_members_stop`, in `crates/node/tests/node/lasting_holes.rs`.
 
-On 10 real processes with 3 killed, wallets now knew after 45, 47 and 47 s.
+**Cost.** An idle member's last word may be 5 s older than its stop, so an outage of 22 s can be listed. `checks/user` therefore excuses an audit that meets a list from 20 s into an outage, and no longer from 30.
+Each change of the list takes 3 more messages from each node.
 
-**Cost.** 3 more messages from each node for each change of the list.
+**What stays.** With 5 or more lost, too few are left to say so, and each node must wait out their silence for itself. That can take about a minute.
 
-**What stays open.** That is later than the 30 s that 0.3.0's manual gave. An attempt counted 27 s from the missing members' last word, which listed cells after 22 to 29 s.
-But after 30 s of choked links, messages about stalls and handovers then filled the links for good: `a_fleet_whose_links_were_choked_works_off_its_backlog` failed. That is worse, so it was undone.
-Those messages have no bound on their rate, so by inference a longer choke may start the same storm today. They need one before this is tried again.
-`a_dead_cell_is_listed_half_a_minute_after_its_members_stop` is expected to fail.
+| Attempt | Outcome |
+|---|---|
+| Count 30 s from the first unanswered ping | Wallets of 10 real processes knew after 45 to 47 s. |
+| Count 27 s from the last word before a silence, whatever is heard later | Links that were choked for 30 s had cells listed all over the fleet, which set off [a storm](stall-words-fill-the-links.md). It was undone. With the storm fixed, it still doubled the time to recover. |
