@@ -139,7 +139,7 @@ pub enum Message {
     Found(Vec<Fact>),
 
     /// [`Self::Sighted`], in the mover's own words, for an address that is less public than its seat's.
-    Withdrawn { peer: Peer, signature: Signature },
+    Withdrawn(Peer, Signature),
 }
 
 impl Message {

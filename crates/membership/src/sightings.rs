@@ -23,7 +23,7 @@ fn digest(context: &Context, peer: Peer) -> Option<Hash> {
 }
 
 fn sighting(peer: Peer, signature: Option<Signature>) -> Message {
-    signature.map_or(Message::Sighted(peer), |signature| Message::Withdrawn { peer, signature })
+    signature.map_or(Message::Sighted(peer), |signature| Message::Withdrawn(peer, signature))
 }
 
 /// If this node has moved: its seat, and its word that it is at `address`.

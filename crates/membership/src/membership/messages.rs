@@ -201,9 +201,7 @@ impl Membership {
                 }
             }
             Message::Sighted(peer) => self.sightings.sighted(context, from, peer, None),
-            Message::Withdrawn { peer, signature } => {
-                self.sightings.sighted(context, from, peer, Some(signature))
-            }
+            Message::Withdrawn(peer, it) => self.sightings.sighted(context, from, peer, Some(it)),
             Message::Located { nonce, address } => {
                 if sightings::located(context, from.key, nonce, address) {
                     votes.roster_changed(context);

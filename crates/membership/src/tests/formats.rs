@@ -70,7 +70,7 @@ fn messages_keep_their_encoding() {
     let (peer, signature) = (fact().seat.peer(), Signature([3; 64]));
     let sighted = &Message::Sighted(peer).encode()[2..];
     assert_eq!(
-        Message::Withdrawn { peer, signature }.encode(),
+        Message::Withdrawn(peer, signature).encode(),
         [&[1, 30], sighted, &[3; 64]].concat()
     );
     assert_eq!(

@@ -120,7 +120,7 @@ fn a_movers_signature_is_one_of_the_three_only_if_it_is_its_own_and_current() {
         let peer = Peer { address: "10.9.0.9:1".parse().unwrap(), ..fleet.nodes[6].peer };
         let rank = Fact { moves, ..fleet.fact(6) }.rank();
         let digest = hash("thistle/withdrawn", &(fleet.network.id(), peer, rank));
-        let word = Message::Withdrawn { peer, signature: secret(signer).sign(&digest) };
+        let word = Message::Withdrawn(peer, secret(signer).sign(&digest));
         let words = tellers.map(|it| (fleet.nodes[it].peer, word.clone()));
         let sent = sent_to(&mut fleet, peer.address, &[], &words);
         assert_eq!(sent, expected, "at {moved_to:?}, from {tellers:?}, signed by {signer}");
