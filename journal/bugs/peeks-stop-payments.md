@@ -17,3 +17,4 @@ The first fix gave each subnet 1 MiB and had no total. Three subnets then drew 2
 **Cost.** An audit, a restore or a shop gets at most 4 MiB a second from one node, and all together 8, however fast its link is.
 
 **What stays.** About 15 addresses can take all of that, and so hold up replies of over 8 KiB, such as a full archive page. The assured bytes of about 130 would fill a link of 100 Mbit/s. A `Prepare` still rewrites its whole slot on disk.
+`nor_do_they_keep_a_large_one_from_it` is expected to fail.

@@ -15,6 +15,7 @@
 On a full link it waits 2 s for each answer, and paces long lists to clients that already have one.
 
 **Tests.** `a_fleet_that_loses_most_messages_says_little_of_holes_and_forgets_them_afterwards`, in `crates/node/tests/node/holes.rs`, and the simulator's `so_does_one_that_was_choked_for_longer`.
+Single runs with chokes of 120 s and 300 s also worked off their backlogs, about 4 and 6.5 minutes after the links were freed.
 
 **Cost.** A list whose cells have over 200 members takes longer than 20 s to check. After 4 quick changes of a list, the next is told up to 4.5 s late. A node with a full link takes 16 s to give up a silent group, and not 2.
 

@@ -88,25 +88,34 @@ fn small_requests_from_three_subnets_leave_room_on_a_link_of_100_mbit() {
 
 #[test]
 fn forty_subnets_neither_fill_that_link_nor_keep_a_modest_reply_from_another() {
-    const MODEST_BYTES: usize = 4000;
+    assert_served_beside_forty_subnets(4000);
+}
+
+#[test]
+#[should_panic(expected = "another subnet goes without")] // Known bug: peeks-stop-payments
+fn nor_do_they_keep_a_large_one_from_it() {
+    assert_served_beside_forty_subnets(100_000);
+}
+
+fn assert_served_beside_forty_subnets(reply_bytes: usize) {
     let mut scene = Scene::new(7);
     let (flooders, node) = ([(); 40].map(|()| scene.world.add_client()), scene.world.nodes()[0]);
     let other = scene.client;
     // The smaller ones take whatever the largest leave.
     let peeks =
         [1, 4, 16, 64].map(|part| store_in_slot(&mut scene, other, MAX_SLOT_VALUE_BYTES / part));
-    let modest = store_in_slot(&mut scene, other, MODEST_BYTES);
+    let wanted = store_in_slot(&mut scene, other, reply_bytes);
     scene.world.run_for(Duration::from_secs(1));
     let bytes = |it: &Envelope| it.message.encode().len();
     let sent = sum(&mut scene, move |it| if flooders.contains(&it.to) { bytes(it) } else { 0 });
-    let served = sum(&mut scene, move |it| usize::from(it.to == other && bytes(it) > MODEST_BYTES));
+    let served = sum(&mut scene, move |it| usize::from(it.to == other && bytes(it) > reply_bytes));
     for round in 0..80 {
         for flooder in flooders {
             let peek = peeks[round % 10 % peeks.len()].clone();
             scene.world.send(flooder, node, Message::request(round as u64, GroupId::NONE, peek));
         }
         if round % 20 == 9 {
-            flood(&mut scene, other, node, std::iter::once(modest.clone()));
+            flood(&mut scene, other, node, std::iter::once(wanted.clone()));
         }
         scene.world.run_for(Duration::from_millis(25));
     }
