@@ -17,9 +17,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
+use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
+use thistle_store::StoreError;
 
-use crate::books::Books;
+use crate::books::{Books, UNCHECKED};
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
@@ -168,10 +170,21 @@ impl Freshness {
     pub fn are_coins_checked(&self, books: &Books) -> bool {
         books.doubted_coins == 0 && books.strays == self.surveyed.get()
     }
+
+    /// Whether each coin in reach has answered, and those still in doubt are spent. Only a first input
+    /// or a page says what became of them.
+    pub fn is_walk_stuck(&self, books: &Books) -> Result<bool, StoreError> {
+        for (_, key) in books.range::<OneTimeKey>(UNCHECKED, &[], usize::MAX)? {
+            if !books.frost.hides(&key) && books.unspent(&key)?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(books.strays == self.surveyed.get())
+    }
 }
 
 impl Wallet {
-    /// Whether this copy began from the seed alone, and has never yet been up to date.
+    /// Whether this copy began from the seed alone, and has yet to find all that no stalled cell hides.
     pub fn is_restoring(&self) -> bool {
         self.0.books.borrow().totals.restoring
     }

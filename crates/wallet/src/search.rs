@@ -98,9 +98,11 @@ impl<'a> Search<'a> {
             self.coins.check(fence).await?;
             let (is_online, is_answered) =
                 (wallet.is_online(), wallet.0.claims.are_all_answered(None));
+            let hides_records = wallet.hides_records();
             let (is_checked, is_restored) = wallet.write(|books| {
                 let is_checked = freshness.are_coins_checked(books);
-                if found.is_ok() && is_answered && is_checked {
+                let has_ended = is_checked || (hides_records && freshness.is_walk_stuck(books)?);
+                if found.is_ok() && is_answered && has_ended {
                     lost_intents.set(false);
                     (books.totals.restoring, books.totals.was_online) = (false, is_online);
                 }

@@ -346,3 +346,35 @@ fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
     assert!(town.world.block_on(server.id, look));
     assert_eq!(server.wallet.balance().spendable.0, 30);
 }
+
+#[test]
+fn a_restore_ends_although_a_hole_hides_the_first_input_and_the_page_of_a_payment() {
+    let scene = |world_seed| {
+        let mut town = Town::new(world_seed, 20, &[(1, 600), (1, 400), (1, 50)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let mut coins = payer.wallet.coins().unwrap();
+        coins.sort_by_key(|coin| coin.amount);
+        let [spare, second, first] = [0, 1, 2].map(|at| coins[at].key.address());
+        let lost = town.world.group(first)[..3].to_vec();
+        let falls_in = |address| lost.iter().all(|it| town.world.group(address).contains(it));
+        let [receipts, payment] = [0u64, 1].map(|place| lasting(&town, 1, (1u8, place)));
+        let is_apart = ![spare, second, receipts, inbox_of(&payer)].into_iter().any(falls_in);
+        (falls_in(payment) && is_apart).then_some((town, payer, shop, first))
+    };
+    let (mut town, payer, shop, first) = (1..200).find_map(scene).unwrap();
+    town.send(&payer, plain(&shop, 990)).unwrap();
+    town.sync(&payer);
+    town.crash(&payer);
+    let (lost, _) = town.make_hole(first);
+
+    let restored = town.seed_only(1);
+    assert_eq!(town.try_sync(&restored).unwrap().unfinished, 1, "the second input is in doubt");
+    let balance = restored.wallet.balance();
+    assert!(balance.has_stalled_records && !balance.complete && balance.spendable == Amount(50));
+    assert!(!restored.wallet.is_restoring(), "no sync can find more");
+
+    town.reopen(&lost);
+    let restored = town.run_again(&restored);
+    town.sync(&restored);
+    assert_eq!(restored.wallet.balance(), settled(60));
+}
