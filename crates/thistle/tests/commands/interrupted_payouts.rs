@@ -392,3 +392,17 @@ fn no_refusal_advises_finishing_a_cancelled_payout() {
     folder.refuses("wallet --dir alice payout pay.csv --id march", "was taken over");
     assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
 }
+
+#[test]
+fn what_a_status_recalls_is_known_to_a_watch_only_copy() {
+    let scene = scene();
+    scene.copy("alice", "office");
+    scene.rebuild("watch", "watcher", "wallet --dir alice view-key");
+    after_each_kill(&scene, |arguments, _| {
+        let knows = |copy| {
+            let status = format!("wallet --dir {copy} payout {arguments} --status");
+            scene.folder.output(&status).status.success()
+        };
+        assert!(!knows("office") || knows("watcher"), "it was not archived");
+    });
+}

@@ -44,6 +44,10 @@ impl Run<'_> {
             let answer = finality(&client, *key).await;
             (answer != Finality::Unknown).then_some(answer != Finality::NotYet)
         })?;
+        if may_sync {
+            // Copies that cannot sign learn only there whom the recalled batches paid.
+            self.session.try_to_archive()?;
+        }
         results.report_collection(&outcomes, &answers)
     }
 }
