@@ -2,8 +2,8 @@
 
 use thistle_money::Amount;
 
-use crate::Wallet;
 use crate::books::UNTOLD;
+use crate::{Wallet, WalletError};
 
 /// What a wallet has. Incoming money that its payer could still destroy is never spendable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,5 +40,19 @@ impl Wallet {
             has_stalled_records: self.hides_records(),
             complete,
         }
+    }
+
+    /// What is spendable, with the change that is on its way back. Pending income may never come.
+    pub fn funds(&self) -> Amount {
+        let Balance { spendable, pending, .. } = self.balance();
+        let income = self.0.books.borrow().totals.unsettled_units;
+        Amount(spendable.0.saturating_add(pending.0.saturating_sub(income)))
+    }
+
+    /// Returns what is spendable, once that is `needed` or no more change comes back. A stalled cell may
+    /// hold it for good.
+    pub async fn await_change(&self, needed: Amount) -> Result<Amount, WalletError> {
+        let lacking = || needed.min(self.funds()).0.saturating_sub(self.balance().spendable.0);
+        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| self.balance().spendable)
     }
 }

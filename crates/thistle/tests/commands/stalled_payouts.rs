@@ -337,3 +337,36 @@ fn a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden() 
     assert_eq!(pages, 1, "the refusal would outlast the stall");
     assert_eq!(folder.json(&format!("{payout} --again"))["paid"], 1);
 }
+
+#[test]
+fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    stall.payer(None, 1, |_| ());
+    let is_spared = |number: u32| {
+        let seed = Seed(hash("donor", &number).0);
+        let address = address_of(&seed, stall.network);
+        folder.run(&format!("wallet --dir net/treasury send {address} 500"));
+        stall.restore("donor", &seed);
+        let coins = stall.look("donor", |wallet| wallet.coins().unwrap());
+        coins.iter().all(|coin| !stall.hides(&coin.key.0))
+    };
+    assert!((0..100).any(is_spared));
+    // Of so many payments, some would be settled into the cell.
+    let alice = stall.look("alice", |wallet| wallet.address());
+    folder.write("income", &format!("address,amount\n{}", format!("{alice},1\n").repeat(400)));
+    folder.run("wallet --dir donor payout income");
+    stall.begin();
+    folder.output("wallet --dir alice sync");
+    let balance = stall.look("alice", |wallet| wallet.balance());
+    assert!(balance.pending >= Amount(TOKEN), "{balance:?}");
+
+    let (payee, units) = (stall.payee(), balance.spendable.0 / (ROWS_PER_BATCH as u64 + 1) + 1);
+    let rows = format!("{payee},{},wage\n", Amount(units)).repeat(ROWS_PER_BATCH + 1);
+    folder.write("wages", &format!("address,amount,memo\n{rows}"));
+    let payout = "wallet --dir alice payout wages --decimal point";
+    let dry_run = folder.output(&format!("{payout} --dry-run"));
+    assert_eq!(dry_run.status.code(), Some(1), "the dry run counts on it");
+    folder.refuses(payout, "add funds");
+    assert_eq!(stall.look("alice", |wallet| wallet.register().unwrap().0.len()), 0);
+}

@@ -6,7 +6,6 @@ use std::collections::{BTreeSet, HashSet};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use thistle_money::Amount;
 use thistle_program::output::notice;
 use thistle_wallet::{IdUse, OrderState, RegisterEnd, Wallet, WalletError};
 
@@ -81,7 +80,7 @@ impl<'a> Run<'a> {
             rivals.extend(self.foreign_marker().and_then(|marker| marker.id_to_close(&past)));
             let unpaid = plan.batches.iter().filter(|batch| !batch.is_paid);
             let needed = results::total(unpaid.clone());
-            let is_short = needed > self.funds();
+            let is_short = needed > self.session.wallet.funds();
             // Before the sync, the rivals' own orders may hold the money that seems to be lacking.
             if !rivals.is_empty() && (!is_short || !may_sync) {
                 self.take_over(rivals, &past, progress)?;
@@ -99,11 +98,17 @@ impl<'a> Run<'a> {
             if !std::mem::replace(&mut may_sync, true) || paid.len() > known {
                 continue;
             }
-            let funds = self.funds();
+            let funds = self.session.wallet.funds();
             ensure!(
                 needed <= funds,
                 "the unpaid rows need {needed} tokens, but the wallet has {funds}; add funds and \
                  run it again"
+            );
+            let at_hand = self.ask(async |wallet| wallet.await_change(needed).await)?;
+            ensure!(
+                needed <= at_hand,
+                "the unpaid rows need {needed} tokens, but only {at_hand} are spendable until an \
+                 earlier payment ends; add funds, or run it again later"
             );
             let mut pages = register::takeover_pages(&progress.closed)?;
             pages.extend(register::pages(&plan.to_register(&past))?);
@@ -299,11 +304,5 @@ impl<'a> Run<'a> {
         let asked = client.timeout(self.patience(), question(wallet));
         let answer = self.session.block_on(asked)?;
         Ok(answer.context("too few nodes answered in time")??)
-    }
-
-    /// What is spendable, with the change that is on its way back.
-    pub(super) fn funds(&self) -> Amount {
-        let balance = self.session.wallet.balance();
-        Amount(balance.spendable.0.saturating_add(balance.pending.0))
     }
 }

@@ -173,7 +173,7 @@ impl<'a> Run<'a> {
                 needed.push(&*batch);
             }
         }
-        let is_covered = results::total(needed.into_iter()) <= self.funds();
+        let is_covered = results::total(needed.into_iter()) <= self.session.wallet.funds();
         results.rehearse(&outcomes, self.session.wallet.balance(), is_covered, taken_over)
     }
 

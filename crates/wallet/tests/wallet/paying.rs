@@ -14,6 +14,7 @@ use thistle_wallet::{
 };
 use thistle_world::Verdict;
 
+use crate::orders::ask_and_give_up;
 use crate::town::{Holder, ROUND_TRIP, Town, named, plain, recipient, request, seed, settled};
 
 /// Pays `count` times, `gap` apart, and returns the round trips that each took to be final.
@@ -299,4 +300,22 @@ fn one_sync_merges_a_bounded_share_of_many_coins_and_leaves_nothing_pending() {
     // With no sync in between, the payment has to merge the rest for itself.
     town.send(&shop, plain(&payer, 1500)).unwrap();
     town.drain(&payer, 1500);
+}
+
+#[test]
+fn change_is_awaited_only_for_as_long_as_it_may_be_coming() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let at_hand = |town: &mut Town| {
+        let wallet = payer.wallet.clone();
+        town.world.block_on(payer.id, async move { wallet.await_change(Amount(500)).await })
+    };
+    let lost = town.world.filter(|it| match request(it) {
+        Some(Request::Write { .. }) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    ask_and_give_up(&mut town, &payer, named("order", &shop, 100));
+    assert_eq!((payer.wallet.funds(), at_hand(&mut town)), (Amount(900), Ok(Amount::ZERO)));
+    town.world.lift(lost);
+    assert_eq!(at_hand(&mut town), Ok(Amount(900)));
 }
