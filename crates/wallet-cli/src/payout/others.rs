@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::months::Month;
 use super::plan::{File, Plan};
-use super::register::{Booking, Mark, Name, Past};
+use super::register::{Booking, Digest, Mark, Name, Past, ROWS_PER_BATCH};
 
 fn month_of(name: &Name) -> Option<Month<'_>> {
     let Name::Given(id) = name else { return None };
@@ -25,6 +25,13 @@ impl Other<'_> {
             theirs.number != ours.number
                 || theirs.year.zip(ours.year).is_some_and(|it| it.0 != it.1)
         })
+    }
+
+    /// Whether its batches are numbered from the first to a last one, as all those of one file are.
+    pub fn is_whole_file(&self, digest: Digest) -> bool {
+        let ids: HashSet<_> = self.bookings.iter().map(|it| &it.id).collect();
+        (0..ids.len()).all(|number| ids.contains(&digest.batch_id(number)))
+            && self.bookings.iter().any(|it| it.rows.len() < ROWS_PER_BATCH)
     }
 
     /// The rows of the batches whose ids are `wanted`.
@@ -60,6 +67,14 @@ impl<'a> Others<'a> {
             }
         }
         Others { all, past }
+    }
+
+    /// The latest payout with such a row, and those that may be later, since they have no date.
+    pub fn latest_with(&self, is_wanted: impl Fn(Mark) -> bool) -> HashSet<&'a Name> {
+        let found = self.all.iter().rev().filter(|it| it.rows(|_| true).any(&is_wanted));
+        let mut found = found.peekable();
+        let Some(last) = found.peek().map(|it| it.began) else { return HashSet::new() };
+        found.filter(|it| !self.past.is_before(it.began, last)).map(|it| it.name).collect()
     }
 
     /// The payouts whose rows one of this name pays again: last month's, and those before it. If the

@@ -114,6 +114,10 @@ impl Past {
                     }
                 }
             }
+            if before_gap == Some(number + 1) {
+                // The next booking may be hidden.
+                past.just_ended.clear();
+            }
         }
         let is_undated = |id: &String| registered.get(id).is_none_or(|(_, it)| it.is_copied());
         let old =
@@ -182,6 +186,11 @@ impl Past {
     pub fn is_before(&self, earlier: usize, later: usize) -> bool {
         let is_mixed = earlier < self.undated && later >= self.undated;
         earlier < later && (!is_mixed || self.after_gaps.is_none_or(|place| later >= place))
+    }
+
+    /// Whether the booking at `place` is, or may be, younger than another.
+    pub fn may_be_after(&self, place: usize, other: usize) -> bool {
+        place != other && !self.is_before(place, other)
     }
 }
 

@@ -87,6 +87,7 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
             advice,
         )?;
     }
+    ensure_no_hidden_row_changes(plan, past, &others, leave)?;
     if !leave.ignore_unfinished {
         let advice = match meets_cancelled {
             true => {
@@ -175,6 +176,36 @@ fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<()> {
     )
 }
 
+/// A payout's name is on its page. So beside an unread place, batches with no name may be its own: late
+/// rows if it had begun by then, or else a part of its first file. A whole one would have been recognised.
+fn ensure_no_hidden_row_changes(
+    plan: &Plan,
+    past: &Past,
+    others: &Others,
+    leave: Leave,
+) -> Result<()> {
+    let Some(after_gaps) = past.after_gaps else { return Ok(()) };
+    let had_begun = plan.batches.iter().any(|it| it.place.is_some_and(|at| at < after_gaps));
+    let older = others.followed_by(&plan.payout);
+    let may_be_ours = |it: &&Other| match it.name {
+        Name::Forgotten(digest) => {
+            had_begun || !(leave.again || older.contains(it.name) || it.is_whole_file(*digest))
+        }
+        _ => false,
+    };
+    let new = plan.batches.iter().filter(|it| it.place.is_none()).flat_map(Batch::present);
+    let hidden = others.all.iter().filter(may_be_ours).flat_map(|it| it.rows(|_| true));
+    let (payees, amounts): (HashSet<_>, HashSet<_>) = hidden.map(|it| (it.payee, it.units)).unzip();
+    let alike = new.filter(|(it, _)| payees.contains(&it.payee) || amounts.contains(&it.units));
+    let problem = "its address or its amount was paid by a batch whose --id is not known";
+    refuse(
+        alike.map(|(_, row)| (row.line, problem.to_owned())),
+        &format!("may change rows of {} that are booked in a stalled cell", plan.payout),
+        "What is paid cannot be changed. If `history` shows that these rows are still owed, pay them \
+         from a file of their own, with a new --id and --again",
+    )
+}
+
 /// A row that corrects every cell of another shares nothing with it, and would be paid beside it. So
 /// while a payout is spared, each row must stand for one that the takeover ends.
 fn ensure_takeover_spares_no_target(
@@ -237,6 +268,11 @@ fn cross_off<K: Eq + std::hash::Hash>(
     marks.retain(|mark| !of_rows.take(&key(*mark)));
 }
 
+/// All of a row but its address.
+fn terms(mark: Mark) -> (u64, [u8; 4]) {
+    (mark.units, mark.memo)
+}
+
 /// The rows that a plan has yet to pay.
 struct Due<'a> {
     by_payee: HashMap<[u8; 12], Vec<(Mark, &'a Row)>>,
@@ -283,22 +319,20 @@ impl<'a> Due<'a> {
             excuses.push((others.followed_by(ended.name), Some(heirs)));
         }
         // The payout that the user means to take over may have been finished meanwhile.
-        let shares =
-            |it: &&Other| it.rows(|_| true).any(|it| self.by_payee.contains_key(&it.payee));
-        let meant = others.all.iter().rfind(shares).map(|it| it.name);
-        let meant = meant.filter(|_| is_takeover && !self.past.end.may_be_hidden);
-        let readdressed = self.readdressed(others, is_ended);
-        let readdressed = readdressed.filter(|_| is_takeover && !self.past.end.may_be_hidden);
+        let meant = others.latest_with(|it| is_takeover && self.by_payee.contains_key(&it.payee));
+        let ours: HashSet<_> = self.rows().map(|(mark, _)| terms(mark)).collect();
+        let mistaken = others.latest_with(|it| is_takeover && ours.contains(&terms(it)));
         let mut problems = BTreeMap::new();
         for other in &others.all {
             let lines =
                 excuses.iter().filter(|it| it.0.contains(other.name)).map(|it| it.1.as_ref());
             let Some(excused) = lines.collect::<Option<Vec<_>>>() else { continue };
             let found = is_takeover.then(|| self.found_paid_by(other)).into_iter().flatten();
-            let moved = readdressed.iter().filter(|it| it.0 == other.name).flat_map(|it| &it.1);
-            let found = found.chain(moved.map(|line| (*line, ANOTHER_ADDRESS)));
+            let moved =
+                mistaken.contains(other.name).then(|| self.readdressed(other, others, is_ended));
+            let found = found.chain(moved.into_iter().flatten());
             let is_veiled = other.rows(|id| self.past.veiled.contains(id)).next().is_some();
-            let alike = self.paid_by(other, is_ended, meant == Some(other.name));
+            let alike = self.paid_by(other, is_ended, meant.contains(other.name));
             for (line, shared) in found.chain(self.overtaken_by(other)).chain(alike) {
                 let says_less = shared == ADDRESS && problems.contains_key(&line);
                 if !says_less && !excused.iter().any(|lines| lines.contains(&line)) {
@@ -328,7 +362,7 @@ impl<'a> Due<'a> {
         let key = |mark: Mark| (mark.payee, mark.memo);
         let unpaid: HashSet<Mark> = ended.rows(is_ended).collect();
         let mut left = Tally::of(ended.rows(is_ended).map(key));
-        let later = others.all.iter().filter(|it| it.began > ended.began);
+        let later = others.all.iter().filter(|it| self.past.may_be_after(it.began, ended.began));
         for mark in later.flat_map(|it| it.rows(move |id| !is_ended(id))).chain(self.done()) {
             left.take(&key(mark));
         }
@@ -341,33 +375,28 @@ impl<'a> Due<'a> {
     fn found_paid_by(&self, other: &Other) -> Vec<(u64, &'static str)> {
         let found = || other.rows(|id| self.past.unreported.contains(id));
         let payees: HashSet<_> = found().map(|it| it.payee).collect();
-        let terms: HashSet<_> = found().map(|it| (it.units, it.memo)).collect();
+        let paid: HashSet<_> = found().map(terms).collect();
         let mut closed = Tally::of(other.rows(|id| !self.past.paid.contains(id)));
         let problem = |(mark, row): (Mark, &Row)| match payees.contains(&mark.payee) {
             true => Some((row.line, ADDRESS)),
-            false => {
-                terms.contains(&(mark.units, mark.memo)).then_some((row.line, ANOTHER_ADDRESS))
-            }
+            false => paid.contains(&terms(mark)).then_some((row.line, ANOTHER_ADDRESS)),
         };
         self.rows().filter(|(mark, _)| !closed.take(mark)).filter_map(problem).collect()
     }
 
-    /// The latest payout that has the amount and memo of a row, and the lines that may be its paid rows
-    /// with another address: those that correct no row which it, or a later one, has left unpaid.
-    /// Each unpaid row has one correction.
-    fn readdressed<'o>(
+    /// The lines that may be rows which `other` has paid, with another address: those that correct no
+    /// row which it, or a later one, has left unpaid. Each unpaid row has one correction.
+    fn readdressed(
         &self,
-        others: &Others<'o>,
+        other: &Other,
+        others: &Others,
         is_ended: impl Fn(&String) -> bool + Copy,
-    ) -> Option<(&'o Name, Vec<u64>)> {
-        let terms = |mark: Mark| (mark.units, mark.memo);
-        let ours: HashSet<_> = self.rows().map(|(mark, _)| terms(mark)).collect();
-        let shares = |it: &Other| it.rows(|_| true).any(|mark| ours.contains(&terms(mark)));
-        let since = &others.all[others.all.iter().rposition(shares)?..];
-        let paid = since[0].rows(|id| self.past.paid.contains(id));
+    ) -> Vec<(u64, &'static str)> {
+        let since = others.all.iter().filter(|it| !self.past.may_be_after(other.began, it.began));
+        let paid = other.rows(|id| self.past.paid.contains(id));
         let (paid_terms, paid_rows): (HashSet<_>, HashSet<_>) =
             paid.map(|it| (terms(it), it)).unzip();
-        let mut unpaid: Vec<Mark> = since.iter().flat_map(|it| it.rows(is_ended)).collect();
+        let mut unpaid: Vec<Mark> = since.flat_map(|it| it.rows(is_ended)).collect();
         let mut rows: Vec<_> = self.rows().collect();
         rows.sort_by_key(|(_, row)| row.line);
         cross_off(&mut rows, &mut unpaid, |mark| mark);
@@ -376,14 +405,15 @@ impl<'a> Due<'a> {
         cross_off(&mut rows, &mut unpaid, |mark| (mark.payee, mark.memo));
         cross_off(&mut rows, &mut unpaid, terms);
         let moved = rows.into_iter().filter(|(mark, _)| paid_terms.contains(&terms(*mark)));
-        let lines = moved.map(|(_, row)| row.line);
-        Some((since[0].name, lines.collect()))
+        moved.map(|(_, row)| (row.line, ANOTHER_ADDRESS)).collect()
     }
 
     /// The booked lines whose addresses `other` has booked and paid since. It took them over, under
     /// release 0.3.0, which closed nothing.
     fn overtaken_by(&self, other: &Other) -> Vec<(u64, &'static str)> {
-        let is_older = |it: &&Batch| !it.is_paid && it.place.is_some_and(|at| at < other.began);
+        let is_older = |it: &&Batch| {
+            !it.is_paid && it.place.is_some_and(|at| self.past.may_be_after(other.began, at))
+        };
         let mut rows =
             self.plan.batches.iter().filter(is_older).flat_map(Batch::present).peekable();
         if rows.peek().is_none() {
@@ -391,7 +421,11 @@ impl<'a> Due<'a> {
         }
         let paid: HashSet<_> =
             other.rows(|id| self.past.paid.contains(id)).map(|it| it.payee).collect();
-        rows.filter(|(it, _)| paid.contains(&it.payee)).map(|(_, it)| (it.line, ADDRESS)).collect()
+        let shared = match other.began < self.past.undated {
+            true => "its address, perhaps in a takeover that a stalled cell hides,",
+            false => ADDRESS,
+        };
+        rows.filter(|(it, _)| paid.contains(&it.payee)).map(|(_, it)| (it.line, shared)).collect()
     }
 
     /// The lines that may be rows which `other` has paid, each with what they share. Equal rows can

@@ -85,6 +85,10 @@ impl Treasury {
         let mut booking = self.past.bookings.pop().unwrap();
         booking.payout = Name::Forgotten(Digest::in_id(&booking.id).unwrap());
         self.past.add_unregistered(booking);
+        self.hide_next_place();
+    }
+
+    fn hide_next_place(&mut self) {
         self.past.end.may_be_hidden = true;
         self.past.after_gaps = Some(self.past.bookings.len());
     }
@@ -174,7 +178,8 @@ fn an_archive_that_may_hide_a_whole_payout_books_nothing_without_again() {
     treasury.pay("march", &[(1, 10)]);
     (treasury.past.end.may_be_hidden, treasury.past.end.may_hide_payments) = (true, true);
     assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
-    assert!(treasury.try_refusal("slip", &[(1, 11)], IGNORE).contains("may be hidden"));
+    assert!(treasury.try_refusal("slip", &[(1, 11)], IGNORE).contains("a second time"));
+    assert!(treasury.try_refusal("slip", &[(2, 11)], IGNORE).contains("may be hidden"));
     assert_eq!(treasury.run("april", &[(1, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
 }
 
@@ -579,4 +584,72 @@ fn a_takeover_that_would_end_nothing_pays_without_the_option_or_with_again() {
     assert!(error.contains("would not end the payout with --id \"march\""), "{error}");
     assert_eq!(treasury.pay("bonus", &[(3, 12)]), 1);
     assert_eq!(treasury.run("more", &[(2, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
+}
+
+#[test]
+fn an_unread_place_does_not_let_a_takeover_correct_a_row_that_has_gone_through() {
+    for fix in [(1, 12), (2, 10)] {
+        let mut treasury = Treasury::default();
+        treasury.pay("march", &[(1, 10)]);
+        treasury.hide_next_place();
+        assert!(treasury.try_refusal("fix", &[fix], IGNORE).contains("a second time"));
+    }
+}
+
+#[test]
+fn a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id() {
+    for leave in [Leave::default(), IGNORE, AGAIN] {
+        let mut treasury = Treasury::default();
+        treasury.pay("march", &[(1, 10)]);
+        treasury.pay("march", &[(1, 10), (2, 20)]);
+        treasury.hide_last_booking();
+        treasury.run("bonus", &[(9, 1)], IGNORE, 9).unwrap();
+        treasury.past.end.may_be_hidden = false;
+        for late in [(2, 25), (3, 20)] {
+            let error = treasury.try_refusal("march", &[(1, 10), late], leave);
+            assert!(error.contains("row 3:") && error.contains("stalled cell"), "{error}");
+        }
+        assert_eq!(treasury.pay("march", &[(1, 10), (2, 20)]), 0);
+        assert_eq!(treasury.pay("march", &[(1, 10), (3, 30)]), 1);
+        assert_eq!(treasury.pay("difference", &[(2, 5)]), 1);
+    }
+}
+
+#[test]
+fn a_paid_row_of_a_hidden_payout_that_was_cut_short_is_not_changed_under_its_id() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
+    treasury.past.bookings.pop();
+    treasury.hide_last_booking();
+    treasury.past.end.may_be_hidden = false;
+    treasury.refuses("march", &[(1, 11)], "stalled cell");
+    assert_eq!(treasury.run("bonus", &[(1, 11)], AGAIN, 9).unwrap(), 1);
+}
+
+#[test]
+fn a_correction_whose_booking_is_hidden_is_not_paid_once_more() {
+    for (fix, second_fix) in [((1, 10), (1, 11)), ((2, 100), (3, 100))] {
+        let mut treasury = Treasury::default();
+        treasury.run("march", &[(1, 100)], Leave::default(), 0).unwrap();
+        treasury.run("fix", &[fix], IGNORE, 9).unwrap();
+        treasury.hide_last_booking();
+        assert!(treasury.try_refusal("fix-2", &[second_fix], IGNORE).contains("a second time"));
+    }
+}
+
+#[test]
+fn a_row_that_0_3_0_took_over_is_not_paid_beside_a_hidden_correction() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 100)], Leave::default(), 0).unwrap();
+    treasury.run("fix", &[(1, 10)], IGNORE, 9).unwrap();
+    treasury.past.closed.clear();
+    treasury.hide_last_booking();
+    treasury.refuses("march", &[(1, 100)], "perhaps in a takeover");
+}
+
+#[test]
+fn a_takeover_before_an_unread_place_may_have_booked_its_rows_there() {
+    let pages = register::takeover_pages(&[("a".to_owned(), false)]).unwrap();
+    let ended = |before_gap| Past::of(&pages, before_gap, &[], None).unwrap().just_ended.len();
+    assert_eq!([None, Some(0), Some(1)].map(ended), [1, 1, 0]);
 }
