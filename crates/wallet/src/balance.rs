@@ -15,8 +15,8 @@ pub struct Balance {
     pub pending: Amount,
     /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
     pub frozen: Amount,
-    /// A stalled cell holds an inbox, a page of the archive or a key that a note pays, and may hide payments from before it
-    /// stalled. No sync makes the balance `complete` until it reopens.
+    /// A stalled cell holds an inbox, a page of the archive, a coin's key or a key that a note pays, and may
+    /// hide payments from before it stalled. No sync makes the balance `complete` until it reopens.
     pub has_stalled_records: bool,
     /// Whether this copy is up to date. If not, the amounts may be too high or too low.
     pub complete: bool,

@@ -6,7 +6,7 @@
 //!    the archive, and has looked at every coin since it last learnt of one that it had missed;
 //! 2. no coin is in doubt, unless it is shown as frozen;
 //! 3. every note has had an answer; and
-//! 4. no stalled cell may hide a note, a page, or that a note's payment is final.
+//! 4. no stalled cell may hide a note, a page, a coin's spend, or that a note's payment is final.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
@@ -193,6 +193,13 @@ impl Wallet {
         self.knows(&Scope::Coins, self.0.freshness.knows_the_past()) && !self.hides_records()
     }
 
+    fn is_hidden(&self, scope: &Scope) -> bool {
+        match scope {
+            Scope::Coins => self.hides_records(),
+            _ => self.may_hide_payments(scope.memo()),
+        }
+    }
+
     fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {
         let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
         knows_the_past
@@ -234,7 +241,7 @@ impl Wallet {
             if outlook == Outlook::Hidden {
                 return outlook;
             }
-            self.knows(scope, outlook == Outlook::Complete) && !self.hides_records()
+            self.knows(scope, outlook == Outlook::Complete) && !self.is_hidden(scope)
         };
         if is_confirmed { Outlook::Complete } else { Outlook::Behind }
     }
@@ -253,7 +260,7 @@ impl Wallet {
     /// A look that fails raises a doubt, which only a search that begins later can end.
     async fn await_look(&self, scope: &Scope, patience: Duration) -> bool {
         let (freshness, deadline) = (&self.0.freshness, self.now() + patience);
-        let is_hopeless = || self.may_hide_payments(scope.memo());
+        let is_hopeless = || self.is_hidden(scope);
         let is_confirmed = || self.knows(scope, freshness.knows_the_past()) && !is_hopeless();
         let confirm = async {
             (scope.memo().is_none() || self.look_by(&Scope::News, deadline).await)

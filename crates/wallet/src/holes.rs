@@ -83,12 +83,13 @@ impl Wallet {
         Ok(())
     }
 
-    /// Whether a stalled cell may hold payments that this copy has not counted.
+    /// Whether a stalled cell may hold payments, in or out, that this copy has not counted. Another copy
+    /// may have spent a coin before its slot stalled.
     pub(crate) fn hides_records(&self) -> bool {
-        self.may_hide_payments(None)
+        self.0.books.borrow().frost.hides_a_coin() || self.may_hide_payments(None)
     }
 
-    /// The same for those with one memo, or with any.
+    /// The same for incoming payments with one memo, or with any.
     pub(crate) fn may_hide_payments(&self, memo: Option<&str>) -> bool {
         let books = self.0.books.borrow();
         let holes = &books.frost.holes;

@@ -25,6 +25,11 @@ impl Frost {
         !self.holes.is_empty() && self.holes.contains(&key.address())
     }
 
+    /// Whether some coin is frozen by its own key, and not only by a parent.
+    pub fn hides_a_coin(&self) -> bool {
+        self.coins.keys().any(|key| self.hides(key))
+    }
+
     pub(super) fn take_in(&mut self, coin: &Coin) {
         let parents = coin.origin.summary.iter().flat_map(|summary| &summary.keys);
         let is_frozen = parents.chain([&coin.input.key]).any(|key| self.hides(key));

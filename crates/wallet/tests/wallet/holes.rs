@@ -161,6 +161,49 @@ fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when
 }
 
 #[test]
+fn a_coin_in_a_hole_may_be_spent_so_no_balance_is_complete_but_receipts_are() {
+    // Keys fall at random, and the scene is a hole that has the coin, and no inbox or page.
+    let scene = |world_seed| {
+        let mut town = Town::new(world_seed, 60, &[(1, 1000)]);
+        let (payer, owner) = (town.create(1), town.create(2));
+        let paid = town.send(&payer, plain(&owner, 100)).unwrap().outputs[0].key;
+        town.sync(&owner);
+        let (coin, inbox) = (keys_of(&owner)[0], owner.wallet.address().inbox_key());
+        let lost = town.world.group(coin.address())[..3].to_vec();
+        let falls_in = |at: Address| lost.iter().all(|it| town.world.group(at).contains(it));
+        let pages = (0..10u64).map(|place| lasting(&town, 2, (1u8, place)));
+        let flags = (0..4u32).map(|flag| lasting(&town, 2, (2u8, flag)));
+        let inboxes = [inbox, thistle_client::spare_inbox(&inbox).1].map(|it| Address::of(&it));
+        let is_apart = !pages.chain(flags).chain(inboxes).chain([paid.address()]).any(falls_in);
+        is_apart.then_some((town, payer, owner, coin))
+    };
+    let (mut town, payer, owner, coin) = (1..40).find_map(scene).unwrap();
+    town.send(&owner, plain(&payer, 40)).unwrap();
+    town.crash(&owner);
+    let (lost, _) = town.make_hole(coin.address());
+
+    let restored = town.restore(2);
+    let unsure =
+        Balance { frozen: Amount(100), has_stalled_records: true, complete: false, ..settled(0) };
+    assert_eq!(restored.wallet.balance(), unsure, "it counts a spent coin");
+    for is_online in [false, true] {
+        if is_online {
+            town.go_online(&restored);
+        }
+        let (wallet, patience) = (restored.wallet.clone(), Duration::from_secs(20));
+        let answers = town.world.block_on(restored.id, async move {
+            let has_all = wallet.has_all_receipts(patience).await;
+            let has_some = wallet.has_receipts_with("invoice:a", patience).await;
+            (wallet.checked_balance(patience).await, has_all, has_some)
+        });
+        assert_eq!(answers, (unsure, true, true));
+    }
+    town.reopen(&lost);
+    town.sync(&restored);
+    assert_eq!(restored.wallet.balance(), settled(60));
+}
+
+#[test]
 fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
