@@ -235,6 +235,20 @@ impl Books {
         self.move_cursors(|cursors| cursors.last_event = sequence);
     }
 
+    /// Releases before 0.4.0 did not mark the `sent` events that lack their payees.
+    pub(super) fn mark_unnamed_events(&mut self) -> Result<(), StoreError> {
+        for after in (0..self.cursors.last_event).step_by(MOST_SEARCHED) {
+            for event in self.events(after, MOST_SEARCHED)?.iter().filter(|it| !it.is_incoming) {
+                if let Facts { id, payment_id: None, to: None, .. } = event.facts()?
+                    && id.starts_with("sent-")
+                {
+                    self.store.put(EVENT_IDS, id.as_bytes(), UNNAMED.to_vec());
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Up to `limit` events after `after`.
     pub fn events(&self, after: u64, limit: usize) -> Result<Vec<Stored>, StoreError> {
         let found = self.store.range(EVENTS, &after.saturating_add(1).to_be_bytes(), limit)?;

@@ -75,6 +75,7 @@ impl Books {
         }
         if version < FORMAT_VERSION {
             books.complete_paid_invoices(version == 1)?;
+            books.mark_unnamed_events()?;
             books.move_cursors(|_| {});
             books.sync()?;
         }

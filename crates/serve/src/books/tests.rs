@@ -157,6 +157,29 @@ fn a_sent_event_that_lacked_its_payee_is_followed_by_one_that_names_it() {
     assert!(books.page(0, 9, true).unwrap().events.is_empty());
 }
 
+#[test]
+fn a_nameless_sent_event_of_an_earlier_release_is_named_after_the_upgrade() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    let transaction = thistle_money::TxId(Hash([2; 32]));
+    let sent = |key, id: Option<&str>| Entry {
+        kind: Kind::Sent { transaction, to: None, id: id.map(str::to_owned) },
+        ..received(key, 7, "")
+    };
+    for entry in [sent(0, None), sent(1, Some("v"))] {
+        let id = format!("sent-{}", entry.key);
+        books.record(entry).unwrap();
+        books.store.put(EVENT_IDS, id.as_bytes(), Vec::new());
+    }
+    books.store.save(HEAD, b"head", &(2_u8, &books.owner, books.cursors));
+    books.sync().unwrap();
+    drop(books);
+    let mut books = open(&folder, 1).unwrap();
+    books.record(sent(0, Some("w"))).unwrap();
+    books.record(sent(1, Some("v"))).unwrap();
+    assert_eq!(field(&books.page(0, 9, false).unwrap(), "payment_id"), json!([null, "v", "w"]));
+}
+
 /// What the books would archive of invoice `a`, beside its terms.
 fn past(books: &Books) -> Option<Past> {
     let value = books.to_archive(&books.invoice("a").unwrap().unwrap()).unwrap();
