@@ -4,7 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_program::output::Format;
-use thistle_wallet::{Cancelled, InvalidPayment, MAX_ID_BYTES, SendError, Wallet, WalletError};
+use thistle_wallet::{
+    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, PaymentUri, SendError, Wallet, WalletError,
+};
 
 use crate::patience::Patience;
 use crate::untold::Untold;
@@ -22,6 +24,8 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     let Args { id, patience } = args;
     let session = &mut Session::open_in(patience.bound(directory))?;
     let earlier = Untold::list(session)?;
+    let is_ordered =
+        !matches!(session.wallet.order(id)?, OrderState::Unknown | OrderState::Refused(_));
     let is_id = (1..=MAX_ID_BYTES).contains(&id.len());
     let is_booked = session.wallet.payout_names()?.values().any(|name| name == id);
     ensure!(is_id || is_booked, SendError::Invalid(InvalidPayment::Id));
@@ -42,6 +46,13 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         ),
     };
     let is_send = earlier.iter().any(|untold| untold.id == *id);
+    ensure!(
+        is_ordered
+            || batches > 0
+            || PaymentUri::parse(id, session.client().network().id()).is_err(),
+        "this is an address, and a payment to it is NOT stopped unless this was also \
+         its --id. `cancel` the payment's id, which `history` shows"
+    );
     if !is_send
         && let Some(batch) = payout::nameless_batch(session)?
         && batch != *id

@@ -3,6 +3,7 @@
 mod cancel;
 mod cells;
 pub mod decoders;
+mod meanwhile;
 mod passphrase;
 mod patience;
 mod payout;

@@ -1,13 +1,13 @@
 //! Being paid: addresses, requests, notes and `sync`.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use qrcode::QrCode;
 use qrcode::render::unicode::Dense1x2;
 use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport, WalletError};
+use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport, Waiting, WalletError};
 
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
@@ -108,6 +108,13 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
         "part of the network did not answer, so some coins or payments are unfinished. \
          Nothing is lost, and the rest can be spent; run `sync` again later"
     );
+    if let Some(order) = session.wallet.orders()?.iter().find(|it| it.waiting == Waiting::Stalled) {
+        bail!(
+            "the payment with the id {:?} is not finished, and waits for a stalled cell. It goes on \
+             if that reopens, unless you `cancel` it. `history` shows all that wait",
+            order.id
+        );
+    }
     ensure!(!balance.has_stalled_records, report::STALLED_RECORDS);
     ensure!(
         balance.complete,

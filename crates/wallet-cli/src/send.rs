@@ -14,6 +14,7 @@ use thistle_wallet::{
 
 use crate::Session;
 use crate::cancel::in_time;
+use crate::meanwhile::Meanwhile;
 use crate::patience::Patience;
 use crate::report::STALLED_RECORDS;
 use crate::untold::{Batches, Untold, tell_unpaid};
@@ -54,6 +55,15 @@ struct Asked {
 }
 
 impl Asked {
+    fn is_alike(&self, untold: &Untold) -> bool {
+        let has_amount = self.request.amount.map_or(untold.is_all, |it| it == untold.amount);
+        untold.address == self.request.address && has_amount
+    }
+
+    fn has_id(&self, id: &str) -> bool {
+        matches!(&self.naming, Naming::Given(own) | Naming::Request(own) if own == id)
+    }
+
     /// Whether this may be a repeat of a send with the same address and amount.
     ///
     /// Someone whose `send` was cut short may type it again with a memo or an id added or left out. Only
@@ -97,18 +107,36 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
     let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
     let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
+    let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
     let batches = Batches::list(&session)?;
-    let outcome = pay(&mut session, &asked, &args.patience, began_unix_ms, format);
+    refuse_queued_repeat(&meanwhile, &asked)?;
+    let outcome = pay(&mut session, &asked, &meanwhile, &args.patience, began_unix_ms, format);
     // Nothing may fail a command whose payment is made.
     let _ = batches.tell_unpaid(&session, |_| true);
     outcome
 }
 
+/// A repeat under the same id needs no guard, and gets that id's receipt.
+fn refuse_queued_repeat(meanwhile: &Meanwhile, asked: &Asked) -> Result<()> {
+    for paid in meanwhile.read()? {
+        ensure!(
+            asked.has_id(&paid.id) || !(asked.is_alike(&paid) && asked.may_repeat(&paid)),
+            "another `send` of {} tokens to this address had not ended when this one began, and has \
+             paid, with the id {:?}. This one was taken for its repeat. Nothing more was paid; to \
+             pay a second time, run this again",
+            paid.amount,
+            paid.id
+        );
+    }
+    Ok(())
+}
+
 fn pay(
     session: &mut Session,
     asked: &Asked,
+    meanwhile: &Meanwhile,
     patience: &Patience,
     began_unix_ms: u64,
     format: Format,
@@ -116,7 +144,9 @@ fn pay(
     let Asked { request, naming, .. } = asked;
     let has_own_id = matches!(naming, Naming::Given(_));
     let mut earlier = Untold::list(session)?;
-    let this = match find_repeat(session, &earlier, asked, patience)? {
+    let repeat = find_repeat(session, &earlier, asked, meanwhile, patience)?;
+    let was_untold = repeat.is_some();
+    let this = match repeat {
         Some(repeat) => repeat,
         None => begin(session, request, naming, patience)?,
     };
@@ -137,10 +167,15 @@ fn pay(
     if this.is_minted || !(was_under_way || is_paid) {
         this.keep(session)?;
     }
+    if !(was_under_way || is_paid || this.is_minted) {
+        session.wallet.set_has_given_amount(&this.id, !this.is_all)?;
+    }
+    let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
     let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
     let failure = match send(session, &this.payment(), refusal, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
             session.archive_payments()?;
+            pass_on()?;
             already_paid(naming, Some(&receipt))
         }
         Ok(receipt) => {
@@ -148,7 +183,10 @@ fn pay(
             session.archive_payments()?;
             // This payment is made, so nothing that follows may fail the command.
             let _ = tell_unpaid(session, &earlier);
-            this.release(session);
+            match pass_on() {
+                Ok(()) => this.release(session),
+                Err(error) => notice!("{error:#}"),
+            }
             return Ok(());
         }
         Err(SendError::IdReused) if !has_own_id => already_paid(naming, None),
@@ -167,6 +205,7 @@ fn find_repeat(
     session: &mut Session,
     earlier: &[Untold],
     asked: &Asked,
+    meanwhile: &Meanwhile,
     patience: &Patience,
 ) -> Result<Option<Untold>> {
     let Asked { request, naming, .. } = asked;
@@ -187,15 +226,11 @@ fn find_repeat(
             earlier.push(old);
         }
     }
-    let is_alike = |untold: &&Untold| {
-        let has_amount = request.amount.map_or(untold.is_all, |amount| amount == untold.amount);
-        untold.address == request.address && has_amount
-    };
     let is_this = |untold: &Untold| match naming {
-        Naming::Given(id) | Naming::Request(id) => *id == untold.id,
         Naming::Minted => untold.is_minted,
+        _ => asked.has_id(&untold.id),
     };
-    let mut alike: Vec<_> = earlier.iter().filter(is_alike).collect();
+    let mut alike: Vec<_> = earlier.iter().filter(|it| asked.is_alike(it)).collect();
     alike.sort_by_key(|untold| !is_this(untold));
     for untold in alike {
         let has_memo = untold.memo == request.memo;
@@ -204,12 +239,14 @@ fn find_repeat(
             OrderState::Refused(_) if is_this(untold) => untold.release(session),
             OrderState::Refused(_) => {}
             _ if is_this(untold) && has_memo => return Ok(Some(untold.clone())),
-            _ if asked.may_repeat(untold) => refuse_twin(session, untold, state, patience)?,
+            _ if asked.may_repeat(untold) => {
+                refuse_twin(session, untold, state, meanwhile, patience)?
+            }
             _ => {}
         }
     }
     if request.amount.is_none() {
-        refuse_old_twins(session, request, naming, patience)?;
+        refuse_old_twins(session, request, naming, meanwhile, patience)?;
     }
     Ok(None)
 }
@@ -219,6 +256,7 @@ fn refuse_old_twins(
     session: &mut Session,
     request: &PaymentUri,
     naming: &Naming,
+    meanwhile: &Meanwhile,
     patience: &Patience,
 ) -> Result<()> {
     for twin in Untold::minted_in_store(session, request.address)? {
@@ -234,7 +272,7 @@ fn refuse_old_twins(
             twin.amount,
             twin.id
         );
-        refuse_twin(session, &twin, state, patience)?;
+        refuse_twin(session, &twin, state, meanwhile, patience)?;
     }
     Ok(())
 }
@@ -255,6 +293,7 @@ fn refuse_twin(
     session: &mut Session,
     twin: &Untold,
     state: OrderState,
+    meanwhile: &Meanwhile,
     patience: &Patience,
 ) -> Result<()> {
     let receipt = match state {
@@ -266,6 +305,7 @@ fn refuse_twin(
         },
         _ => bail!(under_way(twin)),
     };
+    meanwhile.add(twin)?;
     Err(twin.fail(session, &already_paid(&Naming::Minted, receipt.as_ref())))
 }
 
@@ -314,10 +354,17 @@ fn begin(
 
 /// A send would only wake the id's order, which someone who corrects a slip still has time to cancel.
 fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Result<()> {
-    let OrderState::UnderWay(order) = session.wallet.order(id)? else { return Ok(()) };
+    let state = session.wallet.order(id)?;
+    let is_all_anew = request.amount.is_none() && session.wallet.has_given_amount(id)?;
+    ensure!(
+        !(is_all_anew && matches!(state, OrderState::Paid(_))),
+        "the id {id:?} has paid an amount that was given, and not `all`. Nothing more was paid; to \
+         send the rest, use a new --id"
+    );
+    let OrderState::UnderWay(order) = state else { return Ok(()) };
     let is_asked = |it: &Recipient| is_twin(request, it) && it.memo == request.memo;
     ensure!(
-        matches!(&order.recipients[..], [sole] if is_asked(sole)),
+        matches!(&order.recipients[..], [sole] if is_asked(sole) && !is_all_anew),
         "an earlier payment with the id {id:?} and another address, amount or memo is still under \
          way, so this command began no other. `history` shows it. Any `sync` or `send` goes on with \
          that one, unless you `cancel` its id first; then send this one with a new --id"

@@ -249,6 +249,18 @@ fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
 }
 
 #[test]
+fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
+    let send = format!("wallet --dir alice send {} 1 --id {id}", stall.payee());
+    stall.begin();
+    folder.refuses(&send, "recorded in a stalled cell");
+    folder.refuses("wallet --dir alice sync", &id);
+}
+
+#[test]
 fn a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it() {
     let stall = Stall::new();
     let (payer, ()) = stall.payer(None, 1, |_| ());

@@ -108,6 +108,41 @@ fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
 }
 
 #[test]
+fn send_all_is_no_repeat_of_an_id_that_was_given_an_amount() {
+    let (folder, alice, bob) = outage();
+    let send = |amount: &str, id: &str| format!("wallet --dir alice send {bob} {amount} --id {id}");
+    folder.refuses(&format!("{} --timeout 1", send("1", "waiting")), "may or may not");
+    let _devnet = heal(&folder);
+    folder.refuses(&send("all", "waiting"), "another address, amount or memo");
+    assert_eq!(folder.synced_balance("bob"), 0);
+    folder.run(&send("1", "waiting"));
+    folder.refuses(&send("all", "waiting"), "and not `all`");
+
+    folder.refuses(&send("500", "sweep"), "the wallet has 99");
+    folder.run(&send("all", "sweep"));
+    folder.run(&format!("wallet --dir net/treasury send {alice} 50"));
+    for amount in ["99", "all"] {
+        assert_eq!(folder.json(&send(amount, "sweep"))["repeated"], true);
+    }
+    assert_eq!(folder.synced_balance("bob"), 100 * TOKEN);
+}
+
+#[test]
+fn a_cancel_of_an_address_in_place_of_its_id_does_not_report_success() {
+    let (folder, _, bob) = outage();
+    let request = format!("thistle:{bob}");
+    folder.refuses(&format!("wallet --dir alice send {request} 5 --timeout 1"), "may or may not");
+    let history = folder.json("wallet --dir alice history");
+    let id = history[1]["id"].as_str().unwrap();
+    let _devnet = heal(&folder);
+    folder.refuses(&format!("wallet --dir alice cancel {request}"), "1 to 128 bytes");
+    folder.refuses(&format!("wallet --dir alice cancel {bob}"), "NOT stopped");
+    folder.run(&format!("wallet --dir alice cancel {id}"));
+    folder.run("wallet --dir alice sync");
+    assert_eq!(folder.synced_balance("bob"), 0);
+}
+
+#[test]
 fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
     let (folder, _, bob) = outage();
     for id in ["rent", "car"] {

@@ -5,7 +5,10 @@ use thistle_crypto::Hash;
 use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, CANCELS, MINTED, NAME_CANCELS, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
+use super::{
+    Books, CANCELS, GIVEN_AMOUNTS, MINTED, NAME_CANCELS, ORDERS, RECEIPTS, REFUSED, REFUSED_AT,
+    UNPAID,
+};
 use crate::order::{Generation, NameCancel, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt};
@@ -190,6 +193,17 @@ impl Books {
             true => Ok(Receipt { repeated: true, ..receipt }),
             false => Err(Refusal::IdReused),
         }))
+    }
+
+    pub fn has_given_amount(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(GIVEN_AMOUNTS, id.as_bytes())?.is_some())
+    }
+
+    pub fn set_has_given_amount(&mut self, id: &str, is_given: bool) {
+        match is_given {
+            true => self.store.save(GIVEN_AMOUNTS, id.as_bytes(), &()),
+            false => self.store.delete(GIVEN_AMOUNTS, id.as_bytes()),
+        }
     }
 
     pub fn minted_id(&self, terms: &Hash) -> Result<Option<String>, StoreError> {

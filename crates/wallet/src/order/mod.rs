@@ -279,6 +279,17 @@ impl Wallet {
         Ok(self.flush()?)
     }
 
+    /// Notes, before an id is ordered, whether its amount was given or stands for the whole balance. The
+    /// network records only the amount, so no other copy learns this.
+    pub fn set_has_given_amount(&self, id: &str, is_given: bool) -> Result<(), WalletError> {
+        self.change(|books| books.set_has_given_amount(id, is_given))
+    }
+
+    /// Whether this copy has [noted](Wallet::set_has_given_amount) that the id's amount was given.
+    pub fn has_given_amount(&self, id: &str) -> Result<bool, WalletError> {
+        self.read(|books| books.has_given_amount(id))
+    }
+
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
         Ok(Self::terms(&Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?))
     }
