@@ -1,5 +1,6 @@
 //! Which line of the chronicle completes an invoice, at a copy from which a hole hides a page.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use thistle_money::Amount;
@@ -33,19 +34,51 @@ struct Scene {
 impl Scene {
     /// The first copy takes the steps, and then the cell of `place` alone stalls.
     fn new(steps: &[Step], place: u64) -> Self {
+        let mut scene = Self::before_a_stall_of(place..place + 1);
+        scene.take(steps);
+        scene.stall(place);
+        scene
+    }
+
+    /// These places share a cell, which has no other early place and no flag.
+    fn before_a_stall_of(places: Range<u64>) -> Self {
         let mut town = Town::new(1, 100, &[(2, 1000); 4]);
         let is_apart = |name: &u32| {
-            let others = (0..6).filter(|it| *it != place).map(|it| page(&town, *name, it));
+            let (page, hole) = (|it| page(&town, *name, it), page(&town, *name, places.start));
+            let others = (0..6).filter(|it| !places.contains(it)).map(page);
             let flags = (0..3u32).map(|it| lasting(&town, *name, (2u8, it)));
-            are_apart(&town, &[page(&town, *name, place)], &Vec::from_iter(flags.chain(others)))
+            places.clone().all(|it| town.world.group(page(it)) == town.world.group(hole))
+                && are_apart(&town, &[hole], &Vec::from_iter(flags.chain(others)))
         };
         let name = (3..).find(is_apart).unwrap();
         let (payer, first) = (town.create(2), town.restore(name));
-        steps.iter().for_each(|step| take(&mut town, &payer, &first, *step));
-        let (lost, _) = town.make_hole(page(&town, name, place));
-        town.go_online(&payer);
-        town.world.run_for(Duration::from_secs(60));
-        Self { town, payer, first, lost }
+        Self { town, payer, first, lost: Vec::new() }
+    }
+
+    fn take(&mut self, steps: &[Step]) {
+        steps.iter().for_each(|step| take(&mut self.town, &self.payer, &self.first, *step));
+    }
+
+    fn stall(&mut self, place: u64) {
+        (self.lost, _) = self.town.make_hole(page(&self.town, self.first.name, place));
+        self.town.go_online(&self.payer);
+        self.town.world.run_for(Duration::from_secs(60));
+    }
+
+    fn serve(&mut self) {
+        self.town.go_online(&self.first);
+        self.town.world.run_for(Duration::from_secs(5));
+    }
+
+    fn kill(&mut self) {
+        self.first = self.town.run_again(&self.first);
+    }
+
+    /// The first copy makes the invoice, which is paid in full.
+    fn assert_sale_is_told(&mut self) {
+        let sale = [DUE, Step::Pay(10)];
+        self.take(&sale);
+        assert_eq!(lines(&self.first), sale, "a paid invoice has no event");
     }
 
     fn restore(&mut self, steps: &[Step]) -> Holder {
@@ -209,4 +242,41 @@ fn a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one() {
     let [first, restored] = scene.reopen(&restored);
     assert_eq!((first.len(), restored.len()), (3, 3));
     assert_eq!(first, restored, "the running totals differ");
+}
+
+#[test]
+#[should_panic(expected = "a paid invoice has no event")] // Known bug: empty-place-stops-events
+fn a_server_that_was_killed_before_a_stall_tells_of_a_new_sale() {
+    // Which of them is the first empty one depends on what the new run writes.
+    for place in 1..6 {
+        let mut scene = Scene::before_a_stall_of(place..place + 1);
+        scene.serve();
+        scene.take(&[Step::Other]);
+        scene.kill();
+        scene.serve();
+        scene.stall(place);
+        scene.assert_sale_is_told();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a paid invoice has no event")] // Known bug: empty-place-stops-events
+fn a_server_tells_of_a_new_sale_although_one_cell_has_its_next_two_places() {
+    let mut scene = Scene::before_a_stall_of(1..3);
+    scene.serve();
+    scene.take(&[Step::Other]);
+    scene.stall(1);
+    scene.assert_sale_is_told();
+}
+
+#[test]
+#[should_panic(expected = "a paid invoice has no event")] // Known bug: empty-place-stops-events
+fn a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.serve();
+    scene.take(&[Step::Other]);
+    scene.kill();
+    scene.stall(1);
+    scene.serve();
+    scene.assert_sale_is_told();
 }
