@@ -234,6 +234,10 @@ impl OpenCall {
         self.shared.links.borrow_mut().repeat_later(self.shared.executor.now(), self.id);
     }
 
+    pub fn is_awaited(&self) -> bool {
+        self.shared.links.borrow().is_awaited(self.id)
+    }
+
     pub fn repeat_now(&self) {
         self.shared.links.borrow_mut().repeat_now(self.shared.executor.now(), self.id);
     }

@@ -64,6 +64,8 @@ struct Member {
     is_redirected: bool,
     /// Its last answer did not suffice. A zone that trails that answer is no new one.
     is_asked_again: bool,
+    /// The group changed while its answer was on the way, so it could not be asked again then.
+    is_overtaken: bool,
     zone: Option<Box<Zone>>,
     /// The size of its last answer.
     bytes: usize,
@@ -267,6 +269,7 @@ impl Exchange {
                     is_busy: None,
                     is_redirected: false,
                     is_asked_again: false,
+                    is_overtaken: false,
                     zone: None,
                     bytes: 0,
                 });
@@ -424,8 +427,11 @@ impl Exchange {
         member.bytes = borsh::object_length(&reply).unwrap_or(0);
         member.is_asked_again &= matches!(reply, Reply::Zone(_));
         let from = member.peer;
+        let is_overtaken = group != GroupId::NONE && std::mem::take(&mut member.is_overtaken);
         if is_busy {
             return None;
+        } else if is_overtaken && group != self.group.id() {
+            member.call.repeat_now();
         } else if member.named != self.group.id() || member.is_asked_again {
             member.call.repeat_later();
         } else if self.answered() == self.client.quorum().majority() {
@@ -485,7 +491,10 @@ impl Exchange {
             self.client.links().rename(member.call.id, group.id());
             match (member.named == group.id(), self.regroups <= PROMPT_REGROUPS) {
                 (true, _) => {}
-                (false, true) => member.call.repeat_now(),
+                (false, true) => {
+                    member.is_overtaken = member.call.is_awaited();
+                    member.call.repeat_now();
+                }
                 (false, false) => member.call.repeat_later(),
             }
         }

@@ -116,6 +116,11 @@ impl Links {
         self.calls.get(&id).is_some_and(|call| call.peer.key == *node)
     }
 
+    /// Whether the call's last send has had no reply.
+    pub fn is_awaited(&self, id: u64) -> bool {
+        self.calls.get(&id).is_some_and(|call| call.flight.is_some())
+    }
+
     /// Makes the call count as wanted from now on.
     pub fn make_new(&mut self, now: Time, id: u64) {
         self.call(id).wanted_since = now;

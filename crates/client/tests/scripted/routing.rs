@@ -107,6 +107,24 @@ fn three_members_that_stay_lead_to_the_new_group_in_one_more_round_trip() {
 }
 
 #[test]
+fn a_member_whose_answer_is_overtaken_by_the_new_group_is_asked_again_at_once() {
+    let (mut stage, spend, _) = warm();
+    let old = Rc::clone(&stage.roster);
+    stage.set_fleet(1..8);
+    for node in 6..8 {
+        stage.members.get_mut(&seat(node).key).unwrap().is_down = true;
+    }
+    let late = stage.members.get_mut(&seat(1).key).unwrap();
+    (late.roster, late.delay) = (old, ROUND_TRIP / 4);
+    let (client, start) = (stage.client(), stage.now);
+    let write = stage.client().spawn(async move { client.write(&spend).await });
+    stage.pass(ROUND_TRIP);
+    stage.members.get_mut(&seat(1).key).unwrap().roster = Rc::clone(&stage.roster);
+    assert!(stage.finish(write).0.is_ok());
+    assert_eq!(stage.now - start, 2 * (ROUND_TRIP + ROUND_TRIP / 4));
+}
+
+#[test]
 fn answers_that_name_different_groups_make_no_quorum_and_no_storm() {
     let (mut stage, spend, _) = warm();
     let old = Rc::clone(&stage.roster);

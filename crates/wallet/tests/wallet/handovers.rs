@@ -111,13 +111,27 @@ fn an_eviction_after_the_grace_period_leaves_every_payment_under_ten_round_trips
 
 #[test]
 fn a_newcomer_leaves_every_payment_under_ten_round_trips() {
+    for seed in 4..=5 {
+        let (mut market, sound) = Market::new(seed, &[Tactic::Silent]);
+        market.town.world.crash(sound[0]);
+        while market.is_member(sound[0]) {
+            market.town.world.run_for(Duration::from_secs(5));
+        }
+        market.town.world.crash(sound[1]);
+        market.pay_for(Duration::from_secs(2));
+        market.town.world.restart(sound[0]);
+        market.pay_through_change_of(sound[0]);
+    }
+}
+
+#[test]
+fn so_does_a_newcomer_beside_two_silent_members() {
     for seed in 4..=7 {
         let (mut market, sound) = Market::new(seed, &[Tactic::Silent]);
         market.town.world.crash(sound[0]);
         while market.is_member(sound[0]) {
             market.town.world.run_for(Duration::from_secs(5));
         }
-        // A crashed one would be evicted at about the time of the return, and so pause the cells twice.
         market.town.world.corrupt(sound[1], Plot::new(seed, Vec::new()).only(Tactic::Silent));
         market.pay_for(Duration::from_secs(2));
         market.town.world.restart(sound[0]);
