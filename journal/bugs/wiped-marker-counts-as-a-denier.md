@@ -16,4 +16,4 @@ with the mutants `wiped-denies`, `dropper-denies`, `word-unasked` and `laggard-d
 
 **Cost.** One more question and answer. A lost disk [counts as a lost member does](evicted-marker-counts-as-a-denier.md), so the oracle's `balance` now excuses that too,
 if the mark came before the loss. In return it excuses nothing of which neither a mark nor a word is left.
-Nor does it forgive a loss while a member has yet to rule on such a settle. In seed 48 one member vanished and, a second later, another lost its disk, beside a silent liar whose word they could have seconded.
+Seed 48 showed [one more such case](oracle-forgives-before-a-ruling.md).

@@ -8,6 +8,7 @@ use thistle_protocol::Message;
 use thistle_store::MemoryStore;
 use thistle_world::{Id, Verdict};
 
+use crate::hasty_losses::HastyLosses;
 use crate::trial::Trial;
 
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub struct Churn {
     pub backups: BTreeMap<Id, MemoryStore>,
     pub retiring: BTreeSet<Id>,
     pub gone: BTreeSet<Id>,
+    pub hasty: HastyLosses,
     /// How many incarnations each node had had when it left unannounced.
     left_after: BTreeMap<Id, u32>,
 }
@@ -254,14 +256,18 @@ impl Trial {
     }
 
     pub fn forgive_if_whole(&mut self) {
-        if self.premise.has_losses()
+        let has_losses = self.premise.has_losses();
+        if (has_losses || self.churn.hasty.is_any_recent())
             && self.unsettled().is_none()
             && self.unreplicated().is_none()
-            && !self.has_unruled_bait()
         {
-            self.world.trace(format_args!("the network is whole"));
-            self.premise.forgive(&self.world);
-            self.oracle.marks.make_firm(self.shape.quorum);
+            let lost = self.world.nodes().into_iter().filter(|id| self.premise.is_lost(*id));
+            self.churn.hasty.forgive(self.world.now(), lost);
+            if has_losses {
+                self.world.trace(format_args!("the network is whole"));
+                self.premise.forgive(&self.world);
+                self.oracle.marks.make_firm(self.shape.quorum);
+            }
         }
     }
 }

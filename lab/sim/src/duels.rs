@@ -12,7 +12,7 @@ use thistle_money::{
 };
 use thistle_overlay::GroupId;
 use thistle_protocol::replication::Word;
-use thistle_protocol::{Message, Request, ShortId, position_of};
+use thistle_protocol::{Message, Record, Request, ShortId, position_of};
 use thistle_store::Store;
 use thistle_world::{Filter, Id, Purse, Verdict, World};
 
@@ -136,14 +136,11 @@ impl Trial {
                 self.world.is_lying(**id) || !self.world.is_running(**id) || is_marked(**id)
             };
             let (group, faults) = (self.world.group(address), quorum.faults());
-            let is_word_held = |tx, speaker| {
-                let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
-                let mut members = group.iter().filter_map(|id| self.world.node(*id));
-                members.any(|node| matches!(node.item(&word.key(address)), Ok(Some(_))))
-            };
+            let is_word_held = |tx, speaker| self.is_word_held(address, tx, speaker);
             (1..=faults).contains(&group.iter().filter(is_marker).count())
                 && group.iter().filter(may_not_deny).count() > faults
                 || self.oracle.marks.is_undecidable(address, quorum, is_unheard, is_word_held)
+                || self.churn.hasty.undecidable.contains(&address)
         };
         let duels = self.duels.open.iter().filter(|duel| burnt.contains(&duel.key));
         let posted = duels.flat_map(|duel| &duel.halves).filter(|half| half.note.is_none());
@@ -151,13 +148,51 @@ impl Trial {
         baits.filter(|(to, key)| *to == owner && is_undecidable(key.address())).count() as u64
     }
 
-    /// Whether a member has yet to rule on the settle of a cheat's payment, for which it needs its earlier groups.
-    pub fn has_unruled_bait(&self) -> bool {
-        let mut baits =
-            self.duels.open.iter().flat_map(|duel| &duel.halves).filter_map(|it| it.bait);
-        baits.any(|(_, key)| {
-            self.world.honest_nodes().any(|(_, node)| node.abstains(&key.address()) == Ok(true))
-        })
+    /// Whether a member at `address` holds the word of `speaker` for a mark of `tx`.
+    fn is_word_held(&self, address: Address, tx: TxId, speaker: Id) -> bool {
+        let word = Word { tx: ShortId::of(tx), speaker: self.world.peer(speaker).key };
+        let mut members =
+            self.world.group(address).into_iter().filter_map(|id| self.world.node(id));
+        members.any(|node| matches!(node.item(&word.key(address)), Ok(Some(_))))
+    }
+
+    /// Notes the cheats' payments that [hasty losses](crate::hasty_losses) have left undecidable.
+    pub fn note_hasty_losses(&mut self) {
+        if !self.churn.hasty.is_any_recent() || !self.premise.has_losses() {
+            return;
+        }
+        let (roster, quorum) = (self.world.roster(), self.shape.quorum);
+        let is_undecidable = |address: &Address| {
+            let (group, position) = (self.world.group(*address), position_of(address));
+            let distance = |id: &Id| {
+                roster.get(&self.world.peer(*id).key).map(|seat| seat.position.distance(position))
+            };
+            let radius = group.last().and_then(distance);
+            // The group as it was before the recent losses.
+            let mut earlier = self.world.nodes();
+            earlier.retain(|id| {
+                group.contains(id)
+                    || (self.churn.hasty.is_recent(*id) || self.premise.is_lost(*id))
+                        && distance(id).is_some_and(|it| Some(it) < radius)
+            });
+            earlier.sort_by_key(distance);
+            earlier.truncate(quorum.size());
+            let is_unheard = |id: &&Id| {
+                self.world.is_lying(**id)
+                    || self.premise.is_lost(**id)
+                    || self.churn.hasty.is_recent(**id)
+            };
+            let held = group.iter().find_map(|id| record(self.world.node(*id)?, *address));
+            let has_spoken = |id: &Id| {
+                let is_held = |it: &Record| self.is_word_held(*address, it.tx, *id);
+                self.world.is_lying(*id) && held.as_ref().is_some_and(is_held)
+            };
+            earlier.iter().any(has_spoken)
+                && earlier.iter().filter(is_unheard).count() > quorum.faults()
+        };
+        let baits = self.duels.open.iter().flat_map(|duel| &duel.halves).filter_map(|it| it.bait);
+        let found = Vec::from_iter(baits.map(|(_, key)| key.address()).filter(is_undecidable));
+        self.churn.hasty.undecidable.extend(found);
     }
 
     fn sign_half(&mut self, purses: &[Purse]) -> Half {

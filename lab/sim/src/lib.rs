@@ -13,6 +13,7 @@ mod duels;
 mod excuse_scripts;
 mod failure;
 mod half_scripts;
+mod hasty_losses;
 mod journal;
 mod loss_scripts;
 mod machines;

@@ -121,6 +121,7 @@ impl Trial {
                 .expect("some actions are essential");
             if (action.perform)(self) {
                 self.outcome.tally.add(action.name, 1);
+                self.note_hasty_losses();
                 // Most steps come in a rush, to land inside one handover. Some wait out an eviction.
                 let longest = if self.random.random_ratio(1, 4) {
                     self.shape.lull
