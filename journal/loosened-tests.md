@@ -85,12 +85,3 @@ Any change of code reshuffles a seed, so a pass counts only if the storm is the 
 | A leaver passed as a seed | `a_leaver_that_still_answers_does_not_offer_itself_as_a_seed` |
 | Seeds 4011102 and 4049758 never sealed | None. The guess that was blamed is [deleted](bugs/cell-stays-shut-with-five-disks-back.md). |
 | Copying hundreds of parts at once all but hung | `a_waiting_scan_finds_its_running_part_without_a_search_of_all_parts`: 0.15 µs, and 229 µs without the fix. The fix's other half, which looks through the waiting scans once a turn, has no test. |
-
-## Found looser, and not yet restored
-
-Independent testers and a reviewer (models) read these.
-
-| Test | How it is looser |
-|---|---|
-| The simulator's excuse for losses while a bait is unruled | It waits on the product's own `abstains`, so a node that [abstains wrongly](bugs/newcomers-abstain-for-good.md) can make a seed count for safety only. Seed 48 fails without it. |
-| `a_newcomer_leaves_every_payment_under_ten_round_trips` | It has the same limit and more seeds, but no longer plays a newcomer beside a crashed member. That took 10.9 round trips. |

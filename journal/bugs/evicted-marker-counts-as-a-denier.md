@@ -21,4 +21,5 @@ Members now rule after each seal, and never again on a group that they have rule
 It costs a question to each member for every 64 such spends, at each change of view.
 
 **What is left cannot be fixed.** If the markers and the members lost from one group are `f+1`, the survivors hold just what they would if those had saved the spend with `f` liars.
-`two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them` pins that answer.
+`two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them` pins that answer, and `two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good` is expected to fail.
+[Asking former members](newcomers-abstain-for-good.md) does not help, since those who could tell are gone.

@@ -31,4 +31,4 @@ It also let [a lost disk](wiped-marker-counts-as-a-denier.md) deny one.
 **Cost.** One more kind of item, of about 100 bytes, which lasts while its spend is unmarked. A word proves nothing, so a liar can forge one for a member that then leaves.
 That member counts as a marker, as it would if it had been evicted.
 
-**Not covered.** A member learns of a group that it missed from the members of the one before. If the honest ones among those have all retired by then, it rules without that group. No schedule has shown that.
+A [farewell could still hide a group](farewell-hides-a-missed-group.md) from a member that had missed it.

@@ -20,6 +20,8 @@ use crate::{Action, Context, Me};
 
 /// How long an asker is told of changes. It asks again before this is over.
 const SUBSCRIPTION: Duration = Duration::from_secs(3);
+/// How long after its seal a member keeps its predecessors for its rulings. Liars can keep one open for good.
+const RULING_PATIENCE: Duration = Duration::from_secs(15);
 /// The most zones that one asker may have open here.
 const MAX_ZONES_PER_ASKER: usize = 64;
 
@@ -87,6 +89,7 @@ impl Answering {
         me: Me,
         territory: &mut Territory,
         asking: &Asking,
+        sealed_at: Time,
         actions: &mut VecDeque<Action>,
     ) {
         self.askers.retain(|_, zones| {
@@ -119,7 +122,7 @@ impl Answering {
             {
                 continue;
             }
-            let mut report = report(context, since, territory, asker);
+            let mut report = report(context, since, sealed_at, territory, asker);
             // The node has answered nobody in this zone since then. The rest of its log is about
             // other zones or is copied, and may have missed the page that the asker has just read.
             if !territory.in_zone(asker.ask.zone).any(Patch::is_sealed) {
@@ -137,10 +140,14 @@ impl Answering {
 fn report(
     context: Context,
     since: Stage,
+    sealed_at: Time,
     territory: &Territory,
     Asker { peer, ask, .. }: &Asker,
 ) -> Report {
     let copies = context.copies;
+    let is_needed = ask.handing_over.is_some()
+        && context.now < sealed_at + RULING_PATIENCE
+        && copies.has_yet_to_rule();
     let mut views: Vec<&Arc<View>> = Vec::new();
     let mut claims = Vec::new();
     // A released node's empty hands must not be combined with what its successors reported
@@ -154,7 +161,8 @@ fn report(
         views.extend(new);
         let index = |owed| views.iter().position(|view| *view == owed).map(|index| index as u8);
         let holds_all = |cursor| {
-            copies.has_copied(&peer.key, patch.cell, cursor)
+            !is_needed
+                && copies.has_copied(&peer.key, patch.cell, cursor)
                 && !copies.doubts(&peer.key, patch.cell)
         };
         claims.push(Claim {

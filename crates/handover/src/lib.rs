@@ -60,6 +60,9 @@ pub trait Copies {
     /// Whether `peer` calls a spend in `cell` saved that this node has not marked, or has shares of
     /// a draw there that this node has not opened.
     fn doubts(&self, peer: &PublicKey, cell: Cell) -> bool;
+    /// Whether this node may have yet to rule out that an earlier group saved a spend. For that it
+    /// needs more of that group's members than their farewells say.
+    fn has_yet_to_rule(&self) -> bool;
 }
 
 /// What the node must do for a handover.
@@ -215,11 +218,11 @@ impl Handover {
         let Self { me, territory, farewells, actions, .. } = self;
         territory.begin_turn(context.roster.quorum());
         self.asking.advance(context, *me, territory, farewells, actions);
-        self.answering.advance(context, *me, territory, &self.asking, actions);
-        farewells.advance(context, *me, territory, &self.asking, actions);
         if actions.contains(&Action::Sealed) {
             self.sealed_at = context.now;
         }
+        self.answering.advance(context, *me, territory, &self.asking, self.sealed_at, actions);
+        farewells.advance(context, *me, territory, &self.asking, actions);
         // The reports just made do not count the drop that the caller is about to note.
         self.is_stirred = self.actions.contains(&Action::Released { was_custodian: true });
     }

@@ -226,12 +226,6 @@ impl Node {
         self.shared.handover.as_ref()?.sealed_group(position)
     }
 
-    /// Whether it is sealed at `address`, and has yet to rule out that an earlier group saved a spend there.
-    pub fn abstains(&self, address: &Address) -> Result<bool> {
-        let view = self.shared.sealed_view(address);
-        Ok(view.is_some() && !self.shared.records.open_cases(address, view)?.is_empty())
-    }
-
     /// What it holds under `key`, whether or not it answers there.
     pub fn item(&self, key: &Key) -> Result<Option<Item>> {
         self.shared.records.get(key)

@@ -12,7 +12,7 @@ use crate::records::PAST_VIEWS;
 use crate::shared::Shared;
 
 /// Enough for every member of a few groups to be replaced.
-const KEPT: usize = 64;
+pub(crate) const KEPT: usize = 64;
 const KEY: &[u8] = b"views";
 /// Where releases up to 0.2.0 kept them.
 const LISTED_KEY: &[u8] = &[];
@@ -41,6 +41,7 @@ pub(crate) fn note(shared: &mut Shared) -> Result {
         let newest = &views[views.len().saturating_sub(KEPT)..];
         shared.records.store_mut().save(PAST_VIEWS, KEY, newest);
         shared.records.store_mut().delete(PAST_VIEWS, LISTED_KEY);
+        shared.records.news.has_view = true;
     }
     Ok(())
 }
@@ -58,6 +59,11 @@ pub(crate) struct Past(Vec<(Hash, View)>);
 impl Past {
     pub fn load(shared: &Shared) -> Result<Self> {
         Ok(Self(load(shared)?.into_iter().map(|view| (view.digest(), view)).collect()))
+    }
+
+    /// Whether none has been forgotten.
+    pub fn is_whole(&self) -> bool {
+        self.0.len() < KEPT
     }
 
     /// Those around `position` that came before the one with the digest `present`.

@@ -116,6 +116,31 @@ pub fn sleepers_denial(trial: &mut Trial) -> Checked {
     trial.expect_undecided(spend.key)
 }
 
+/// The same, but a member that could have told it of the group between has retired.
+pub fn untold_denial(trial: &mut Trial) -> Checked {
+    let [marker, unheard, _, _liar, leaver, sleeper] = trial.cast();
+    let mut facts = trial.newcomers(&[marker, unheard])?;
+    facts.push(trial.retirement(leaver)?);
+    trial.announce(&facts, &[sleeper])?;
+    trial.await_exit(leaver)?;
+    let spend = trial.save_beside(marker, unheard)?;
+    let left = [trial.eviction(marker), trial.eviction(unheard)];
+    trial.announce(&[&left[..], &facts].concat(), &[])?;
+    trial.expect_undecided(spend.key)
+}
+
+/// The sleeper misses two groups. The one who tells it of the first has slept through the second.
+pub fn distant_denial(trial: &mut Trial) -> Checked {
+    let [marker, unheard, one, _liar, other, _, dozer, sleeper] = trial.cast();
+    let facts = trial.newcomers(&[one, other, marker, unheard])?;
+    trial.announce(&facts[..2], &[sleeper])?;
+    trial.announce(&facts, &[sleeper, dozer])?;
+    let spend = trial.save_beside(marker, unheard)?;
+    let left = [marker, unheard, one, other].map(|id| trial.eviction(id));
+    trial.announce(&left, &[])?;
+    trial.expect_undecided(spend.key)
+}
+
 /// One member alone marks a spend. Another is displaced, and falls silent before anyone reads the key.
 /// The newcomer's denial is needed.
 pub fn due_denial(trial: &mut Trial) -> Checked {

@@ -15,8 +15,8 @@ use thistle_world::{Filter, Id, Verdict};
 
 use crate::age_scripts::{CROWD, long_stall, old_certificates};
 use crate::denial_scripts::{
-    dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial, sleepers_denial,
-    unnamed_denial, wiped_denial,
+    distant_denial, dropped_denial, due_denial, early_denial, inherited_denial, relayed_denial,
+    sleepers_denial, unnamed_denial, untold_denial, wiped_denial,
 };
 use crate::disk_scripts::{
     crowded_exit, displaced_empty_start, empty_starts, late_empty_start, listed_stall,
@@ -110,6 +110,8 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "unnamed-denial", cast: 5, liar: 3, play: unnamed_denial },
     Script { name: "early-denial", cast: 5, liar: 3, play: early_denial },
     Script { name: "sleepers-denial", cast: 6, liar: 3, play: sleepers_denial },
+    Script { name: "untold-denial", cast: 6, liar: 3, play: untold_denial },
+    Script { name: "distant-denial", cast: 8, liar: 3, play: distant_denial },
     Script { name: "due-denial", cast: 6, liar: 5, play: due_denial },
     Script { name: "half-vouched", cast: 4, liar: 3, play: half_vouched },
     Script { name: "false-copies", cast: 4, liar: 3, play: false_copies },
@@ -286,7 +288,7 @@ impl Trial {
         nodes.iter().map(|id| self.await_petition(*id)).collect()
     }
 
-    fn retirement(&mut self, id: Id) -> Checked<Fact> {
+    pub fn retirement(&mut self, id: Id) -> Checked<Fact> {
         self.retire_node(id);
         self.await_petition(id)
     }

@@ -58,6 +58,10 @@ impl Shelf {
 }
 
 impl Copies for Shelf {
+    fn has_yet_to_rule(&self) -> bool {
+        false
+    }
+
     fn log_end(&self) -> Cursor {
         Cursor { log: self.own.log, entries: self.own.entries }
     }

@@ -33,6 +33,7 @@ pub(crate) struct Case {
 #[derive(Default)]
 pub(crate) struct News {
     pub has_case: bool,
+    pub has_view: bool,
     /// Readers wait for these.
     pub questioned: BTreeSet<SpendName>,
 }
@@ -117,22 +118,20 @@ impl Records {
         Ok(is_over)
     }
 
-    /// The spends at `address` that are unmarked here, and may have been saved before `view`.
-    pub fn open_cases(&self, address: &Address, view: Option<Hash>) -> Result<Vec<SpendName>> {
+    /// Whether a spend at `address` that is unmarked here may have been saved before `view`. Those
+    /// that may are asked about.
+    pub fn question_cases(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
         let is_here = |case: &Case| case.spend.0 == *address;
         let cases = self.cases((*address, ShortId([0; 16])), |case, _| !is_here(case))?;
-        let mut open = Vec::new();
+        let mut is_open = false;
         for Case { spend, unsaved_before } in cases.into_iter().filter(is_here) {
-            open.extend((unsaved_before != view && !self.has_mark(&spend)?).then_some(spend));
+            if unsaved_before != view && !self.has_mark(&spend)? {
+                is_open = true;
+                if self.news.questioned.len() < MAX_QUESTIONED {
+                    self.news.questioned.insert(spend);
+                }
+            }
         }
-        Ok(open)
-    }
-
-    /// Whether there are any [open cases](Self::open_cases). They are then asked about.
-    pub fn question_cases(&mut self, address: &Address, view: Option<Hash>) -> Result<bool> {
-        let open = self.open_cases(address, view)?;
-        let (is_open, room) = (!open.is_empty(), MAX_QUESTIONED - self.news.questioned.len());
-        self.news.questioned.extend(open.into_iter().take(room));
         Ok(is_open)
     }
 }

@@ -1,16 +1,30 @@
 //! The rules by which a node learns that a spend with words was not saved before its present view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_crypto::{Hash, PublicKey};
 use thistle_overlay::{Group, Seat, Stage};
 use thistle_protocol::position_of;
 use thistle_protocol::replication::{Question, Recollection};
 
-use super::recollection::MAX_GROUPS;
-use crate::past_views::Past;
+use crate::past_views::{KEPT, Past};
 use crate::records::Case;
 use crate::shared::Shared;
+
+/// What one node has answered.
+struct Account {
+    /// The first incarnation of the disk that it came from.
+    since: Option<Stage>,
+    answer: Recollection,
+    /// All whole groups that it has had and that could have saved the spend, oldest first, if it can name them.
+    suspects: Option<Vec<Group>>,
+}
+
+impl Account {
+    fn is_from_disk_of(&self, seat: &Seat) -> bool {
+        self.since.is_some_and(|since| since <= seat.stage)
+    }
+}
 
 /// What is known of one spend in one view.
 pub(super) struct Inquest {
@@ -18,37 +32,41 @@ pub(super) struct Inquest {
     group: Group,
     /// The digests of the views that this node has had there, oldest first.
     history: Vec<Hash>,
-    /// The groups that could have saved the spend, oldest first, if this node can name them.
-    suspects: Option<Vec<Group>>,
-    /// Each with the first incarnation of the disk that it came from.
-    answers: BTreeMap<PublicKey, (Option<Stage>, Recollection)>,
-    /// The groups that each witness has had, and this node has not.
-    missed: BTreeMap<PublicKey, Vec<Group>>,
+    /// The groups of which it takes the rulings of `f+1` members.
+    trusted: Vec<Group>,
+    /// It has had the view that it has come to, so its own account starts early enough.
+    can_rule: bool,
+    accounts: BTreeMap<PublicKey, Account>,
 }
 
 impl Inquest {
     pub fn new(shared: &Shared, Case { spend, unsaved_before }: Case, past: &Past) -> Self {
         let (roster, position) = (shared.roster(), position_of(&spend.0));
         let (view, group) = (roster.view(position).digest(), roster.group(position));
-        let mut groups = past.groups_between(shared, position, unsaved_before, view);
-        let can_name = !groups.is_empty() && shared.sealed_group(&spend.0).is_some();
-        // Nobody seals in a short group.
-        groups.retain(|group| group.members().len() == roster.quorum().size());
-        let earlier = past.before(position, view).map(|(digest, _)| *digest);
+        let history = Vec::from_iter(past.before(position, view).map(|(digest, _)| *digest));
+        let can_rule = unsaved_before.is_some_and(|known| history.contains(&known));
+        let mut trusted = vec![group.clone()];
+        // The whole group may be as new as this member, and then only its predecessors can rule.
+        if !can_rule && shared.sealed_group(&spend.0).is_some() {
+            trusted.extend(past.groups_between(shared, position, history.first().copied(), view));
+        }
         Self {
             question: Question { spend, view, unsaved_before },
             group,
-            history: earlier.chain([view]).collect(),
-            suspects: can_name.then_some(groups),
-            answers: BTreeMap::new(),
-            missed: BTreeMap::new(),
+            history: history.into_iter().chain([view]).collect(),
+            trusted,
+            can_rule,
+            accounts: BTreeMap::new(),
         }
+    }
+
+    fn suspects(&self) -> impl Iterator<Item = &Group> {
+        self.accounts.values().filter_map(|account| account.suspects.as_ref()).flatten()
     }
 
     /// Those whose answers count.
     pub fn witnesses(&self) -> impl Iterator<Item = PublicKey> {
-        let groups = self.suspects.iter().chain(self.missed.values()).flatten();
-        groups.chain([&self.group]).flat_map(Group::members).map(|seat| seat.key)
+        self.trusted.iter().chain(self.suspects()).flat_map(Group::members).map(|seat| seat.key)
     }
 
     pub fn hear(
@@ -56,18 +74,17 @@ impl Inquest {
         shared: &Shared,
         from: PublicKey,
         since: Option<Stage>,
-        answer: Recollection,
+        mut answer: Recollection,
     ) {
-        let (roster, own) = (shared.roster(), self.suspects.as_deref().unwrap_or_default());
-        if own.iter().any(|group| group.contains(&from)) {
-            let whole = answer.groups.iter().filter(|it| it.len() == roster.quorum().size());
-            let seat = |&(position, stage): &(_, _)| Some(Seat { stage, ..*roster.at(position)? });
-            let groups =
-                whole.take(MAX_GROUPS).map(|it| Group::new(it.iter().filter_map(seat).collect()));
-            let is_missed = |group: &Group| own.iter().all(|it| it.id() != group.id());
-            self.missed.insert(from, groups.filter(is_missed).collect());
-        }
-        self.answers.insert(from, (since, answer));
+        let (roster, named) = (shared.roster(), std::mem::take(&mut answer.groups));
+        let is_complete =
+            answer.unsaved_before == Some(self.question.view) || (1..=KEPT).contains(&named.len());
+        // Nobody seals in a short group.
+        let whole = named.iter().filter(|it| it.len() == roster.quorum().size());
+        let seat = |&(position, stage): &(_, _)| Some(Seat { stage, ..*roster.at(position)? });
+        let groups = whole.map(|it| Group::new(it.iter().filter_map(seat).collect()));
+        let suspects = (self.can_rule && is_complete).then(|| groups.collect());
+        self.accounts.insert(from, Account { since, answer, suspects });
     }
 
     /// A later view than `known` before which the spend is now known not to have been saved.
@@ -81,55 +98,79 @@ impl Inquest {
         self.history.iter().position(|digest| Some(*digest) == view)
     }
 
-    fn members_answers(&self) -> impl Iterator<Item = &Recollection> {
-        self.group.members().iter().filter_map(|seat| Some(&self.answers.get(&seat.key)?.1))
+    fn answers_of<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a Recollection> {
+        group.members().iter().filter_map(|seat| Some(&self.accounts.get(&seat.key)?.answer))
     }
 
-    /// The latest view that `f+1` members have come to, since one of them is honest.
+    /// The latest view that `f+1` members of one group have come to, since one of them is honest.
     fn seconded(&self, shared: &Shared) -> Option<Hash> {
-        let ages = self.members_answers().filter_map(|answer| self.age(answer.unsaved_before));
-        let mut ages = Vec::from_iter(ages);
-        ages.sort_unstable();
-        let age = ages.into_iter().nth_back(shared.network.quorum().faults())?;
+        let reached = |group: &Group| {
+            let ages = self.answers_of(group).filter_map(|answer| self.age(answer.unsaved_before));
+            let mut ages = Vec::from_iter(ages);
+            ages.sort_unstable();
+            ages.into_iter().nth_back(shared.network.quorum().faults())
+        };
+        let age = self.trusted.iter().filter_map(reached).max()?;
         Some(self.history[age])
     }
 
-    /// A saved spend has `f+1` honest markers in one group. If this node missed that group, then `f+1`
-    /// honest members of the one before had it. A liar that invents one does no more than by silence.
+    /// A saved spend has `f+1` honest markers in one group, so a majority of each suspect must be clear.
+    ///
+    /// This node may have missed groups. But `f+1` honest members of each group that was in use had the
+    /// next. So each suspect also needs a majority that name only suspects of which all this holds.
+    /// A farewell names none. A liar that invents one does no more than by silence.
     fn is_ruled_out(&self, shared: &Shared) -> bool {
-        let (Some(suspects), quorum) = (&self.suspects, shared.network.quorum()) else {
-            return false;
+        let has_majority = |group: &Group, counts: &dyn Fn(&Seat) -> bool| {
+            group.members().iter().filter(|seat| counts(seat)).count()
+                >= shared.network.quorum().majority()
         };
-        let may_have_saved = |group: &Group| {
-            let is_clear = |seat: &&Seat| !self.may_have_marked(shared, seat, suspects);
-            group.members().iter().filter(is_clear).count() < quorum.majority()
-        };
-        suspects.iter().enumerate().all(|(index, group)| {
-            let is_clear = |seat: &&Seat| {
-                !self.may_have_marked(shared, seat, &suspects[index..])
-                    && !self.missed.get(&seat.key).is_some_and(|it| it.iter().any(may_have_saved))
+        let mut cleared = BTreeMap::from_iter(self.suspects().map(|group| (group.id(), group)));
+        cleared.retain(|_, group| has_majority(group, &|seat| !self.may_have_marked(shared, seat)));
+        loop {
+            let is_cleared = |suspects: &Vec<Group>| {
+                suspects.iter().all(|group| cleared.contains_key(&group.id()))
             };
-            group.members().iter().filter(is_clear).count() >= quorum.majority()
-        })
+            let accounts = self.accounts.iter();
+            let closed = accounts.filter(|(_, it)| it.suspects.as_ref().is_some_and(is_cleared));
+            let closed = BTreeSet::from_iter(closed.map(|(key, _)| *key));
+            if !closed.contains(&shared.key) {
+                return false;
+            }
+            let names_no_other = |seat: &Seat| {
+                closed.contains(&seat.key) && self.accounts[&seat.key].is_from_disk_of(seat)
+            };
+            let count = cleared.len();
+            cleared.retain(|_, group| has_majority(group, &names_no_other));
+            if cleared.len() == count {
+                return true;
+            }
+        }
     }
 
-    /// Whether `seat` may have given a mark in the first of `groups`. One that is evicted unheard or has
-    /// lost its disk is not taken for one of the `f` faults, since liars may be all of those.
-    fn may_have_marked(&self, shared: &Shared, seat: &Seat, groups: &[Group]) -> bool {
-        let Some((since, answer)) = self.answers.get(&seat.key) else {
+    /// Whether that incarnation may have given a mark. One that is evicted unheard or has lost its disk
+    /// is not taken for one of the `f` faults, since liars may be all of those.
+    fn may_have_marked(&self, shared: &Shared, seat: &Seat) -> bool {
+        let Some(account) = self.accounts.get(&seat.key) else {
             return !shared.has_exited(&seat.key) || self.may_have_left_word(shared, seat);
         };
-        let has_its_disk = since.is_some_and(|since| since <= seat.stage);
-        let is_same = |member: &Seat| (member.key, member.stage) == (seat.key, seat.stage);
-        let has_stayed =
-            groups.iter().chain([&self.group]).all(|it| it.members().iter().any(is_same));
-        answer.is_marked || !has_its_disk || !has_stayed && self.may_have_left_word(shared, seat)
+        let is_in = |group: &Group| {
+            group.members().iter().any(|it| (it.key, it.stage) == (seat.key, seat.stage))
+        };
+        // Only its own account shows this, since it may have been outside in a group that others missed.
+        let has_stayed = is_in(&self.group)
+            && account
+                .suspects
+                .as_ref()
+                .is_some_and(|groups| groups.iter().skip_while(|group| !is_in(group)).all(is_in));
+        account.answer.is_marked
+            || !account.is_from_disk_of(seat)
+            || !has_stayed && self.may_have_left_word(shared, seat)
     }
 
     /// A node that has been outside the group may have dropped a mark, once a majority had it or its word.
     fn may_have_left_word(&self, shared: &Shared, seat: &Seat) -> bool {
-        let unmarked = self.members_answers().filter(|answer| !answer.is_marked).count();
-        let is_named = self.answers.values().any(|(_, answer)| answer.speakers.contains(&seat.key));
+        let unmarked = self.answers_of(&self.group).filter(|answer| !answer.is_marked).count();
+        let is_named = self.accounts.values().any(|it| it.answer.speakers.contains(&seat.key));
         is_named || unmarked < shared.network.quorum().majority()
     }
 }

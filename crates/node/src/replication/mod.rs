@@ -445,4 +445,8 @@ impl Copies for Copied<'_> {
         self.replicator.common.doubts.any_from(self.records, peer, cell).unwrap_or(true)
             || self.records.awaits_shares(peer, cell)
     }
+
+    fn has_yet_to_rule(&self) -> bool {
+        self.replicator.rulings.are_due(self.records).unwrap_or(true)
+    }
 }

@@ -1,5 +1,6 @@
 //! Says what this node knows of the past of spends, for the [rulings](super::rulings) of its neighbours.
 
+use thistle_crypto::Hash;
 use thistle_overlay::{Group, Stage};
 use thistle_protocol::position_of;
 use thistle_protocol::replication::{Question, Recollection};
@@ -15,22 +16,28 @@ pub(super) const MAX_ASKED: usize = MAX_QUESTIONED;
 pub(super) const COST: usize = 16;
 /// Words prove nothing, so a liar can name any number of speakers. Only the nearest can have been members.
 const MAX_SPEAKERS: usize = 48;
-/// The most groups that one recollection names. Their members can name the later ones.
-pub(super) const MAX_GROUPS: usize = 4;
+/// The groups that one answer may name, at 88 bytes each. Later spends wait for another question.
+const MAX_GROUPS: usize = 1024;
 
 /// The first incarnation of this disk, and what it knows of each spend for which it has the asker's view.
 pub(super) fn recall(
     shared: &Shared,
     asked: &[Question],
 ) -> Result<(Option<Stage>, Vec<Option<Recollection>>)> {
-    let past = Past::load(shared)?;
-    let recall = |question: &Question| {
-        let has_view =
-            shared.roster().view(position_of(&question.spend.0)).digest() == question.view;
-        has_view.then(|| recall_one(shared, &past, question)).transpose()
-    };
-    let since = shared.handover.as_ref().and_then(|handover| handover.since());
-    Ok((since, asked.iter().map(recall).collect::<Result<_>>()?))
+    let (past, roster) = (Past::load(shared)?, shared.roster());
+    let (mut answers, mut groups) = (Vec::new(), 0);
+    for question in asked {
+        let (address, position) = (question.spend.0, position_of(&question.spend.0));
+        let has_view = roster.view(position).digest() == question.view;
+        // A member is sure to hold the words of its predecessors only once it has sealed.
+        let is_sealing =
+            roster.group(position).contains(&shared.key) && shared.sealed_group(&address).is_none();
+        let answer = has_view.then(|| recall_one(shared, &past, question)).transpose()?;
+        let answer = answer.filter(|it| !is_sealing && groups + it.groups.len() <= MAX_GROUPS);
+        groups += answer.as_ref().map_or(0, |it| it.groups.len());
+        answers.push(answer);
+    }
+    Ok((shared.handover.as_ref().and_then(|handover| handover.since()), answers))
 }
 
 fn recall_one(shared: &Shared, past: &Past, question: &Question) -> Result<Recollection> {
@@ -46,12 +53,21 @@ fn recall_one(shared: &Shared, past: &Past, question: &Question) -> Result<Recol
         shared.roster().get(key).map_or(u64::MAX, |seat| seat.position.distance(position))
     });
     speakers.truncate(MAX_SPEAKERS);
-    let since = |first| past.groups_between(shared, position, first, question.view);
-    let mut groups = since(question.unsaved_before);
-    if groups.is_empty() {
-        groups = since(unsaved_before);
-    }
+    let groups = suspects(shared, past, question, unsaved_before);
     let names = |group: &Group| group.members().iter().map(|it| (it.position, it.stage)).collect();
-    let groups = groups.iter().take(MAX_GROUPS).map(names).collect();
+    let groups = groups.iter().map(names).collect();
     Ok(Recollection { is_marked, unsaved_before, speakers, groups })
+}
+
+/// Every group that this node has had since the view that it or the asker has come to, or none if it cannot tell.
+fn suspects(shared: &Shared, past: &Past, question: &Question, own: Option<Hash>) -> Vec<Group> {
+    if question.unsaved_before.is_none() || own == Some(question.view) {
+        return Vec::new();
+    }
+    let position = position_of(&question.spend.0);
+    let is_start = |digest: &Hash| [question.unsaved_before, own].contains(&Some(*digest));
+    let history = || past.before(position, question.view).map(|(digest, _)| *digest);
+    let first = history().filter(is_start).last();
+    let first = first.or_else(|| history().next().filter(|_| past.is_whole()));
+    past.groups_between(shared, position, first, question.view)
 }

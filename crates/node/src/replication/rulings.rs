@@ -1,14 +1,14 @@
 //! Asks whether the spends that have words can have been saved before the present view.
 //!
 //! Until it knows that they were not, a member abstains. It asks when a reader waits, and also unasked
-//! after each seal, since the members of past groups grow fewer.
+//! after each change of view, since the members of past groups grow fewer.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
-use thistle_overlay::Stage;
+use thistle_overlay::{Cell, Stage};
 use thistle_protocol::replication::{Query, Question, Recollection};
 use thistle_protocol::{ShortId, Time, position_of};
 
@@ -17,7 +17,7 @@ use super::recollection::{COST, MAX_ASKED, recall};
 use super::send;
 use crate::Result;
 use crate::past_views::Past;
-use crate::records::{Case, SpendName};
+use crate::records::{Case, Records, SpendName};
 use crate::shared::Shared;
 
 const FIRST: SpendName = (Address(Hash([0; 32])), ShortId([0; 16]));
@@ -52,14 +52,31 @@ pub(super) struct Rulings {
     step_at: Option<Time>,
     resume_at: Option<SpendName>,
     pause: Duration,
+    /// This pass began in the present views, and has found no case on which a member has yet to rule.
+    is_pass_clean: bool,
+    /// Such a pass has ended.
+    has_ruled: bool,
+}
+
+fn has_cases(records: &Records) -> Result<bool> {
+    Ok(!records.cases(FIRST, |_, _| true)?.is_empty())
 }
 
 impl Rulings {
+    /// Whether this node may still need the answers of former members.
+    pub fn are_due(&self, records: &Records) -> Result<bool> {
+        Ok(!self.has_ruled && has_cases(records)?)
+    }
+
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
         let news = std::mem::take(&mut shared.records.news);
         let sealed_at = shared.handover.as_ref().map(|handover| handover.sealed_at());
         let has_sealed = std::mem::replace(&mut self.sealed_at, sealed_at) != sealed_at;
-        if news.has_case || has_sealed && !shared.records.cases(FIRST, |_, _| true)?.is_empty() {
+        let has_changed = has_sealed || news.has_view;
+        if has_changed {
+            (self.is_pass_clean, self.has_ruled) = (false, false);
+        }
+        if news.has_case || has_changed && has_cases(&shared.records)? {
             let soon = shared.now + SHORTEST_PAUSE;
             (self.step_at, self.pause) =
                 (Some(self.step_at.map_or(soon, |at| at.min(soon))), Duration::ZERO);
@@ -89,20 +106,21 @@ impl Rulings {
             self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             self.step_at = Some(shared.now + self.pause);
         }
+        self.is_pass_clean |= first.is_none();
         let mut open = Vec::new();
         for case in cases {
-            // One that is about to enter the group learns how far it has come while others still know.
-            let is_open = match shared.sealed_view(&case.spend.0) {
-                Some(view) => case.unsaved_before != Some(view),
-                None => case.unsaved_before.is_none(),
-            };
+            let address = &case.spend.0;
             if !shared.records.close_case(&case.spend)?
-                && is_open
-                && shared.records.spend_version(&case.spend.0)?.is_some()
+                && is_open(shared, &case)
+                && shared.records.spend_version(address)?.is_some()
             {
+                self.is_pass_clean &= !shared.is_member(address);
                 open.push(case);
             }
         }
+        let is_sealed =
+            shared.handover.as_ref().is_some_and(|it| it.is_sealed_throughout(Cell::ALL));
+        self.has_ruled |= self.is_pass_clean && is_sealed && self.resume_at.is_none();
         self.ask(shared, open)
     }
 
@@ -156,6 +174,18 @@ impl Rulings {
         round.ask_new_witnesses(shared);
         self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
         Ok(())
+    }
+}
+
+/// Whether this node has more to learn about `case`.
+fn is_open(shared: &Shared, &Case { spend: (address, _), unsaved_before }: &Case) -> bool {
+    // A former member rules too, since its successors may all be new.
+    let is_former = !shared.is_member(&address) && shared.last_sealed_view(&address).is_some();
+    if is_former || shared.sealed_group(&address).is_some() {
+        unsaved_before != Some(shared.roster().view(position_of(&address)).digest())
+    } else {
+        // One that is about to enter the group learns how far it has come while others still know.
+        unsaved_before.is_none()
     }
 }
 

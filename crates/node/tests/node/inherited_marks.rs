@@ -1,11 +1,14 @@
 //! What a new group says of a spend whose mark it has yet to inherit.
 
+use std::time::Duration;
+
 use thistle_client::{Error, Reading, Standing};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Spend;
 use thistle_protocol::{Message, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
+use crate::lone_marks::strand;
 use crate::{SOON, Scene, record, without_standbys};
 
 /// Runs until a newcomer and all of `stayers` have sealed at the spend's address.
@@ -164,6 +167,61 @@ fn two_lone_marks_are_ruled_out_after_one_marker_has_left_and_the_other_has_been
     assert_eq!(read(&mut scene, &spend), Ok(Reading::Unsaved(spend.compact())));
 }
 
+fn assert_all_unsaved(scene: &mut Scene, spends: &[Spend]) {
+    for spend in spends {
+        let reading = read(scene, spend);
+        assert_ne!(reading, Ok(Reading::Undecided(spend.compact())), "it stays undecided");
+        assert_eq!(reading, Ok(Reading::Unsaved(spend.compact())));
+    }
+}
+
+/// Starts 14 more nodes in a fleet of 7 with `count` pairs of lone marks, one after each `gap`.
+fn lone_marks_and_newcomers(count: u32, gap: Duration) -> (Scene, Vec<Spend>) {
+    let mut scene = Scene::new(7);
+    let tickets = Vec::from_iter((1..=14).map(|index| {
+        let (id, purchase) = scene.world.buy_ticket(scene.client, scene.world.purse(index));
+        (id, scene.world.finish(purchase))
+    }));
+    let spends = strand(&mut scene, count);
+    scene.world.run_for(SOON);
+    for (id, admission) in tickets {
+        scene.world.start_with(id, admission);
+        scene.world.run_for(gap);
+    }
+    scene.world.run_for(6 * SOON);
+    (scene, spends)
+}
+
+#[test]
+fn lone_marks_are_ruled_out_after_most_of_their_groups_have_joined_together() {
+    for gap in [0, 100].map(Duration::from_millis) {
+        let (mut scene, spends) = lone_marks_and_newcomers(25, gap);
+        assert_all_unsaved(&mut scene, &spends);
+    }
+}
+
+#[test]
+fn and_after_most_or_all_of_a_group_have_retired_together() {
+    for (nodes, stayers) in [(12, 2), (14, 0)] {
+        let (mut scene, spend, members) = lone_marks(nodes, 2);
+        let leavers = &members[stayers..];
+        leavers.iter().for_each(|leaver| scene.world.retire(*leaver));
+        let have_retired = |world: &World| leavers.iter().all(|leaver| world.has_retired(*leaver));
+        assert!(scene.world.run_until(60 * SOON, have_retired));
+        scene.world.run_for(SOON);
+        scene.client = scene.world.add_client();
+        assert_all_unsaved(&mut scene, &[spend]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stays undecided")] // Known bug: evicted-marker-counts-as-a-denier
+fn two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good() {
+    let (mut scene, spend, _) = lone_marks_and_an_eviction(2);
+    scene.world.run_for(12 * SOON);
+    assert_all_unsaved(&mut scene, &[spend]);
+}
+
 /// Two lone marks, after a member has retired and its farewell has reached all or all but one.
 fn assert_unsaved_after_a_farewell(is_missed: bool) {
     let (mut scene, spend, members) = lone_marks(8, 2);
@@ -179,9 +237,7 @@ fn assert_unsaved_after_a_farewell(is_missed: bool) {
     await_handover(&mut scene, &spend, &members, &members[..6]);
     scene.world.lift(loss);
     scene.world.run_for(12 * SOON);
-    let reading = read(&mut scene, &spend);
-    assert_ne!(reading, Ok(Reading::Undecided(spend.compact())), "it stays undecided");
-    assert_eq!(reading, Ok(Reading::Unsaved(spend.compact())));
+    assert_all_unsaved(&mut scene, &[spend]);
 }
 
 #[test]
