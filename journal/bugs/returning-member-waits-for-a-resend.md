@@ -10,6 +10,6 @@
 But a fleet whose links had been choked filled them again, and never recovered: `a_fleet_whose_links_were_choked_works_off_its_backlog` failed. That is worse, so it was undone.
 Resending only running reads left 17.5 round trips, since a long silence leaves most checks in the queue. Urging nothing while the link looks full left 13.5, since a short outage looks the same.
 A budget does not separate the two: 4 round trips take about 14 urged checks a second, and at 20 the choked fleet's links stayed full of checks, also with the messages about stalls bounded.
-Nor does urging nothing for 20 s after a read that too few answered. That gave 4 round trips, but the choked fleet did not recover.
+Nor does urging nothing for 20 s after a read that too few answered. That gave 4 round trips, but the choked fleet did not recover. It was tried only before that bound.
 
 **Test.** `two_that_fall_silent_as_two_others_return…`, in `crates/wallet/tests/wallet/round_trips.rs`, plays it and allows one resend. `nor_do_two_that_fall_silent…` allows none, and is expected to fail.
