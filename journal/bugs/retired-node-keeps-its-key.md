@@ -6,7 +6,7 @@
 
 **Cause.** `crates/daemon/src/directory.rs` does not sync the unlink, and nothing that meets `retired` (`crates/thistle/src/node/serve.rs`, `retire.rs`) finishes the deletion.
 
-**Fix.** `run` and `retire` delete the key when they meet `retired`, and sync the folder. That file now holds the public key, so another node's key that is moved there stays. An empty one, as earlier releases wrote, stands for any key.
+**Fix.** `run` and `retire` delete the key when they meet `retired`, and sync the folder. That file now holds the public key, so another node's key that is moved there stays. An empty one, as earlier releases wrote, [deletes none](run-deletes-a-live-key.md).
 The deletion of a payout's marker was not synced either, and now is.
 
 **Tests.** `a_retirement_that_was_cut_short_still_deletes_the_key`, in `crates/thistle/tests/commands/folders.rs`. `a_node_that_starts_after_its_retirement_was_cut_short_deletes_its_key_for_good` and

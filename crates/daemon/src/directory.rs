@@ -207,11 +207,12 @@ impl NodeDirectory {
     /// Wallets that have been away still trust that key, so a thief could use it.
     pub fn delete_retired_key(path: &Path) -> Result<(), DaemonError> {
         let [mark, key_path] = [RETIRED_FILE, NODE_KEY_FILE].map(|name| path.join(name));
-        // Up to 0.3.0 the mark was empty.
         let retired = fs::read(&mark).map_err(DaemonError::file(&mark))?;
-        let is_anothers = files::read_secret(&key_path, KeyFile::is_intact)
-            .is_ok_and(|key| !retired.is_empty() && key.public.to_string().as_bytes() != retired);
-        if is_anothers { Ok(()) } else { Ok(remove(&key_path)?) }
+        // Up to 0.3.0 the mark was empty, and so shows no key to be the retired node's.
+        let may_be_anothers = retired.is_empty()
+            || files::read_secret(&key_path, KeyFile::is_intact)
+                .is_ok_and(|key| key.public.to_string().as_bytes() != retired);
+        if may_be_anothers { Ok(()) } else { Ok(remove(&key_path)?) }
     }
 
     /// The network in which the node has its seat.

@@ -37,8 +37,8 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         }
         Cancelled::MayMissBatches => bail!(
             "no `send` with the id {id:?} has paid, or will. But a stalled cell holds part of the archive, \
-             where a payout with this --id may be booked. Such rows are NOT stopped, and may have paid. In \
-             each copy that has run it, `cancel` the ids that `history` shows as waiting"
+             where a payout with this --id may be booked. Such rows are NOT stopped until this folder can \
+             read them, and may have paid. In each copy that has run it, `cancel` the ids that `history` shows as waiting"
         ),
         Cancelled::PayoutPaid { paid, batches } => bail!(
             "it is too late to cancel {paid} of the {batches} batches of the payout with --id \

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 
+use crate::folders::mark_retired;
 use crate::operator::{NETWORK, found};
 use crate::support::{Folder, Process, free_address};
 
@@ -64,7 +65,7 @@ fn each_new_folder_is_synced_into_the_one_above() {
 #[test]
 fn a_node_that_starts_after_its_retirement_was_cut_short_deletes_its_key_for_good() {
     let folder = scene();
-    folder.write("n0/retired", "");
+    mark_retired(&folder, "n0");
     assert!(watched(&folder, "node run --dir n0").output().unwrap().status.success());
     assert!(!folder.path("n0/node.key").exists(), "the key stays");
     assert_synced(&folder, &["n0"]);
@@ -73,14 +74,21 @@ fn a_node_that_starts_after_its_retirement_was_cut_short_deletes_its_key_for_goo
 #[test]
 fn a_key_that_was_moved_into_a_retired_nodes_folder_is_not_deleted() {
     let folder = scene();
-    let retired = thistle_daemon::NodeDirectory::open(folder.path("n0")).unwrap().peer().key;
-    folder.write("n0/retired", &retired.to_string());
+    mark_retired(&folder, "n0");
     fs::rename(folder.path("n0/node.key"), folder.path("own.key")).unwrap();
     for (key, stays) in [("n1/node.key", true), ("own.key", false)] {
         fs::rename(folder.path(key), folder.path("n0/node.key")).unwrap();
         folder.run("node run --dir n0");
         assert_eq!(folder.path("n0/node.key").exists(), stays);
     }
+}
+
+#[test]
+fn nor_is_one_beside_the_empty_mark_of_an_earlier_release() {
+    let folder = scene();
+    folder.write("n0/retired", "");
+    folder.run("node run --dir n0");
+    assert!(folder.path("n0/node.key").exists(), "a key that may be live is gone");
 }
 
 #[test]

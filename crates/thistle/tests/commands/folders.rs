@@ -103,11 +103,17 @@ fn damaged_stores_on_disks_of_their_own_are_rebuilt_there() {
     }
 }
 
+/// Leaves what a power cut leaves between the mark and the key's deletion.
+pub fn mark_retired(folder: &Folder, node: &str) {
+    let key = thistle_daemon::NodeDirectory::open(folder.path(node)).unwrap().peer().key;
+    folder.write(&format!("{node}/retired"), &key.to_string());
+}
+
 #[test]
 fn a_retirement_that_was_cut_short_still_deletes_the_key() {
     let folder = Folder::new();
     folder.run("node init --dir node --listen 127.0.0.1:7400");
-    folder.write("node/retired", "");
+    mark_retired(&folder, "node");
     folder.run("node retire --yes --dir node");
     assert!(!folder.path("node/node.key").exists(), "the key stays");
 }

@@ -1,7 +1,8 @@
 //! Cancelling what a user names: an id, and the batches of any payout with that name.
 //!
 //! The name is stopped as an id, and then the register is read. A payout books, and then looks at that
-//! id, so one of the two sees the other. Such a cancel is on disk until all that it found has a verdict.
+//! id, so one of the two sees the other. Such a cancel is on disk until it has read the whole register, and all
+//! that it found has a verdict. While a stalled cell hides a part, it is set aside, and holds nothing up.
 //!
 //! No copy can tell which of the two a user means, since an order may wait unseen at another. So both
 //! are stopped, "paid" is said only of the payment, and "not paid" only if it holds for both.
@@ -12,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{try_join, try_join_all};
 
 use super::cancel::{cancel_of, is_derived};
+use crate::books::Books;
 use crate::{Wallet, WalletError};
 
 /// What [`Wallet::cancel_by_name`] found. All that it found unpaid is stopped.
@@ -32,7 +34,7 @@ pub enum Cancelled {
         batches: usize,
     },
     /// No payment has this id, but part of the archive cannot be read. Batches that are booked there are
-    /// not stopped, and may have paid.
+    /// not stopped until this copy can read them, and may have paid.
     MayMissBatches,
 }
 
@@ -44,6 +46,14 @@ pub(crate) struct NameCancel {
     nonce: [u8; 16],
     /// It stops each batch once, or a payout that is run again beside a stall could never pay.
     batches: BTreeSet<String>,
+    /// The places that its last reading lacked.
+    unread: BTreeSet<u64>,
+}
+
+impl NameCancel {
+    fn is_set_aside(&self, books: &Books) -> bool {
+        !self.unread.is_empty() && self.unread.is_subset(&books.places.unread)
+    }
 }
 
 impl Wallet {
@@ -54,9 +64,10 @@ impl Wallet {
         self.run(async move |wallet| wallet.decide_name_cancel(cancel, batches).await).await
     }
 
-    /// Whether this copy has a [cancel of the name](Wallet::cancel_by_name) that has yet to end.
+    /// Whether this copy has a [cancel of the name](Wallet::cancel_by_name) that has yet to stop all that
+    /// it can find.
     pub fn is_cancelling_name(&self, name: &str) -> Result<bool, WalletError> {
-        Ok(self.read(|books| books.name_cancel(name))?.is_some())
+        self.read(|books| Ok(books.name_cancel(name)?.is_some_and(|it| !it.is_set_aside(books))))
     }
 
     /// Has `observer` told the name and `true` as each such cancel is stored, and `false` as it ends. It must
@@ -67,7 +78,7 @@ impl Wallet {
 
     /// Stores a cancel of the name, unless the store still has it. It goes on as after a restart.
     pub fn recall_cancel(&self, name: &str) -> Result<(), WalletError> {
-        if !self.is_cancelling_name(name)? {
+        if self.read(|books| books.name_cancel(name))?.is_none() {
             let (cancel, batches) = self.store_name_cancel(name)?;
             self.resume_name_cancel(cancel, batches);
         }
@@ -85,7 +96,12 @@ impl Wallet {
     fn resume_name_cancel(&self, cancel: NameCancel, known: Vec<String>) {
         self.spawn(async move |wallet| {
             wallet.awake().await?;
-            wallet.decide_name_cancel(cancel, known).await.map(drop)
+            wallet.until(|| wallet.read(|books| Ok(!cancel.is_set_aside(books)))).await?;
+            // A later cancel of the name goes on in its place.
+            if wallet.holds_record(&cancel)? {
+                wallet.decide_name_cancel(cancel, known).await?;
+            }
+            Ok(())
         });
     }
 
@@ -97,8 +113,11 @@ impl Wallet {
 
     /// How many cancels have yet to end, but for those that wait for a stalled cell.
     pub(crate) fn count_cancels(&self) -> Result<u64, WalletError> {
-        let (ids, names) =
-            self.read(|books| Ok((books.cancelled_ids()?, books.name_cancels()?)))?;
+        let (ids, names) = self.read(|books| {
+            let mut names = books.name_cancels()?;
+            names.retain(|it| !it.is_set_aside(books));
+            Ok((books.cancelled_ids()?, names))
+        })?;
         let (stalled, moving): (Vec<_>, Vec<_>) = ids.iter().partition(|id| self.is_id_stalled(id));
         let waits =
             |it: &NameCancel| stalled.iter().any(|id| **id == it.name || it.batches.contains(*id));
@@ -108,8 +127,12 @@ impl Wallet {
     /// All of it reaches the disk together. Returns the batches that this copy knows of.
     fn store_name_cancel(&self, name: &str) -> Result<(NameCancel, Vec<String>), WalletError> {
         self.0.keys.spending()?;
-        let (nonce, batches) = (self.client().random_bytes(), BTreeSet::new());
-        let mut cancel = NameCancel { name: name.to_owned(), nonce, batches };
+        let mut cancel = NameCancel {
+            name: name.to_owned(),
+            nonce: self.client().random_bytes(),
+            batches: BTreeSet::new(),
+            unread: BTreeSet::new(),
+        };
         self.store_cancel(name, cancel_of(name))?;
         self.tell_of_cancel(name, true);
         self.change(|books| books.save_name_cancel(&cancel))?;
@@ -143,6 +166,7 @@ impl Wallet {
         known: Vec<String>,
     ) -> Result<Cancelled, WalletError> {
         let name = cancel.name.clone();
+        cancel.unread.clear();
         let stop_the_rest = async {
             let early = self.unless_id_stalled(&name, self.cancel(name.clone())).await;
             let (is_paid, paid) = match early {
@@ -153,20 +177,26 @@ impl Wallet {
                     (self.cancel(name.clone()).await?, paid)
                 }
             };
-            let (is_whole, more) = self.stop_new_batches(&mut cancel).await?;
-            Ok((is_paid, is_whole, paid + more))
+            let (unread, more) = self.stop_new_batches(&mut cancel).await?;
+            Ok((is_paid, unread, paid + more))
         };
-        let ((is_paid, is_whole, paid), more) =
+        let ((is_paid, unread, paid), more) =
             try_join(stop_the_rest, self.count_paid(known)).await?;
         // Those of an earlier run go on by their own records.
         try_join_all(cancel.batches.iter().map(|id| self.await_cancel(id))).await?;
+        let (is_whole, batches) = (unread.is_empty(), cancel.batches.len());
         if self.holds_record(&cancel)? {
-            self.tell_of_cancel(&name, false);
-            self.change(|books| books.end_name_cancel(&name))?;
+            if is_whole {
+                self.tell_of_cancel(&name, false);
+                self.change(|books| books.end_name_cancel(&name))?;
+            } else {
+                cancel.unread = unread;
+                self.change(|books| books.save_name_cancel(&cancel))?;
+                self.resume_name_cancel(cancel, Vec::new());
+            }
             self.0.progress.notify_all();
         }
         self.durable().await?;
-        let batches = cancel.batches.len();
         Ok(match paid + more {
             _ if is_paid => Cancelled::Paid,
             _ if !is_whole => Cancelled::MayMissBatches,
@@ -175,19 +205,22 @@ impl Wallet {
         })
     }
 
-    /// Reads the register, and stops the batches that are new in it. Returns whether it could read all,
-    /// and how many of those had paid.
+    /// Reads the register, and stops the batches that are new in it. Returns the places that it could not
+    /// read, and how many of those had paid.
     async fn stop_new_batches(
         &self,
         cancel: &mut NameCancel,
-    ) -> Result<(bool, usize), WalletError> {
+    ) -> Result<(BTreeSet<u64>, usize), WalletError> {
         let read = async |_| match self.read_archive().await {
-            Err(WalletError::UnreadPages | WalletError::UndecidedPage) => Ok(false),
-            read => read.map(|()| true),
+            Ok(()) | Err(WalletError::UnreadPages) => {
+                self.read(|books| Ok(books.places.unread.clone()))
+            }
+            Err(error) => Err(error),
         };
         // A derived id is a payment's own, and the way to cancel a batch whose booking is hidden.
-        let is_whole = is_derived(&cancel.name) || self.persist(read).await?;
-        Ok((is_whole, self.count_paid(self.store_batch_cancels(cancel)?).await?))
+        let unread =
+            if is_derived(&cancel.name) { BTreeSet::new() } else { self.persist(read).await? };
+        Ok((unread, self.count_paid(self.store_batch_cancels(cancel)?).await?))
     }
 
     /// Cancels the ids, and counts those that had paid.

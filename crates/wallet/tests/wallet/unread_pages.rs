@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
-use thistle_wallet::{Balance, Payment, Wallet, WalletError, address_of};
+use thistle_wallet::bookings::{self, Booking, Digest, Name};
+use thistle_wallet::{Balance, Cancelled, Payment, Wallet, WalletError, address_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::holes::lasting;
-use crate::town::{Holder, Town, plain, seed, seeds, settled};
+use crate::orders::ask_and_give_up;
+use crate::town::{Holder, Town, named, plain, seed, seeds, settled};
 
 const PAYER: u32 = 1;
 /// The places that a scene uses.
@@ -437,4 +439,46 @@ fn a_flagged_place_in_a_hole_is_unread_although_the_one_before_it_is_empty() {
     assert_eq!(scene.read(&reader), Err(WalletError::UnreadPages));
     scene.town.reopen(&lost);
     assert_eq!((scene.read(&reader), value(&reader, "name")), (Ok(()), Some(1)));
+}
+
+/// The payout `wages` is booked on the page that stalls, and waits at a copy that is down.
+#[test]
+fn a_cancel_stops_a_payout_whose_booking_was_hidden_once_its_cell_reopens() {
+    for is_served in [false, true] {
+        let mut scene = Scene::new(0);
+        let (first, mut second) = (scene.copy(), scene.copy());
+        let id = Digest::of(Some("wages"), &[]).batch_id(0);
+        let payout = Name::Given("wages".into());
+        let page = bookings::pages(&[Booking { payout, id: id.clone(), rows: Vec::new() }]);
+        let page = page.unwrap().remove(0);
+        let book = async |wallet: Wallet| wallet.extend_register(wallet.register()?.1, page).await;
+        scene.ask(&first, book).unwrap().unwrap();
+        scene.pay(first.wallet.address(), 50);
+        scene.town.sync(&first);
+        scene.town.world.isolate(first.id);
+        ask_and_give_up(&mut scene.town, &first, named(&id, &scene.payer, 30));
+        scene.town.crash(&first);
+
+        let lost = scene.stall();
+        let found = scene.ask(&second, async |wallet| wallet.cancel_by_name("wages").await);
+        assert_eq!(found, Ok(Cancelled::MayMissBatches));
+        second = scene.town.run_again(&second);
+        let began = scene.town.world.now();
+        scene.town.sync(&second);
+        assert!(scene.town.world.now() - began < Duration::from_secs(5), "a sync waits for it");
+        assert_eq!(second.wallet.is_cancelling_name("wages"), Ok(false));
+        if is_served {
+            scene.town.go_online(&second);
+        }
+        scene.town.reopen(&lost);
+        if !is_served {
+            second = scene.town.run_again(&second);
+            scene.town.sync(&second);
+        }
+        scene.town.crash(&second);
+
+        let first = scene.town.open(first.name, first.disk);
+        scene.town.sync(&first);
+        assert_eq!(first.wallet.balance().spendable, Amount(50), "the cancelled batch was paid");
+    }
 }
