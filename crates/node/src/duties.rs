@@ -17,8 +17,8 @@ use crate::shared::Shared;
 use crate::siblings::Siblings;
 use crate::standbys::{Leavers, Standbys};
 
-/// A node that is not ready announces itself all the same once it has copied nothing for this
-/// long. What it lacks is then in a stalled cell, which may be waiting for this very node.
+/// A node that is not ready announces itself all the same once it has copied what it can, and then
+/// nothing for this long. What it lacks is in a stalled cell, which may be waiting for this very node.
 const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(8);
 /// An empty or old disk that has not copied its cells by then has the seat's incarnation ended, so
 /// that they get a working member meanwhile. Disks that start together have heard of each other by then.
@@ -421,6 +421,23 @@ impl Duties {
     fn is_stuck(&mut self, shared: &Shared) -> bool {
         let since = *self.outside_since.get_or_insert(shared.now);
         shared.now - since.max(self.replicator.last_copied()) >= ANNOUNCE_PATIENCE
+            && self.has_copied_what_it_can(shared)
+    }
+
+    /// Whether each cell is copied from an honest member, or from all that answer. A node that
+    /// hears hardly anyone may itself be cut off, and no jury would let it in.
+    fn has_copied_what_it_can(&self, shared: &Shared) -> bool {
+        let (replicator, witnesses) = (&self.replicator, shared.network.quorum().witnesses());
+        let answers = |key: &PublicKey| {
+            replicator.answered_at(key).is_some_and(|at| shared.now - at < ANNOUNCE_PATIENCE)
+        };
+        let parts =
+            Vec::from_iter(replicator.close().iter().flat_map(|it| present_groups(shared, *it)));
+        parts.iter().any(|(_, group)| group.count(answers) >= witnesses)
+            && parts.iter().all(|(cell, group)| {
+                group.count(|key| replicator.covers(key, *cell)) >= witnesses
+                    || group.count(|key| answers(key) && !replicator.covers(key, *cell)) == 0
+            })
     }
 
     /// Whether this disk has taken the place of another, and some group does not work without that

@@ -47,6 +47,7 @@ pub(super) struct Link {
     /// As many pages of scans are under way as the path has room for.
     is_full: bool,
     pub keep_until: Time,
+    pub answered_at: Option<Time>,
 }
 
 impl Link {
@@ -63,6 +64,7 @@ impl Link {
             is_new: true,
             is_full: false,
             keep_until,
+            answered_at: None,
         }
     }
 

@@ -254,6 +254,9 @@ impl Replicator {
             let is_page = matches!(body, Answer::Range { .. } | Answer::Items(_));
             shared.flows.answered(shared.now, &from.key, *id, bytes, is_page);
             self.retries.hear(shared, from.key, *id, body);
+            if let Some(link) = self.links.get_mut(&from.key) {
+                link.answered_at = Some(shared.now);
+            }
         }
         match message {
             Message::Query(id, query) => {
@@ -400,6 +403,11 @@ impl Replicator {
 
     pub fn last_copied(&self) -> Time {
         self.common.last_copied
+    }
+
+    /// When `peer` last answered any question. A neighbour's log brings an answer every few seconds.
+    pub fn answered_at(&self, peer: &PublicKey) -> Option<Time> {
+        self.links.get(peer)?.answered_at
     }
 
     /// Whether all that `peer` held in `cell` a moment ago is held here.

@@ -11,6 +11,7 @@ mod held_leavers;
 mod holes;
 mod inboxes;
 mod inherited_marks;
+mod joiners;
 mod kept;
 mod lasting_holes;
 mod late_children;

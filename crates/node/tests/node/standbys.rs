@@ -24,7 +24,7 @@ pub fn nearest(world: &World, address: Address, count: usize) -> Vec<Id> {
 }
 
 /// A fleet 80 ms apart, whose members and standbys hold so many old spends.
-fn aged(plan: Plan, count: u64) -> (Scene, Vec<Address>) {
+pub fn aged(plan: Plan, count: u64) -> (Scene, Vec<Address>) {
     let mut scene = Scene::of(Plan { outputs: Purse::outputs(1), ..plan });
     let world = &mut scene.world;
     world.run_for(SOON);
@@ -46,7 +46,7 @@ fn aged(plan: Plan, count: u64) -> (Scene, Vec<Address>) {
     (scene, addresses)
 }
 
-fn is_saved_at(world: &World, node: Id, address: Address) -> bool {
+pub fn is_saved_at(world: &World, node: Id, address: Address) -> bool {
     record(world, node, address).as_ref().is_some_and(Record::is_marked)
 }
 
@@ -55,7 +55,7 @@ fn is_sealed(world: &World, node: Id, address: Address) -> bool {
 }
 
 /// Whether the `count` closest nodes hold each of `addresses`.
-fn are_held(world: &World, addresses: &[Address], count: usize) -> bool {
+pub fn are_held(world: &World, addresses: &[Address], count: usize) -> bool {
     let is_held =
         |at: &Address| nearest(world, *at, count).iter().all(|it| is_saved_at(world, *it, *at));
     addresses.iter().all(is_held)
@@ -76,7 +76,7 @@ fn drop_queries(world: &mut World, picks: impl Fn(Id, &Query) -> bool + 'static)
 }
 
 /// A copy that never ends stands for a history of any length.
-fn stop_copying_history(world: &mut World) -> Filter {
+pub fn stop_copying_history(world: &mut World) -> Filter {
     drop_queries(world, |_, query| matches!(query, Query::Chunk { .. } | Query::Range { .. }))
 }
 
