@@ -20,12 +20,16 @@ pub struct Solitude {
 }
 
 impl Solitude {
+    /// A seat that is no member gets in only through its own group, so no other is company to it.
     pub fn heard_from(&mut self, context: &Context, from: &Peer) {
         if self.heard.len() < CROWD
             && let Some(seat) = context.book.roster().get_resident(&from.key)
             && seat.stage.is_live()
             && seat.address == from.address
             && seat.key != context.key
+            && context.seat().is_none_or(|own| {
+                own.stage.is_live() || context.book.neighbours(own.position).contains(seat)
+            })
         {
             self.heard.insert(seat.position);
         }

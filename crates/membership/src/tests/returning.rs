@@ -89,6 +89,26 @@ fn a_node_that_its_group_answers_never_takes_the_seeds_word() {
     }
 }
 
+/// It asks for nothing, as a node does until it has copied.
+#[test]
+fn a_node_outside_that_hears_only_other_groups_turns_to_the_seeds() {
+    let mut fleet = Fleet::found(40, 1);
+    fleet.step_out([8]);
+    let group = fleet.numbers_of(fleet.roster().group(fleet.seat(8).position).members());
+    fleet.filter = Some(Box::new(move |from, to, message| {
+        (to != 8 || !group.contains(&from)).then_some(message)
+    }));
+    let others = fleet.running();
+    let has_turned = (0..60).any(|_| {
+        for other in others.iter().filter(|other| **other != 8) {
+            fleet.forge(*other, 8, &Message::Seek(Vec::new()));
+        }
+        fleet.run_for(seconds(1));
+        fleet.node(8).needs_seeds()
+    });
+    assert!(has_turned, "it waits for its group for ever");
+}
+
 #[test]
 fn a_node_that_had_two_new_disks_is_evicted_as_quickly_as_any() {
     for steps_out in [false, true] {
