@@ -17,7 +17,7 @@ only that group as company for a node that is no member.
 would still enter that cell empty, and a cell can lack a member without being listed.
 
 **Tests.** `crates/node/tests/node/joiners.rs`. Three cases fail without the fix: a cut, a link that passes only small answers, and a joiner that hears
-two members. Two more show that it still enters when 3 members give no copy.
+two members. So do two of its consequences: a cell that froze when 3 such joiners were lost, and a group that 2 silent members stopped. Two more show that it still enters when 3 members give no copy.
 In `crates/membership`, `returning::a_node_outside_that_hears_only_other_groups_turns_to_the_seeds`.
 
 **Cost.** Where fewer than 3 members of a cell give a copy, a liar that answers and gives none keeps the joiner out until a third is back.

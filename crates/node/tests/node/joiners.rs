@@ -6,7 +6,7 @@ use thistle_protocol::Message;
 use thistle_protocol::replication::{Message as Copying, Query};
 use thistle_world::{Id, Plan, Verdict, World};
 
-use crate::standbys::{aged, are_held, is_saved_at, stop_copying_history};
+use crate::standbys::{age, aged, are_held, is_saved_at, stop_copying_history};
 use crate::{SOON, Scene};
 
 fn is_member(world: &World, node: Id) -> bool {
@@ -96,4 +96,41 @@ fn nor_do_members_that_answer_and_never_let_it_finish() {
             _ => Verdict::Pass,
         });
     });
+}
+
+/// `count` nodes start to copy a history that never ends, and are cut off for a minute.
+fn beside_empty_joiners(count: u32) -> (Scene, Vec<Id>) {
+    let (mut scene, _) = age(Scene::new(7), 3000);
+    let (world, client) = (&mut scene.world, scene.client);
+    let tickets = Vec::from_iter((0..count).map(|coin| {
+        let (joiner, purchase) = world.buy_ticket(client, world.purse(coin));
+        (joiner, world.finish(purchase))
+    }));
+    stop_copying_history(world);
+    let joiners = Vec::from_iter(tickets.iter().map(|(joiner, _)| *joiner));
+    tickets.into_iter().for_each(|(joiner, admission)| world.start_with(joiner, admission));
+    world.run_for(SOON / 2);
+    joiners.iter().for_each(|joiner| world.isolate(*joiner));
+    world.run_for(6 * SOON);
+    joiners.iter().for_each(|joiner| world.reconnect(*joiner));
+    world.run_for(3 * SOON);
+    (scene, joiners)
+}
+
+#[test]
+fn losing_joiners_that_have_not_copied_freezes_no_cell() {
+    let (mut scene, joiners) = beside_empty_joiners(3);
+    joiners.iter().for_each(|joiner| scene.world.crash(*joiner));
+    scene.world.run_for(12 * SOON);
+    assert!(scene.world.is_settled(), "a cell is frozen");
+}
+
+#[test]
+fn a_joiner_that_has_not_copied_uses_up_no_fault() {
+    let (mut scene, joiners) = beside_empty_joiners(1);
+    let (spend, _) = scene.world.purse(3).pay(100);
+    let group = scene.world.group(spend.address());
+    let silent = group.iter().filter(|member| !joiners.contains(member)).take(2);
+    silent.for_each(|member| scene.world.pause(*member));
+    scene.write(&spend).unwrap();
 }

@@ -25,7 +25,10 @@ pub fn nearest(world: &World, address: Address, count: usize) -> Vec<Id> {
 
 /// A fleet 80 ms apart, whose members and standbys hold so many old spends.
 pub fn aged(plan: Plan, count: u64) -> (Scene, Vec<Address>) {
-    let mut scene = Scene::of(Plan { outputs: Purse::outputs(1), ..plan });
+    age(Scene::of(Plan { outputs: Purse::outputs(1), ..plan }), count)
+}
+
+pub fn age(mut scene: Scene, count: u64) -> (Scene, Vec<Address>) {
     let world = &mut scene.world;
     world.run_for(SOON);
     let spends = Vec::from_iter((0..count).map(|number| old_spend(world.network().id(), number)));
