@@ -1,4 +1,4 @@
-# cancel-takes-an-address-for-an-id
+# `cancel` took an address for an id
 
 **Found by** an independent tester (a model) of wallets, as a lead.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Any text of up to 128 bytes is an id, and an unused id can be cancelled.
 
-**Fix.** `cancel` still stops that id. But if the text is an address, and the copy has no order or payout of that name, it exits 1 and says which id is needed.
+**Fix.** `cancel` still stops that id. But if the text is an address that a waiting order of this copy pays, and no order or payout has it for a name, it exits 1 and names that order.
+
+**An attempt that failed** refused every such address, and so [broke ids that are addresses](cancel-fails-for-an-id-that-is-an-address.md).
 
 **Test.** `a_cancel_of_an_address_in_place_of_its_id_does_not_report_success` in `crates/thistle/tests/commands/untold.rs`.
 
-**Cost.** Whoever uses addresses as ids gets that error at a copy that lacks the order.
+**Cost.** A copy with no such order answers only for the id, as it does for any mistyped one.

@@ -5,7 +5,8 @@ use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_program::output::Format;
 use thistle_wallet::{
-    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, PaymentUri, SendError, Wallet, WalletError,
+    Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, PaymentUri, Recipient, SendError,
+    Wallet, WalletError,
 };
 
 use crate::patience::Patience;
@@ -46,13 +47,14 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         ),
     };
     let is_send = earlier.iter().any(|untold| untold.id == *id);
-    ensure!(
-        is_ordered
-            || batches > 0
-            || PaymentUri::parse(id, session.client().network().id()).is_err(),
-        "this is an address, and a payment to it is NOT stopped unless this was also \
-         its --id. `cancel` the payment's id, which `history` shows"
-    );
+    if !is_ordered
+        && batches == 0
+        && let Some(waiting) = waiting_payment_to(session, id)?
+    {
+        bail!(
+            "this is an address, and the payment to it is NOT stopped. `cancel` its id, {waiting:?}"
+        );
+    }
     if !is_send
         && let Some(batch) = payout::nameless_batch(session)?
         && batch != *id
@@ -80,6 +82,16 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     format.print(&json!({ "id": id, "cancelled": true }), text)?;
     earlier.iter().filter(|untold| untold.id == *id).for_each(|untold| untold.release(session));
     Ok(())
+}
+
+/// The id of an order that waits here, if `text` is the address of one of its recipients.
+fn waiting_payment_to(session: &Session, text: &str) -> Result<Option<String>> {
+    let Ok(uri) = PaymentUri::parse(text, session.client().network().id()) else {
+        return Ok(None);
+    };
+    let pays_it = |it: &Recipient| it.payee == Payee::Address(uri.address);
+    let mut orders = session.wallet.orders()?.into_iter();
+    Ok(orders.find(|order| order.recipients.iter().any(pays_it)).map(|order| order.id))
 }
 
 /// Waits for an answer without which it is unknown whether an id pays.

@@ -143,6 +143,17 @@ fn a_cancel_of_an_address_in_place_of_its_id_does_not_report_success() {
 }
 
 #[test]
+fn the_cancel_of_an_id_that_is_an_address_can_be_repeated() {
+    let (folder, _, bob) = outage();
+    let send = format!("wallet --dir alice send {bob} 5 --id {bob} --timeout 1");
+    folder.refuses(&send, "may or may not");
+    let _devnet = heal(&folder);
+    for _ in 0..2 {
+        folder.run(&format!("wallet --dir alice cancel {bob}"));
+    }
+}
+
+#[test]
 fn a_sync_tells_of_the_waiting_payment_that_it_could_not_make() {
     let (folder, _, bob) = outage();
     for id in ["rent", "car"] {
