@@ -6,6 +6,7 @@ import { element, failure, make, say } from "./elements.js";
 import { row } from "./history.js";
 
 /** @typedef {import("./api.js").Answers["payments"]} Lists */
+/** @typedef {{ id: string, after_refusal?: string }} Follower A request, and the refusal that it follows. */
 
 /** @type {Lists} */
 let lists = { orders: [], count: 0, refused: [] };
@@ -16,7 +17,7 @@ let unconfirmedId = "";
 let cancelledId = "";
 /**
  * The orders that this tab has handed over, by id, until the wallet's own lists tell their outcomes.
- * @type {Map<string, import("./api.js").Order>}
+ * @type {Map<string, import("./api.js").Order & Follower>}
  */
 const followed = new Map();
 /**
@@ -114,7 +115,15 @@ function lostRow([order, isClosed]) {
   });
 }
 
-/** @param {import("./api.js").Order} order */
+/**
+ * Whether the refusal ends this request. A copy that is behind lists an earlier one. Their names begin with their numbers.
+ * @param {import("./api.js").RefusedOrder} refused
+ * @param {Follower} request
+ */
+export const ends = ({ id, refusal }, request) =>
+  id === request.id && (refusal === null || parseInt(refusal) > parseInt(request.after_refusal ?? "0"));
+
+/** @param {import("./api.js").Order & Follower} order */
 export function followOrder(order) {
   if (!followed.has(order.id)) followed.set(order.id, order);
 }
@@ -124,9 +133,9 @@ export function followOrder(order) {
  * @param {Lists} current
  */
 export async function findLostOrders({ orders, count, refused }) {
-  const find = async (/** @type {import("./api.js").Order} */ order) => {
+  const find = async (/** @type {import("./api.js").Order & Follower} */ order) => {
     if (orders.some(({ id }) => id === order.id)) return lost.delete(order);
-    if (refused.some(({ id }) => id === order.id)) return unfollow(order);
+    if (refused.some((it) => ends(it, order))) return unfollow(order);
     const found = await findPayment(order.id).catch(failure);
     if (!(found instanceof Error)) return unfollow(order);
     const isClosed = found.code === "cancelled" || lost.get(order) === true;
@@ -150,7 +159,8 @@ export function showOrders(current) {
     cancelledId = "";
     say("order-result", "");
   }
-  const refused = lists.refused.filter((order) => !gone.includes(markOf(order)));
+  const lostIds = [...lost.keys()].map(({ id }) => id);
+  const refused = lists.refused.filter((order) => !gone.includes(markOf(order)) && !lostIds.includes(order.id));
   const listed = [orders, refused].map((list) => list.map(({ id, unix_ms, reason }) => [id, unix_ms, reason]));
   const summary = JSON.stringify([count, listed, [...lost].map(([{ id }, isClosed]) => [id, isClosed])]);
   if (summary === shown) return;

@@ -6,7 +6,7 @@
 import { toTokens, toUnits } from "./amounts.js";
 import { cancelPayment, findPayment, get, mintId, pay, sentence } from "./api.js";
 import { element, failure, onSubmit, say } from "./elements.js";
-import { followOrder } from "./orders.js";
+import { ends, followOrder } from "./orders.js";
 
 /** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string }} Attempt */
 
@@ -202,13 +202,12 @@ export async function followAttempt({ orders, count, refused }) {
   const asked = attempt;
   if (twinId && !isBusy) askAboutTwin(orders);
   if (!asked || isBusy) return;
-  // The refusal that the attempt follows is an earlier order's.
-  const ended = refused.find((order) => order.id === asked.id && order.refusal !== asked.after_refusal);
+  const ended = refused.find((order) => ends(order, asked));
   const waiting = orders.find((order) => order.id === asked.id);
   if (ended) {
     conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
   } else if (waiting) {
-    followOrder(waiting);
+    followOrder({ ...waiting, after_refusal: asked.after_refusal });
     if (!isHandedOver) clearForm();
     isHandedOver = true;
     say("send-result", waiting.waiting === "refusal" ? STOPPING : WAITING, "hint");

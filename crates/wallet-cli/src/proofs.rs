@@ -11,6 +11,7 @@ use thistle_runtime::Driver;
 use thistle_wallet::{PaymentProof, ProofError};
 
 use crate::Session;
+use crate::report::STALLED_RECORDS;
 use crate::setup::NetworkFile;
 
 const NO_SUCH_PAYMENT: &str = "this wallet knows of no payment to an address with that key; run `sync`, and see `history --csv`";
@@ -51,12 +52,23 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     );
     session.ensure_nothing_waits("verify")?;
     session.sync(None)?;
+    let balance = session.wallet.balance();
+    if balance.has_stalled_records {
+        notice!("INCOMPLETE: {STALLED_RECORDS}.");
+    }
     let (client, cache, coins) =
         (session.client(), session.directory.walk_cache(), session.wallet.coins()?);
     let verification =
         session.block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins))??;
     format.print(&verification, &verification)?;
-    verification.problem().map_or(Ok(()), |problem| bail!(problem))
+    if let Some(problem) = verification.problem() {
+        bail!(problem);
+    }
+    ensure!(
+        balance.complete,
+        "this copy is not up to date, so the wallet may have coins that were not checked; `sync` says why"
+    );
+    Ok(())
 }
 
 fn known<T>(session: &Session, of_payment: Option<T>) -> Result<T> {

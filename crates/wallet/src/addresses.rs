@@ -3,6 +3,11 @@
 //! A copy that has read the whole archive counts: its number follows the last, and only one copy's page
 //! can say so. A copy with an unread place cannot know the last number. It takes one that is made from
 //! its own page's place, above all that are counted.
+//!
+//! A page gives out at most one address. So a copy can tell which ones its unread places may have given
+//! out, and looks in those inboxes too.
+
+use std::collections::{BTreeSet, btree_set};
 
 use thistle_money::WalletAddress;
 use thistle_store::{StoreError, StoreExt, Table};
@@ -28,6 +33,23 @@ impl Books {
         Ok((0..=self.totals.fresh_addresses).chain(placed.into_iter().map(|it| it.1)).collect())
     }
 
+    /// Those, and the ones that an unread place may have given out.
+    fn possible_addresses(&self) -> Result<BTreeSet<u32>, StoreError> {
+        let unread = &self.places.unread;
+        let counted = (self.totals.fresh_addresses + 1..MAX_ADDRESSES).take(unread.len());
+        let placed = unread.iter().filter_map(|place| number_of(*place).ok());
+        Ok(self.address_numbers()?.into_iter().chain(counted).chain(placed).collect())
+    }
+
+    /// The address has been given out, as a page or a payment to it shows.
+    pub fn learn_address(&mut self, number: u32) {
+        if number < MAX_ADDRESSES {
+            self.totals.fresh_addresses = self.totals.fresh_addresses.max(number);
+        } else {
+            self.store.save(PLACED_ADDRESSES, &number.to_be_bytes(), &number);
+        }
+    }
+
     fn has_address(&self, number: u32) -> Result<bool, StoreError> {
         Ok(number <= self.totals.fresh_addresses
             || self.store.load::<u32>(PLACED_ADDRESSES, &number.to_be_bytes())?.is_some())
@@ -35,9 +57,9 @@ impl Books {
 }
 
 impl Wallet {
-    /// In ascending order.
-    pub(crate) fn address_numbers(&self) -> Result<std::vec::IntoIter<u32>, WalletError> {
-        self.read(Books::address_numbers).map(Vec::into_iter)
+    /// Every address that a payer may have, in ascending order.
+    pub(crate) fn address_numbers(&self) -> Result<btree_set::IntoIter<u32>, WalletError> {
+        self.read(Books::possible_addresses).map(BTreeSet::into_iter)
     }
 
     /// The address with this index. The main one is 0, and the others come from [`Wallet::fresh_address`].
@@ -57,7 +79,7 @@ impl Wallet {
     }
 
     async fn offer_address(&self) -> Result<Offer<u32>, WalletError> {
-        if self.address_numbers()?.len() >= MAX_ADDRESSES as usize {
+        if self.read(Books::address_numbers)?.len() >= MAX_ADDRESSES as usize {
             return Err(WalletError::TooManyAddresses);
         }
         let next = self.read(|books| Ok(books.totals.fresh_addresses))? + 1;
@@ -76,10 +98,7 @@ impl Wallet {
 
     pub(crate) fn add_placed_address(&self, place: u64) -> Result<(), WalletError> {
         let number = number_of(place)?;
-        self.write(|books| {
-            books.store.save(PLACED_ADDRESSES, &number.to_be_bytes(), &number);
-            Ok(())
-        })?;
+        self.change(|books| books.learn_address(number))?;
         self.watch_inboxes()
     }
 }

@@ -86,7 +86,8 @@ impl Wallet {
     /// Whether a stalled cell may hold payments, in or out, that this copy has not counted. Another copy
     /// may have spent a coin before its slot stalled.
     pub(crate) fn hides_records(&self) -> bool {
-        self.0.books.borrow().frost.hides_a_coin() || self.may_hide_payments(None)
+        let books = self.0.books.borrow();
+        books.frost.hides_a_coin() || books.has_hidden_claim() || self.may_hide_payments(None)
     }
 
     /// The same for incoming payments with one memo, or with any.

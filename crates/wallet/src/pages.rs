@@ -358,6 +358,7 @@ impl Wallet {
                 self.archive_soon();
             } else {
                 self.change(|books| books.leave_unread(number))?;
+                self.watch_inboxes()?;
             }
         }
         Ok(())

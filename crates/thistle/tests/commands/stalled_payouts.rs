@@ -261,6 +261,24 @@ fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
 }
 
 #[test]
+fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verify() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    let (_, note) = stall.payer(Some(HIDDEN), HIDDEN, |_| {
+        let fresh = folder.json("wallet --dir alice address --fresh");
+        let to = fresh["address"].as_str().unwrap();
+        let paid = folder.json(&format!("wallet --dir net/treasury send {to} 5"));
+        folder.run(&format!("wallet --dir net/treasury note {}", paid["key"].as_str().unwrap()))
+    });
+    stall.begin();
+    let imported = folder.output(&format!("wallet --dir office import {} --json", note.trim()));
+    let complaint = String::from_utf8(imported.stderr).unwrap();
+    let told: Value = serde_json::from_slice(&imported.stdout).expect(&complaint);
+    assert_eq!(told["has_stalled_records"], true);
+    folder.refuses("wallet --dir office verify --to-genesis", "may be missing");
+}
+
+#[test]
 fn a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it() {
     let stall = Stall::new();
     let (payer, ()) = stall.payer(None, 1, |_| ());

@@ -85,6 +85,9 @@ impl Books {
         }
         self.drop_unsettled(&posting.output.key)?;
         self.add_coin(coin, unchecked)?;
+        if let Cause::Received { address_number } = posting.cause {
+            self.learn_address(address_number);
+        }
         self.post(posting)?;
         Ok(true)
     }

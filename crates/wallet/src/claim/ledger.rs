@@ -5,11 +5,14 @@ use std::time::Duration;
 use thistle_client::NoteId;
 use thistle_crypto::Hash;
 use thistle_money::{Coin, Received};
-use thistle_store::{StoreError, StoreExt};
+use thistle_store::{StoreError, StoreExt, Table};
 
 use super::state::{Claim, Finding, Next, TIME_IN_INBOX};
 use crate::archive::{Arrival, Chore, Record};
 use crate::books::{Books, PARKED, PARKED_SINCE, WAITING_PAGES};
+
+/// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
+const HIDDEN_CLAIMS: Table = Table(63);
 
 fn age(since_unix_ms: u64, now_unix_ms: u64) -> Duration {
     Duration::from_millis(now_unix_ms.saturating_sub(since_unix_ms))
@@ -30,6 +33,11 @@ impl Books {
             std::ops::ControlFlow::Continue(())
         })?;
         Ok(ids)
+    }
+
+    /// A run that tries no claim goes by this.
+    pub fn has_hidden_claim(&self) -> bool {
+        !self.frost.holes.is_empty() && self.count(HIDDEN_CLAIMS, 1).ok() != Some(0)
     }
 
     fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
@@ -82,7 +90,13 @@ impl Books {
         let since = self.store.load::<u64>(PARKED_SINCE, &id.0)?.filter(|_| claim.answers > 0);
         let mut since = since.unwrap_or(now_unix_ms);
         let is_in_inbox = is_in_inbox || !claim.archived;
+        let may_have_row = claim.answers > 0 || claim.archived;
         let next = claim.advance(finding, age(since, now_unix_ms));
+        if matches!(finding, Finding::Stalled { may_be_final: true, .. }) && next != Next::Sleep {
+            self.store.save(HIDDEN_CLAIMS, &id.0, &());
+        } else if may_have_row && finding != Finding::Unknown {
+            self.store.delete(HIDDEN_CLAIMS, &id.0);
+        }
         // It only paces the attempts, which a date in the future must not keep at their quickest.
         let apparent_age = Duration::from_millis(now_unix_ms.abs_diff(since));
         if next == Next::Archive {

@@ -175,6 +175,14 @@ fn a_payment_that_was_final_before_a_stall_is_credited() {
 }
 
 #[test]
+fn a_run_that_asks_nobody_remembers_that_a_payment_may_be_final() {
+    let (mut town, standby) = stall_a_final_payment(1);
+    town.sync(&standby);
+    let command = town.run_again(&standby);
+    assert!(command.wallet.balance().has_stalled_records, "its history passes for whole");
+}
+
+#[test]
 fn a_payment_whose_own_key_is_stalled_may_be_final() {
     let (mut town, standby) = stall_a_final_payment(1);
     town.sync(&standby);

@@ -231,6 +231,43 @@ fn copies_give_fresh_addresses_over_a_hole_and_never_the_same_one() {
 }
 
 #[test]
+fn new_payments_reach_an_address_whose_page_is_hidden() {
+    let mut scene = Scene::new(1);
+    let (lost, backup, server) = (scene.copy(), scene.copy(), scene.copy());
+    let [_, hidden] = [(); 2].map(|()| scene.fresh(&lost));
+    scene.stall();
+    scene.town.go_online(&server);
+    scene.town.world.run_for(Duration::from_secs(60));
+    scene.town.sync(&scene.payer);
+    scene.town.sync(&server);
+    scene.pay(hidden, 5);
+    scene.town.world.run_for(Duration::from_secs(5));
+    scene.town.sync(&backup);
+    for (name, copy) in [("server", server), ("backup", backup), ("restore", scene.copy())] {
+        assert_eq!(copy.wallet.balance().spendable, Amount(5), "the {name} lacks a new payment");
+        assert_eq!(copy.wallet.address_at(2), Ok(Some(hidden)));
+        assert_eq!(copy.wallet.address_at(3), Ok(None));
+    }
+}
+
+#[test]
+fn so_do_they_if_the_address_is_named_after_the_hidden_place() {
+    let mut scene = Scene::new(0);
+    let giver = scene.copy();
+    let lost = scene.stall();
+    let hidden = scene.fresh(&giver);
+    let number = (1000..1100).find(|it| giver.wallet.address_at(*it) == Ok(Some(hidden))).unwrap();
+    scene.town.reopen(&lost);
+    scene.town.make_hole(page(&scene.town, scene.shop.name, u64::from(number - 1000)));
+    let restored = scene.copy();
+    assert_eq!(restored.wallet.address_at(number), Ok(None));
+    scene.pay(hidden, 5);
+    scene.town.sync(&restored);
+    assert_eq!(restored.wallet.balance().spendable, Amount(5), "a new payment is missing");
+    assert_eq!(restored.wallet.address_at(number), Ok(Some(hidden)));
+}
+
+#[test]
 fn all_copies_end_with_the_first_value_of_a_name_although_a_hole_hid_it() {
     let mut scene = Scene::new(0);
     let (one, other) = (scene.copy(), scene.copy());

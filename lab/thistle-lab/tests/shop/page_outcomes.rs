@@ -104,6 +104,41 @@ fn orders_that_were_lost_with_the_store_are_unknown_until_cancelled() {
 
 #[test]
 #[ignore = "needs chromium and chromedriver"]
+fn an_older_refusal_at_a_backup_is_no_verdict_on_a_later_order() {
+    let mut market = Market::open(None);
+    let (browser, proxy) = till(&market);
+    let (folder, backups) = (market.shop_folder(), tempfile::tempdir().unwrap());
+    let backup = backups.path().join("shop");
+    let made = market.customer.full.get("/v1/address?amount=60000000").unwrap();
+    let ask = |outcome| {
+        browser.fill("#to", made["uri"].as_str().unwrap());
+        browser.await_value("amount", "60");
+        browser.click("#pay");
+        browser.await_text("#send-result", outcome);
+    };
+    ask("but the wallet has 50");
+    market.reopen_shop(None, |_| copy_folder(&folder, &backup));
+    proxy.lead_to(Some(&market.shop.full));
+    market.pay("more", &address(&market.shop), 1_000_000, "more");
+    browser.await_text("#spendable", "51");
+    ask("but the wallet has 51");
+    market.strike_three(FaultKind::Pause);
+    ask("The wallet has this payment");
+    market.reopen_shop(None, |market| {
+        market.strike_three(FaultKind::Resume);
+        fs::remove_dir_all(&folder).unwrap();
+        copy_folder(&backup, &folder);
+    });
+    proxy.lead_to(Some(&market.shop.full));
+    let said = || browser.text("#send-result");
+    market.wait_until("the order is missed", || !said().contains("The wallet has this"));
+    assert!(!said().contains("Not sent"), "an open order is called not sent");
+    browser.await_text("#refused", "Unknown 60");
+    assert!(!browser.text("#refused").contains("Not sent"), "the older refusal is shown");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
 fn the_history_follows_books_that_number_their_events_otherwise() {
     let market = Market::open(None);
     let ((browser, proxy), to) = (till(&market), address(&market.shop));
