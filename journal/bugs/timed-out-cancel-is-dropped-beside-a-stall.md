@@ -13,3 +13,6 @@ After the cell reopened, the first copy paid: 8 times in 39 with the command, an
 
 **Cost.** Each cancel beside an unread place keeps its record and its `unfinished-cancel-*` file until that cell reopens. If the payout is being run again at that moment, it is stopped once, and needs another run.
 The copy that holds the waiting batch can still pay it before the cancelling copy next reads the archive. The cancel's answer says so.
+
+**Leads,** from a reading by an independent tester (a model). If a second stalled cell holds the name's own id, a running server reads the register again only once that reopens, or at its next start.
+Beside a cell that never reopens, the records of such cancels have no bound.
