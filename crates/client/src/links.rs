@@ -289,7 +289,7 @@ impl Links {
     fn wait(&mut self, now: Time, id: u64) {
         let &mut Call { peer, lane, sends, .. } = self.call(id);
         let timeout = self.round_trip(peer.key, lane).timeout(sends.saturating_sub(1));
-        let timeout = self.strain.stretch(now, timeout);
+        let timeout = self.strain.resend_after(now, timeout);
         let jitter = timeout * self.random.random_range(0..64) / 256;
         self.set_timer(id, Some(now + timeout + jitter));
     }

@@ -27,6 +27,11 @@ const BAD_PERIODS: u32 = 3;
 /// this much longer than they used to.
 const WARY_FOR: Duration = Duration::from_secs(30);
 const WARY_DELAY: Duration = Duration::from_millis(100);
+/// Queues are *clogged* if a strain comes with answers that were late without a resend, which loss
+/// alone cannot bring about. Few answers come then, so that is remembered longer.
+const CLOG_MEMORY: Duration = Duration::from_secs(30);
+/// The timeout in a clog. With its jitter it is less than the transport keeps fragments.
+const CLOG_TIMEOUT: Duration = Duration::from_secs(11);
 /// Resends after a call's first are paid for by answers. Time pays for this many, and so many can be saved up.
 const FREE_RESEND_EVERY: Duration = Duration::from_millis(20);
 const SAVED_RESENDS: u32 = 1024;
@@ -36,6 +41,8 @@ pub(crate) struct Strain {
     period_ends: Time,
     answers: u32,
     late_answers: u32,
+    /// The answers whose time is known, and the late ones among them.
+    timed: (u32, u32),
     /// What this period's answers took together.
     took: Duration,
     /// The mean of the quickest period. It creeps up, since a host may move.
@@ -43,6 +50,7 @@ pub(crate) struct Strain {
     bad_periods: u32,
     wary_until: Time,
     strained_until: Time,
+    clogged_until: Time,
     /// When time will have paid for all resends so far.
     resends_paid_for: Duration,
     /// The nodes that were last busy, and when, the latest first.
@@ -58,6 +66,9 @@ impl Strain {
         }
         self.answers += 1;
         self.late_answers += u32::from(took.is_none_or(|took| took > LATE));
+        if let Some(took) = took {
+            self.timed = (self.timed.0 + 1, self.timed.1 + u32::from(took > LATE));
+        }
         self.took += took.unwrap_or(LATE);
         if self.answers >= LEAST_ANSWERS && now >= self.period_ends {
             self.end_period(now);
@@ -69,16 +80,25 @@ impl Strain {
         let usual = self.usual.map_or(mean, |usual| mean.min(usual + usual / 512));
         let is_bad = self.late_answers * LATE_ONE_IN >= self.answers;
         self.bad_periods = if is_bad { self.bad_periods.saturating_add(1) } else { 0 };
-        self.strained_until = Time(0);
+        let (timed, late) = std::mem::take(&mut self.timed);
         if self.bad_periods >= BAD_PERIODS || now < self.wary_until && mean > usual + WARY_DELAY {
             (self.strained_until, self.wary_until) = (now + BUSY_MEMORY, now + WARY_FOR);
+            if late > 0 && late * LATE_ONE_IN >= timed {
+                self.clogged_until = now + CLOG_MEMORY;
+            }
+        } else {
+            (self.strained_until, self.clogged_until) = (Time(0), Time(0));
         }
         (self.usual, self.took, self.answers, self.late_answers) =
             (Some(usual), Duration::ZERO, 0, 0);
     }
 
     pub fn is_strained(&self, now: Time) -> bool {
-        now < self.strained_until
+        now < self.strained_until || self.is_clogged(now)
+    }
+
+    pub fn is_clogged(&self, now: Time) -> bool {
+        now < self.clogged_until
     }
 
     pub fn met_busy(&mut self, now: Time, node: PublicKey) {
@@ -95,6 +115,11 @@ impl Strain {
     /// `timeout`, or the longest while resends would only lengthen the queues.
     pub fn stretch(&self, now: Time, timeout: Duration) -> Duration {
         if self.is_strained(now) { LONGEST_TIMEOUT } else { timeout }
+    }
+
+    /// The pause before a resend. In a clog, the resends of a backlog would keep the links full.
+    pub fn resend_after(&self, now: Time, timeout: Duration) -> Duration {
+        if self.is_clogged(now) { CLOG_TIMEOUT } else { self.stretch(now, timeout) }
     }
 
     /// Takes any reply.
@@ -138,6 +163,18 @@ mod tests {
         assert!(hear(strain, now, 3, Some(400)));
         hear(strain, now, 35, Some(80));
         assert!(!hear(strain, now, 3, Some(400)));
+    }
+
+    #[test]
+    fn slow_answers_are_a_clog_until_prompt_ones_come_and_lost_ones_are_none() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 5, Some(80));
+        hear(strain, now, 10, None);
+        assert_eq!(strain.resend_after(*now, LATE), LONGEST_TIMEOUT);
+        hear(strain, now, 3, Some(2000));
+        assert_eq!(strain.resend_after(*now, LATE), CLOG_TIMEOUT);
+        hear(strain, now, 3, Some(80));
+        assert_eq!(strain.resend_after(*now, LATE), LATE);
     }
 
     #[test]

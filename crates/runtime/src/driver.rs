@@ -164,6 +164,8 @@ impl Driver {
             // Not on the socket, so that senders need wake nobody.
             std::thread::sleep(self.pacing.pause(now()));
         }
+        let deadline =
+            deadline.into_iter().chain(self.endpoint.next_transmit_micros().map(Time)).min();
         let timeout = deadline.map_or(max_wait, |deadline| max_wait.min(deadline - now()));
         let is_readable =
             self.socket.wait(timeout, &self.waker, !self.intake.is_next_known(now()))?;

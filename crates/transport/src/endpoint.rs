@@ -13,6 +13,7 @@ use crate::{
     outbox::{Outbox, Warrant},
     path::Path,
     reassembly::Reassembly,
+    spread::Spread,
     versions::{self, Foreign, SILENT_VERSIONS, Silence},
 };
 
@@ -62,6 +63,7 @@ pub struct Endpoint {
     identity: Identity,
     links: Links,
     outbox: Outbox,
+    spread: Spread,
     from_trusted: Reassembly,
     from_strangers: Reassembly,
 }
@@ -102,6 +104,7 @@ impl Endpoint {
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
             outbox: Outbox::new(role),
+            spread: Spread::new(),
             from_trusted: Reassembly::new(),
             from_strangers: Reassembly::new(),
         }
@@ -120,7 +123,7 @@ impl Endpoint {
         if message.len() > MESSAGE_BYTES {
             return Err(SendError::TooLarge(message.len()));
         }
-        if self.outbox.queued_bytes() + message.len() > OUTBOX_BYTES {
+        if self.outbox.queued_bytes() + self.spread.queued_bytes() + message.len() > OUTBOX_BYTES {
             return Err(SendError::Full);
         }
         let slot = self.slot_for(to.key, to.address)?;
@@ -130,7 +133,13 @@ impl Endpoint {
             link.asked = None;
         }
         let rotation = || u64::from_le_bytes(self.identity.random());
-        let write = |frames: &mut Vec<u8>| frame::write_message(message, rotation, frames);
+        let write = |frames: &mut Vec<u8>| {
+            let start = frames.len();
+            let id = frame::write_message(message, rotation, frames);
+            if let Some(id) = id.filter(|_| to.trusted && self.role == Role::Node) {
+                self.spread.delay(now_micros, to, id, frames, start);
+            }
+        };
         let is_heard_there = !link.path.is_unheard() && link.path.address == to.address;
         if to.trusted {
             self.outbox.queue((slot, link), to.address, Warrant::Known, write);
@@ -181,10 +190,21 @@ impl Endpoint {
         Ok(self.links.insert(key, keys, address))
     }
 
-    /// The next datagrams to put on the wire. Call it until `None` after sending or receiving.
+    /// The next datagrams to put on the wire. Call it until `None` after sending or receiving, and
+    /// at [`Self::next_transmit_micros`].
     pub fn poll_transmit(&mut self, now_micros: u64) -> Option<Transmit<'_>> {
         self.expire(now_micros);
+        while let Some((to, burst)) = self.spread.pop_due(now_micros) {
+            let Ok(slot) = self.slot_for(to.key, to.address) else { continue };
+            let write = |frames: &mut Vec<u8>| frames.extend(burst);
+            self.outbox.queue((slot, &mut self.links[slot]), to.address, Warrant::Known, write);
+        }
         self.outbox.poll(now_micros, &mut self.identity, &mut self.links)
+    }
+
+    /// When more of a repeated message is due to go out.
+    pub fn next_transmit_micros(&self) -> Option<u64> {
+        self.spread.next_micros()
     }
 
     /// Decrypts a datagram in place, and passes each whole message in it to `deliver`.

@@ -129,13 +129,18 @@ pub(crate) fn fitting(frames: &[u8], room: usize) -> usize {
     taken
 }
 
-/// Appends the frames of a message of at most [`MESSAGE_BYTES`].
+/// Appends the frames of a message of at most [`MESSAGE_BYTES`]. Returns its id, if they are fragments.
 ///
 /// `rotation` picks the fragment that goes first. A queue that is too short for the whole burst
 /// drops its tail, and would drop the same fragments of every resend if the order never changed.
-pub(crate) fn write_message(message: &[u8], rotation: impl FnOnce() -> u64, out: &mut Vec<u8>) {
+pub(crate) fn write_message(
+    message: &[u8],
+    rotation: impl FnOnce() -> u64,
+    out: &mut Vec<u8>,
+) -> Option<MessageId> {
     if message.len() <= BODY_BYTES {
-        return Frame::Message(message).write(out);
+        Frame::Message(message).write(out);
+        return None;
     }
     let id = truncated(hash("thistle/transport/message", message));
     let pieces = message.chunks(FRAGMENT_BYTES);
@@ -146,6 +151,7 @@ pub(crate) fn write_message(message: &[u8], rotation: impl FnOnce() -> u64, out:
             Fragment { id, message_bytes: message.len() as u32, index: index as u8, bytes };
         Frame::Fragment(fragment).write(out);
     }
+    Some(id)
 }
 
 #[cfg(test)]

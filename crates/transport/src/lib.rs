@@ -1,6 +1,6 @@
 //! Authenticated, encrypted datagrams between public keys, without a handshake.
 //!
-//! An [`Endpoint`] turns messages into datagrams and back. It does no I/O and keeps no timers.
+//! An [`Endpoint`] turns messages into datagrams and back. It does no I/O and reads no clock.
 //! Messages may be lost, reordered or delivered twice: callers resend, and every request is
 //! idempotent. `docs/transport.md` describes the format and the guarantees.
 
@@ -15,12 +15,14 @@ mod path;
 mod pool;
 mod reassembly;
 mod replay;
+mod spread;
 mod versions;
 
 pub use datagram::{VERSION, claimed_sender};
 pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};
 pub use error::{ReceiveError, SendError};
 pub use outbox::Transmit;
+pub use spread::spread_gap_micros;
 
 /// The first `N` bytes of a digest.
 fn truncated<const N: usize>(digest: thistle_crypto::Hash) -> [u8; N] {

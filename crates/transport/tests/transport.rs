@@ -52,7 +52,17 @@ impl Host {
         self.endpoint.send(self.now, to.remote(self.trusting), message).unwrap();
     }
 
+    /// All that it has to send. Its clock moves on while a repeat is spread.
     fn output(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+        let mut output = self.output_now();
+        while let Some(due) = self.endpoint.next_transmit_micros() {
+            self.now = due;
+            output.extend(self.output_now());
+        }
+        output
+    }
+
+    fn output_now(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
         let mut output = Vec::new();
         while let Some(transmit) = self.endpoint.poll_transmit(self.now) {
             assert!(transmit.datagrams().len() <= TRAIN_DATAGRAMS);
@@ -223,6 +233,26 @@ fn a_large_message_passes_a_queue_that_always_drops_the_tail() {
         }
     }
     assert!(receiver.inbox.contains(&pattern(MESSAGE_BYTES)));
+}
+
+#[test]
+fn a_member_repeats_a_long_message_ever_more_slowly_and_holds_up_no_other() {
+    let (mut sender, mut receiver) = (Host::member(1), Host::member(2));
+    let (message, mut spans_ms) = (pattern(44_000), Vec::new());
+    for pause in [0, 1, 1, 1, 1, 1, 1, REASSEMBLY_MICROS] {
+        sender.now += pause;
+        let start = sender.now;
+        sender.send(&receiver, &message);
+        sender.send(&receiver, b"small");
+        for (_, datagram) in sender.output_now() {
+            receiver.receive(sender.address, &datagram).unwrap();
+        }
+        assert!(receiver.inbox.contains(&b"small".to_vec()));
+        sender.flush_to(&mut receiver);
+        assert!(receiver.take().contains(&message));
+        spans_ms.push((sender.now - start) / 1000);
+    }
+    assert_eq!(spans_ms, [0, 90, 180, 360, 720, 1350, 1350, 0]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod country;
 mod district;
 mod fact_log;
 mod founding;
+mod narrow;
 mod nodes;
 mod process;
 mod purse;
@@ -33,6 +34,7 @@ use thistle_protocol::{Network, Peer};
 
 pub use country::{Country, Script, district_at, districts};
 pub use founding::Plan;
+pub use narrow::{Narrow, Width};
 pub use purse::Purse;
 pub use wire::{Envelope, Filter, Links, Traffic, Verdict};
 

@@ -12,6 +12,8 @@ use thistle_protocol::pace::{LARGE_BYTES, SLOW, back_off};
 
 const FIRST_RESEND: Duration = Duration::from_millis(300);
 const LAST_RESEND: Duration = Duration::from_secs(2);
+/// The transport keeps the fragments of an answer for 15 s, so that a repeat can complete them.
+const LONGEST_PAUSE: Duration = Duration::from_secs(12);
 const LONGEST_LAG: Duration = Duration::from_secs(8);
 /// A lag that no large answer has confirmed for this many times its length is over.
 const LAGS_REMEMBERED: u32 = 4;
@@ -25,11 +27,15 @@ struct Question {
     first_sent_at: Time,
     sent_at: Time,
     answered_at: Option<Time>,
+    /// How long it has waited in vain although the neighbour was heard.
+    unheeded: Duration,
 }
 
 struct Flow {
     questions: BTreeMap<u64, Question>,
     used_at: Time,
+    /// When the neighbour last asked or answered anything.
+    heard_at: Time,
     /// What large answers have lately taken, and when the last came.
     lag: (Duration, Time),
     quickest: Duration,
@@ -39,8 +45,8 @@ struct Flow {
 
 impl Default for Flow {
     fn default() -> Self {
-        let (questions, used_at, lag, pages) = Default::default();
-        Self { questions, used_at, lag, quickest: Duration::MAX, pages }
+        let (questions, used_at, heard_at, lag, pages) = Default::default();
+        Self { questions, used_at, heard_at, lag, quickest: Duration::MAX, pages }
     }
 }
 
@@ -57,9 +63,26 @@ pub(crate) struct Flows(BTreeMap<PublicKey, Flow>);
 impl Flows {
     pub(super) fn asked(&mut self, now: Time, peer: PublicKey, id: u64) {
         let flow = self.0.entry(peer).or_default();
-        let new = Question { first_sent_at: now, sent_at: now, answered_at: None };
-        flow.questions.entry(id).or_insert(new).sent_at = now;
-        flow.used_at = now;
+        let (answered_at, unheeded) = Default::default();
+        let new = Question { first_sent_at: now, sent_at: now, answered_at, unheeded };
+        let question = flow.questions.entry(id).or_insert(new);
+        if flow.heard_at > question.sent_at {
+            question.unheeded += now - question.sent_at;
+        }
+        (question.sent_at, flow.used_at) = (now, now);
+    }
+
+    pub(super) fn heard(&mut self, now: Time, peer: &PublicKey) {
+        if let Some(flow) = self.0.get_mut(peer) {
+            flow.heard_at = now;
+        }
+    }
+
+    /// The least pause before question `id` is repeated. A neighbour that is heard probably answers
+    /// each repeat, into a full link. One that is dead or cut off costs nothing, so it is asked as often as before.
+    pub(super) fn least_pause(&self, peer: &PublicKey, id: u64) -> Duration {
+        let question = self.0.get(peer).and_then(|flow| flow.questions.get(&id));
+        question.map_or(Duration::ZERO, |question| question.unheeded.min(LONGEST_PAUSE))
     }
 
     /// Takes any answer, awaited or not. `is_page` says that it is of a kind that scans ask for.

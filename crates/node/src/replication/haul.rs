@@ -21,6 +21,7 @@ use crate::shared::Shared;
 /// How long a majority is waited for once the items are here.
 const MAJORITY_PATIENCE: Duration = Duration::from_millis(200);
 /// How often a source is asked. The second answer fills the gaps that loss left in the first.
+/// It doubles with each source that has failed, since the fault may lie with this node's link.
 const TRIES: u32 = 3;
 /// What storing an item costs in listed entries, and what checking its signature adds.
 const STORING_COST: usize = 6;
@@ -50,6 +51,7 @@ pub(super) struct Haul {
     items: Option<(Chunk, Vec<u8>)>,
     due: Time,
     tries: u32,
+    most_tries: u32,
 }
 
 impl Haul {
@@ -58,6 +60,7 @@ impl Haul {
         (cell, after): (Cell, Option<Key>),
         members: &[PublicKey],
         source: PublicKey,
+        failures: u32,
     ) -> Self {
         let mut haul = Self {
             id: shared.request_id(),
@@ -70,6 +73,7 @@ impl Haul {
             items: None,
             due: shared.now,
             tries: 0,
+            most_tries: TRIES << failures,
         };
         haul.ask(shared);
         haul
@@ -77,7 +81,7 @@ impl Haul {
 
     /// Asks whoever has not answered, and returns whether it had a try left.
     pub fn ask(&mut self, shared: &mut Shared) -> bool {
-        if self.tries == TRIES {
+        if self.tries == self.most_tries {
             return false;
         }
         for member in self.unheard() {
@@ -94,6 +98,11 @@ impl Haul {
         self.due = shared.now + waits[index];
         self.tries += 1;
         true
+    }
+
+    /// Whether its items have been asked for twice. Random loss seldom leaves a gap in both answers.
+    pub fn is_repeated(&self) -> bool {
+        self.tries >= 2
     }
 
     /// Takes a member's first answer, and returns whether it brought the items.

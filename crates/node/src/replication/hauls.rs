@@ -283,7 +283,12 @@ impl Hauls {
     pub fn advance(&mut self, shared: &mut Shared) {
         let has_failed = |(_, haul): &mut (Cell, Haul)| match haul.outcome(shared) {
             Outcome::Waiting(_) | Outcome::Agreed(_) => false,
-            Outcome::Late => !haul.ask(shared),
+            Outcome::Late => {
+                if haul.is_repeated() {
+                    self.window.lose(shared.now, haul.asked_at);
+                }
+                !haul.ask(shared)
+            }
             Outcome::Disputed => true,
         };
         for (cell, haul) in Vec::from_iter(self.under_way.extract_if(.., has_failed)) {
@@ -336,7 +341,7 @@ impl Hauls {
             self.schedule
                 .note_asked(shared.now, self.holdings.close.iter().map(|cell| cell.share()).sum());
         }
-        Some(Haul::start(shared, (cell, part.after), &members, source))
+        Some(Haul::start(shared, (cell, part.after), &members, source, part.failures))
     }
 
     pub fn next_deadline(&self, shared: &Shared) -> Option<Time> {

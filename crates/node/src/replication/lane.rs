@@ -20,7 +20,7 @@ const LEAST_HAULED: usize = MAX_PAGE_ENTRIES / 4;
 const LEAST_LISTED: usize = MAX_PAGE_ENTRIES / 8;
 /// A lane that only asks about marks again gives up on a silent source after this many tries.
 const RECONSIDER_TRIES: u32 = 3;
-/// A neighbour ignores some questions, and one that it has ignored this often keeps no other waiting.
+/// A neighbour ignores some ranges, and one that it has ignored this often keeps no other waiting.
 const ROOM_TRIES: u32 = 4;
 /// After a page this long, or when a hearing is near, the log is read again sooner. What is not
 /// copied before a hearing must be copied while the cell pauses.
@@ -90,7 +90,8 @@ fn is_calm(shared: &Shared) -> bool {
     shared.writes_in_flight <= CALM_WRITES && !shared.strain.is_strained(shared.now)
 }
 
-/// An errand asks a whole group, so on a full link its repeats would be what keeps the link full.
+/// An errand asks a whole group, and a poll draws a whole page from each neighbour. On a full link
+/// their repeats would be what keeps the link full.
 fn least_wait(shared: &Shared, is_awaited: bool) -> Duration {
     let is_patient = !is_awaited && shared.strain.is_strained(shared.now);
     if is_patient { shared.config.poll_interval * 2 } else { Duration::ZERO }
@@ -150,16 +151,19 @@ impl Lane {
 
     /// Whether it is a scan with a page under way.
     pub fn takes_room(&self) -> bool {
-        self.scan().is_some() && !self.needs_room() && self.tries <= ROOM_TRIES
+        let may_be_ignored = matches!(self.step, Step::Asking { .. }) && self.tries > ROOM_TRIES;
+        self.scan().is_some() && !self.needs_room() && !may_be_ignored
     }
 
     pub fn awaits(&self, answered: u64) -> bool {
+        self.awaited_id() == Some(answered)
+    }
+
+    fn awaited_id(&self) -> Option<u64> {
         match &self.step {
-            Step::Asking { id, .. } => *id == answered,
-            Step::Copying(page, _) => {
-                page.errand.as_ref().is_some_and(|errand| errand.id == answered)
-            }
-            Step::Resting => self.fed_id == Some(answered),
+            Step::Asking { id, .. } => Some(*id),
+            Step::Copying(page, _) => page.errand.as_ref().map(|errand| errand.id),
+            Step::Resting => self.fed_id,
         }
     }
 
@@ -349,6 +353,11 @@ impl Lane {
                 let query = Query::Tail { after: cursor, cells, is_urgent, wants_feed };
                 self.step = Step::Asking { id: shared.request_id(), query };
             }
+            // The last send has had time to pass any queue. Were its loss to count as lateness, a
+            // lossy link would seem full for good.
+            (Step::Asking { .. }, _) if !least_wait(shared, self.is_awaited).is_zero() => {
+                self.polled_at = shared.now;
+            }
             (Step::Asking { .. }, _) => {}
         }
         if let Step::Asking { id, query } = &self.step {
@@ -368,10 +377,12 @@ impl Lane {
 
     fn await_answer(&mut self, shared: &Shared, peer: &PublicKey) {
         let (now, flows) = (shared.now, &shared.flows);
-        self.due = match self.task {
-            Task::Scan(_) => now + flows.resend_page_after(now, peer, self.tries),
-            _ => now + flows.resend_after(now, peer, self.tries),
+        let pause = match self.task {
+            Task::Scan(_) => flows.resend_page_after(now, peer, self.tries),
+            _ => flows.resend_after(now, peer, self.tries),
         };
+        let least = self.awaited_id().map_or(Duration::ZERO, |id| flows.least_pause(peer, id));
+        self.due = now + pause.max(least).max(least_wait(shared, self.is_awaited));
         self.tries = self.tries.saturating_add(1);
     }
 
@@ -393,7 +404,6 @@ impl Lane {
             }
             errand.ask(shared);
             self.await_answer(shared, &peer);
-            self.due = self.due.max(now + least_wait(shared, self.is_awaited));
             return Ok(None);
         }
         let is_urgent = matches!(goal, Goal::Tail { is_urgent: true, .. });
@@ -404,6 +414,7 @@ impl Lane {
             self.due = shared.pacer.free_at();
             return Ok(None);
         }
+        page.is_awaited = self.is_awaited;
         page.is_idle = matches!(self.task, Task::Batch) && !common.awaited.contains_key(&peer);
         if page.is_idle {
             if !common.round_pacer.is_free(now) {
@@ -477,7 +488,8 @@ impl Lane {
         let interval = shared.config.poll_interval;
         if shared.now < self.busy_until {
             let is_close = entries_read >= LONG_PAGE_ENTRIES || shared.now < common.hearing_by;
-            return shared.now + if is_close { CLOSE_POLL.min(interval / 3) } else { interval / 3 };
+            let pause = if is_close { CLOSE_POLL.min(interval / 3) } else { interval / 3 };
+            return shared.now + pause.max(least_wait(shared, shared.now < common.hearing_by));
         }
         if self.fed_id.is_some() {
             return shared.now + feeds::patience(&shared.config);

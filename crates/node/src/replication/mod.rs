@@ -249,6 +249,7 @@ impl Replicator {
     }
 
     pub fn handle(&mut self, shared: &mut Shared, from: Peer, message: Message) -> Result {
+        shared.flows.heard(shared.now, &from.key);
         if let Message::Answer { id, body, .. } = &message {
             let bytes = borsh::object_length(body).unwrap_or(0);
             let is_page = matches!(body, Answer::Range { .. } | Answer::Items(_));

@@ -14,8 +14,8 @@ use super::serve::ANSWER_BYTES;
 use crate::Result;
 use crate::shared::Shared;
 
-/// All members list a standby's arrears, so on a slow link it would otherwise fetch them from each.
-const IDLE_PATIENCE: Duration = Duration::from_secs(10);
+/// All members list the same items, so on a slow or full link they would otherwise be fetched from each.
+const LONG_PATIENCE: Duration = Duration::from_secs(10);
 /// Storing one item costs about as much as looking up this many.
 const LOOKUPS_PER_ITEM: usize = 16;
 
@@ -25,11 +25,13 @@ pub(super) struct Page {
     patient_since: Time,
     /// It holds arrears that nobody waits for.
     pub is_idle: bool,
+    /// A seal or a release waits for it.
+    pub is_awaited: bool,
 }
 
 impl Page {
     pub fn new(now: Time, entries: Vec<Entry>) -> Self {
-        Self { entries, errand: None, patient_since: now, is_idle: false }
+        Self { entries, errand: None, patient_since: now, is_idle: false, is_awaited: false }
     }
 
     /// Leaves to the next round what this page of `peer`'s log lists in a standby's cells.
@@ -43,7 +45,8 @@ impl Page {
 
     /// How long it waits for another lane that is fetching the same items, perhaps from a liar.
     pub fn patient_until(&self, shared: &Shared, peer: &PublicKey) -> Time {
-        let least = if self.is_idle { IDLE_PATIENCE } else { Duration::ZERO };
+        let is_crowded = !self.is_awaited && shared.strain.is_strained(shared.now);
+        let least = if self.is_idle || is_crowded { LONG_PATIENCE } else { Duration::ZERO };
         self.patient_since + shared.flows.resend_after(shared.now, peer, 0).max(least)
     }
 

@@ -11,6 +11,7 @@ use std::ops::ControlFlow;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::Group;
+use thistle_protocol::pace::LARGE_BYTES;
 use thistle_protocol::replication::{Entry, Item, Key, Kind, Query, SpendVersion, Version};
 use thistle_protocol::{Mark, Record, ShortId, position_of};
 use thistle_store::{StoreExt, decode};
@@ -83,8 +84,11 @@ impl Strays {
         let mut rows = Vec::new();
         let (from, mut bytes) = (std::mem::take(&mut self.resume_at), 0);
         let mut outside = 0;
+        // Each goes to a whole group, at every tick until it is taken.
+        let most_bytes =
+            if shared.strain.is_strained(shared.now) { LARGE_BYTES } else { ANSWER_BYTES };
         scan(&shared.records, &from, |row, record| {
-            if rows.len() == READ_AT_ONCE || outside == MAX_OFFERED || bytes >= ANSWER_BYTES {
+            if rows.len() == READ_AT_ONCE || outside == MAX_OFFERED || bytes >= most_bytes {
                 self.resume_at = row.to_vec();
                 return false;
             }

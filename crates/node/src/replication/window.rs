@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use thistle_crypto::PublicKey;
+use thistle_protocol::Time;
 
 /// The chunks that may stand in a queue. At 100 Mbit/s each delays a payment by 3 ms.
 const QUEUED: f64 = 3.0;
@@ -14,19 +15,30 @@ const MOST: f64 = 96.0;
 
 pub(super) struct Window {
     chunks: f64,
+    /// A short queue drops and hardly delays. So this halves on loss, and grows by a chunk in each round trip.
+    ceiling: f64,
+    halved_at: Time,
     /// The quickest answer of each source.
     quickest: BTreeMap<PublicKey, Duration>,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { chunks: QUEUED, quickest: BTreeMap::new() }
+        Self { chunks: QUEUED, ceiling: MOST, halved_at: Time(0), quickest: BTreeMap::new() }
     }
 }
 
 impl Window {
     pub fn chunks(&self) -> usize {
         self.chunks as usize
+    }
+
+    /// Takes a chunk that a repeat has not brought either. All that were on their way together count as one.
+    pub fn lose(&mut self, now: Time, asked_at: Time) {
+        if asked_at >= self.halved_at {
+            self.ceiling = (self.chunks / 2.0).max(1.0);
+            (self.chunks, self.halved_at) = (self.ceiling, now);
+        }
     }
 
     /// Moves toward what the path would carry without the time that this chunk spent in queues.
@@ -36,7 +48,8 @@ impl Window {
         let quickest = self.quickest.entry(source).or_insert(delay);
         *quickest = delay.min(*quickest).min(promptly);
         let goal = HEADROOM * self.chunks * quickest.div_duration_f64(delay) + QUEUED;
-        self.chunks = MOST.min(self.chunks + (goal - self.chunks) / self.chunks);
+        self.ceiling = MOST.min(self.ceiling + 1.0 / self.ceiling);
+        self.chunks = self.ceiling.min(self.chunks + (goal - self.chunks) / self.chunks);
     }
 }
 

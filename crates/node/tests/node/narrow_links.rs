@@ -1,15 +1,18 @@
-//! Copying over a link that is narrow, and whose queue holds seconds of traffic.
+//! Copying over a link that is narrow, and whose queue holds seconds of traffic or hardly one answer.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_money::Address;
-use thistle_protocol::{Message, replication};
-use thistle_world::{Id, Verdict, World};
+use thistle_crypto::puzzle;
+use thistle_money::{Address, OneTimeKey};
+use thistle_protocol::replication::Kind;
+use thistle_protocol::slot::{Ballot, Proposal, base_work, toll_subject};
+use thistle_protocol::{Message, Request, position_of, replication};
+use thistle_world::{Id, Links, Purse, Verdict, Width, World};
 
 use crate::long_cells::{assert_all_saved, crash_and_lose_cursors, filled_with};
-use crate::record;
+use crate::{item, record};
 
 /// Linux's usual 1,000 packets.
 const QUEUE_BYTES: u32 = 1_200_000;
@@ -36,25 +39,37 @@ fn narrow(world: &mut World, node: Id, kbit_per_s: u32) -> Rc<Cell<u32>> {
     offered
 }
 
-/// The bytes and the time that the first node needs for the records that it `lacks`, by number.
-fn repair(lacks: fn(usize) -> bool, kbit_per_s: u32, limit: Duration) -> (u32, Duration) {
+/// A fleet whose first node is down, and `lacks` some records, by number.
+fn damaged(lacks: fn(usize) -> bool) -> (World, Id, Vec<Address>) {
     let (mut world, nodes, addresses) =
         filled_with(12_000, |node, number, record| (node > 0 || !lacks(number)).then_some(record));
-    let node = nodes[0];
-    crash_and_lose_cursors(&mut world, node);
-    let (offered, start) = (narrow(&mut world, node, kbit_per_s), world.now());
+    crash_and_lose_cursors(&mut world, nodes[0]);
+    (world, nodes[0], addresses)
+}
+
+/// The bytes and the time that the first node needs for the records that it `lacks`.
+fn repair(lacks: fn(usize) -> bool, kbit_per_s: u32, limit: Duration) -> (u32, Duration) {
+    let (mut world, node, addresses) = damaged(lacks);
+    let offered = narrow(&mut world, node, kbit_per_s);
+    let took = restart(&mut world, node, &addresses, limit);
+    (offered.get(), took)
+}
+
+/// How long `node` takes to be whole.
+fn restart(world: &mut World, node: Id, addresses: &[Address], limit: Duration) -> Duration {
+    let start = world.now();
     world.restart(node);
     let is_done = |world: &World| {
         let holds = |address: &Address| record(world, node, *address).is_some();
         let status = world.node(node).unwrap().status();
         status.is_serving() && status.repair_backlog == 0 && addresses.iter().all(holds)
     };
-    while !is_done(&world) {
-        assert!(world.now() - start < limit, "unfinished after {limit:?} at {kbit_per_s} kbit/s");
+    while !is_done(world) {
+        assert!(world.now() - start < limit, "unfinished after {limit:?}");
         world.run_for(Duration::from_secs(1));
     }
-    assert_all_saved(&world, node, &addresses);
-    (offered.get(), world.now() - start)
+    assert_all_saved(world, node, addresses);
+    world.now() - start
 }
 
 /// It may take twice as long as the link needs for the bytes that a wide one carries.
@@ -75,4 +90,52 @@ fn a_copy_in_chunks_does_not_flood_its_own_link() {
 #[test]
 fn nor_does_a_comparison_of_ranges() {
     keeps_pace(|number| number % 10 == 0);
+}
+
+/// Has the running nodes fill a slot as large as a page of a payout, which is two chunks' worth.
+fn fill_slot(world: &mut World, client: Id, number: u64) -> Address {
+    let (owner, value) = (Purse::secret(100_000 + number), vec![7; 68 * 1024]);
+    let ballot = Ballot { generation: 0, round: 1, nonce: 7 };
+    let nonce = puzzle::solve(&toll_subject(&owner.public(), ballot), base_work(value.len()));
+    let proposal = Box::new(Proposal::new(world.network().id(), &owner, ballot, value));
+    let address = OneTimeKey(owner.public()).address();
+    let accept = Request::Accept { owner: owner.public(), proposal, nonce };
+    let group = world.roster().group(position_of(&address)).id();
+    for node in world.nodes() {
+        world.send(client, node, Message::request(number, group, accept.clone()));
+    }
+    world.run_for(Duration::from_millis(100));
+    address
+}
+
+/// The time for what the first node `lacks` and for some large slots, behind 2 Mbit/s and this `queue`.
+fn repair_behind(lacks: fn(usize) -> bool, queue: Duration, limit: Duration) -> Duration {
+    let (mut world, node, addresses) = damaged(lacks);
+    let client = world.add_client();
+    let slots = Vec::from_iter((0..40).map(|number| fill_slot(&mut world, client, number)));
+    world.set_links(Links::default());
+    let link = world.narrow(&[node], Width { kbit_per_s: 2000, queue });
+    let took = restart(&mut world, node, &addresses, limit);
+    assert!(slots.iter().all(|slot| item(&world, node, *slot, Kind::Slot).is_some()));
+    println!("{queue:?}: {} bytes, {took:?}", link.offered_bytes());
+    took
+}
+
+/// The brief allows 10 minutes, which is three times what this link needs for a history of 47 MB.
+/// The first queue holds a little less than one slot, and the second a third of one.
+fn keeps_pace_behind_a_short_queue(lacks: fn(usize) -> bool) {
+    let needed = repair_behind(lacks, Duration::MAX, Duration::from_secs(600));
+    for (queue_ms, slack) in [(250, 3), (100, 4)] {
+        repair_behind(lacks, Duration::from_millis(queue_ms), needed * slack);
+    }
+}
+
+#[test]
+fn a_copy_in_chunks_does_not_flood_a_short_queue() {
+    keeps_pace_behind_a_short_queue(|_| true);
+}
+
+#[test]
+fn a_comparison_of_ranges_does_not_flood_a_short_queue() {
+    keeps_pace_behind_a_short_queue(|number| number % 10 == 0);
 }

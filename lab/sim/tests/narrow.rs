@@ -1,0 +1,95 @@
+//! A small fleet whose every node has a narrow link of its own, with a deep queue.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use thistle_money::{Amount, Source, WalletKeys};
+use thistle_store::MemoryStore;
+use thistle_wallet::{Config, Kind, Payment, Seed, Wallet};
+use thistle_world::{Id, Plan, Width, World};
+
+const WALLETS: u32 = 12;
+const COINS_EACH: u32 = 4;
+const COIN: Amount = Amount(1000 * Amount::TOKEN.0);
+const QUEUE: Duration = Duration::from_secs(1);
+
+/// Wallets, each on a machine of its own, that pay each other.
+struct Market {
+    world: World,
+    wallets: Vec<(Id, Wallet)>,
+    random: ChaCha8Rng,
+    /// Payments that were ordered, and that their payees have yet to show.
+    open: Rc<Cell<u32>>,
+}
+
+impl Market {
+    fn new(nodes: usize, seed: u64) -> Self {
+        let seed_of = |index: u32| Seed([(index / COINS_EACH) as u8; 32]);
+        let grant = |index| {
+            WalletKeys::from_seed(&seed_of(index).0).view().own_output(Source::Genesis, index, COIN)
+        };
+        let outputs = (0..WALLETS * COINS_EACH).map(grant).collect();
+        let mut world = World::found(Plan { seed, nodes, outputs, ..Plan::default() });
+        world.settle();
+        let open = Rc::new(Cell::new(0));
+        let wallet = |first: u32| {
+            let (id, store) = (world.add_client(), Box::new(MemoryStore::new()));
+            let config = Config { wait_for_funds: true, ..Config::default() };
+            let wallet = Wallet::open(world.client(id), store, &seed_of(first), config).unwrap();
+            for (input, origin) in
+                (first..first + COINS_EACH).flat_map(|it| world.genesis().output(it))
+            {
+                wallet.import_coin(wallet.view_keys().own_coin(input, origin).unwrap()).unwrap();
+            }
+            let open = Rc::clone(&open);
+            wallet.observe(move |entry| {
+                if matches!(entry.kind, Kind::Received { .. }) && !entry.memo.is_empty() {
+                    open.update(|count| count - 1);
+                }
+            });
+            wallet.go_online();
+            (id, wallet)
+        };
+        let wallets = (0..WALLETS).map(|number| number * COINS_EACH).map(wallet).collect();
+        Self { world, wallets, random: ChaCha8Rng::seed_from_u64(seed), open }
+    }
+
+    /// Orders a payment every `gap`, for ten seconds.
+    fn trade(&mut self, gap: Duration) {
+        for _ in 0..Duration::from_secs(10).div_duration_f64(gap) as u32 {
+            let payer = self.random.random_range(0..self.wallets.len());
+            let payee =
+                (payer + self.random.random_range(1..self.wallets.len())) % self.wallets.len();
+            let mut payment = Payment::to(self.wallets[payee].1.address(), Amount::TOKEN);
+            payment.recipients[0].memo = "goods".to_owned();
+            let (id, wallet) = self.wallets[payer].clone();
+            self.world.spawn(id, async move { wallet.send(payment).await });
+            self.open.update(|count| count + 1);
+            self.world.run_for(gap);
+        }
+    }
+}
+
+/// The payments take a third of the links. Those of 90 s pile up, and have 3 minutes to clear.
+#[test]
+fn a_fleet_on_narrow_links_with_deep_queues_recovers_from_a_choke() {
+    let (mut market, gap) = (Market::new(16, 0), Duration::from_millis(200));
+    let width = |kbit_per_s| Width { kbit_per_s, queue: QUEUE };
+    let links = market.world.narrow(&market.world.nodes(), width(1000));
+    market.trade(gap);
+    assert!(market.open.get() < 10);
+    links.set(width(20));
+    (0..9).for_each(|_| market.trade(gap));
+    assert!(market.open.get() > 200);
+    links.set(width(1000));
+    let has_recovered = (0..18).any(|_| {
+        market.trade(gap);
+        market.open.get() < 10
+    });
+    assert!(has_recovered, "{} payments still wait", market.open.get());
+    (0..3).for_each(|_| market.trade(gap));
+    assert!(market.open.get() < 10, "the links have filled again");
+}
