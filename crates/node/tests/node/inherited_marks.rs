@@ -5,6 +5,7 @@ use std::time::Duration;
 use thistle_client::{Error, Reading, Standing};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Spend;
+use thistle_protocol::replication::{self, Answer};
 use thistle_protocol::{Message, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
@@ -212,6 +213,60 @@ fn and_after_most_or_all_of_a_group_have_retired_together() {
         scene.client = scene.world.add_client();
         assert_all_unsaved(&mut scene, &[spend]);
     }
+}
+
+/// `markers` mark a spend, and 3 others retire, `at_once` at a time, while `down` members are away.
+fn retirements_in_an_outage(
+    markers: usize,
+    down: usize,
+    at_once: usize,
+) -> (Scene, Spend, Vec<Id>) {
+    let (mut scene, spend, members) = lone_marks(12, markers);
+    let absent = members[markers..][..down].to_vec();
+    absent.iter().for_each(|member| scene.world.crash(*member));
+    for leavers in members[4..].chunks(at_once) {
+        leavers.iter().for_each(|leaver| scene.world.retire(*leaver));
+        let have_retired = |world: &World| leavers.iter().all(|leaver| world.has_retired(*leaver));
+        assert!(scene.world.run_until(60 * SOON, have_retired));
+        leavers.iter().for_each(|leaver| scene.world.crash(*leaver));
+    }
+    (scene, spend, absent)
+}
+
+fn assert_unsaved_after_restarts(scene: &mut Scene, spend: Spend, nodes: &[Id]) {
+    nodes.iter().for_each(|node| scene.world.restart(*node));
+    scene.world.run_for(12 * SOON);
+    scene.client = scene.world.add_client();
+    assert_all_unsaved(scene, &[spend]);
+}
+
+#[test]
+#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
+fn lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired() {
+    for (markers, down, at_once) in [(2, 1, 3), (1, 2, 1)] {
+        let (mut scene, spend, absent) = retirements_in_an_outage(markers, down, at_once);
+        assert_unsaved_after_restarts(&mut scene, spend, &absent);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stays undecided")] // Known bug: lossy-retirement-leaves-spends-undecided
+fn lone_marks_are_ruled_out_although_the_answers_of_three_leavers_are_lost_for_a_while() {
+    let (mut scene, spend, members) = lone_marks(12, 2);
+    let leavers = members[4..].to_vec();
+    leavers.iter().for_each(|leaver| scene.world.retire(*leaver));
+    let loss = scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(replication::Message::Answer {
+            body: Answer::Recalled { .. },
+            ..
+        }) if leavers.contains(&envelope.from) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.world.run_for(Duration::from_secs(40));
+    scene.world.lift(loss);
+    let have_retired = |world: &World| members[4..].iter().all(|leaver| world.has_retired(*leaver));
+    assert!(scene.world.run_until(60 * SOON, have_retired));
+    assert_unsaved_after_restarts(&mut scene, spend, &[]);
 }
 
 #[test]
