@@ -7,7 +7,7 @@
 **Cause.** A hidden booking's name is guessed from the digest in its id, which works only if the history has just the rows of its file. Late rows became another payout's, so the check for edits missed them.
 
 **Fix.** Beside an unread place, batches with no name may be this payout's, if it had begun before that place or if they are not a whole file. New rows that share an address or an amount with them are refused.
-`--again` does not waive that for a payout that had begun. A better guess would not do: the file may also have been cut.
+`--again` [does not waive that](again-pays-twice-under-one-id.md). A better guess would not do: the file may also have been cut.
 
 **Tests.** `a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id` and `a_paid_row_of_a_hidden_payout_that_was_cut_short_is_not_changed_under_its_id` in `crates/wallet-cli/src/payout/tests.rs`.
 

@@ -101,11 +101,19 @@ impl<'a> Others<'a> {
         theirs.number == month.number && months.collect::<HashSet<_>>().len() < 12
     }
 
-    /// Whether the name has no year, and the payouts since `began` have gone on by two months.
-    pub fn have_passed(&self, name: &Name, began: usize) -> bool {
+    /// Whether the name has no year, and the payouts since `began` have gone on by two months. `None`
+    /// if that depends on the date of a hidden booking, and the payments do not tell.
+    pub fn have_passed(&self, name: &Name, began: usize) -> Option<bool> {
         let cycle = month_of(name).map_or(Vec::new(), |month| month.rest_of_cycle());
         let is_in_cycle =
             |it: &&Other| matches!(it.name, Name::Given(name) if cycle.contains(name));
-        self.all.iter().filter(|it| it.began > began).filter(is_in_cycle).count() >= 2
+        let (mut later, mut doubtful) = (0, 0);
+        for other in self.all.iter().filter(is_in_cycle).map(|it| it.began) {
+            match self.past.order_of(other, began) {
+                Some(order) => later += usize::from(order.is_gt()),
+                None => doubtful += 1,
+            }
+        }
+        (later >= 2 || later + doubtful < 2).then_some(later >= 2)
     }
 }

@@ -1,5 +1,6 @@
 //! What the wallet's payouts have paid or set out to pay, as every copy can learn it.
 
+use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
@@ -41,7 +42,11 @@ pub struct Past {
     pub end: RegisterEnd,
     /// The ids that are known to have paid.
     pub paid: HashSet<String>,
-    /// The ids that never will.
+    /// For those that the history has: their place in it, and the time by their payer's clock.
+    pub paid_at: HashMap<String, (u64, u64)>,
+    /// For undated ids: how many of the dated bookings may be older, if their payments bound that.
+    pub dated_before: HashMap<String, usize>,
+    /// The ids that never will pay.
     pub closed: HashSet<String>,
     /// Paid ids that their payout did not report, so that its user may take their rows for unpaid.
     pub unreported: HashSet<String>,
@@ -62,9 +67,12 @@ impl Past {
     pub fn load(wallet: &Wallet, id: Option<&str>) -> Result<Past> {
         let (pages, end) = wallet.register()?;
         let (mut rows, mut untold) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        let mut paid_at = HashMap::new();
         each_entry(wallet, |entry| {
+            let when = (entry.sequence, entry.unix_ms);
             match entry.kind {
                 Kind::Sent { to: Some(to), id: Some(id), .. } => {
+                    paid_at.extend(Digest::in_id(&id).map(|_| (id.clone(), when)));
                     rows.extend(Digest::in_id(&id).map(|_| (id, to, entry.amount, entry.memo)));
                 }
                 Kind::Sent { transaction, .. } if wallet.is_untold(&transaction)? => {
@@ -74,11 +82,37 @@ impl Past {
             }
             Ok(())
         })?;
-        Ok(Past {
-            end,
-            untold,
-            ..Past::of(&pages, wallet.register_pages_before_gap()?, &rows, id)?
-        })
+        let before_gap = wallet.register_pages_before_gap()?;
+        let mut past = Past { end, untold, paid_at, ..Past::of(&pages, before_gap, &rows, id)? };
+        past.date_by_payments();
+        Ok(past)
+    }
+
+    /// No payout is booked to an address that another has yet to pay. So of two batches with one
+    /// address, the one that paid first was booked first.
+    pub fn date_by_payments(&mut self) {
+        let Some(after_gaps) = self.after_gaps else { return };
+        let mut places: HashMap<_, Vec<usize>> = HashMap::new();
+        for place in self.undated..after_gaps {
+            for (mark, _) in &self.bookings[place].rows {
+                places.entry(mark.payee).or_default().push(place);
+            }
+        }
+        let bound = |(place, booking): (usize, &Booking)| {
+            let sharers = booking.rows.iter().filter_map(|(mark, _)| places.get(&mark.payee));
+            let later =
+                sharers.filter_map(|all| all.iter().find(|it| self.paid_first(place, **it)));
+            Some((booking.id.clone(), later.min()? - self.undated))
+        };
+        self.dated_before =
+            self.bookings[..self.undated].iter().enumerate().filter_map(bound).collect();
+    }
+
+    /// Whether the booking at `place` has paid before another. A page that is read late upsets the
+    /// history's order, and a clock may be wrong, so both must say so.
+    fn paid_first(&self, place: usize, other: usize) -> bool {
+        let [ours, theirs] = [place, other].map(|it| self.paid_at.get(&self.bookings[it].id));
+        ours.zip(theirs).is_some_and(|(ours, theirs)| ours.0 < theirs.0 && ours.1 < theirs.1)
     }
 
     /// `before_gap` pages come before the archive's last unread place, if it has one.
@@ -184,8 +218,22 @@ impl Past {
 
     /// Whether the booking at `earlier` is surely older. An undated one may be from any hidden page.
     pub fn is_before(&self, earlier: usize, later: usize) -> bool {
-        let is_mixed = earlier < self.undated && later >= self.undated;
-        earlier < later && (!is_mixed || self.after_gaps.is_none_or(|place| later >= place))
+        match self.after_gaps.filter(|_| earlier < self.undated && later >= self.undated) {
+            None => earlier < later,
+            Some(after_gaps) => {
+                let dated_before = self.dated_before.get(&self.bookings[earlier].id);
+                later >= dated_before.map_or(after_gaps, |count| self.undated + count)
+            }
+        }
+    }
+
+    /// The order of two bookings, or that of their payments if a stalled cell hides it.
+    pub fn order_of(&self, place: usize, other: usize) -> Option<Ordering> {
+        if self.is_before(place.min(other), place.max(other)) {
+            return Some(place.cmp(&other));
+        }
+        let is_less = self.paid_first(place, other).then_some(Ordering::Less);
+        is_less.or(self.paid_first(other, place).then_some(Ordering::Greater))
     }
 
     /// Whether the booking at `place` is, or may be, younger than another.

@@ -87,7 +87,7 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
             advice,
         )?;
     }
-    ensure_no_hidden_row_changes(plan, past, &others, leave)?;
+    ensure_no_hidden_row_changes(plan, past, &others)?;
     if !leave.ignore_unfinished {
         let advice = match meets_cancelled {
             true => {
@@ -145,12 +145,18 @@ fn refuse(
 /// Refuses where the batches of this name may be those of an earlier payout, which would pass for ours.
 fn ensure_one_payout(file: &File, plan: &Plan, past: &Past, others: &Others) -> Result<()> {
     let booked = plan.batches.iter().filter(|batch| batch.place.is_some());
-    if let Some(began) = booked.clone().filter_map(|batch| batch.place).min() {
+    if let Some(began) = booked.clone().filter_map(|batch| batch.place).min()
+        && booked.clone().all(|it| it.is_paid)
+    {
+        let have_passed = others.have_passed(&plan.payout, began);
+        let since = match have_passed {
+            Some(_) => "later months have been paid since",
+            None => "a stalled cell hides whether later months have followed it",
+        };
         ensure!(
-            !(booked.clone().all(|it| it.is_paid) && others.have_passed(&plan.payout, began)),
-            "{} is finished, and later months have been paid since. Its name has no year, so this \
-             may be next year's. For that, give an --id with the year, and --again. To look at the \
-             old one, pass --status",
+            have_passed == Some(false),
+            "{} is finished, and {since}. Its name has no year, so this may be next year's. For \
+             that, give an --id with the year, and --again. To look at the old one, pass --status",
             plan.payout
         );
     }
@@ -178,19 +184,12 @@ fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<()> {
 
 /// A payout's name is on its page. So beside an unread place, batches with no name may be its own: late
 /// rows if it had begun by then, or else a part of its first file. A whole one would have been recognised.
-fn ensure_no_hidden_row_changes(
-    plan: &Plan,
-    past: &Past,
-    others: &Others,
-    leave: Leave,
-) -> Result<()> {
+/// Neither `--again` nor a month's name waives this: neither shows that the `--id` is new.
+fn ensure_no_hidden_row_changes(plan: &Plan, past: &Past, others: &Others) -> Result<()> {
     let Some(after_gaps) = past.after_gaps else { return Ok(()) };
     let had_begun = plan.batches.iter().any(|it| it.place.is_some_and(|at| at < after_gaps));
-    let older = others.followed_by(&plan.payout);
     let may_be_ours = |it: &&Other| match it.name {
-        Name::Forgotten(digest) => {
-            had_begun || !(leave.again || older.contains(it.name) || it.is_whole_file(*digest))
-        }
+        Name::Forgotten(digest) => had_begun || !it.is_whole_file(*digest),
         _ => false,
     };
     let new = plan.batches.iter().filter(|it| it.place.is_none()).flat_map(Batch::present);
@@ -202,7 +201,9 @@ fn ensure_no_hidden_row_changes(
         alike.map(|(_, row)| (row.line, problem.to_owned())),
         &format!("may change rows of {} that are booked in a stalled cell", plan.payout),
         "What is paid cannot be changed. If `history` shows that these rows are still owed, pay them \
-         from a file of their own, with a new --id and --again",
+         from a file of their own, with a new --id and --again. If that is refused too, an earlier \
+         file may be paid in part: finish it as it was, with its --id, or wait for the cell to reopen, \
+         or pay these rows with `send`",
     )
 }
 

@@ -60,10 +60,16 @@ impl Treasury {
         self.past.bookings.extend(bookings);
         let before = self.paid.len();
         for batch in plan.batches.iter().filter(|it| !it.is_paid && it.is_whole()).take(batches) {
-            assert!(self.past.paid.insert(batch.booking.id.clone()));
+            self.record_payment(&batch.booking.id);
             self.paid.extend(batch.present().map(|(_, row)| (row.address, row.amount.0)));
         }
         Ok(self.paid.len() - before)
+    }
+
+    fn record_payment(&mut self, id: &str) {
+        assert!(self.past.paid.insert(id.to_owned()));
+        let now = self.past.paid.len() as u64;
+        self.past.paid_at.insert(id.to_owned(), (now, now));
     }
 
     fn pay(&mut self, id: &str, payments: &[(u8, u64)]) -> usize {
@@ -91,6 +97,7 @@ impl Treasury {
     fn hide_next_place(&mut self) {
         self.past.end.may_be_hidden = true;
         self.past.after_gaps = Some(self.past.bookings.len());
+        self.past.date_by_payments();
     }
 
     fn pay_as_0_2_0(&mut self, id: &str, payments: &[(u8, u64)], batches: usize) {
@@ -102,7 +109,7 @@ impl Treasury {
             if !is_finished {
                 booking.payout = Name::Forgotten(file.digest);
             }
-            self.past.paid.insert(booking.id.clone());
+            self.record_payment(&booking.id);
             self.past.add_unregistered(booking);
         }
     }
@@ -623,7 +630,64 @@ fn a_paid_row_of_a_hidden_payout_that_was_cut_short_is_not_changed_under_its_id(
     treasury.hide_last_booking();
     treasury.past.end.may_be_hidden = false;
     treasury.refuses("march", &[(1, 11)], "stalled cell");
-    assert_eq!(treasury.run("bonus", &[(1, 11)], AGAIN, 9).unwrap(), 1);
+    assert_eq!(treasury.run("bonus", &[(2, 11)], AGAIN, 9).unwrap(), 1);
+}
+
+#[test]
+fn again_pays_no_row_of_a_hidden_payout_that_was_cut_short() {
+    let (mut treasury, first) = (Treasury::default(), [(1, 10); 501]);
+    treasury.run("run-17", &first, AGAIN, 1).unwrap();
+    treasury.past.bookings.pop();
+    treasury.hide_last_booking();
+    treasury.past.end.may_be_hidden = false;
+    for changed in [&[&first[..], &[(2, 20)]].concat()[..], &[(1, 11)]] {
+        assert!(treasury.try_refusal("run-17", changed, AGAIN).contains("stalled cell"));
+    }
+    assert_eq!(treasury.run("run-17", &first, AGAIN, 9).unwrap(), 1);
+}
+
+#[test]
+fn a_hidden_month_with_no_year_keeps_its_turn() {
+    let months = ["january", "february", "march"];
+    for hidden in 0..months.len() {
+        let mut treasury = Treasury::default();
+        months.iter().for_each(|month| _ = treasury.pay(month, &[(1, 10)]));
+        let booking = treasury.past.bookings.remove(hidden);
+        treasury.past.add_unregistered(booking);
+        treasury.hide_next_place();
+        assert_eq!(treasury.run("march", &[(1, 10)], Leave::default(), 9).ok(), Some(0));
+        treasury.refuses("january", &[(1, 10)], "later months have been paid since");
+        treasury.past.paid_at.clear();
+        treasury.past.date_by_payments();
+        treasury.refuses("january", &[(1, 10)], "a stalled cell hides whether");
+    }
+}
+
+#[test]
+fn a_killed_payout_is_finished_beside_an_unread_place_and_what_0_2_0_paid() {
+    for raise in [0, 1] {
+        let mut treasury = Treasury::default();
+        treasury.pay_as_0_2_0("2027-02", &[(1, 10)], 1);
+        treasury.pay("2027-03", &[(1, 10 + raise)]);
+        let april = [(1, 10 + 2 * raise)];
+        treasury.run("2027-04", &april, Leave::default(), 0).unwrap();
+        treasury.hide_next_place();
+        assert_eq!(treasury.pay("2027-04", &april), 1);
+    }
+}
+
+#[test]
+fn only_a_shared_address_and_an_undisputed_order_of_payment_date_a_hidden_booking() {
+    for (payee, paid_at, is_dated) in
+        [(1, (9, 9), true), (2, (9, 9), false), (1, (0, 9), false), (1, (9, 0), false)]
+    {
+        let mut treasury = Treasury::default();
+        treasury.pay("rent", &[(payee, 5)]);
+        treasury.past.paid_at.insert(treasury.past.bookings[0].id.clone(), paid_at);
+        treasury.pay("bonus", &[(1, 10)]);
+        treasury.hide_last_booking();
+        assert_eq!(treasury.past.is_before(0, 1), is_dated);
+    }
 }
 
 #[test]
@@ -652,4 +716,25 @@ fn a_takeover_before_an_unread_place_may_have_booked_its_rows_there() {
     let pages = register::takeover_pages(&[("a".to_owned(), false)]).unwrap();
     let ended = |before_gap| Past::of(&pages, before_gap, &[], None).unwrap().just_ended.len();
     assert_eq!([None, Some(0), Some(1)].map(ended), [1, 1, 0]);
+}
+
+#[test]
+#[should_panic(expected = "perhaps in a takeover")] // Known bug: first-killed-payout-needs-again
+fn the_first_killed_payout_since_0_2_0_is_finished_beside_an_unread_place() {
+    let mut treasury = Treasury::default();
+    treasury.pay_as_0_2_0("rent", &[(1, 10)], 1);
+    treasury.run("bonus", &[(1, 5)], Leave::default(), 0).unwrap();
+    treasury.hide_next_place();
+    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
+}
+
+#[test]
+fn a_hidden_month_that_was_begun_before_the_last_one_pays_no_row_twice() {
+    let (mut treasury, first) = (Treasury::default(), [(1, 10); 501]);
+    treasury.run("2027-04", &first, Leave::default(), 1).unwrap();
+    treasury.past.bookings.pop();
+    treasury.hide_last_booking();
+    treasury.run("2027-03", &[(3, 30)], IGNORE, 9).unwrap();
+    treasury.past.end.may_be_hidden = false;
+    treasury.refuses("2027-04", &[&first[..], &[(2, 20)]].concat(), "stalled cell");
 }
