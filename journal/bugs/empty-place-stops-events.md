@@ -1,12 +1,44 @@
 # A stalled cell with an empty place of the archive stops all of a shop's events
 
-This is open. It came with [the fix of events that differed beside a stall](overpaid-beside-a-stall.md).
+It came with [the fix of events that differed beside a stall](overpaid-beside-a-stall.md). The cases that were found are fixed, and [others are open](#what-is-open).
 
 **Found by** an independent tester (a model) of that fix, on real processes.
 
-**How it shows.** A shop has one server, which was restarted after its last page. A cell stalls. A new invoice is made and paid in full. It shows `paid`, but has no event until the cell reopens.
+**How it showed.** A shop has one server, which was restarted after its last page. A cell stalls. A new invoice is made and paid in full. It showed `paid`, but had no event until the cell reopened.
 With a fifth of the addresses stalled, 4 of 14 such shops were silent, and 2 of 32 that were never restarted.
 
-**Cause.** A lease dies with its run and covers one place. Any other stalled place is unread, and nobody can summarise an empty one, so every invoice waits.
+**Cause.** A lease died with its run and covered one place. Any other stalled place is unread, and nobody can summarise an empty one, so every invoice waited.
 
-**Tests.** The last three of `crates/wallet/tests/wallet/hidden_pages.rs` are expected to fail.
+**Fix.** The server now knows that such a place is empty (`leases.rs`). Nothing is guessed.
+
+- A run that stops cleanly stores which leased places it never used. That stays true in any copy of the folder, unlike a lease that could still be used.
+- A shop's server that starts without such places, as after a kill, takes a new lease at once.
+- A lease runs on until the next place in the other half of the space, so one cell cannot hide both its start and the place after it.
+
+The tester also found that the earlier fix had loosened tests. A summary now tells terms from payments, and has a hash of what events take from the terms. Terms that are made again with the same amount
+stand in for hidden ones, at their place. That puts back three tests' events during a stall: see [the list](../loosened-tests.md).
+
+**Tests.** In `hidden_pages.rs`: `a_server_that_was_killed_before_a_stall…`, `a_server_that_was_stopped_when_a_stall_began…` and `a_server_tells_of_a_new_sale_although_one_cell_has_its_next_two_places`.
+Against wrong events: `another_copy_leaves_every_place_empty…`, `a_backup_of_a_running_server_closes_no_place…` and `a_late_summary_puts_terms_that_were_made_again…`.
+
+**Cost.** Another copy or run that follows a server writes two empty pages on average, not one, each a lasting slot and a round trip or two. A start after a kill writes three, without being asked.
+A summary takes 4 bytes more, and 8 more for each invoice that is made.
+
+## What is open
+
+The place is still unread, and all events wait, if no run that can answer for it has leased it:
+
+- the server lay killed when the stall began, or was restored since;
+- the last page is from a command, an earlier release or another copy that is gone, or there is no page yet;
+- the last page closed places in one stalled cell, and so leased none, and a second cell stalls.
+
+`a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale` is expected to fail.
+
+**Why no rule of order helps.** Take a store whose run leased a place and was killed. In one case the place is empty. In the other the store is a backup, and the run went on: it archived an invoice and its payment there, and told its shop.
+The store and all that can be read are the same in both. Now the same reference is made, and paid in full. In the first case that payment must complete it, and in the second it must not.
+A later page could declare that the skipped place does not precede it, but the first event has been told, and events never change. With only an early part on the hidden page, the two copies would differ on `received` as well.
+So it does not help that the place was passed before the terms were archived: references are the shop's, and can come twice.
+
+The same holds for a restored copy beside a last page that has no summary, which is why two tests and the manual's promise of no wait stay weaker.
+
+**Not tried.** Telling no event until its page is also noted in other cells. That would end the doubt, but adds a write and a round trip to each event, and needs a rule for when those cells stall too.

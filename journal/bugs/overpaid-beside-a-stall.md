@@ -25,11 +25,11 @@ invoice on it (`summaries.rs`). A summary is made only of a decided page. An inv
 | Test | During the stall it now asks for |
 |---|---|
 | `a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it`, `a_part_that_came_before_the_hidden_page_counts_toward_the_cover` | The same lines, once the page has a summary. They are the two tests of summaries. |
-| `terms_that_a_rebuilt_store_offers_again…`, `a_deposit_follows_its_terms…`, and `a_store_that_is_rebuilt_beside_hidden_terms…` on real processes | The invoice's whole total, and no event until the page is read |
+| `terms_that_a_rebuilt_store_offers_again…`, `a_deposit_follows_its_terms…`, and `a_store_that_is_rebuilt_beside_hidden_terms…` on real processes | Their events, as before: [a later fix](empty-place-stops-events.md) put that back |
 | `a_payment_in_full_before_terms…`, `a_copy_that_lacks_a_page_holds_back_only…` | No wait for an invoice that the hidden page lacks |
 
-**Cost.** Pages have a new record, of 13 bytes and 4 for each invoice, and the wallet's store has two more tables. The events of an invoice that is on a hidden page wait for the cell, and never come if that never reopens.
-Those of all invoices do so if the place has no summary: no copy that read it has written since, its summary is hidden too, or it is from an earlier release. That includes an empty place that stalled while the wallet was not served.
+**Cost.** Pages have a new record, and the wallet's store has two more tables. The events of an invoice that is on a hidden page wait for the cell, and never come if that never reopens.
+Those of all invoices do so if the place has no summary: no copy that read it has written since, its summary is hidden too, or it is from an earlier release. That includes [an empty place that no server can close](empty-place-stops-events.md).
 The invoice is still made, answered and listed as `paid`, and a copy that has the page is not held up.
 
 **Rejected on paper.** Pages that count only once two of three cells have them, which triples the archive. An event for completion whose id comes from the invoice, which breaks shops that follow 0.3.0's reference.

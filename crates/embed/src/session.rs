@@ -226,7 +226,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         // Whatever is not saved here is found again on the network.
-        let flushed = self.wallet.flush();
+        let flushed = self.wallet.give_up_lease().and_then(|()| self.wallet.flush());
         self.wallet.close();
         if let Err(WalletError::Store(StoreError::Damaged(_))) = flushed {
             let _ = self.directory.set_store_aside();

@@ -24,6 +24,7 @@ use crate::gaps::Gaps;
 use crate::history::{Cause, Posting};
 use crate::intent::{Built, Plan, Transfer, bare_coin};
 use crate::keyring::{Lasting, SEAL_BYTES};
+use crate::leases::Lease;
 use crate::outbox::{Letter, PlainLetter};
 use crate::pages::{MAX_SKIPPED, Until};
 use crate::summaries::Summary;
@@ -77,7 +78,7 @@ pub(crate) enum Record {
     Nonce(Hash),
     /// Nothing depends on what this place holds, and nobody who has read this writes there.
     Closed(u64),
-    /// Only the run that wrote this may put records in this later place.
+    /// Only the run that wrote this may put records in the places after it, up to this one.
     Leased(u64),
     /// The address that is named after this page's place has been given out.
     PlacedAddress,
@@ -179,8 +180,7 @@ pub(crate) struct Archive {
     pub turns: Turns,
     /// A place, and a ballot that may go straight to Accept there. It is taken once, for one page.
     pub opening: Cell<Option<(u64, Ballot)>>,
-    /// The place that this run's last page has leased. It is never stored, since folders get copied.
-    pub lease: Cell<Option<u64>>,
+    pub lease: Lease,
     /// When this run last took in a page that it had not written.
     pub read_page_at: Cell<Option<Time>>,
     /// Twice the pages that recent readings have found. It shrinks with each that finds fewer.
@@ -196,7 +196,7 @@ impl Archive {
         Self {
             turns: Turns::new(),
             opening: Cell::new(None),
-            lease: Cell::new(None),
+            lease: Lease::default(),
             read_page_at: Cell::new(None),
             pace: Cell::new(0),
             confirmed_at: Cell::new(None),
@@ -382,7 +382,7 @@ impl Wallet {
                 }
             }
             if !self.is_watch_only() {
-                books.offer_summary(&Summary::new(number, lines.iter().map(|(_, it)| it.name())));
+                books.offer_summary(&Summary::of_page(number, records, view));
             }
             let mut held = BTreeSet::new();
             for (index, line) in lines {

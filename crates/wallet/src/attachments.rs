@@ -30,6 +30,13 @@ pub struct Attachment {
     pub is_archived: bool,
 }
 
+/// An invoice's first terms, on an unread page.
+pub(crate) struct HiddenTerms {
+    pub place: u64,
+    /// A later page has terms that give the same events.
+    pub has_stand_in: bool,
+}
+
 impl Books {
     pub(crate) fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
         self.store.load(ATTACHMENTS, name.as_bytes())
@@ -41,6 +48,24 @@ impl Books {
         is_watch_only: bool,
     ) -> Result<Option<Attachment>, StoreError> {
         Ok(self.attachment(name)?.filter(|it| it.is_archived || is_watch_only))
+    }
+
+    pub(crate) fn has_attachment_under(&self, prefix: &str) -> Result<bool, StoreError> {
+        let next = self.range::<Attachment>(ATTACHMENTS, prefix.as_bytes(), 1)?;
+        Ok(next.iter().any(|(_, it)| it.name.starts_with(prefix)))
+    }
+
+    /// What summaries say of an invoice's terms that come before those which this copy has, if it has any.
+    pub(crate) fn hidden_terms(&self, name: &str) -> Result<Option<HiddenTerms>, StoreError> {
+        if self.places.unread.is_empty() {
+            return Ok(None);
+        }
+        let known = self.store.load::<u64>(PLACES, name.as_bytes())?;
+        let first = self.places.first_to_bill_before(known.unwrap_or(u64::MAX), name);
+        let Some(summary) = first else { return Ok(None) };
+        let is_like = |it: Attachment| it.is_archived && summary.bills_like(&it);
+        let has_stand_in = self.attachment(name)?.is_some_and(is_like);
+        Ok(Some(HiddenTerms { place: summary.place, has_stand_in }))
     }
 
     /// Forgets a value that came from a page. Returns whether this one did.
@@ -61,7 +86,9 @@ impl Books {
         name: &str,
         value: &[u8],
     ) -> Result<bool, StoreError> {
-        if self.store.load::<u64>(PLACES, name.as_bytes())?.is_some_and(|known| known <= place) {
+        if self.store.load::<u64>(PLACES, name.as_bytes())?.is_some_and(|known| known <= place)
+            || self.hidden_terms(name)?.is_some_and(|it| it.has_stand_in && it.place < place)
+        {
             return Ok(false);
         }
         self.store.save(PLACES, name.as_bytes(), &place);

@@ -17,7 +17,7 @@ use crate::order::{Generation, Refusal};
 use crate::outbox::{Letter, PlainLetter};
 use crate::payment::Order;
 use crate::summaries::Summary;
-use crate::{Payee, Payment, Recipient, Seed, WalletError, address_of};
+use crate::{Payee, Payment, Recipient, Seed, Terms, WalletError, address_of};
 
 const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 
@@ -272,8 +272,14 @@ fn a_nonce_that_vouches_and_what_follows_terms_keep_their_encodings() {
 
 #[test]
 fn a_summary_keeps_its_encoding_and_its_marks() {
-    let summary = Record::Summary(Summary::new(7, ["invoice:a", "tea", "invoice:a"].into_iter()));
-    assert_eq!(hex::encode(borsh::to_vec(&summary).unwrap()), "15070000000000000001000000e5dc800c");
+    let terms = Terms { amount: Some(Amount(3)), lifetime_s: None, created_unix_ms: 1 }.to_bytes();
+    let paid = |memo: &str| Record::Settled(Arrival::of(&coin(), memo.into(), 14));
+    let page = [Record::Attachment("invoice:a".into(), terms), paid("tea"), paid("invoice:a")];
+    let summary = Record::Summary(Summary::of_page(7, &page, &keys().view));
+    assert_eq!(
+        hex::encode(borsh::to_vec(&summary).unwrap()),
+        "15070000000000000001000000e5dc800c01000000e5dc800c386f55adea43d650"
+    );
 }
 
 /// A final payment to one of the addresses of [`keys`].

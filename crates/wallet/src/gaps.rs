@@ -26,10 +26,14 @@ pub(crate) struct Gaps {
 }
 
 impl Wallet {
+    /// Which half of the address space has this slot.
+    pub(crate) fn half_of(&self, slot: &Lasting) -> u8 {
+        self.address_of(slot).0.0[0] >> 7
+    }
+
     fn gap_flags(&self) -> [Lasting<'static>; 2] {
-        let half = |flag: &Lasting| self.address_of(flag).0.0[0] >> 7;
-        let first = half(&Lasting::Gap(0));
-        let second = (1..).map(Lasting::Gap).find(|flag| half(flag) != first);
+        let first = self.half_of(&Lasting::Gap(0));
+        let second = (1..).map(Lasting::Gap).find(|flag| self.half_of(flag) != first);
         [Lasting::Gap(0), second.expect("every other key is in the other half")]
     }
 

@@ -4,6 +4,8 @@
 //! They are held for each invoice apart, and go in, in the order of their pages, once every earlier place is
 //! read or has a summary without that invoice. Nothing is guessed from the lines in sight. Meanwhile a `Held`
 //! fact tells what they come to, so a copy beside a dead cell still bills and knows what is paid.
+//!
+//! Terms that are made again stand in for those of an unread page, if its summary shows that they are alike.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -60,13 +62,20 @@ impl Books {
         for outdone in held.extract_if(.., |it| new.is_terms() && it.is_terms()) {
             self.store.delete(HELD, &outdone.key());
         }
-        if self.must_wait(&new) {
+        if self.must_wait(&new)? {
             self.store.save(HELD, &new.key(), &new);
             return Ok(Some(name));
         }
-        held.retain(|it| it.position < position);
-        self.release(held)?;
-        self.chronicle_line(new.line).map(|()| None)
+        let (rank, mut earlier) = (self.rank(&new)?, Vec::new());
+        for line in held {
+            if self.rank(&line)? < rank {
+                earlier.push(line);
+            }
+        }
+        self.release_free(earlier)?;
+        self.chronicle_line(new.line)?;
+        // Lines may have waited for terms that these stand in for.
+        Ok((rank != position).then_some(name))
     }
 
     /// Chronicles those of an invoice's held lines that need wait no longer, or else notes what they come to.
@@ -75,9 +84,7 @@ impl Books {
         name: &str,
         is_watch_only: bool,
     ) -> Result<(), StoreError> {
-        let lines = self.held(&prefix_of(name))?.into_iter();
-        let (held, free): (Vec<_>, _) = lines.partition(|it| self.must_wait(it));
-        self.release(free)?;
+        let held = self.release_free(self.held(&prefix_of(name))?)?;
         if held.is_empty() || self.shown_attachment(name, is_watch_only)?.is_none() {
             return Ok(());
         }
@@ -85,8 +92,17 @@ impl Books {
         self.chronicle_line(Line::Held(name.to_owned(), received))
     }
 
-    fn must_wait(&self, held: &Held) -> bool {
-        self.places.may_hide_before(held.position.0, held.line.name())
+    /// Where the line counts: at its position, or at that of the terms for which it stands in.
+    fn rank(&self, held: &Held) -> Result<Position, StoreError> {
+        let hidden = self.hidden_terms(held.line.name())?;
+        let stood_for = hidden.filter(|it| it.has_stand_in && held.is_terms());
+        Ok(stood_for.map_or(held.position, |it| (it.place, 0)))
+    }
+
+    fn must_wait(&self, held: &Held) -> Result<bool, StoreError> {
+        let (name, (place, _)) = (held.line.name(), self.rank(held)?);
+        Ok(self.places.may_pay_before(place, name)
+            || self.hidden_terms(name)?.is_some_and(|it| !it.has_stand_in && it.place < place))
     }
 
     /// What the chronicle would have for `name` with these lines. Several pages may have one payment.
@@ -115,11 +131,21 @@ impl Books {
         found.into_iter().collect()
     }
 
-    fn release(&mut self, lines: Vec<Held>) -> Result<(), StoreError> {
-        lines.into_iter().try_for_each(|held| {
+    /// Chronicles those of the lines that need not wait, in order, and gives the others.
+    fn release_free(&mut self, lines: Vec<Held>) -> Result<Vec<Held>, StoreError> {
+        let (mut waiting, mut free) = (Vec::new(), Vec::new());
+        for held in lines {
+            match self.must_wait(&held)? {
+                true => waiting.push(held),
+                false => free.push((self.rank(&held)?, held)),
+            }
+        }
+        free.sort_by_key(|(rank, _)| *rank);
+        for (_, held) in free {
             self.store.delete(HELD, &held.key());
-            self.chronicle_line(held.line)
-        })
+            self.chronicle_line(held.line)?;
+        }
+        Ok(waiting)
     }
 }
 
@@ -132,10 +158,7 @@ impl Wallet {
         }
         self.write(|books| {
             books.set_needs_review(false);
-            let mut held = books.held(&[])?;
-            held.sort_by_key(|it| it.position);
-            let (held, free): (Vec<_>, _) = held.into_iter().partition(|it| books.must_wait(it));
-            books.release(free)?;
+            let held = books.release_free(books.held(&[])?)?;
             let names = BTreeSet::from_iter(held.iter().map(|it| it.line.name()));
             names.into_iter().try_for_each(|name| books.review_held(name, self.is_watch_only()))
         })?;

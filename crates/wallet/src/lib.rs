@@ -39,6 +39,7 @@ mod holes;
 mod inboxes;
 mod intent;
 mod keyring;
+mod leases;
 mod online;
 mod order;
 mod outbox;

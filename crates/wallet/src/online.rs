@@ -70,6 +70,7 @@ impl Wallet {
             self.flush()?;
         }
         self.watch_inboxes()?;
+        self.renew_lease()?;
         Collector(self).resume()?;
         self.tend_coins()
     }

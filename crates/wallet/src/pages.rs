@@ -8,8 +8,8 @@
 //! notes. No copy's ignorance changes that. A place is *closed*, and so hides nothing, only if
 //!
 //! - the page before it says so, which every writer reads first; or
-//! - that page *leased* it to its own run, and that run says so. Anyone else puts only an empty page in a
-//!   leased place. Without this, a busy server would walk into each new hole before it is listed.
+//! - an earlier page leased it to its own run, and that run says so: see `leases`. Without this, a busy
+//!   server would walk into each new hole before it is listed.
 
 use std::time::Duration;
 
@@ -143,11 +143,7 @@ impl Wallet {
         if number > first {
             self.flag_gap(number).await?;
         }
-        // An unread page may have leased the place too.
-        let is_anothers = archive.lease.get() != Some(number)
-            && self.read(|Books { places, .. }| {
-                Ok(places.leased == Some(number) || places.unread.range(first..number).count() > 0)
-            })?;
+        let is_anothers = self.may_be_anothers(first, number)?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
         records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
         records.extend(self.read(|books| {
@@ -159,13 +155,15 @@ impl Wallet {
         let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
         records.extend((number + 1..=number + closing).map(Record::Closed));
         // The holder of this place's lease may never read this page, so it must not grant another.
-        // A copy that cannot read this page leaves only the very next place empty.
-        let lease = (self.is_online() && !is_anothers && closing == 0).then_some(number + 1);
+        // A copy that cannot read this page does not know what it closes, and so where a lease would begin.
+        let is_leasing = self.is_online() && !is_anothers && closing == 0;
+        let lease = is_leasing.then(|| self.last_to_lease(number));
         records.extend(lease.map(Record::Leased));
         self.look_at_hands();
+        archive.lease.note_offer(number);
         let offered = self.offer_page(number, records).await?;
         if matches!(offered, Offer::Done(_)) {
-            archive.lease.set(lease);
+            self.move_lease(number, lease)?;
         }
         Ok(if is_anothers && matches!(offered, Offer::Done(_)) { Offer::Again } else { offered })
     }
@@ -347,9 +345,8 @@ impl Wallet {
     /// Every place that a reader or a writer goes past without a page comes through here.
     fn pass_over(&self, numbers: std::ops::Range<u64>) -> Result<(), WalletError> {
         for number in numbers {
-            if self.0.archive.lease.get() == Some(number) {
+            if self.can_close(number)? && !self.is_closed(number)? {
                 // What this run may have offered there has had no effect, and is offered again.
-                self.0.archive.lease.set(None);
                 self.change(|books| {
                     books.close_place(number);
                     books.add_chore(&Chore::Archive(Record::Closed(number)));

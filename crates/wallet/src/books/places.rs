@@ -1,6 +1,7 @@
 //! The archive's places that this copy has gone past without a page.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use thistle_store::{StoreError, StoreExt, Table};
 
@@ -12,6 +13,7 @@ const SUMMARIES: Table = Table(37);
 const KNOWN: &[u8] = b"known";
 const LEASED: &[u8] = b"leased";
 const NEEDS_REVIEW: &[u8] = b"needs-review";
+const VACATED: &[u8] = b"vacated";
 const VOUCHED: &[u8] = b"vouched";
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub(crate) struct Places {
     known: u64,
     /// The last place that a page has kept for its own writer.
     pub leased: Option<u64>,
+    /// Places that a run on this store leased, and left empty for good. `None` until some run has had a lease.
+    pub vacated: Option<Range<u64>>,
     /// Some page's writer had seen all places before this one decided.
     pub vouched: u64,
     /// A place has ceased to be unread, or has got a summary, since the held lines were last reviewed.
@@ -33,10 +37,15 @@ pub(crate) struct Places {
 }
 
 impl Places {
-    /// Whether an unread place before `end` may have the terms of this invoice, or a payment to it.
-    pub fn may_hide_before(&self, end: u64, name: &str) -> bool {
-        let may_have = |place| self.summaries.get(place).is_none_or(|it| it.may_have(name));
-        self.unread.range(..end).any(may_have)
+    /// Whether an unread place before `end` may have a payment to this invoice.
+    pub fn may_pay_before(&self, end: u64, name: &str) -> bool {
+        let may_pay = |place| self.summaries.get(place).is_none_or(|it| it.may_pay(name));
+        self.unread.range(..end).any(may_pay)
+    }
+
+    /// The first summary of an unread place before `end` that tells of this invoice's terms.
+    pub fn first_to_bill_before(&self, end: u64, name: &str) -> Option<&Summary> {
+        self.summaries.range(..end).map(|(_, it)| it).find(|it| it.may_bill(name))
     }
 }
 
@@ -50,6 +59,7 @@ impl Books {
             self.places.summaries.insert(summary.place, summary);
         }
         self.places.leased = self.store.load(HOLES, LEASED)?;
+        self.places.vacated = self.store.load(HOLES, VACATED)?;
         self.places.known = self.store.load(HOLES, KNOWN)?.unwrap_or(0);
         self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
         self.places.needs_review = self.store.load(HOLES, NEEDS_REVIEW)?.unwrap_or(false);
@@ -110,6 +120,11 @@ impl Books {
             self.places.leased = Some(number);
             self.store.save(HOLES, LEASED, &number);
         }
+    }
+
+    pub fn vacate_places(&mut self, places: Range<u64>) {
+        self.store.save(HOLES, VACATED, &places);
+        self.places.vacated = Some(places);
     }
 
     pub fn vouch_for_places(&mut self, end: u64) {

@@ -182,11 +182,13 @@ fn a_part_that_came_before_the_hidden_page_counts_and_a_late_summary_releases_th
 }
 
 #[test]
-fn a_payment_in_full_before_terms_waits_only_if_the_hidden_page_has_them() {
-    let paid = Step::Pay(10);
-    for (hidden, all, shown, held) in
-        [(DUE, [DUE, paid], 0, Some(10)), (Step::Other, [paid, DUE], 2, None)]
-    {
+fn a_payment_in_full_before_terms_waits_only_if_the_hidden_page_has_others() {
+    let (paid, cheaper) = (Step::Pay(10), Step::Bill(Some(9)));
+    for (hidden, all, shown, held) in [
+        (cheaper, [cheaper, paid], 0, Some(10)),
+        (DUE, [DUE, paid], 2, None),
+        (Step::Other, [paid, DUE], 2, None),
+    ] {
         let mut scene = Scene::new(&[hidden, paid], 0);
         let restored = scene.restore(&[DUE]);
         assert_eq!((&lines(&restored)[..], held_total(&restored)), (&all[..shown], held));
@@ -200,8 +202,8 @@ fn terms_that_a_rebuilt_store_offers_again_put_no_payment_before_them_at_other_c
     let mut scene = Scene::new(&all, 0);
     scene.restore(&[DUE]);
     let other = scene.restore(&[]);
-    assert_eq!((lines(&other), held_total(&other)), (vec![], Some(10)));
-    assert_eq!(scene.reopen(&other), [all; 2], "a `matched` event completes it again");
+    assert_eq!(lines(&other), all, "a `matched` event completes it again");
+    assert_eq!(scene.reopen(&other), [all; 2]);
 }
 
 #[test]
@@ -209,9 +211,21 @@ fn a_deposit_follows_its_terms_although_they_are_hidden_and_made_again() {
     let account = Step::Bill(None);
     let mut scene = Scene::new(&[account, Step::Pay(100)], 0);
     let restored = scene.restore(&[Step::Pay(7), account]);
-    assert_eq!((lines(&restored), held_total(&restored)), (vec![], Some(107)));
     let all = [account, Step::Pay(100), Step::Pay(7)];
-    assert_eq!(scene.reopen(&restored), [all; 2], "its deposits name no invoice");
+    assert_eq!(lines(&restored), all, "its deposits name no invoice");
+    assert_eq!(scene.reopen(&restored), [all; 2]);
+}
+
+#[test]
+fn a_late_summary_puts_terms_that_were_made_again_between_the_same_payments() {
+    let all = [Step::Pay(4), DUE, Step::Pay(6)];
+    let mut scene = Scene::new(&all[..2], 1);
+    let restored = scene.restore(&[all[2], DUE]);
+    assert_eq!((lines(&restored), held_total(&restored)), (vec![all[0]], Some(10)));
+    scene.take(&[Step::Other]);
+    scene.town.sync(&restored);
+    assert_eq!(lines(&restored), all);
+    assert_eq!(scene.reopen(&restored), [all; 2]);
 }
 
 #[test]
@@ -245,7 +259,6 @@ fn a_deposit_has_one_running_total_although_a_hole_hid_an_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "a paid invoice has no event")] // Known bug: empty-place-stops-events
 fn a_server_that_was_killed_before_a_stall_tells_of_a_new_sale() {
     // Which of them is the first empty one depends on what the new run writes.
     for place in 1..6 {
@@ -260,13 +273,55 @@ fn a_server_that_was_killed_before_a_stall_tells_of_a_new_sale() {
 }
 
 #[test]
-#[should_panic(expected = "a paid invoice has no event")] // Known bug: empty-place-stops-events
 fn a_server_tells_of_a_new_sale_although_one_cell_has_its_next_two_places() {
     let mut scene = Scene::before_a_stall_of(1..3);
     scene.serve();
     scene.take(&[Step::Other]);
     scene.stall(1);
     scene.assert_sale_is_told();
+}
+
+#[test]
+fn a_server_that_was_stopped_when_a_stall_began_tells_of_a_new_sale() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.serve();
+    scene.take(&[Step::Other]);
+    scene.first.wallet.give_up_lease().unwrap();
+    scene.kill();
+    scene.stall(1);
+    scene.serve();
+    scene.assert_sale_is_told();
+    assert!(!scene.first.wallet.balance().has_stalled_records);
+}
+
+#[test]
+fn another_copy_leaves_every_place_empty_that_a_server_may_close() {
+    let mut scene = Scene::before_a_stall_of(1..3);
+    scene.serve();
+    scene.take(&[Step::Other]);
+    scene.first.wallet.give_up_lease().unwrap();
+    let other = scene.town.restore(scene.first.name);
+    scene.kill();
+    bill(&mut scene.town, &other, Some(10));
+    scene.stall(1);
+    scene.take(&[Step::Pay(10)]);
+    assert_eq!(lines(&scene.first), [DUE, Step::Pay(10)]);
+}
+
+#[test]
+fn a_backup_of_a_running_server_closes_no_place_that_the_server_may_have_used() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.serve();
+    scene.take(&[DUE]);
+    scene.first.wallet.flush().unwrap();
+    let backup = scene.first.disk.snapshot();
+    scene.take(&[Step::Pay(10)]);
+    scene.stall(1);
+    let backup = scene.town.open(scene.first.name, backup);
+    scene.town.go_online(&backup);
+    take(&mut scene.town, &scene.payer, &backup, Step::Pay(11));
+    assert_eq!(lines(&backup), [DUE]);
+    assert_eq!(scene.reopen(&backup), [[DUE, Step::Pay(10), Step::Pay(11)]; 2]);
 }
 
 #[test]

@@ -112,6 +112,9 @@ fn a_store_that_is_rebuilt_beside_hidden_terms_has_no_copy_complete_their_invoic
         .wait_until("the terms are archived again", || find(&rebuilt, "old")["backed_up"] == true);
     let restored = market.restore(paged, "restored");
     market.wait_until("the invoice is paid", || find(&restored, "old")["status"] == "paid");
+    for copy in [&restored, &rebuilt] {
+        assert_eq!(market.events(&copy.full, 1), told, "it is completed again");
+    }
     market.fleet.strike(FaultKind::Restart, &lost).unwrap();
     for copy in [&restored, &rebuilt] {
         market.wait_until("it has read the page", || {
