@@ -78,6 +78,10 @@ fn refuse_retired(path: &Path) -> Result<(), DaemonError> {
     }
 }
 
+fn is_valid(admission: &Admission, network: &Network) -> bool {
+    admission.verify(network.genesis(), network.quorum(), network.rules().ticket_price).is_ok()
+}
+
 impl NodeDirectory {
     /// Makes a node with a fresh key.
     pub fn create(path: impl AsRef<Path>, config: &Config) -> Result<Self, DaemonError> {
@@ -186,9 +190,12 @@ impl NodeDirectory {
         self.path.join(TICKET_FOLDER)
     }
 
-    /// Whether a join has begun here and has not left its admission, whatever else has been put here.
+    /// Whether a join has begun here and has left no sound admission, whatever else has been put here.
     pub fn is_joining(&self) -> Result<bool, DaemonError> {
-        Ok(files::exists(&self.ticket_path())? && !files::exists(&self.path.join(ADMISSION_FILE))?)
+        let is_unsound = |network| !matches!(self.sound_admission(&network), Ok(Some(_)));
+        Ok(files::exists(&self.ticket_path())?
+            && (!files::exists(&self.path.join(ADMISSION_FILE))?
+                || home::network(&self.path).is_ok_and(is_unsound)))
     }
 
     /// Whether the node gave up its seat, and others hold all its records.
@@ -234,8 +241,7 @@ impl NodeDirectory {
     /// An admission and a spend are each signed for one network.
     fn holds_another(&self, network: &Network) -> Result<bool, DaemonError> {
         if let Some(admission) = self.admission()? {
-            let (genesis, price) = (network.genesis(), network.rules().ticket_price);
-            return Ok(admission.verify(genesis, network.quorum(), price).is_err());
+            return Ok(!is_valid(&admission, network));
         }
         let store = self.store_path();
         Ok(DiskStore::exists(&store)?
@@ -285,7 +291,15 @@ impl NodeDirectory {
         self.write_network(newer)
     }
 
-    pub(crate) fn admission(&self) -> Result<Option<Admission>, DaemonError> {
+    /// A damaged one can decode, and then counts as none, so that the join is resumed.
+    pub(crate) fn sound_admission(
+        &self,
+        network: &Network,
+    ) -> Result<Option<Admission>, DaemonError> {
+        Ok(self.admission()?.filter(|it| it.node == self.secret.public() && is_valid(it, network)))
+    }
+
+    fn admission(&self) -> Result<Option<Admission>, DaemonError> {
         let path = self.path.join(ADMISSION_FILE);
         if !files::exists(&path)? {
             return Ok(None);
@@ -293,7 +307,7 @@ impl NodeDirectory {
         let bytes = fs::read(&path).map_err(DaemonError::file(&path))?;
         let admission =
             bytes.strip_prefix(ADMISSION_MAGIC).and_then(|rest| borsh::from_slice(rest).ok());
-        let damaged = "it is damaged; restore it from a backup";
+        let damaged = "it is damaged; restore it from a backup, or repeat the node's join";
         admission.map(Some).ok_or(damaged).map_err(DaemonError::malformed(&path))
     }
 

@@ -127,7 +127,7 @@ fn serve<H: Hooks>(
         network: network.clone(),
         secret: directory.secret().clone(),
         address: peer.address,
-        admission: directory.admission()?,
+        admission: directory.sound_admission(network)?,
         payout: config.payout_address,
         config: thistle_node::Config::default(),
         seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),

@@ -81,8 +81,8 @@ pub enum Error {
     },
     /// The wallet's receipts do not begin with those that the cursor stands for.
     #[error(
-        "this cursor is from another wallet, or from before this one was rebuilt. Follow from the \
-         start, and skip the keys that you know"
+        "this cursor is from another wallet, or from before this one was rebuilt, or a stalled cell \
+         hides some of its payments. Follow from the start, and skip the keys that you know"
     )]
     ForeignCursor,
     /// The wallet cannot do this.

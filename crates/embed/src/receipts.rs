@@ -205,10 +205,14 @@ async fn find(
     while passed.count < wanted.count {
         let entries = wallet.history(sequence, ENTRIES_PER_READ)?;
         if entries.is_empty() {
-            // A store from a backup, or one that is being rebuilt, has yet to catch up.
+            // A store from a backup, or one that is being rebuilt, has yet to catch up. Only a note that
+            // has no answer can still add a receipt, and what a stalled cell hides may never come.
+            let may_catch_up = |report: SyncReport| {
+                report.unknown_notes > 0 && !wallet.balance().has_stalled_records
+            };
             match synced {
                 None => synced = Some(sync().await?),
-                Some(report) if report.unfinished > 0 => return Err(Error::Unavailable),
+                Some(report) if may_catch_up(report) => return Err(Error::Unavailable),
                 Some(_) => break,
             }
         }

@@ -111,10 +111,19 @@ impl Session {
     ) -> Result<Session> {
         let occupied = || Error::Occupied { folder: directory.path().into(), owner: "wallet" };
         let network = read_network(network_file)?;
-        ensure!(directory.network()?.id() == network.id(), occupied());
+        let is_damaged = match directory.network() {
+            Err(_) if home::is_bound(directory.path(), network.id())? => true,
+            own => {
+                ensure!(own?.id() == network.id(), occupied());
+                false
+            }
+        };
         let own = directory.unlock(passphrase).with_context(occupied)?;
         ensure!(own == *secret, occupied());
         let lock = directory.lock()?;
+        if is_damaged {
+            directory.save_network(&network)?;
+        }
         let network = seeds::adopt(&directory, &network)?;
         Self::start(Socket::open(&directory, &network)?, directory, secret, lock, true)
     }

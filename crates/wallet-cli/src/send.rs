@@ -168,7 +168,7 @@ fn pay(
         this.keep(session)?;
     }
     if !(was_under_way || is_paid || this.is_minted) {
-        session.wallet.set_has_given_amount(&this.id, !this.is_all)?;
+        session.wallet.set_given_amount(&this.id, request.amount)?;
     }
     let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
     let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
@@ -355,11 +355,17 @@ fn begin(
 /// A send would only wake the id's order, which someone who corrects a slip still has time to cancel.
 fn refuse_other_terms(session: &Session, id: &str, request: &PaymentUri) -> Result<()> {
     let state = session.wallet.order(id)?;
-    let is_all_anew = request.amount.is_none() && session.wallet.has_given_amount(id)?;
+    // What was given here may have been refused, and another copy may then have sent `all`.
+    let amount = match &state {
+        OrderState::Paid(receipt) => receipt.outputs[0].amount,
+        OrderState::UnderWay(order) => order.recipients[0].amount,
+        _ => return Ok(()),
+    };
+    let is_all_anew = request.amount.is_none() && session.wallet.has_given_amount(id, amount)?;
     ensure!(
         !(is_all_anew && matches!(state, OrderState::Paid(_))),
-        "the id {id:?} has paid an amount that was given, and not `all`. Nothing more was paid; to \
-         send the rest, use a new --id"
+        "the id {id:?} has paid {amount} tokens, and was given that amount here, and not `all`. \
+         Nothing more was paid; to send the rest, use a new --id"
     );
     let OrderState::UnderWay(order) = state else { return Ok(()) };
     let is_asked = |it: &Recipient| is_twin(request, it) && it.memo == request.memo;

@@ -55,6 +55,30 @@ fn another_networks_file_changes_no_folder() {
 }
 
 #[test]
+fn a_repeated_restore_replaces_a_damaged_network_file_with_that_of_its_own_network_only() {
+    let folder = Folder::new();
+    used_devnet(&folder);
+    drop(folder.devnet("other"));
+    let _devnet = folder.devnet("net");
+    folder.write("words", &folder.run("wallet --dir alice seed-words"));
+    let restore = |network: &str| {
+        let line = format!("wallet --dir again restore --network {network}/network.toml");
+        let mut command = folder.command(&line);
+        command.stdin(fs::File::open(folder.path("words")).unwrap()).env("THISTLE_PASSPHRASE", "");
+        command.output().unwrap()
+    };
+    assert!(restore("net").status.success());
+    for damaged in ["version = ", &folder.read("other/network.toml")] {
+        folder.write("again/network.toml", damaged);
+        assert!(!restore("other").status.success());
+        assert_eq!(folder.read("again/network.toml"), damaged);
+        let output = restore("net");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        assert_eq!(folder.synced_balance("again"), 5 * TOKEN);
+    }
+}
+
+#[test]
 fn other_users_can_read_only_what_is_public() {
     const PUBLIC: [&str; 7] = [
         "network.toml",

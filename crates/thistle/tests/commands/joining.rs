@@ -102,6 +102,32 @@ fn a_paid_join_resumes_although_its_progress_is_damaged() {
 }
 
 #[test]
+fn a_paid_join_resumes_although_its_admission_is_damaged() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let _nodes = start_all(&folder, 7);
+    let address = free_address();
+    let join = format!("node join --dir new --wallet launch/treasury --listen {address}");
+    // A file in the place of the control folder stops the join just before it presents its ticket.
+    folder.run(&format!("node init --dir new --listen {address}"));
+    folder.write("new/control", "");
+    folder.refuses(&join, "presenting the ticket");
+    fs::remove_file(folder.path("new/control")).unwrap();
+    let path = folder.path("new/admission");
+    let intact = fs::read(&path).unwrap();
+    // The first decodes and proves nothing, and the second does not decode.
+    for place in [intact.len() - 1, 0] {
+        fs::remove_dir_all(folder.path("new/store")).unwrap();
+        let mut bytes = intact.clone();
+        bytes[place] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        folder.run(&join);
+        assert!(fs::read(&path).unwrap() == intact, "byte {place} is still damaged");
+    }
+    assert_eq!(folder.synced_balance("launch/treasury"), 4900 * TOKEN);
+}
+
+#[test]
 fn a_wallet_whose_routes_are_three_departures_old_buys_a_seat() {
     let folder = Folder::new();
     found(&folder, 7);

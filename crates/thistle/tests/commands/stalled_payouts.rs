@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -13,7 +14,7 @@ use thistle_client::{Client, Host, Peeked};
 use thistle_crypto::{PublicKey, SecretKey, hash};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
-use thistle_embed::{Handle, Pay};
+use thistle_embed::{Cursor, Error, Handle, Pay};
 use thistle_money::{Address, Amount, NetworkId, OneTimeKey, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
@@ -276,6 +277,38 @@ fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verif
     let told: Value = serde_json::from_slice(&imported.stdout).expect(&complaint);
     assert_eq!(told["has_stalled_records"], true);
     folder.refuses("wallet --dir office verify --to-genesis", "may be missing");
+}
+
+#[test]
+fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalled_cell() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let alice = stall.look("alice", Wallet::address);
+    let is_hidden = |tokens: &u64| {
+        folder.run(&format!("wallet --dir net/treasury send {alice} {tokens}"));
+        folder.run("wallet --dir alice sync");
+        let coins = stall.look("alice", |wallet| wallet.coins().unwrap());
+        coins.iter().any(|coin| stall.hides(&coin.key.0))
+    };
+    let largest = (101..).find(is_hidden).unwrap();
+    let mut places = (PLACES..).map(|place| (payer.page(place - 1), payer.page(place)));
+    let (before, _) = places.find(|(_, page)| stall.hides(page) && stall.is_empty(*page)).unwrap();
+    while stall.is_empty(before) {
+        folder.run("wallet --dir alice address --fresh");
+    }
+    // The cell hides this payment's first input and its page, so its second input stays in doubt.
+    folder.run(&format!("wallet --dir alice send {} {}", stall.payee(), largest + 50));
+    stall.begin();
+    let words = folder.run("wallet --dir alice seed-words");
+    let again = Handle::restore(folder.path("again"), folder.path(NETWORK), &words, "").wait();
+    let again = again.unwrap();
+    let next = |cursor| again.receipts(cursor).wait_for(Duration::from_secs(120));
+    let of_more_receipts = format!("999-{:032x}", 1).parse().unwrap();
+    let answer = next(of_more_receipts);
+    assert!(matches!(answer, Err(Error::ForeignCursor)), "{answer:?}");
+    let first = next(Cursor::START).unwrap().unwrap();
+    assert!((100..=largest).contains(&(first.amount.0 / TOKEN)), "{first:?}");
 }
 
 #[test]

@@ -92,6 +92,32 @@ fn send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it() {
 }
 
 #[test]
+fn send_all_at_another_copy_says_what_its_id_has_paid_and_pays_no_more() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    folder.run(&format!("wallet --dir alice send {bob} 1 --id rent"));
+    scene.rebuild("restore", "again", "wallet --dir alice seed-words");
+    let said = folder.run(&format!("wallet --dir again send {bob} all --id rent"));
+    assert!(said.starts_with("This id has already paid 1 tokens"), "{said}");
+    assert_eq!(folder.synced_balance("again"), 99 * TOKEN);
+}
+
+#[test]
+fn send_all_is_a_repeat_where_its_id_was_refused_an_amount_before_another_copy_paid_it() {
+    let scene = Scene::new();
+    let Scene { folder, bob, .. } = &scene;
+    let send = |wallet, amount| format!("wallet --dir {wallet} send {bob} {amount} --id sweep");
+    folder.run("wallet --dir alice sync");
+    scene.copy("alice", "other");
+    folder.refuses(&send("alice", "101"), "the wallet has 100");
+    folder.refuses(&send("other", "all"), "run the command again");
+    folder.run(&send("other", "all"));
+    folder.run("wallet --dir alice sync");
+    let repeat = folder.json(&send("alice", "all"));
+    assert_eq!((&repeat["repeated"], &repeat["amount"]), (&true.into(), &(100 * TOKEN).into()));
+}
+
+#[test]
 fn a_request_that_waits_under_an_id_is_not_paid_again_without_it() {
     let (folder, ..) = outage();
     let [first, second] = ["17", "18"].map(|order| {

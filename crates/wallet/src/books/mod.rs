@@ -68,7 +68,7 @@ const CANCELS: Table = Table(50);
 const UNPAID: Table = Table(51);
 /// Idempotency key to when its row in [`REFUSED`] was written.
 const REFUSED_AT: Table = Table(52);
-/// Idempotency keys whose caller gave an amount, where it could have asked for the whole balance.
+/// Idempotency key to the units that its caller gave, where it could have asked for the whole balance.
 const GIVEN_AMOUNTS: Table = Table(60);
 /// Ids of transactions that were found in a spend, until their plans say which orders they paid.
 pub(crate) const UNTOLD: Table = Table(53);

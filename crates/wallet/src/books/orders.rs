@@ -195,14 +195,15 @@ impl Books {
         }))
     }
 
-    pub fn has_given_amount(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(self.store.get(GIVEN_AMOUNTS, id.as_bytes())?.is_some())
+    pub fn has_given_amount(&self, id: &str, units: u64) -> Result<bool, StoreError> {
+        let given = self.store.get(GIVEN_AMOUNTS, id.as_bytes())?;
+        Ok(given.is_some_and(|it| it[..] == units.to_le_bytes()))
     }
 
-    pub fn set_has_given_amount(&mut self, id: &str, is_given: bool) {
-        match is_given {
-            true => self.store.save(GIVEN_AMOUNTS, id.as_bytes(), &()),
-            false => self.store.delete(GIVEN_AMOUNTS, id.as_bytes()),
+    pub fn set_given_amount(&mut self, id: &str, units: Option<u64>) {
+        match units {
+            Some(units) => self.store.save(GIVEN_AMOUNTS, id.as_bytes(), &units),
+            None => self.store.delete(GIVEN_AMOUNTS, id.as_bytes()),
         }
     }
 

@@ -32,6 +32,7 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use thistle_crypto::{Hash, hash};
+use thistle_money::Amount;
 
 pub use by_name::Cancelled;
 pub(crate) use by_name::NameCancel;
@@ -279,15 +280,15 @@ impl Wallet {
         Ok(self.flush()?)
     }
 
-    /// Notes, before an id is ordered, whether its amount was given or stands for the whole balance. The
+    /// Notes, before an id is ordered, the amount that was given, or none for the whole balance. The
     /// network records only the amount, so no other copy learns this.
-    pub fn set_has_given_amount(&self, id: &str, is_given: bool) -> Result<(), WalletError> {
-        self.change(|books| books.set_has_given_amount(id, is_given))
+    pub fn set_given_amount(&self, id: &str, amount: Option<Amount>) -> Result<(), WalletError> {
+        self.change(|books| books.set_given_amount(id, amount.map(|it| it.0)))
     }
 
-    /// Whether this copy has [noted](Wallet::set_has_given_amount) that the id's amount was given.
-    pub fn has_given_amount(&self, id: &str) -> Result<bool, WalletError> {
-        self.read(|books| books.has_given_amount(id))
+    /// Whether this copy has [noted](Wallet::set_given_amount) that the id was given this amount.
+    pub fn has_given_amount(&self, id: &str, amount: Amount) -> Result<bool, WalletError> {
+        self.read(|books| books.has_given_amount(id, amount.0))
     }
 
     fn terms_of(&self, payment: &Payment) -> Result<Hash, SendError> {
