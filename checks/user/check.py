@@ -22,8 +22,8 @@ FALSE_REFUSALS = ("burnt", "expired")
 """No wallet here cheats, and no request expires."""
 CONFLICT = 409
 AUDIT_PATIENCE_S = 15
-LISTED_AFTER_S = 20
-"""A cell that has stalled for this long may be listed, and requests to it are then given up quickly."""
+LISTED_AFTER_S = 30
+"""A cell that has stalled for this long is listed, and requests to it are given up quickly."""
 RELISTED_S = 20
 """How long a list may be out of date."""
 

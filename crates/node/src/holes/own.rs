@@ -15,8 +15,8 @@ use crate::shared::Shared;
 
 /// A restart or a short partition ends sooner than this, and is better waited out.
 pub(super) const LISTED_AFTER: Duration = Duration::from_secs(30);
-/// The same, from the last word of members that say nothing. It leaves 3 s of the 30 for the news to spread.
-const STOPPED_AFTER: Duration = Duration::from_secs(27);
+/// The same, from the last word of members that say nothing. An idle one's may be 5 s older than its stop.
+const STOPPED_AFTER: Duration = Duration::from_secs(35);
 
 #[derive(Default)]
 pub(super) struct Own {
