@@ -1,6 +1,6 @@
 # The cost of the fixes
 
-Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets it, at `c9cc480`, beside 0.3.0 (`5785a8d`). Fixes that came after `c9cc480` are not measured.
+Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets it, at `c9cc480`, beside 0.3.0 (`5785a8d`). [The last section](#three-loads-again-at-92798ac) repeats three loads at `92798ac`. Fixes that came after that are not measured.
 
 ## Method
 
@@ -109,3 +109,73 @@ That commit still had two fixes that were later undone: earlier listing of stall
 | p99, ms | 250, 248, 247 | 291, 291, 292 |
 | Node CPU, ms | 48.0, 45.9, 43.0 | 49.6, 47.2, 47.7 |
 | Messages | 341, 341, 342 | 410, 411, 411 |
+
+## Three loads again, at 92798ac
+
+Peak, Sparse and real wallets, by the same method. Shops was not run. The VM's processors waited for the host's for 16 / 19 / 89 s in the runs of 0.3.0, and 114 / 25 / 113 s in those of `92798ac`, so the second pair is the fairest.
+
+- **Waits and messages are about as at `c9cc480`.** Against 0.3.0, Sparse's median is 40 ms higher, and a shop hears 115 to 135 ms later, or 205 with a minted id.
+- **Node CPU is above 0.3.0's range in all three loads.** The median run's rose by 2% in Peak, 9% in Sparse and 14% beside the real wallets. At `c9cc480` the last had risen by 9%.
+- **The unlock's median is 140 to 144 ms,** against 123 to 128 for 0.3.0 and 117 to 122 at `c9cc480`. The cause was not sought. That median is taken off the commands' rows, so their fall since `c9cc480` is no gain.
+
+**No run had a violation, and every payment became final.**
+
+| Peak: 60,088 payments | 0.3.0 | `92798ac` |
+|---|---|---|
+| Slowest burn, s | 1.4 / 2.1 / 2.4 | 1.4 / 1.3 / 1.4 |
+| Slowest repair, s | 13.0 / 12.6 / 13.4 | 10.7 / 18.0 / 14.1 |
+| Final, ms: p50 | 274 / 275 / 281 | 336 / 322 / 333 |
+| p99 | 414 / 374 / 384 | 439 / 450 / 423 |
+| p99.9 | 541 / 466 / 479 | 593 / 594 / 533 |
+| Slowest | 1,260 / 1,270 / 1,120 | 1,266 / 1,266 / 1,287 |
+| Messages | 260 / 260 / 258 | 293 / 293 / 293 |
+| Datagrams | 252 / 252 / 251 | 300 / 302 / 301 |
+| KB | 115 / 115 / 114 | 113 / 113 / 113 |
+| fsyncs | 17.1 / 16.8 / 15.4 | 14.0 / 16.6 / 14.6 |
+| Node turns | 57 / 55 / 48 | 44 / 64 / 48 |
+| Node CPU, ms | 14.5 / 14.5 / 13.8 | 14.6 / 15.7 / 14.7 |
+| Wallet CPU, ms | 4.4 / 4.5 / 4.5 | 4.8 / 4.6 / 4.7 |
+
+| Sparse: 1,546 payments | 0.3.0 | `92798ac` |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 285 / 285 / 286 |
+| p99 | 247 / 248 / 248 | 294 / 291 / 292 |
+| p99.9 | 249 / 259 / 249 | 324 / 324 / 325 |
+| Slowest | 309 / 308 / 310 | 348 / 348 / 349 |
+| Messages | 341 / 339 / 340 | 409 / 408 / 410 |
+| Datagrams | 329 / 327 / 329 | 400 / 399 / 401 |
+| KB | 106 / 105 / 105 | 109 / 108 / 108 |
+| fsyncs | 37.0 / 37.0 / 37.0 | 36.9 / 36.9 / 37.1 |
+| Node turns | 320 / 318 / 321 | 342 / 340 / 342 |
+| Node CPU, ms | 36.2 / 36.2 / 36.7 | 39.4 / 38.7 / 41.8 |
+| Wallet CPU, ms | 4.7 / 4.6 / 4.7 | 4.6 / 4.6 / 5.1 |
+
+| Lab wallets beside the real ones: 1,572 payments | 0.3.0 | `92798ac` |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 286 / 286 / 286 |
+| p99 | 247 / 247 / 247 | 288 / 288 / 288 |
+| p99.9 | 276 / 277 / 276 | 317 / 317 / 316 |
+| Slowest | 318 / 317 / 316 | 359 / 356 / 357 |
+| Messages | 356 / 357 / 355 | 429 / 429 / 429 |
+| Datagrams | 349 / 350 / 346 | 420 / 420 / 420 |
+| KB | 119 / 120 / 116 | 114 / 114 / 114 |
+| fsyncs | 40.8 / 40.9 / 40.9 | 41.2 / 41.2 / 41.2 |
+| Node turns | 312 / 313 / 312 | 334 / 334 / 334 |
+| Node CPU, ms | 39.4 / 38.9 / 39.5 | 44.8 / 44.1 / 44.9 |
+| Wallet CPU, ms | 5.0 / 5.0 / 5.1 | 5.4 / 5.3 / 5.5 |
+
+| Real wallets, ms | Count | Median: 0.3.0 | `92798ac` | Slowest: 0.3.0 | `92798ac` |
+|---|---|---|---|---|---|
+| Prepared id | 20 | 249 / 248 / 248 | 381 / 381 / 381 | 252 / 250 / 251 | 382 / 385 / 384 |
+| Minted id | 20 | 249 / 249 / 249 | 453 / 453 / 453 | 252 / 251 / 252 | 456 / 457 / 456 |
+| Caller's id, known shop | 20 | 329 / 329 / 330 | 452 / 452 / 452 | 333 / 331 / 332 | 456 / 456 / 455 |
+| Caller's id, new shop | 10 | 329 / 329 / 330 | 455 / 454 / 453 | 332 / 331 / 331 | 456 / 455 / 455 |
+| `send --id`, until the shop sees it | 8 | 330 / 342 / 336 | 444 / 452 / 453 | 359 / 375 / 367 | 485 / 490 / 483 |
+| `send --id`, until it exits | 8 | 373 / 365 / 365 | 427 / 427 / 406 | 411 / 385 / 393 | 443 / 456 / 444 |
+| `sync` | 8 | 493 / 483 / 486 | 485 / 480 / 491 | 533 / 513 / 506 | 524 / 531 / 524 |
+| Unlock | 16 | 123 / 127 / 128 | 144 / 140 / 142 | 159 / 169 / 186 | 170 / 159 / 175 |
+
+| Requests of a `send` and its `sync` | 0.3.0 | `92798ac` |
+|---|---|---|
+| The first receipt | 151 / 158 / 151 | 141 / 120 / 141 |
+| The next seven, the same in every run | 137 each | 134, 141, 148, 155, 162, 169, 176 |
