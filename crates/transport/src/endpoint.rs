@@ -8,7 +8,7 @@ use crate::{
     ReceiveError, SendError, Transmit,
     datagram::{Header, Nonce, VERSION},
     frame::{self, Frame, Token},
-    limits::{MESSAGE_BYTES, OUTBOX_BYTES, SINGLE_MESSAGE_BYTES},
+    limits::{HELD_MICROS, MESSAGE_BYTES, OUTBOX_BYTES, SINGLE_MESSAGE_BYTES},
     links::{Identity, Links},
     outbox::{Outbox, Warrant},
     path::Path,
@@ -119,6 +119,7 @@ impl Endpoint {
     /// shares datagrams.
     ///
     /// A message for an untrusted peer goes to the address at which its key was last validated.
+    /// If that has fallen silent, it also goes to `to.address` as soon as the key answers there.
     pub fn send(&mut self, now_micros: u64, to: Remote, message: &[u8]) -> Result<(), SendError> {
         if message.len() > MESSAGE_BYTES {
             return Err(SendError::TooLarge(message.len()));
@@ -141,9 +142,11 @@ impl Endpoint {
             }
         };
         let is_heard_there = !link.path.is_unheard() && link.path.address == to.address;
+        let may_have_moved =
+            link.path.address != to.address && !link.path.is_heard_within(now_micros, HELD_MICROS);
         if to.trusted {
             self.outbox.queue((slot, link), to.address, Warrant::Known, write);
-        } else if link.path.is_validated() || is_heard_there {
+        } else if link.path.is_validated() && !may_have_moved || is_heard_there {
             let (address, warrant) = route(&link.path);
             self.outbox.queue((slot, link), address, warrant, write);
         } else {
@@ -156,6 +159,10 @@ impl Endpoint {
             let mut frames = Vec::new();
             write(&mut frames);
             self.outbox.hold(now_micros, to.key, &frames);
+            if link.path.is_validated() {
+                let (address, warrant) = route(&link.path);
+                self.outbox.queue((slot, link), address, warrant, |out| out.extend(frames));
+            }
         }
         if self.role == Role::Client && link.path.is_unheard() && link.silence.is_due(now_micros) {
             for version in SILENT_VERSIONS {
@@ -360,7 +367,7 @@ impl Endpoint {
         // A host with several addresses may answer a probe from another one.
         let proved = [from.address, link.path.address].into_iter().find(is_proved);
         if let Some(address) = from.trusted.then_some(from.address).or(proved) {
-            let was_validated = link.path.is_validated();
+            let was_validated = link.path.is_validated() && link.path.address == address;
             link.path = Path::validated(address, now_micros);
             if !was_validated && let Some(held) = self.outbox.held.take(&from.key) {
                 self.outbox

@@ -326,6 +326,39 @@ fn a_forged_source_gets_at_most_three_times_what_was_sent() {
     }
 }
 
+/// A node that has heard a member at its seat's address, and then nothing for half a minute.
+fn after_a_silence() -> (Host, Host) {
+    let (mut peer, mut node) = (Host::member(1), Host::member(2));
+    peer.send(&node, b"hello");
+    peer.flush_to(&mut node);
+    (node.trusting, node.now) = (false, 30 * SECOND);
+    (peer, node)
+}
+
+#[test]
+fn a_peer_that_moved_unseen_is_reached_at_its_new_address_at_once() {
+    let (_, mut node) = after_a_silence();
+    let mut moved = Host { address: address(100), ..Host::new(1, 1, Role::Node, NETWORK) };
+    moved.trusting = true;
+    node.send(&moved, b"question");
+    settle(&mut node, &mut moved);
+    assert_eq!(moved.take(), [b"question"], "it went only to the old address");
+}
+
+#[test]
+fn a_silent_peer_that_is_sought_elsewhere_still_gets_its_messages() {
+    let (mut peer, mut node) = after_a_silence();
+    let to = Remote { address: address(100), ..peer.remote(false) };
+    (0..100).for_each(|_| node.endpoint.send(node.now, to, &pattern(500)).unwrap());
+    let (elsewhere, home): (Vec<_>, Vec<_>) =
+        node.output().into_iter().partition(|(address, _)| *address == to.address);
+    assert!(elsewhere.iter().map(|(_, datagram)| datagram.len()).sum::<usize>() < 1_000);
+    home.iter().for_each(|(_, datagram)| peer.receive(node.address, datagram).unwrap());
+    peer.send(&node, b"still here");
+    settle(&mut peer, &mut node);
+    assert_eq!(peer.take(), vec![pattern(500); 100]);
+}
+
 #[test]
 fn a_token_for_one_address_does_not_validate_another() {
     let (mut client, mut node) = after_a_request();
