@@ -18,4 +18,4 @@ It pings its own group half-way, so that mere quiet does not count. With the ros
 that is no member pings its group up to every 25 s.
 
 **What remains.** On real processes the cut-off node was back after 28 s, and with a copy one of the two exited after 90 s. The case in which the node
-was paused while a copy took its seat had [another cause](paused-copy-runs-on.md).
+was paused while a copy took its seat had [another cause](paused-copy-runs-on.md). A return could also [take minutes](sleeper-is-slow-to-reach-the-seeds.md).

@@ -44,6 +44,22 @@ fn a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds() {
 }
 
 #[test]
+#[should_panic(expected = "it leaves that to chance")] // Known bug: sleeper-is-slow-to-reach-the-seeds
+fn a_lonely_node_tries_its_seeds_at_every_tick_although_its_other_contacts_have_gone() {
+    for seed in 0..10 {
+        let mut fleet = Fleet::found(9, seed);
+        fleet.nodes[8].config.contacts = fleet.node(8).neighbours();
+        fleet.kill(8);
+        fleet.start(8);
+        fleet.run_for(seconds(5));
+        oversleep(&mut fleet, |_| {});
+        let is_out = |fleet: &Fleet| !fleet.stage_at(0, 8).is_live();
+        fleet.run_until(seconds(60), |fleet| fleet.node(8).needs_seeds() || !is_out(fleet));
+        assert!(is_within(&mut fleet, seconds(10), Fleet::is_settled), "it leaves that to chance");
+    }
+}
+
+#[test]
 fn a_node_that_asks_for_nothing_and_missed_every_move_learns_that_a_copy_has_its_seat() {
     for seed in 0..4 {
         let mut fleet = Fleet::found(9, seed);
