@@ -53,6 +53,11 @@ impl Answering {
         self.askers.values().flat_map(BTreeMap::keys).copied()
     }
 
+    pub fn is_handing_over(&self, key: &PublicKey) -> bool {
+        let mut asks = self.askers.get(key).into_iter().flat_map(BTreeMap::values);
+        asks.any(|asker| asker.ask.handing_over.is_some())
+    }
+
     pub fn take(&mut self, context: Context, from: Peer, ask: Ask, actions: &mut VecDeque<Action>) {
         let view = context.roster.view(ask.zone.first());
         if view.digest() != ask.view {
@@ -146,8 +151,8 @@ fn report(
 ) -> Report {
     let copies = context.copies;
     let is_needed = ask.handing_over.is_some()
-        && context.now < sealed_at + RULING_PATIENCE
-        && copies.has_yet_to_rule();
+        && (context.now < sealed_at + RULING_PATIENCE && copies.has_yet_to_rule()
+            || copies.awaits_answer(&peer.key, context.now));
     let mut views: Vec<&Arc<View>> = Vec::new();
     let mut claims = Vec::new();
     // A released node's empty hands must not be combined with what its successors reported

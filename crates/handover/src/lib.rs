@@ -63,6 +63,8 @@ pub trait Copies {
     /// Whether this node may have yet to rule out that an earlier group saved a spend. For that it
     /// needs more of that group's members than their farewells say.
     fn has_yet_to_rule(&self) -> bool;
+    /// Whether it still waits for `leaver` to say what such a ruling needs of it. That wait has an end.
+    fn awaits_answer(&self, leaver: &PublicKey, now: Time) -> bool;
 }
 
 /// What the node must do for a handover.
@@ -356,6 +358,11 @@ impl Handover {
     /// Whether `key` has left for good, with all its records handed over.
     pub fn has_farewell(&self, roster: &Roster, key: &PublicKey) -> bool {
         roster.get(key).is_some_and(|seat| self.farewells.has_kept(seat))
+    }
+
+    /// Whether `key` has lately asked this node to take over its records.
+    pub fn is_handing_over(&self, key: &PublicKey) -> bool {
+        self.answering.is_handing_over(key)
     }
 
     /// The cells in which this node is a member, still has records to hand over, or is missed.

@@ -58,6 +58,10 @@ impl Shelf {
 }
 
 impl Copies for Shelf {
+    fn awaits_answer(&self, _: &PublicKey, _: Time) -> bool {
+        false
+    }
+
     fn has_yet_to_rule(&self) -> bool {
         false
     }

@@ -33,7 +33,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const MAX_TRIES: u8 = 12;
 /// Tries are slow while doubts are many. So it also stops once all of its speaker's have had their
 /// first try for this long.
-const LONGEST_WAIT: Duration = Duration::from_secs(130);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(130);
 /// Beyond this many, a doubt holds up a release although it is known to be lone.
 const MAX_LONE: usize = 16 * 1024;
 

@@ -12,6 +12,7 @@ use crate::records::Case;
 use crate::shared::Shared;
 
 /// What one node has answered.
+#[derive(Clone)]
 struct Account {
     /// The first incarnation of the disk that it came from.
     since: Option<Stage>,
@@ -26,6 +27,18 @@ impl Account {
     }
 }
 
+/// An account that a node gave after it had left, in a view in which the asker was sealed.
+///
+/// That view was in use, so no group of the leaver was followed by a later one. Its list of groups therefore
+/// holds for good. What it says of marks and words does not.
+#[derive(Clone)]
+pub(super) struct Parting {
+    /// The stage that said that it had left.
+    pub left: Stage,
+    question: Question,
+    account: Account,
+}
+
 /// What is known of one spend in one view.
 pub(super) struct Inquest {
     pub question: Question,
@@ -37,10 +50,16 @@ pub(super) struct Inquest {
     /// It has had the view that it has come to, so its own account starts early enough.
     can_rule: bool,
     accounts: BTreeMap<PublicKey, Account>,
+    partings: BTreeMap<PublicKey, Parting>,
 }
 
 impl Inquest {
-    pub fn new(shared: &Shared, Case { spend, unsaved_before }: Case, past: &Past) -> Self {
+    pub fn new(
+        shared: &Shared,
+        Case { spend, unsaved_before }: Case,
+        past: &Past,
+        mut partings: BTreeMap<PublicKey, Parting>,
+    ) -> Self {
         let (roster, position) = (shared.roster(), position_of(&spend.0));
         let (view, group) = (roster.view(position).digest(), roster.group(position));
         let history = Vec::from_iter(past.before(position, view).map(|(digest, _)| *digest));
@@ -50,10 +69,18 @@ impl Inquest {
         if !can_rule && shared.sealed_group(&spend.0).is_some() {
             trusted.extend(past.groups_between(shared, position, history.first().copied(), view));
         }
+        let history = Vec::from_iter(history.into_iter().chain([view]));
+        // A list must start early enough, and this node's own must go on from where it ends.
+        let age = |view| history.iter().position(|digest| Some(*digest) == view);
+        partings.retain(|_, Parting { question, .. }| {
+            age(question.unsaved_before) <= age(unsaved_before)
+                && age(Some(question.view)).is_some()
+        });
         Self {
             question: Question { spend, view, unsaved_before },
             group,
-            history: history.into_iter().chain([view]).collect(),
+            history,
+            partings,
             trusted,
             can_rule,
             accounts: BTreeMap::new(),
@@ -61,7 +88,28 @@ impl Inquest {
     }
 
     fn suspects(&self) -> impl Iterator<Item = &Group> {
-        self.accounts.values().filter_map(|account| account.suspects.as_ref()).flatten()
+        let accounts = self.accounts.values().chain(self.partings.values().map(|it| &it.account));
+        accounts.filter_map(|account| account.suspects.as_ref()).flatten()
+    }
+
+    /// The members of this node's earlier groups that have left in the present view, if it is sealed in that.
+    pub fn leavers(&self, shared: &Shared) -> BTreeSet<Seat> {
+        let (roster, address) = (shared.roster(), &self.question.spend.0);
+        let own = self.accounts.get(&shared.key).and_then(|account| account.suspects.as_ref());
+        let is_sealed = shared.sealed_view(address) == Some(self.question.view);
+        let Some(own) = own.filter(|_| is_sealed) else { return BTreeSet::new() };
+        let scope = roster.view(position_of(address)).scope();
+        let seats = own.iter().flat_map(Group::members).filter_map(|seat| roster.get(&seat.key));
+        seats
+            .filter(|seat| seat.stage.has_left() && scope.contains(seat.position))
+            .copied()
+            .collect()
+    }
+
+    /// What one of the [leavers](Self::leavers) has said, if it has named its groups.
+    pub fn parting(&self, leaver: &Seat) -> Option<Parting> {
+        let account = self.accounts.get(&leaver.key).filter(|it| it.suspects.is_some())?.clone();
+        Some(Parting { left: leaver.stage, question: self.question, account })
     }
 
     /// Those whose answers count.
@@ -136,8 +184,14 @@ impl Inquest {
             if !closed.contains(&shared.key) {
                 return false;
             }
+            let told = self.partings.iter();
+            let told = told.filter(|(_, it)| it.account.suspects.as_ref().is_some_and(is_cleared));
+            let told = BTreeMap::from_iter(told);
             let names_no_other = |seat: &Seat| {
                 closed.contains(&seat.key) && self.accounts[&seat.key].is_from_disk_of(seat)
+                    || told
+                        .get(&seat.key)
+                        .is_some_and(|it| seat.stage < it.left && it.account.is_from_disk_of(seat))
             };
             let count = cleared.len();
             cleared.retain(|_, group| has_majority(group, &names_no_other));

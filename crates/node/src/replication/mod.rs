@@ -16,6 +16,7 @@ mod inquest;
 mod lane;
 mod link;
 mod page;
+mod partings;
 mod recollection;
 mod retries;
 mod rulings;
@@ -453,6 +454,10 @@ impl Copies for Copied<'_> {
         // A failed read stops the node at its next use of the store. Until then, claim nothing.
         self.replicator.common.doubts.any_from(self.records, peer, cell).unwrap_or(true)
             || self.records.awaits_shares(peer, cell)
+    }
+
+    fn awaits_answer(&self, leaver: &PublicKey, now: Time) -> bool {
+        self.replicator.rulings.awaits(leaver, now)
     }
 
     fn has_yet_to_rule(&self) -> bool {

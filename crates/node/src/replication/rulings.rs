@@ -13,6 +13,7 @@ use thistle_protocol::replication::{Query, Question, Recollection};
 use thistle_protocol::{ShortId, Time, position_of};
 
 use super::inquest::Inquest;
+use super::partings::Partings;
 use super::recollection::{COST, MAX_ASKED, recall};
 use super::send;
 use crate::Result;
@@ -46,6 +47,7 @@ struct Round {
 #[derive(Default)]
 pub(super) struct Rulings {
     rounds: VecDeque<Round>,
+    partings: Partings,
     /// The seal that the passes last began anew for.
     sealed_at: Option<Time>,
     /// When the next step of a pass is due, and where it starts unless it is the first.
@@ -66,6 +68,10 @@ impl Rulings {
     /// Whether this node may still need the answers of former members.
     pub fn are_due(&self, records: &Records) -> Result<bool> {
         Ok(!self.has_ruled && has_cases(records)?)
+    }
+
+    pub fn awaits(&self, leaver: &PublicKey, now: Time) -> bool {
+        self.partings.awaited(now).any(|key| key == leaver)
     }
 
     pub fn advance(&mut self, shared: &mut Shared) -> Result {
@@ -97,6 +103,13 @@ impl Rulings {
     /// Moves the pass on: closes the cases that are over, and asks about those that are open.
     fn step(&mut self, shared: &mut Shared) -> Result {
         let first = self.resume_at.take();
+        if first.is_none() {
+            self.partings.prune(shared)?;
+        }
+        let is_waiting = |key| shared.handover.as_ref().is_some_and(|it| it.is_handing_over(key));
+        if self.partings.awaited(shared.now).any(is_waiting) {
+            self.pause = Duration::ZERO;
+        }
         let mut cases =
             shared.records.cases(first.unwrap_or(FIRST), |_, count| count > MAX_ASKED)?;
         if cases.len() > MAX_ASKED {
@@ -116,6 +129,8 @@ impl Rulings {
             {
                 self.is_pass_clean &= !shared.is_member(address);
                 open.push(case);
+            } else if !shared.is_member(address) || shared.sealed_group(address).is_some() {
+                self.partings.forget(&case.spend);
             }
         }
         let is_sealed =
@@ -139,7 +154,8 @@ impl Rulings {
         }
         shared.pacer.charge(shared.now, COST * cases.len());
         let past = Past::load(shared)?;
-        let inquests = Vec::from_iter(cases.iter().map(|case| Inquest::new(shared, *case, &past)));
+        let open = |case: &Case| Inquest::new(shared, *case, &past, self.partings.of(&case.spend));
+        let inquests = Vec::from_iter(cases.iter().map(open));
         let questions = Vec::from_iter(inquests.iter().map(|inquest| inquest.question));
         let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
         let (inquests, asked) =
@@ -168,7 +184,12 @@ impl Rulings {
                 *place = None;
             } else if let Some(found) = inquest.finding(shared, case.unsaved_before) {
                 shared.records.save_case(Case { spend, unsaved_before: Some(found) });
-                place.take_if(|_| found == view);
+                if place.take_if(|_| found == view).is_some() {
+                    self.partings.forget(&spend);
+                }
+            }
+            if let Some(inquest) = place.as_ref().filter(|_| case.unsaved_before != Some(view)) {
+                self.partings.note(shared, inquest);
             }
         }
         round.ask_new_witnesses(shared);

@@ -241,7 +241,6 @@ fn assert_unsaved_after_restarts(scene: &mut Scene, spend: Spend, nodes: &[Id]) 
 }
 
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
 fn lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired() {
     for (markers, down, at_once) in [(2, 1, 3), (1, 2, 1)] {
         let (mut scene, spend, absent) = retirements_in_an_outage(markers, down, at_once);
@@ -250,7 +249,31 @@ fn lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_reti
 }
 
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: lossy-retirement-leaves-spends-undecided
+#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
+fn and_although_all_others_have_restarted_before_it_is_back() {
+    let (mut scene, spend, absent) = retirements_in_an_outage(2, 1, 3);
+    let mut nodes = scene.world.nodes();
+    nodes.retain(|id| scene.world.node(*id).is_some());
+    assert_unsaved_after_restarts(&mut scene, spend, &[nodes, absent].concat());
+}
+
+#[test]
+fn a_leaver_whose_answers_never_arrive_is_kept_but_not_for_ever() {
+    let (mut scene, _, members) = lone_marks(12, 2);
+    let leaver = members[6];
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(replication::Message::Answer {
+            body: Answer::Recalled { .. },
+            ..
+        }) if envelope.from == leaver => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    scene.world.retire(leaver);
+    assert!(!scene.world.run_until(6 * SOON, |world| world.has_retired(leaver)));
+    assert!(scene.world.run_until(12 * SOON, |world| world.has_retired(leaver)));
+}
+
+#[test]
 fn lone_marks_are_ruled_out_although_the_answers_of_three_leavers_are_lost_for_a_while() {
     let (mut scene, spend, members) = lone_marks(12, 2);
     let leavers = members[4..].to_vec();
