@@ -16,5 +16,5 @@ A farewell gives no list. Whether a member has stayed follows from its own list.
 The other two gaps have no schedule of their own.
 
 **Cost.** A ruling needs leavers to answer. So a member that holds words releases nobody until it has ruled, which takes a few seconds, and at most 15 s after its last seal.
-Without that `and_after_most_or_all_of_a_group_have_retired_together` fails. If 3 of a group are silent or retired after those 15 s, its lone marks stay undecided.
+Without that `and_after_most_or_all_of_a_group_have_retired_together` fails. If 3 of a group were silent or retired after those 15 s, its lone marks [stayed undecided](leavers-take-the-ruling-along.md).
 An answer names up to 1,024 groups, where it named 256. No format changes.

@@ -1,6 +1,6 @@
 # Three leavers take a ruling along
 
-This is open.
+This is fixed, but for the cases under *What is left*.
 
 **Found by** an independent tester (a model) of [the fix that caused it](farewell-hides-a-missed-group.md), on real processes.
 
@@ -10,4 +10,12 @@ One mark, two members down and three retirements in a row do the same.
 **Cause.** No ruling is possible while the member is down, and the leavers are released after 15 s all the same. A ruling needs 5 of the old group to list the groups that they have had.
 A farewell lists none, and what the leavers had answered is not kept.
 
-**Test.** `lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired` is expected to fail.
+**Fix.** A sealed member keeps each leaver's list, in `crates/node/src/replication/partings.rs`, and later rulings count it. The view of that answer was in use, so the leaver's groups had no later successor.
+What an answer says of marks and words is not kept: an old "no word" beside a new farewell could clear a marker. A longer wait alone would only have moved the limit.
+
+**Tests.** `lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired`. No mutant takes out the conditions under which a list is kept.
+
+**Cost.** Memory for one answer for each leaver and open case. No format changes.
+
+**What is left.** The lists are not on disk, so a restart before the ruling loses them: `and_although_all_others_have_restarted_before_it_is_back` is expected to fail. Storing them takes a new table.
+A leaver that goes unheard for 130 s leaves none. Nor does a member that is displaced first and retires later.
