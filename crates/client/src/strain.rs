@@ -41,7 +41,7 @@ pub(crate) struct Strain {
     period_ends: Time,
     answers: u32,
     late_answers: u32,
-    /// The answers whose time is known, and the late ones among them.
+    /// The answers whose time is known, and those among them that were late and took twice the usual.
     timed: (u32, u32),
     /// What this period's answers took together.
     took: Duration,
@@ -67,7 +67,9 @@ impl Strain {
         self.answers += 1;
         self.late_answers += u32::from(took.is_none_or(|took| took > LATE));
         if let Some(took) = took {
-            self.timed = (self.timed.0 + 1, self.timed.1 + u32::from(took > LATE));
+            // On a long path every answer is late, with no queue at all.
+            let has_queued = took > LATE && self.usual.is_some_and(|usual| took > 2 * usual);
+            self.timed = (self.timed.0 + 1, self.timed.1 + u32::from(has_queued));
         }
         self.took += took.unwrap_or(LATE);
         if self.answers >= LEAST_ANSWERS && now >= self.period_ends {
@@ -175,6 +177,15 @@ mod tests {
         assert_eq!(strain.resend_after(*now, LATE), CLOG_TIMEOUT);
         hear(strain, now, 3, Some(80));
         assert_eq!(strain.resend_after(*now, LATE), LATE);
+    }
+
+    #[test]
+    fn a_long_path_is_no_clog_until_its_answers_slow_down() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 20, Some(1000));
+        assert!(!strain.is_clogged(*now), "distance passes for a clog");
+        hear(strain, now, 3, Some(3000));
+        assert!(strain.is_clogged(*now));
     }
 
     #[test]
