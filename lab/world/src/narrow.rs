@@ -53,6 +53,7 @@ struct Queues {
     nodes: Vec<Id>,
     random: ChaCha8Rng,
     offered_bytes: u64,
+    loss: f64,
 }
 
 impl World {
@@ -65,6 +66,7 @@ impl World {
             nodes: self.nodes(),
             random: ChaCha8Rng::from_rng(&mut self.random),
             offered_bytes: 0,
+            loss: 0.0,
         }));
         let narrow = Narrow(Rc::clone(&queues));
         self.filter(move |envelope| queues.borrow_mut().carry(envelope));
@@ -73,6 +75,11 @@ impl World {
 }
 
 impl Narrow {
+    /// Has them also lose this share of the datagrams, at random.
+    pub fn lose(&self, share: f64) {
+        self.0.borrow_mut().loss = share;
+    }
+
     /// Changes all the links.
     pub fn set(&self, width: Width) {
         self.0.borrow_mut().width = width;
@@ -120,6 +127,9 @@ impl Queues {
 
     /// How long a datagram that leaves at `start` takes, unless a queue has no room for it.
     fn pass(&mut self, start: Duration, ends: [Id; 2], bytes: usize) -> Option<Duration> {
+        if self.loss > 0.0 && self.random.random_bool(self.loss) {
+            return None;
+        }
         let work = Duration::from_millis(8) * (bytes + HEADER_BYTES) as u32 / self.width.kbit_per_s;
         let mut time = start;
         for (way, id) in ends.iter().enumerate() {

@@ -139,3 +139,26 @@ fn a_copy_in_chunks_does_not_flood_a_short_queue() {
 fn a_comparison_of_ranges_does_not_flood_a_short_queue() {
     keeps_pace_behind_a_short_queue(|number| number % 10 == 0);
 }
+
+/// 75 MB of large slots, over a path of 1 Gbit/s and 80 ms that loses this share of its datagrams.
+fn repair_slots_in_ten_minutes(loss: f64) {
+    let (mut world, node, addresses) = damaged(|_| true);
+    let client = world.add_client();
+    let slots = Vec::from_iter((0..1100).map(|number| fill_slot(&mut world, client, number)));
+    world.set_links(Links { delay: Duration::from_millis(40), ..Links::default() });
+    world.narrow(&[node], Width { kbit_per_s: 1_000_000, queue: Duration::MAX }).lose(loss);
+    let took = restart(&mut world, node, &addresses, Duration::from_secs(600));
+    assert!(slots.iter().all(|slot| item(&world, node, *slot, Kind::Slot).is_some()));
+    println!("{loss}: {took:?}");
+}
+
+#[test]
+fn slight_loss_leaves_a_copy_within_ten_minutes() {
+    repair_slots_in_ten_minutes(0.02);
+}
+
+#[test]
+#[should_panic(expected = "unfinished after")] // Known bug: lossy-repair-misses-ten-minutes
+fn so_does_a_loss_of_one_datagram_in_ten() {
+    repair_slots_in_ten_minutes(0.1);
+}
