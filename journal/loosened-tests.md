@@ -17,7 +17,8 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | `a_sent_event_names…`, which now pays once before it restores | As strict. The first form was wrong: the lab's genesis coins have no note, so the seed leads to one only once it is archived. Put back, it fails for lack of funds. |
 | `other_spenders.rs` | As strict (read). It kills at the same messages and asks the same. The two deleted tests were about when guards are trusted, and every coin is now asked after. |
 | `forgotten-dealers`, which waited 15 s before it asked for the admission | Restored by [the fix](bugs/members-refused-their-shares.md). It is the script of 0.3.0 again, with no wait. |
-| `a_dead_cell_is_listed_half_a_minute…`, which asked one client | Restored. After 50 s every node must list the cell, and so must the client. |
+| `a_dead_cell_is_listed_half_a_minute…`, which asked one client | Restored. After 38 s every node must list the cell, and so must the client. Its form with 30 s is [expected to fail](bugs/stall-listed-late.md). |
+| `a_paid_row_of_a_hidden_payout_that_was_cut_short…`, whose last run now pays another address | It no longer requires that `--again` pays the same one, since [that paid rows twice](bugs/again-pays-twice-under-one-id.md). |
 | `no_client_is_served_without_a_dead_cell…`, which had stopped watching the nodes' lists | Restored for the 75 s after the clients are served. It excused any node that was starting, and now only one with fewer than 4 running jurors, which cannot start. That is 4 nodes in its 5 fleets. |
 | The farewell tests of `inherited_marks.rs`, which also took `Absent` | They require `Unsaved`. The one that is expected to fail does so only on `Undecided`. |
 | `a_caller_who_keeps_asking…`, with 1,500 dormant parents for 3,000 | With 1,500 it gets 12 complete answers, and 1 without its fix. It now also plays 3,000 for a caller who waits 3 s. With 2 s those give no complete answer, and that form is back as a test of [the open bug](bugs/waiting-notes-make-invoices-unknown.md). |

@@ -29,6 +29,7 @@ A summary takes 4 bytes more, and 8 more for each invoice that is made.
 The place is still unread, and all events wait, if no run that can answer for it has leased it:
 
 - the server lay killed when the stall began, or was restored since;
+- the server [was restarted](restart-at-onset-stops-events.md) before the cell was listed;
 - the last page is from a command, an earlier release or another copy that is gone, or there is no page yet;
 - the last page closed places in one stalled cell, and so leased none, and a second cell stalls.
 

@@ -1,4 +1,4 @@
-# A distant wallet counted as clogged, and slight loss made its payments take a minute
+# A distant wallet counted as clogged, and slight loss made its payments take a minute (partly open)
 
 **Found by** an independent tester (a model) of fixes. It came with [the fix for a fleet that stayed choked](choked-fleet-stays-choked.md), and is in no release.
 
@@ -11,3 +11,7 @@
 **Test.** `a_long_path_is_no_clog_until_its_answers_slow_down`, in `crates/client/src/strain.rs`.
 
 **Cost.** A process that starts in the middle of a clog knows no quicker answers, and so is only strained: it resends more often than those that ran before.
+
+**What is open.** A path that grows long while the process runs looks like a queue, and what is usual rises only slowly. The tester's script does just that, and still fails, with a median of 62 s in one run.
+`nor_is_a_path_that_has_been_long_for_five_minutes` is expected to fail. A clog might end when answers stay as slow although the client has long sent little. That has not been tried.
+The earlier fix stays, since without it a whole fleet never recovered.

@@ -189,6 +189,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "distance passes for a clog")] // Known bug: far-wallet-counts-as-clogged
+    fn nor_is_a_path_that_has_been_long_for_five_minutes() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 20, Some(80));
+        hear(strain, now, 300, Some(1000));
+        assert!(!strain.is_clogged(*now), "distance passes for a clog");
+    }
+
+    #[test]
     fn resends_beyond_the_reserve_are_paid_for_by_answers_or_by_time() {
         let (mut strain, now) = (Strain::default(), Time(1_000_000));
         let allowed =
