@@ -738,3 +738,58 @@ fn a_hidden_month_that_was_begun_before_the_last_one_pays_no_row_twice() {
     treasury.past.end.may_be_hidden = false;
     treasury.refuses("2027-04", &[&first[..], &[(2, 20)]].concat(), "stalled cell");
 }
+
+impl Treasury {
+    /// A restored copy can read neither the first booking nor the record of its payment.
+    fn hide_first_booking_and_its_record(&mut self) {
+        let booking = self.past.bookings.remove(0);
+        self.past.paid.remove(&booking.id);
+        self.past.paid_at.remove(&booking.id);
+        self.past.after_gaps = Some(0);
+        let is_last = self.past.bookings.is_empty();
+        (self.past.end.may_be_hidden, self.past.end.may_hide_payments) = (is_last, is_last);
+    }
+
+    /// The run may be refused, or pay what is new.
+    fn pays_nobody_twice(&mut self, id: &str, payments: &[(u8, u64)], leave: Leave) {
+        _ = self.run(id, payments, leave, usize::MAX);
+        let times = |it: &(u8, u64)| self.paid.iter().filter(|to| to.0 == address(it.0)).count();
+        let twice: Vec<_> = payments.iter().filter(|it| times(it) > 1).collect();
+        assert!(twice.is_empty(), "paid twice: {twice:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "paid twice: [(1, 10)]")] // Known bug: again-repays-hidden-rows
+fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
+    let mut treasury = Treasury::default();
+    treasury.run("run-17", &[(1, 10)], AGAIN, 9).unwrap();
+    treasury.hide_first_booking_and_its_record();
+    treasury.past.untold.insert(thistle_money::TxId(Hash([1; 32])), vec![Amount(10)]);
+    treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20)], Leave { again: true, ..IGNORE });
+}
+
+#[test]
+#[should_panic(expected = "paid twice: [(1, 10), (2, 20)]")] // Known bug: again-repays-hidden-rows
+fn again_does_not_take_a_hidden_late_row_for_another_payout() {
+    let mut treasury = Treasury::default();
+    treasury.run("run-17", &[(1, 10)], AGAIN, 9).unwrap();
+    treasury.run("run-17", &[(1, 10), (2, 20)], AGAIN, 9).unwrap();
+    treasury.hide_last_booking();
+    treasury.past.bookings.swap(0, 1);
+    treasury.hide_first_booking_and_its_record();
+    treasury.hide_next_place();
+    treasury.past.end.may_hide_payments = true;
+    let all = [(1, 10), (2, 20), (3, 30)];
+    treasury.pays_nobody_twice("run-17", &all, Leave { again: true, ..IGNORE });
+}
+
+#[test]
+#[should_panic(expected = "paid twice: [(1, 10)]")] // Known bug: again-repays-hidden-rows
+fn a_readable_late_row_does_not_make_the_hidden_first_rows_new() {
+    let mut treasury = Treasury::default();
+    treasury.pay("run-17", &[(1, 10)]);
+    treasury.pay("run-17", &[(1, 10), (2, 20)]);
+    treasury.hide_first_booking_and_its_record();
+    treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20), (3, 30)], Leave::default());
+}
