@@ -101,7 +101,9 @@ impl Books {
 
     fn must_wait(&self, held: &Held) -> Result<bool, StoreError> {
         let (name, (place, _)) = (held.line.name(), self.rank(held)?);
-        Ok(self.places.may_pay_before(place, name)
+        // A summary does not tell whether a payment on the page of hidden terms comes before them.
+        let is_stand_in = place != held.position.0;
+        Ok(self.places.may_pay_before(place + u64::from(is_stand_in), name)
             || self.hidden_terms(name)?.is_some_and(|it| !it.has_stand_in && it.place < place))
     }
 

@@ -229,6 +229,24 @@ fn a_late_summary_puts_terms_that_were_made_again_between_the_same_payments() {
 }
 
 #[test]
+fn terms_that_are_made_again_wait_for_a_payment_on_their_hidden_page() {
+    let all = [Step::Pay(10), DUE];
+    let mut scene = Scene::before_a_stall_of(0..1);
+    let payment = Payment { id: None, ..named(MEMO, &scene.first, 10) };
+    scene.town.send(&scene.payer, payment).unwrap();
+    // An online copy archives in batches, so the payment shares a page with the terms.
+    scene.serve();
+    assert_eq!(scene.first.wallet.balance().spendable, Amount(10));
+    assert_eq!(lines(&scene.first), []);
+    scene.take(&[DUE, Step::Other]);
+    scene.stall(0);
+    let restored = scene.restore(&[DUE]);
+    let shown = (lines(&restored), held_total(&restored));
+    assert_eq!(scene.reopen(&restored), [all; 2], "the orders differ");
+    assert_eq!(shown, (vec![], Some(0)));
+}
+
+#[test]
 fn a_deposit_stays_before_its_account_although_a_hole_hid_an_earlier_page() {
     let all = [Step::Pay(7), Step::Bill(None)];
     let mut scene = Scene::new(&[Step::Other, all[0], all[1]], 0);
