@@ -13,3 +13,5 @@ The traces of all three seeds show such a check, with the answers arriving.
 **Test.** `a_cell_is_dropped_when_its_members_return_over_slow_links`, in `crates/node/tests/node/lasting_holes.rs`.
 
 **Cost.** A further cell of members that are known to be dead is listed after 2 s, and not after a quarter.
+
+**What is open.** At `7279629`, `thistle-lab sim --aged --seeds 9421598..9421599` still fails `stale_hole`: a node lists six cells after 22 s. Its cause has not been traced. The bound on questions, which slows the check of a long list, is a suspect.
