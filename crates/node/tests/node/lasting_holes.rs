@@ -371,3 +371,17 @@ fn an_upgrade_of_a_healthy_network_shows_no_client_a_hole_and_delays_only_one_st
         assert!(world.now() - start < Duration::from_secs(4));
     }
 }
+
+#[test]
+#[should_panic(expected = "they said that they served")] // Known bug: upgraded-node-says-it-serves
+fn upgraded_nodes_that_say_that_they_serve_answer_at_once() {
+    let Scene { mut world, client } = Scene::of(Plan::default());
+    upgrade(&mut world, Duration::ZERO);
+    let all_serve = |world: &World| world.honest_nodes().all(|(_, it)| it.status().is_serving());
+    assert!(comes_true(&mut world, all_serve));
+
+    let (reader, start) = (world.client(client), world.now());
+    let key = OneTimeKey(Purse::secret(0).public());
+    world.block_on(client, async move { reader.read(key).await }).unwrap();
+    assert!(world.now() - start < Duration::from_secs(2), "they said that they served");
+}
