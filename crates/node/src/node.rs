@@ -128,7 +128,8 @@ impl Node {
 
     /// The node's state now.
     pub fn status(&self) -> Status {
-        self.own_status().with_listed_stalls(self.holes.known())
+        let status = self.own_status().with_listed_stalls(self.holes.known());
+        if self.holes.is_ready() { status } else { status.with_no_cell_sealed() }
     }
 
     /// Only what the node sees for itself, so that no list of stalled cells feeds on itself.

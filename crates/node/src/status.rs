@@ -197,6 +197,15 @@ impl Status {
         self
     }
 
+    /// A node that has no list of stalled cells yet answers no client, whatever it has sealed.
+    pub(crate) fn with_no_cell_sealed(mut self) -> Self {
+        for cell in self.cells.iter_mut().filter(|cell| cell.state == CellState::Sealed) {
+            cell.state = CellState::Sealing;
+        }
+        self.unsealed += std::mem::take(&mut self.sealed);
+        self
+    }
+
     /// Whether it is a member that answers in all of its cells.
     pub fn is_serving(&self) -> bool {
         self.phase == Phase::Member && self.unsealed == 0

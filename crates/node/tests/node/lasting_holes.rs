@@ -373,7 +373,6 @@ fn an_upgrade_of_a_healthy_network_shows_no_client_a_hole_and_delays_only_one_st
 }
 
 #[test]
-#[should_panic(expected = "they said that they served")] // Known bug: upgraded-node-says-it-serves
 fn upgraded_nodes_that_say_that_they_serve_answer_at_once() {
     let Scene { mut world, client } = Scene::of(Plan::default());
     upgrade(&mut world, Duration::ZERO);
