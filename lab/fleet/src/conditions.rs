@@ -88,10 +88,16 @@ impl Links {
     /// Applies the conditions to `driver`'s socket from now on, and counts its messages for the calling
     /// thread. The delays must have been set.
     pub fn govern(&self, driver: &mut Driver) {
+        self.govern_after(driver, || {});
+    }
+
+    /// The same, for conditions that another thread sets: `catch_up` runs before each datagram is judged.
+    pub(crate) fn govern_after(&self, driver: &mut Driver, catch_up: impl Fn() + Send + 'static) {
         let (links, here) =
             (self.clone(), Peer { key: driver.key(), address: driver.local_address() });
         let Conditions { delay, spread, .. } = *self.0.read().expect("no holder panics");
         let link = move |from: &Peer| {
+            catch_up();
             let conditions = links.0.read().expect("no holder panics");
             let is_lost = conditions.loss > 0.0 && rand::random_bool(conditions.loss);
             (!is_lost && !conditions.blocks(*from, here)).then(|| conditions.delay(from, &here))

@@ -4,7 +4,10 @@ use std::{
     io::{self, BufRead},
     ops::ControlFlow,
     path::Path,
-    sync::mpsc::{self, Receiver},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -22,6 +25,7 @@ use thistle_runtime::Driver;
 
 use crate::{
     conditions::{Conditions, Links},
+    instruction_count::Obeyed,
     kinds,
     traffic::{Dial, Totals},
 };
@@ -65,8 +69,9 @@ pub struct Status {
     pub neighbours: Vec<Seat>,
 }
 
-/// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`.
-pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
+/// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`,
+/// and the file `given` counts its instructions.
+pub fn run_node_process(path: &Path, dial: &Path, given: &Path) -> Result<()> {
     // A paused node cannot notice that its input has closed.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let directory = match NodeDirectory::open(path) {
@@ -75,12 +80,14 @@ pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
         opened => opened?,
     };
     let (links, (sender, roles)) = (Links::default(), mpsc::channel());
+    let obeyed = Arc::new(Obeyed::open(given)?);
     let obey = {
-        let links = links.clone();
+        let (links, obeyed) = (links.clone(), Arc::clone(&obeyed));
         move || -> Result<()> {
             let line = io::stdin().lock().lines().next().context("the lab has gone")??;
             let (conditions, role): Instructions = serde_json::from_str(&line)?;
             links.set(conditions);
+            obeyed.add_one();
             Ok(sender.send(role)?)
         }
     };
@@ -94,7 +101,18 @@ pub fn run_node_process(path: &Path, dial: &Path) -> Result<()> {
     let (dial, told, looked) = (Dial::open(dial)?, Status::default(), (Instant::now(), 0));
     thistle_daemon::run(
         &directory,
-        Lab { network, secret, links, roles, dial, told, looked, dialled: looked.0, turns: 0 },
+        Lab {
+            network,
+            secret,
+            links,
+            obeyed,
+            roles,
+            dial,
+            told,
+            looked,
+            dialled: looked.0,
+            turns: 0,
+        },
     )?;
     Ok(())
 }
@@ -103,6 +121,7 @@ struct Lab {
     network: Network,
     secret: SecretKey,
     links: Links,
+    obeyed: Arc<Obeyed>,
     roles: Receiver<Role>,
     dial: Dial,
     told: Status,
@@ -125,7 +144,8 @@ impl Hooks for Lab {
     }
 
     fn wrap(&mut self, node: Node, driver: &mut Driver) -> Liar {
-        self.links.govern(driver);
+        let obeyed = Arc::clone(&self.obeyed);
+        self.links.govern_after(driver, move || obeyed.catch_up());
         Liar::new(node, &self.network, self.secret.clone())
     }
 

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Usage,
+    instruction_count::Given,
     node_process::{Instructions, Status},
     traffic::Dial,
 };
@@ -51,6 +52,7 @@ pub struct Process {
     dial: Dial,
     /// A thread writes these, since a paused node's pipe can fill.
     instructions: Sender<String>,
+    given: Given,
     listener: Option<JoinHandle<()>>,
     is_doomed: Arc<AtomicBool>,
 }
@@ -62,11 +64,12 @@ impl Process {
         directory: &Path,
         tell: impl Fn(News) + Send + 'static,
     ) -> Result<Self> {
-        let (log, dial) = (directory.join("log"), Dial::new()?);
+        let (log, dial, given) = (directory.join("log"), Dial::new()?, Given::new()?);
         let mut child = Command::new(program)
             .arg("node-process")
             .arg(directory)
             .arg(dial.path())
+            .arg(given.path())
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(File::options().create(true).append(true).open(&log)?)
@@ -89,14 +92,16 @@ impl Process {
                 tell(ending(id, log));
             }
         })?;
-        Ok(Self { child, dial, instructions, listener: Some(listener), is_doomed })
+        Ok(Self { child, dial, instructions, given, listener: Some(listener), is_doomed })
     }
 
+    /// The conditions hold for every datagram that is sent after this returns.
     pub fn instruct(&self, instructions: &Instructions) {
         // A node that has exited needs none.
         _ = self
             .instructions
             .send(serde_json::to_string(instructions).expect("they are valid JSON") + "\n");
+        self.given.add_one();
     }
 
     /// Returns once the process has stopped.

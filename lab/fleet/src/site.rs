@@ -90,7 +90,7 @@ impl Local {
         addresses: Addresses,
         news: Sender<(Number, News)>,
     ) -> Result<Self> {
-        // Each node takes three files, and the usual soft limit is 1,024 files.
+        // Each node takes four files, and the usual soft limit is 1,024 files.
         let most = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
         fs::create_dir_all(&root).with_context(|| format!("cannot make {}", root.display()))?;

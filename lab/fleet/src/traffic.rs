@@ -3,16 +3,18 @@
 use std::{
     fs::File,
     io,
-    os::{fd::AsRawFd, unix::fs::FileExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use thistle_runtime::Driver;
 
-use crate::kinds::{self, Kinds};
+use crate::{
+    kinds::{self, Kinds},
+    memory_file,
+};
 
 /// Far more than the totals take with every kind of message.
 const DIAL_BYTES: usize = 16 << 10;
@@ -92,12 +94,12 @@ pub struct Dial(File);
 
 impl Dial {
     pub fn new() -> io::Result<Self> {
-        Ok(Self(memfd_create("traffic", MemfdFlags::CLOEXEC)?.into()))
+        memory_file::create("traffic").map(Self)
     }
 
     /// Where a child can open it.
     pub fn path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd()).into()
+        memory_file::path(&self.0)
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {

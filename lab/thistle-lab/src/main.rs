@@ -65,6 +65,7 @@ enum Command {
     NodeProcess {
         directory: PathBuf,
         dial: PathBuf,
+        given: PathBuf,
     },
     /// A program that must not outlive the lab.
     #[command(hide = true)]
@@ -115,8 +116,8 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Tethered { program, arguments } => {
             thistle_fleet::run_tethered(&program, &arguments).map(|()| ExitCode::SUCCESS)
         }
-        Command::NodeProcess { directory, dial } => {
-            thistle_fleet::run_node_process(&directory, &dial).map(|()| ExitCode::SUCCESS)
+        Command::NodeProcess { directory, dial, given } => {
+            thistle_fleet::run_node_process(&directory, &dial, &given).map(|()| ExitCode::SUCCESS)
         }
     }
 }

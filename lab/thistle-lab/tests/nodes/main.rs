@@ -1,5 +1,6 @@
 //! Single scenarios against real node processes, written with bare spends.
 
+mod cuts;
 mod late_burn;
 mod refusals;
 mod replacement;
