@@ -33,14 +33,15 @@ impl Given {
 
 /// The node's end.
 pub struct Obeyed {
-    given: File,
+    given: Option<File>,
     count: Mutex<u64>,
     grown: Condvar,
 }
 
 impl Obeyed {
-    pub fn open(given: &Path) -> io::Result<Self> {
-        Ok(Self { given: File::open(given)?, count: Mutex::new(0), grown: Condvar::new() })
+    pub fn open(given: Option<&Path>) -> io::Result<Self> {
+        let given = given.map(File::open).transpose()?;
+        Ok(Self { given, count: Mutex::new(0), grown: Condvar::new() })
     }
 
     pub fn add_one(&self) {
@@ -50,7 +51,8 @@ impl Obeyed {
 
     /// Waits until all that was given before this call has been obeyed.
     pub fn catch_up(&self) {
-        let given = self.given.metadata().expect("an open file has a length").len();
+        let Some(given) = &self.given else { return };
+        let given = given.metadata().expect("an open file has a length").len();
         drop(self.grown.wait_while(lock(&self.count), |count| *count < given));
     }
 }

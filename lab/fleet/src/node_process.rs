@@ -70,8 +70,8 @@ pub struct Status {
 }
 
 /// Runs the node in `path` until it retires or its parent is gone. It shows its traffic in the file `dial`,
-/// and the file `given` counts its instructions.
-pub fn run_node_process(path: &Path, dial: &Path, given: &Path) -> Result<()> {
+/// and the file `given` counts its instructions. A parent that makes no cuts needs none.
+pub fn run_node_process(path: &Path, dial: &Path, given: Option<&Path>) -> Result<()> {
     // A paused node cannot notice that its input has closed.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let directory = match NodeDirectory::open(path) {

@@ -65,7 +65,7 @@ enum Command {
     NodeProcess {
         directory: PathBuf,
         dial: PathBuf,
-        given: PathBuf,
+        given: Option<PathBuf>,
     },
     /// A program that must not outlive the lab.
     #[command(hide = true)]
@@ -117,7 +117,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             thistle_fleet::run_tethered(&program, &arguments).map(|()| ExitCode::SUCCESS)
         }
         Command::NodeProcess { directory, dial, given } => {
-            thistle_fleet::run_node_process(&directory, &dial, &given).map(|()| ExitCode::SUCCESS)
+            thistle_fleet::run_node_process(&directory, &dial, given.as_deref())
+                .map(|()| ExitCode::SUCCESS)
         }
     }
 }
