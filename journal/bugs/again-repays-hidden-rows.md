@@ -1,6 +1,6 @@
 # again-repays-hidden-rows
 
-**Found by** an independent tester (a model) of fixes. **Open.**
+**Found by** an independent tester (a model) of fixes. **Fixed for what this release books. Open for bookings of 0.3.0, and for one race.**
 
 **How it shows.** A payout finishes, perhaps with a late row in a second run. Its folder is lost, and a cell stalls with the pages of a booking and of the record of its payment.
 A restored copy runs the same `--id` with one more late row, and `--ignore-unfinished` if it is told to. Earlier rows are paid a second time, in some runs with no refusal first.
@@ -17,8 +17,28 @@ A restored copy runs the same `--id` with one more late row, and `--ignore-unfin
 2. A late row's batch is numbered from 0 and is short, so `is_whole_file` takes it for another payout's whole file. With `--again`, a row that the history shows by name is then paid again.
 3. `register_end` (`crates/wallet/src/register.rs`) counts only unread places after the last readable booking. If that is the payout's own late row, its hidden first booking is not suspected, and the first rows count as new. This needs no `--again`.
 
-**Fix.** None was tried. For 3, refuse new rows under a booked `--id` if an unread place comes before its first readable booking, unless that booking's digest shows it to be a whole first file.
-For 2, test a nameless batch's digest against the file's rows and `--id`, or number late batches on from the earlier ones. For 1, give the two guards an option of their own, which no payroll passes by habit.
+**Fix.** One rule, which no option waives: while a place is unread, an `--id` books rows only from the one file that has used it. That file's rows always get the same ids, so they cannot pay twice.
+The archive cannot show that an `--id` is unused, so each now has seven slots of its own (`crates/wallet/src/deeds.rs`). A file claims a majority before it books. A second file needs the whole archive, and first ends all claims.
+A readable booking by another file refuses the run too, which settles cause 3 for 0.3.0 as well. A booking now also fails if a place has stalled since its plan was made.
 
-**Test.** In `crates/wallet-cli/src/payout/tests.rs`, one for each cause, all expected to fail: `again_pays_no_row_twice_whose_booking_and_record_are_hidden`,
-`again_does_not_take_a_hidden_late_row_for_another_payout` and `a_readable_late_row_does_not_make_the_hidden_first_rows_new`. They set by hand what the restored copy knows, so none runs `register_end`.
+Two unread places now ask for `--again` wherever they lie. Before, only those after the last readable booking counted, so a new `--id` could repeat a hidden payout with no option.
+
+Three other rules were weighed. To refuse every `--id` beside an unread place brings back [restored-wallet-can-never-pay-out](restored-wallet-can-never-pay-out.md).
+To refuse only beside a nameless payment proves nothing, since a stall can hide the coin too. Batch ids made from the name would not match those of 0.2.0 and 0.3.0.
+
+**Tests.** `no_option_pays_a_row_again_under_its_id_while_its_booking_and_its_record_are_hidden` in `crates/thistle/tests/commands/stalled_payouts.rs` hides two real pages.
+`a_payouts_name_belongs_to_one_file_before_during_and_after_a_stall` and `the_register_takes_no_page_that_was_planned_before_its_next_place_stalled` are in `crates/wallet/tests/wallet/unread_pages.rs`,
+and `a_readable_late_row_does_not_make_the_hidden_first_rows_new` is in `crates/wallet-cli/src/payout/tests.rs`.
+There, `a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id` had required that an unlike late row is paid under its `--id`. It now requires a refusal, and pays the row under a new one.
+
+**Cost.** Each `--id` leaves up to seven small slots for good, and takes two more round trips. Earlier releases never look at them. Beside any unread place, even an empty one, late rows need a new `--id`.
+So does a file that was edited after a run claimed the name and was killed. Beside two unread places every new payout needs `--again`. An `--id` with four stalled slots books nothing.
+
+## What is left
+
+**Bookings of 0.3.0.** It claimed no names. If all its bookings of an `--id` are hidden, that looks unused, and causes 1 and 2 remain, with `--again`. The older guards stay for this case.
+A restored copy then sees just what it would if another `--id` had paid the same rows, which `--again` must pay. So only a refusal of all payouts would be safe.
+`again_pays_no_row_twice_whose_booking_and_record_are_hidden` and `again_does_not_take_a_hidden_late_row_for_another_payout`, in `crates/wallet-cli/src/payout/tests.rs`, are expected to fail.
+
+**A race, found by reading and never seen.** One copy claims a name while the archive's next place is stalled. Before it books, the cell reopens, and a second copy books another file of that name in that place.
+The first still takes the place for stalled, and books in the one after, before the second has written there. Neither has seen the other. It has no test.

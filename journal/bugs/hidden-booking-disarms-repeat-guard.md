@@ -12,4 +12,4 @@ The script then failed once more. A stall can hide both the booking and the page
 
 **Test.** `a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one`, `an_archive_that_may_hide_a_whole_payout_books_nothing_without_again` and `a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap` in `crates/wallet-cli/src/payout/tests.rs`.
 
-**Cost.** The first monthly payout after a page is hidden may need `--again`, and so does the first of any kind behind two hidden places. Once a later booking can be read, payouts go on with no flag, and cannot be compared with one that is wholly hidden. Otherwise a cell that never reopens would make `--again` a habit.
+**Cost.** The first monthly payout after a page is hidden may need `--again`, and so did the first of any kind behind two hidden places. Later ones were spared, so that `--again` would not become a habit. [They need it now too](again-repays-hidden-rows.md).

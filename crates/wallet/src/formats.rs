@@ -229,6 +229,13 @@ fn lifts_and_gap_flags_keep_their_encodings() {
 }
 
 #[test]
+fn deeds_keep_their_encodings() {
+    let slot = keys().public_owner(&Lasting::Deed("march", 2));
+    let deed = keys().seal(&slot, &crate::bookings::Digest::of(Some("march"), &[]));
+    assert_eq!(digest(&borsh::to_vec(&(slot, deed)).unwrap()), "d24dbdec00eef14d");
+}
+
+#[test]
 fn recalled_payees_and_hands_keep_their_encodings() {
     let (transaction, id) = (built().id(), Some("id".into()));
     let to = Some((keys().view.public(), Hash([2; 32])));

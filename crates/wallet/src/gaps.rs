@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select_ok};
 use thistle_client::{Peeked, Prepared};
+use thistle_crypto::SecretKey;
 
 use crate::keyring::Lasting;
 use crate::{Wallet, WalletError};
@@ -39,18 +40,25 @@ impl Wallet {
 
     /// Makes known that a page may be in place `number`, although an earlier place is empty.
     pub(crate) async fn flag_gap(&self, number: u64) -> Result<(), WalletError> {
+        let generation = u32::try_from(number).unwrap_or(u32::MAX);
         let raise = async |flag: Lasting<'static>| {
-            let (owner, client) = (self.0.keys.owner(&flag)?, self.client());
-            let mut generation = u32::try_from(number).unwrap_or(u32::MAX);
-            // A later generation is one member's word, and readers need a majority's.
-            while let Prepared::Moved { generation: later } =
-                client.prepare(&owner, generation).await?
-            {
-                generation = later;
-            }
-            Ok(())
+            self.raise_flag(&self.0.keys.owner(&flag)?, generation).await
         };
         select_ok(self.gap_flags().map(|flag| raise(flag).boxed_local())).await.map(drop)
+    }
+
+    /// Brings a majority of the slot's group to this generation, or a later one.
+    pub(crate) async fn raise_flag(
+        &self,
+        owner: &SecretKey,
+        mut generation: u32,
+    ) -> Result<(), WalletError> {
+        let client = self.client();
+        // A later generation is one member's word, and readers need a majority's.
+        while let Prepared::Moved { generation: later } = client.prepare(owner, generation).await? {
+            generation = later;
+        }
+        Ok(())
     }
 
     pub(crate) async fn read_gaps(&self) -> Gaps {

@@ -31,6 +31,8 @@ pub(crate) enum Lasting<'a> {
     Gap(u32),
     /// A flag that says that a copy is waiting for its turn to write a page.
     Hand(u8),
+    /// One of the slots that say which file a payout's name belongs to.
+    Deed(&'a str, u32),
 }
 
 pub(crate) struct Keyring {

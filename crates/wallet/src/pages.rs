@@ -128,18 +128,33 @@ impl Wallet {
 
     /// Offers the records as the next page, and gives its place. It is for [`Wallet::in_turn`].
     pub(crate) async fn try_page(&self, records: &[Record]) -> Result<Offer<u64>, WalletError> {
+        self.try_page_at(self.choose_place().await?, records).await
+    }
+
+    /// Passes over the places that are closed or stalled. Returns the first of them, and the one to write.
+    pub(crate) async fn choose_place(&self) -> Result<(u64, u64), WalletError> {
         if !self.client().has_had_quorum() {
             // The page needs a Prepare anyway, and the answers bring the list of stalled cells.
             self.open_next_page().await?;
         }
-        let (first, archive) = (self.next_page()?, &self.0.archive);
+        let first = self.next_page()?;
         let is_stalled = |number: &u64| self.is_slot_stalled(&Lasting::Page(*number));
         let number = self.read(|books| {
             let is_open = |it: &u64| !books.places.closed.contains(it) && !is_stalled(it);
             Ok((first..=first + MAX_SKIPPED).find(is_open))
         })?;
         let number = number.ok_or(WalletError::Unavailable)?;
-        self.pass_over(first..number)?;
+        self.pass_over(first..number).map(|()| (first, number))
+    }
+
+    /// The rest of [`Wallet::try_page`].
+    pub(crate) async fn try_page_at(
+        &self,
+        (first, number): (u64, u64),
+        records: &[Record],
+    ) -> Result<Offer<u64>, WalletError> {
+        let archive = &self.0.archive;
+        let is_stalled = |number: &u64| self.is_slot_stalled(&Lasting::Page(*number));
         if number > first {
             self.flag_gap(number).await?;
         }

@@ -27,8 +27,8 @@ pub struct RegisterEnd {
     pages: u64,
     /// A stalled cell holds a later place of the archive than these pages', and so may hide another.
     pub may_be_hidden: bool,
-    /// It holds two such places, and so may also hide the record of what that page's payout paid.
-    pub may_hide_payments: bool,
+    /// How many places of the archive are unread, early or late. Each may hide a page.
+    pub unread_places: usize,
 }
 
 impl Books {
@@ -44,16 +44,14 @@ impl Books {
     }
 
     fn register_end(&self) -> Result<RegisterEnd, StoreError> {
-        let is_after_pages = |from_last| match self.places.unread.iter().nth_back(from_last) {
-            Some(place) => {
-                self.range::<Vec<u8>>(REGISTER, &place.to_be_bytes(), 1).map(|it| it.is_empty())
-            }
-            None => Ok(false),
+        let may_be_hidden = match self.places.unread.last() {
+            Some(place) => self.range::<Vec<u8>>(REGISTER, &place.to_be_bytes(), 1)?.is_empty(),
+            None => false,
         };
         Ok(RegisterEnd {
             pages: self.count(REGISTER, u64::MAX)?,
-            may_be_hidden: is_after_pages(0)?,
-            may_hide_payments: is_after_pages(1)?,
+            may_be_hidden,
+            unread_places: self.places.unread.len(),
         })
     }
 }
@@ -97,10 +95,12 @@ impl Wallet {
         end: RegisterEnd,
         records: &[Record],
     ) -> Result<Offer<Option<RegisterEnd>>, WalletError> {
+        // A place that has stalled since `end` was read may hide a page too.
+        let place = self.choose_place().await?;
         if self.read(Books::register_end)? != end {
             return Ok(Offer::Done(None));
         }
-        self.try_page(records).await?.then(|_| self.read(Books::register_end).map(Some))
+        self.try_page_at(place, records).await?.then(|_| self.read(Books::register_end).map(Some))
     }
 
     /// Whether this is a saved transaction of ours whose maker has not archived whom it paid.

@@ -133,10 +133,10 @@ impl Stall {
     }
 
     /// Makes `alice` and `office`, with the next page at `next_place`, and lets `prepare` act. Neither
-    /// coins nor any page but the `hidden` one are in the cell.
+    /// coins nor any page but the `hidden` ones are in the cell.
     fn payer<T>(
         &self,
-        hidden: Option<u64>,
+        hidden: &[u64],
         next_place: u64,
         prepare: impl Fn(&Payer) -> T,
     ) -> (Payer, T) {
@@ -145,7 +145,7 @@ impl Stall {
             let seed = Seed(hash("payer", &number).0);
             let payer = Payer(WalletKeys::from_seed(&seed.0), self.network);
             let address = address_of(&seed, self.network);
-            let is_right = |place| self.hides(&payer.page(place)) == (Some(place) == hidden);
+            let is_right = |place| self.hides(&payer.page(place)) == hidden.contains(&place);
             let flags = (0..4u32).map(|flag| payer.slot((2u8, flag)));
             let inboxes =
                 [address.inbox_key(), thistle_client::spare_inbox(&address.inbox_key()).1];
@@ -237,7 +237,7 @@ impl Stall {
 #[test]
 fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
     let stall = Stall::new();
-    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let (payer, ()) = stall.payer(&[], 1, |_| ());
     let (cancelled, _) = stall.payout(&payer, 1, false, &[false, true]);
     let (stalled, _) = stall.payout(&payer, 2, true, &[false, true]);
     stall.folder.run(&format!("wallet --dir office cancel {cancelled}"));
@@ -253,7 +253,7 @@ fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
 fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let (payer, ()) = stall.payer(&[], 1, |_| ());
     let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
     let send = format!("wallet --dir alice send {} 1 --id {id}", stall.payee());
     stall.begin();
@@ -265,7 +265,7 @@ fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
 fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verify() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (_, note) = stall.payer(Some(HIDDEN), HIDDEN, |_| {
+    let (_, note) = stall.payer(&[HIDDEN], HIDDEN, |_| {
         let fresh = folder.json("wallet --dir alice address --fresh");
         let to = fresh["address"].as_str().unwrap();
         let paid = folder.json(&format!("wallet --dir net/treasury send {to} 5"));
@@ -283,7 +283,7 @@ fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verif
 fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalled_cell() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let (payer, ()) = stall.payer(&[], 1, |_| ());
     let alice = stall.look("alice", Wallet::address);
     let is_hidden = |tokens: &u64| {
         folder.run(&format!("wallet --dir net/treasury send {alice} {tokens}"));
@@ -314,7 +314,7 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
 #[test]
 fn a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it() {
     let stall = Stall::new();
-    let (payer, ()) = stall.payer(None, 1, |_| ());
+    let (payer, ()) = stall.payer(&[], 1, |_| ());
     let (stuck, _) = stall.payout(&payer, 1, false, &[true]);
     let (name, _) = stall.payout(&payer, 2, false, &[false]);
     stall.begin();
@@ -328,7 +328,7 @@ fn a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it() {
 fn a_cancel_does_not_claim_to_have_stopped_a_payout_whose_booking_is_hidden() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (_, (name, ids)) = stall.payer(Some(HIDDEN), HIDDEN, |payer| {
+    let (_, (name, ids)) = stall.payer(&[HIDDEN], HIDDEN, |payer| {
         let (name, ids) = stall.payout(payer, 1, false, &[false]);
         leave_waiting(folder, &format!("{name} --id {name}"));
         (name, ids)
@@ -346,7 +346,7 @@ fn a_cancel_does_not_take_a_hidden_payout_for_the_payment_of_its_name() {
     let stall = Stall::new();
     let folder = &stall.folder;
     let payee = stall.payee();
-    let (_, name) = stall.payer(Some(HIDDEN), HIDDEN, |payer| {
+    let (_, name) = stall.payer(&[HIDDEN], HIDDEN, |payer| {
         let (name, _) = stall.payout(payer, 1, false, &[false]);
         let office = Handle::open(folder.path("office"), "").wait().unwrap();
         let refused = office.pay(Pay::new(&name, payee, Amount(500 * TOKEN))).wait();
@@ -365,7 +365,7 @@ fn a_cancel_does_not_take_a_hidden_payout_for_the_payment_of_its_name() {
 fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, (name, ids)) = stall.payer(None, 1, |payer| {
+    let (payer, (name, ids)) = stall.payer(&[], 1, |payer| {
         let (name, ids) = stall.payout(payer, 1, true, &[false]);
         leave_waiting(folder, &format!("{name} --id {name}"));
         (name, ids)
@@ -384,7 +384,7 @@ fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
 fn a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, _) = stall.payer(Some(HIDDEN), HIDDEN - 1, |payer| {
+    let (payer, _) = stall.payer(&[HIDDEN], HIDDEN - 1, |payer| {
         let (name, _) = stall.payout(payer, 1, false, &[false]);
         folder.run(&format!("wallet --dir alice payout {name} --id {name}"))
     });
@@ -402,10 +402,36 @@ fn a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden() 
 }
 
 #[test]
+fn no_option_pays_a_row_again_under_its_id_while_its_booking_and_its_record_are_hidden() {
+    let stall = Stall::new();
+    let folder = &stall.folder;
+    let (payer, first) = stall.payer(&[HIDDEN, HIDDEN + 1], HIDDEN, |payer| {
+        let (name, _) = stall.payout(payer, 1, false, &[false]);
+        folder.run(&format!("wallet --dir alice payout {name} --id {name}"));
+        name
+    });
+    let [(late, _), (next, _)] = [2, 3].map(|units| stall.payout(&payer, units, false, &[false]));
+    let late_row = folder.read(&late).lines().last().unwrap().to_owned();
+    folder.write("longer", &format!("{}{late_row}", folder.read(&first)));
+    stall.begin();
+    let payout = |file: &str, id: &str| {
+        format!("wallet --dir office payout {file} --id {id} --ignore-unfinished")
+    };
+    let again = |file, id| format!("{} --again", payout(file, id));
+    folder.refuses(&again("longer", &first), "was begun with another file");
+    assert_eq!(stall.look("office", |wallet| wallet.register().unwrap().0.len()), 0);
+    assert_eq!(folder.json(&again(&late, &late))["paid"], 1);
+    // A booking that can be read does not show what the earlier places hold.
+    folder.refuses(&again("longer", &first), "was begun with another file");
+    folder.refuses(&payout(&next, &next), "a whole payout may be hidden");
+    assert_eq!(folder.json(&again(&first, &first))["already_paid"], 1);
+}
+
+#[test]
 fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    stall.payer(None, 1, |_| ());
+    stall.payer(&[], 1, |_| ());
     let is_spared = |number: u32| {
         let seed = Seed(hash("donor", &number).0);
         let address = address_of(&seed, stall.network);

@@ -7,11 +7,11 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use thistle_program::output::notice;
-use thistle_wallet::{IdUse, OrderState, RegisterEnd, Wallet, WalletError};
+use thistle_wallet::{Deed, IdUse, OrderState, RegisterEnd, Wallet, WalletError};
 
 use super::plan::Plan;
 use super::register::{self, Digest, Name, Past};
-use super::{READS_IN_FLIGHT, Run, results};
+use super::{READS_IN_FLIGHT, Run, repeats, results};
 
 /// What a run has done on its way to a plan.
 #[derive(Default)]
@@ -112,11 +112,36 @@ impl<'a> Run<'a> {
             );
             let mut pages = register::takeover_pages(&progress.closed)?;
             pages.extend(register::pages(&plan.to_register(&past))?);
-            if rivals.is_empty() && self.register(past.end, pages)? {
+            if !rivals.is_empty() {
+                continue;
+            }
+            self.take_name(&plan, &past)?;
+            if self.register(past.end, pages)? {
                 self.heed_cancel(&plan)?;
                 return Ok(plan);
             }
         }
+    }
+
+    /// Before any row is booked, the name's own slots say whether this is its only file. A copy that
+    /// lacks the booking learns it there.
+    fn take_name(&mut self, plan: &Plan, past: &Past) -> Result<()> {
+        let (Name::Given(name), true) = (&plan.payout, plan.has_new_rows()) else { return Ok(()) };
+        let digest = self.file.digest;
+        let mut deed = match plan.extends_another(&self.file) {
+            true => Deed::Contested,
+            false => self.ask(async |wallet| wallet.claim_name(name, digest).await)?,
+        };
+        if deed == Deed::Contested {
+            repeats::ensure_name_may_be_shared(plan, past)?;
+            deed = self.ask(async |wallet| wallet.share_name(name).await)?;
+        }
+        ensure!(
+            deed == Deed::Granted,
+            "stalled cells hold the record of whether --id {name:?} has been used. Wait for them to \
+             reopen. Or pay only the rows that no earlier file had, with a new --id"
+        );
+        Ok(())
     }
 
     /// A `cancel` of the payout's name stops that name as an id, and then the batches that it finds

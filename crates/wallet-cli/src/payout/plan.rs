@@ -134,6 +134,16 @@ impl<'a> Plan<'a> {
         self.batches.iter().any(|batch| past.closed.contains(&batch.booking.id))
     }
 
+    /// Whether it has rows that no known booking has.
+    pub fn has_new_rows(&self) -> bool {
+        self.batches.iter().any(|batch| batch.place.is_none())
+    }
+
+    /// Whether some of its batches were booked by another file.
+    pub fn extends_another(&self, file: &File) -> bool {
+        self.batches.iter().any(|batch| !file.brought(&batch.booking))
+    }
+
     /// What must be in the register before anything is paid.
     pub fn to_register(&self, past: &Past) -> Vec<Booking> {
         if self.batches.iter().all(|batch| batch.is_paid) {

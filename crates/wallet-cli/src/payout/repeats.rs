@@ -44,6 +44,9 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     if !is_begun {
         ensure_no_old_payout_continues(plan, past)?;
     }
+    if plan.has_new_rows() && plan.extends_another(file) {
+        ensure_name_may_be_shared(plan, past)?;
+    }
     let due = Due::new(plan, past);
     // A takeover may correct an address too. Its closing is done before it books.
     let is_takeover = leave.ignore_unfinished && !is_begun;
@@ -114,12 +117,26 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
         ensure_none_untold(plan, past)?;
     }
     ensure!(
-        leave.again || !past.end.may_hide_payments || plan.to_register(past).is_empty(),
+        // One place for its booking, and one for the record of its payments.
+        leave.again || past.end.unread_places < 2 || plan.to_register(past).is_empty(),
         "a stalled cell holds so much of this wallet's archive that a whole payout may be hidden, \
          and may have paid these rows. Wait for it to reopen. Or, if you know that they are unpaid, \
-         give an --id and add --again. Later payouts will not need it"
+         give an --id and add --again"
     );
     Ok(rivals)
+}
+
+/// A second file of one name tells its new rows from the first file's only by the bookings, so it must
+/// have read them all. No option waives this.
+pub fn ensure_name_may_be_shared(plan: &Plan, past: &Past) -> Result<()> {
+    ensure!(
+        past.after_gaps.is_none(),
+        "{} was begun with another file, and a stalled cell holds part of this wallet's archive, where \
+         any of these rows may be booked. Wait for it to reopen. Or pay only the rows that no earlier \
+         file had, from a file of their own with a new --id",
+        plan.payout
+    );
+    Ok(())
 }
 
 pub fn taken_over(payout: &Name) -> String {
@@ -184,7 +201,7 @@ fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<()> {
 
 /// A payout's name is on its page. So beside an unread place, batches with no name may be its own: late
 /// rows if it had begun by then, or else a part of its first file. A whole one would have been recognised.
-/// Neither `--again` nor a month's name waives this: neither shows that the `--id` is new.
+/// Neither `--again` nor a month's name waives this. Nor does a claim to the name: 0.3.0 made none.
 fn ensure_no_hidden_row_changes(plan: &Plan, past: &Past, others: &Others) -> Result<()> {
     let Some(after_gaps) = past.after_gaps else { return Ok(()) };
     let had_begun = plan.batches.iter().any(|it| it.place.is_some_and(|at| at < after_gaps));

@@ -96,6 +96,7 @@ impl Treasury {
 
     fn hide_next_place(&mut self) {
         self.past.end.may_be_hidden = true;
+        self.past.end.unread_places += 1;
         self.past.after_gaps = Some(self.past.bookings.len());
         self.past.date_by_payments();
     }
@@ -183,7 +184,7 @@ fn a_register_that_may_lack_its_last_page_books_nothing_without_leave() {
 fn an_archive_that_may_hide_a_whole_payout_books_nothing_without_again() {
     let mut treasury = Treasury::default();
     treasury.pay("march", &[(1, 10)]);
-    (treasury.past.end.may_be_hidden, treasury.past.end.may_hide_payments) = (true, true);
+    (treasury.past.end.may_be_hidden, treasury.past.end.unread_places) = (true, 2);
     assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
     assert!(treasury.try_refusal("slip", &[(1, 11)], IGNORE).contains("a second time"));
     assert!(treasury.try_refusal("slip", &[(2, 11)], IGNORE).contains("may be hidden"));
@@ -612,12 +613,12 @@ fn a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id() {
         treasury.hide_last_booking();
         treasury.run("bonus", &[(9, 1)], IGNORE, 9).unwrap();
         treasury.past.end.may_be_hidden = false;
-        for late in [(2, 25), (3, 20)] {
+        for late in [(2, 25), (3, 20), (3, 30)] {
             let error = treasury.try_refusal("march", &[(1, 10), late], leave);
-            assert!(error.contains("row 3:") && error.contains("stalled cell"), "{error}");
+            assert!(error.contains("another file, and a stalled cell"), "{error}");
         }
         assert_eq!(treasury.pay("march", &[(1, 10), (2, 20)]), 0);
-        assert_eq!(treasury.pay("march", &[(1, 10), (3, 30)]), 1);
+        assert_eq!(treasury.pay("march-late", &[(3, 30)]), 1);
         assert_eq!(treasury.pay("difference", &[(2, 5)]), 1);
     }
 }
@@ -747,7 +748,7 @@ impl Treasury {
         self.past.paid_at.remove(&booking.id);
         self.past.after_gaps = Some(0);
         let is_last = self.past.bookings.is_empty();
-        (self.past.end.may_be_hidden, self.past.end.may_hide_payments) = (is_last, is_last);
+        (self.past.end.may_be_hidden, self.past.end.unread_places) = (is_last, 2);
     }
 
     /// The run may be refused, or pay what is new.
@@ -759,6 +760,7 @@ impl Treasury {
     }
 }
 
+/// Like release 0.3.0, a `Treasury` claims no names.
 #[test]
 #[should_panic(expected = "paid twice: [(1, 10)]")] // Known bug: again-repays-hidden-rows
 fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
@@ -779,17 +781,17 @@ fn again_does_not_take_a_hidden_late_row_for_another_payout() {
     treasury.past.bookings.swap(0, 1);
     treasury.hide_first_booking_and_its_record();
     treasury.hide_next_place();
-    treasury.past.end.may_hide_payments = true;
     let all = [(1, 10), (2, 20), (3, 30)];
     treasury.pays_nobody_twice("run-17", &all, Leave { again: true, ..IGNORE });
 }
 
 #[test]
-#[should_panic(expected = "paid twice: [(1, 10)]")] // Known bug: again-repays-hidden-rows
 fn a_readable_late_row_does_not_make_the_hidden_first_rows_new() {
     let mut treasury = Treasury::default();
     treasury.pay("run-17", &[(1, 10)]);
     treasury.pay("run-17", &[(1, 10), (2, 20)]);
     treasury.hide_first_booking_and_its_record();
-    treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20), (3, 30)], Leave::default());
+    for leave in [Leave::default(), Leave { again: true, ..IGNORE }] {
+        treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20), (3, 30)], leave);
+    }
 }

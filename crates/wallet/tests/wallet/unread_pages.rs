@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
 use thistle_wallet::bookings::{self, Booking, Digest, Name};
-use thistle_wallet::{Balance, Cancelled, Payment, Wallet, WalletError, address_of};
+use thistle_wallet::{Balance, Cancelled, Deed, Payment, Wallet, WalletError, address_of};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::holes::lasting;
@@ -299,6 +299,53 @@ fn the_register_passes_over_a_hole_and_says_that_it_did() {
     for copy in [one, other] {
         scene.town.sync(&copy);
         assert_eq!(copy.wallet.register().unwrap().0, [[1], [2]]);
+    }
+}
+
+#[test]
+fn the_register_takes_no_page_that_was_planned_before_its_next_place_stalled() {
+    let mut scene = Scene::new(0);
+    let copy = scene.copy();
+    let end = copy.wallet.register().unwrap().1;
+    scene.stall();
+    let extended = scene.ask(&copy, async move |wallet| wallet.extend_register(end, vec![1]).await);
+    assert_eq!((extended, copy.wallet.register().unwrap().1.unread_places), (Ok(None), 1));
+}
+
+/// The cell that stalls has one slot of each name.
+#[test]
+fn a_payouts_name_belongs_to_one_file_before_during_and_after_a_stall() {
+    let mut scene = Scene::new(0);
+    let (one, other) = (scene.copy(), scene.copy());
+    let lost = scene.town.world.group(scene.place)[..3].to_vec();
+    let is_hit = |name: &String| {
+        let slots = (0..u32::MAX).map(|it| lasting(&scene.town, scene.shop.name, (4u8, name, it)));
+        let slot = slots.into_iter().find(|it| it.0.0[0] >> 5 == scene.place.0.0[0] >> 5).unwrap();
+        lost.iter().all(|node| scene.town.world.group(slot).contains(node))
+    };
+    assert!(scene.place.0.0[0] >> 5 < 7, "no name has a slot in the last eighth");
+    let names: Vec<_> = (0..).map(|it| format!("run-{it}")).filter(is_hit).take(3).collect();
+    let [early, shared, late] = [0, 1, 2].map(|it| &names[it]);
+    let claim = |scene: &mut Scene, copy: &Holder, name: &String, file: &str| {
+        let (name, file) = (name.clone(), Digest::of(Some(file), &[]));
+        scene.ask(copy, async move |wallet| wallet.claim_name(&name, file).await).unwrap()
+    };
+    assert_eq!([early, shared].map(|it| claim(&mut scene, &one, it, "first")), [Deed::Granted; 2]);
+    scene.stall();
+    assert_eq!(claim(&mut scene, &one, late, "first"), Deed::Granted);
+    let name = shared.clone();
+    let deed = scene.ask(&one, async move |wallet| wallet.share_name(&name).await);
+    assert_eq!(deed, Ok(Deed::Granted));
+    for is_reopened in [false, true] {
+        if is_reopened {
+            scene.town.reopen(&lost);
+        }
+        for (name, first) in
+            [(early, Deed::Granted), (late, Deed::Granted), (shared, Deed::Contested)]
+        {
+            let deeds = ["second", "first"].map(|file| claim(&mut scene, &other, name, file));
+            assert_eq!(deeds, [Deed::Contested, first], "{name}");
+        }
     }
 }
 
