@@ -24,10 +24,17 @@
 
 **Test.** `a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden` in `crates/thistle/tests/commands/stalled_payouts.rs`.
 
-## Seen again, and open
+## After a kill in this copy
 
 The run `savers-stalls` of `checks/run --long` broke the rule `late_takeover` once at `7279629`. During a stall, a payout was killed in one copy, and finished with exit 0 in another.
 The first copy then ran a new file for the same address with `--ignore-unfinished`. It refused the rows as repeats, and said that 8 payments "that were under way are now paid".
 Nothing was paid twice, and `--again` paid the new rows.
 
-The cause has not been traced, and there is no test. [A hidden page now only tightens a payout's guards](takeover-beside-unread-place-pays-twice.md), which may have brought it back.
+**Cause.** The stall had no part in it. With `--ignore-unfinished`, a run stops the batches that other payouts have under way in its folder, and takes one that turns out paid for unreported.
+It did so even if the archive, which it had just read, showed that batch as paid.
+
+**Fix.** It leaves those alone. They count like those of any payout that has finished meanwhile.
+
+**Test.** `a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short` in `crates/thistle/tests/commands/interrupted_payouts.rs`, which needs no fault but the kill.
+
+**Cost.** A row with a new amount and a new memo is now a new payment in that folder too, as it already was in every other.

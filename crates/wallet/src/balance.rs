@@ -49,10 +49,17 @@ impl Wallet {
         Amount(spendable.0.saturating_add(pending.0.saturating_sub(income)))
     }
 
-    /// Returns what is spendable, once that is `needed` or no more change comes back. A stalled cell may
-    /// hold it for good.
+    /// Returns what is spendable and in no merge, once that is `needed` or no more change comes back. A
+    /// stalled cell may hold it for good.
     pub async fn await_change(&self, needed: Amount) -> Result<Amount, WalletError> {
-        let lacking = || needed.min(self.funds()).0.saturating_sub(self.balance().spendable.0);
-        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| self.balance().spendable)
+        let lacking = || needed.min(self.funds()).0.saturating_sub(self.at_hand().0);
+        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| self.at_hand())
+    }
+
+    fn at_hand(&self) -> Amount {
+        let spendable = self.balance().spendable;
+        let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
+        let merging = pool.in_merges().filter(|(key, _)| !books.is_frozen(key));
+        Amount(merging.fold(spendable.0, |left, (_, units)| left.saturating_sub(units)))
     }
 }

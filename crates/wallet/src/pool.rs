@@ -123,6 +123,14 @@ impl Pool {
             || self.unsaved.get(key).is_some_and(|(.., is_merged)| !is_merged)
     }
 
+    /// The coins that count as spendable, but wait for a merge: its inputs, and then its change.
+    pub fn in_merges(&self) -> impl Iterator<Item = (&OneTimeKey, u64)> {
+        let inputs = self.proposed.iter().filter(|(key, _)| self.merging.contains(key));
+        let change = self.unsaved.iter().filter(|(key, _)| !self.proposed.contains_key(key));
+        let all = inputs.map(|(key, units)| (key, *units));
+        all.chain(change.map(|(key, it)| (key, it.0))).filter(|(key, _)| !self.is_in_flight(key))
+    }
+
     /// The ready coins, largest first.
     pub fn candidates(&self, now: Time) -> Vec<Candidate> {
         let mut candidates: Vec<_> = (self.ready.iter())

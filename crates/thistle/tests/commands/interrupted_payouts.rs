@@ -237,6 +237,19 @@ fn waiting_payout() -> Scene {
 }
 
 #[test]
+fn a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short() {
+    let scene = scene();
+    let folder = &scene.folder;
+    scene.rebuild("restore", "office", "wallet --dir alice seed-words");
+    save(&scene, "first.csv", 1, 1);
+    leave_waiting(folder, "first.csv --id first");
+    folder.run("wallet --dir office payout first.csv --id first");
+    save(&scene, "second.csv", 2, 2);
+    folder.run("wallet --dir alice payout second.csv --id second --ignore-unfinished");
+    assert_eq!(folder.synced_balance("bob"), 3 * TOKEN + 3);
+}
+
+#[test]
 fn a_payout_is_cancelled_by_its_name_at_any_copy() {
     for copy in ["alice", "office"] {
         let scene = waiting_payout();

@@ -91,7 +91,7 @@ impl<'a> Run<'a> {
             let mut doubtful: BTreeSet<_> = booked.filter(|_| is_short).collect();
             if !may_sync {
                 doubtful.retain(|id| under_way.contains(id));
-                doubtful.extend(self.unwanted(&plan, under_way));
+                doubtful.extend(self.unwanted(&plan, &past, under_way));
             }
             let known = paid.len();
             paid.extend(self.refuse(doubtful)?);
@@ -183,11 +183,13 @@ impl<'a> Run<'a> {
         Ok(self.session.wallet.orders()?.into_iter().map(|order| order.id).collect())
     }
 
-    /// With `--ignore-unfinished`, the batches that other payouts have under way here.
-    fn unwanted(&self, plan: &Plan, under_way: &BTreeSet<String>) -> Vec<String> {
+    /// With `--ignore-unfinished`, the batches that other payouts have under way here. One that the
+    /// archive shows as paid was finished elsewhere, and is not for this run to find.
+    fn unwanted(&self, plan: &Plan, past: &Past, under_way: &BTreeSet<String>) -> Vec<String> {
         let ours: HashSet<_> = plan.batches.iter().map(|batch| &batch.booking.id).collect();
         let others =
             under_way.iter().filter(|id| Digest::in_id(id).is_some() && !ours.contains(id));
+        let others = others.filter(|id| !past.paid.contains(*id));
         others.filter(|_| self.args.leave.ignore_unfinished).cloned().collect()
     }
 

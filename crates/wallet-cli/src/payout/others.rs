@@ -45,6 +45,8 @@ pub struct Others<'a> {
     /// Oldest first.
     pub all: Vec<Other<'a>>,
     past: &'a Past,
+    /// Whether the plan has rows that are not booked yet.
+    is_booking: bool,
 }
 
 impl<'a> Others<'a> {
@@ -66,7 +68,7 @@ impl<'a> Others<'a> {
                 all[at].bookings.push(booking);
             }
         }
-        Others { all, past }
+        Others { all, past, is_booking: plan.has_new_rows() }
     }
 
     /// The latest payout with such a row, and those that may be later, since they have no date.
@@ -86,7 +88,13 @@ impl<'a> Others<'a> {
             return HashSet::new();
         };
         let older = self.all.iter().filter(|it| self.past.is_before(it.began, last.began));
-        let older = older.filter(|it| !self.may_be_for(it, &month));
+        // A hidden name may have any month. Two unread places need `--again` anyway, so the last will do.
+        let may_hide_names =
+            self.is_booking && self.past.after_gaps.is_some_and(|at| at <= last.began);
+        let older = older.filter(|it| match it.name {
+            Name::Forgotten(_) => !may_hide_names,
+            _ => !self.may_be_for(it, &month),
+        });
         older.chain([last]).map(|it| it.name).collect()
     }
 
@@ -102,12 +110,16 @@ impl<'a> Others<'a> {
     }
 
     /// Whether the name has no year, and the payouts since `began` have gone on by two months. `None`
-    /// if that depends on the date of a hidden booking, and the payments do not tell.
+    /// if that depends on what a stalled cell hides, and the payments do not tell.
     pub fn have_passed(&self, name: &Name, began: usize) -> Option<bool> {
         let cycle = month_of(name).map_or(Vec::new(), |month| month.rest_of_cycle());
         let is_in_cycle =
             |it: &&Other| matches!(it.name, Name::Given(name) if cycle.contains(name));
-        let (mut later, mut doubtful) = (0, 0);
+        // Each unread place may have booked a month of which there is no other trace.
+        let may_hide_months =
+            !cycle.is_empty() && self.past.after_gaps.is_some_and(|at| began < at);
+        let (mut later, mut doubtful) =
+            (0, if may_hide_months { self.past.end.unread_places } else { 0 });
         for other in self.all.iter().filter(is_in_cycle).map(|it| it.began) {
             match self.past.order_of(other, began) {
                 Some(order) => later += usize::from(order.is_gt()),

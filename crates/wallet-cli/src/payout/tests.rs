@@ -411,6 +411,9 @@ fn a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap() {
     treasury.hide_last_booking();
     treasury.run("2027-03", &[(1, 10)], Leave { again: true, ..IGNORE }, 9).unwrap();
     treasury.past.end.may_be_hidden = false;
+    // Its name may have had April. Once April is booked, that has been weighed.
+    treasury.refuses("2027-04", &[(1, 10)], "booked in a stalled cell");
+    treasury.run("2027-04", &[(1, 10)], AGAIN, 0).unwrap();
     assert_eq!(treasury.pay("2027-04", &[(1, 10)]), 1);
 }
 
@@ -738,6 +741,26 @@ fn a_hidden_month_that_was_begun_before_the_last_one_pays_no_row_twice() {
     treasury.run("2027-03", &[(3, 30)], IGNORE, 9).unwrap();
     treasury.past.end.may_be_hidden = false;
     treasury.refuses("2027-04", &[&first[..], &[(2, 20)]].concat(), "stalled cell");
+}
+
+#[test]
+fn a_hidden_payout_may_have_paid_for_this_month_although_it_is_older_than_the_last() {
+    let mut treasury = Treasury::default();
+    treasury.pay("2027-04-early", &[(1, 10)]);
+    treasury.hide_last_booking();
+    treasury.run("2027-03", &[(2, 20)], IGNORE, 9).unwrap();
+    treasury.past.end.may_be_hidden = false;
+    treasury.refuses("2027-04", &[(1, 10), (2, 20)], "1 of its rows would be paid a second time");
+    assert_eq!(treasury.pay("2027-04", &[(2, 20)]), 1);
+}
+
+#[test]
+fn an_old_month_does_not_pass_for_paid_while_a_later_one_may_be_hidden() {
+    let mut treasury = Treasury::default();
+    ["january", "february"].iter().for_each(|month| _ = treasury.pay(month, &[(1, 10)]));
+    treasury.hide_next_place();
+    assert_eq!(treasury.pay("february", &[(1, 10)]), 0);
+    treasury.refuses("january", &[(1, 10)], "a stalled cell hides whether");
 }
 
 impl Treasury {

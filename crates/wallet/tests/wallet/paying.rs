@@ -303,6 +303,33 @@ fn one_sync_merges_a_bounded_share_of_many_coins_and_leaves_nothing_pending() {
 }
 
 #[test]
+fn coins_in_a_merge_that_is_stuck_are_not_at_hand() {
+    for is_decided in [false, true] {
+        let mut town = Town::new(1, 7, &[(1, 200)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        let recipients = vec![recipient(shop.wallet.address(), 1, ""); 200];
+        town.go_online(&shop);
+        town.send(&payer, Payment { id: None, recipients }).unwrap();
+        town.wait_for(&shop, 200);
+        let lost = town.world.filter(move |it| match request(it) {
+            Some(Request::Write { .. }) => Verdict::Drop,
+            Some(Request::Accept { .. }) if !is_decided => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        town.world.run_for(Duration::from_secs(30));
+        let at_hand = |town: &mut Town| {
+            let wallet = shop.wallet.clone();
+            town.world.block_on(shop.id, async move { wallet.await_change(Amount(200)).await })
+        };
+        assert_eq!(shop.wallet.balance().spendable, Amount(200));
+        assert!(at_hand(&mut town).unwrap() <= Amount(200 - 16), "it counts on the merge");
+        town.world.lift(lost);
+        town.world.run_for(Duration::from_secs(60));
+        assert_eq!(at_hand(&mut town), Ok(Amount(200)));
+    }
+}
+
+#[test]
 fn change_is_awaited_only_for_as_long_as_it_may_be_coming() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
