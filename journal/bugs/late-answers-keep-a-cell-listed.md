@@ -14,4 +14,17 @@ The traces of all three seeds show such a check, with the answers arriving.
 
 **Cost.** A further cell of members that are known to be dead is listed after 2 s, and not after a quarter.
 
-**What is open.** At `7279629`, `thistle-lab sim --aged --seeds 9421598..9421599` still fails `stale_hole`: a node lists six cells after 22 s. Its cause has not been traced. The bound on questions, which slows the check of a long list, is a suspect.
+## A node that had long been no member got no answers
+
+**Found by** the simulator, as `stale_hole` in the aged seed 9421598, at `7279629`.
+
+**How it showed.** A node that stood aside listed six cells that worked. In the trace it asks all their members, who answer its other messages and not that one.
+
+**Cause.** A member answered only the seats that it had in memory. An [old left fact](../../docs/membership.md#old-left-facts) is on disk or forgotten, so its node was taken for a stranger.
+It could drop no cell until it was a member again. The bound on questions played no part.
+
+**Fix.** A member answers that question for anyone. Answers and rumours still count only from known seats.
+
+**Test.** `a_node_that_has_long_stood_aside_learns_that_a_cell_works_again`, in `crates/node/tests/node/machines.rs`.
+
+**Cost.** A stranger can draw a list of the member's own cells. It can also have the member look at them once a second, and ping their members every 15 s, as any node could.

@@ -1,9 +1,22 @@
-# A simulated retirement did not end (open)
+# Liars that say they are starting keep a node from retiring (a limit)
 
-**Found by** the simulator, in 1 of 10,000 fresh seeds at `7279629`: `thistle-lab sim --seeds 9405386..9405387`.
+**Found by** the simulator, in 1 of 10,000 fresh seeds at `7279629`: seed 9405386, check `stuck`. It has not been seen on real processes.
 
-**How it shows.** The check `stuck` fails. After 600 s a node is still `Retiring`, among 8 members, with no cell unsealed or unreleased.
+**How it shows.** With `f = 1`, 8 members were left, in two groups. Each group had a liar that answered pings and said for ever that it was starting.
+Three members of one group were still `Retiring` after 600 s. They gave notice four times a second, never asked their jury, and served all their cells.
+`status` and `retire` do not say what such a node waits for.
 
-**Cause.** Not traced. It has not been seen on real processes.
+**Cause.** Any of the three, by going, would have drawn the other group's liar into its own. A leaver
+[waits without limit](retire-beside-empty-disks.md) while its going would make a group with `f+1` members that are silent or say that they do no work.
+The silent are evicted, and empty disks step out or take over. These liars do neither.
 
-**Fix and test.** None yet.
+**Why it is not fixed.** Both ways out were considered, and neither was built.
+
+- The leaver could go after some time, as it once did. Its cell would then have `f+1` liars, so it would stall and lose its safety. Honest members on empty disks
+  look the same, and beside them cells froze for good.
+- Jurors could evict a member that has long said that it is starting. A liar would then say so to the leaver alone.
+
+The simulator's `stuck` is unchanged, so it still fails on such a seed.
+
+**Tests.** In `crates/node/tests/node/held_leavers.rs`, `liars_that_say_they_are_starting_keep_nobody_from_retiring` is expected to fail.
+`a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_one_is_evicted` shows the group that its going would make, and that nothing else holds it.

@@ -58,7 +58,7 @@ const MAX_CELLS_PER_STEP: usize = 256;
 pub(crate) struct HoleList {
     own: Own,
     briefing: Briefing,
-    /// The nodes that wait for this one's report.
+    /// Those that wait for this node's report.
     askers: BTreeMap<PublicKey, Peer>,
     /// A node that is asked pings the members of its cells, but not more often than it looks when calm.
     was_asked: bool,
@@ -150,7 +150,8 @@ impl HoleList {
     }
 
     pub fn hear(&mut self, shared: &mut Shared, from: Peer, message: Message) {
-        if !shared.is_node(&from) {
+        // Anyone may ask: a node that has long been no member keeps a list too, and its seat may be forgotten.
+        if !matches!(message, Message::Ask) && !shared.is_node(&from) {
             return;
         }
         match message {

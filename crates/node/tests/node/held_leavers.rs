@@ -1,10 +1,12 @@
-//! A leaver that a stalled cell holds back says so.
+//! What holds a leaver back: a stalled cell, which it names, or one that its going would stall.
 
 use std::time::Duration;
 
+use thistle_liar::{Plot, Tactic};
 use thistle_money::Address;
 use thistle_node::CellState;
-use thistle_world::{Id, Plan, Purse};
+use thistle_overlay::{Position, Seat};
+use thistle_world::{Id, Plan, Purse, World};
 
 use crate::Scene;
 
@@ -72,4 +74,39 @@ fn so_do_nodes_that_joined_the_cell_after_it_stalled() {
         assert_names_what_holds_it(&scene, leaver);
         assert_leaves_once_it_reopens(&mut scene, leaver, &lost);
     }
+}
+
+/// Two groups of 4. Each has a liar that answers pings, and says for ever that it is starting.
+/// Gives the liars, and a member that was told to retire long ago.
+fn retire_between_idle_liars() -> (World, [Id; 2], Id) {
+    let positions = (0..8).map(|place| Position(place << 61)).collect();
+    let mut world = World::found(Plan { nodes: 8, faults: 1, positions, ..Plan::default() });
+    let (liars, leaver) = ([0, 4].map(|place| world.nodes()[place]), world.nodes()[7]);
+    let plot = Plot::new(1, Vec::new()).only(Tactic::Silent);
+    liars.iter().for_each(|liar| world.corrupt(*liar, plot.clone()));
+    world.run_for(LONG / 10);
+    world.retire(leaver);
+    world.run_for(LONG);
+    (world, liars, leaver)
+}
+
+#[test]
+#[should_panic(expected = "it is still retiring")] // Known bug: retirement-never-ends
+fn liars_that_say_they_are_starting_keep_nobody_from_retiring() {
+    let (world, _, leaver) = retire_between_idle_liars();
+    assert!(world.has_retired(leaver), "it is still retiring");
+}
+
+#[test]
+fn a_leaver_whose_going_would_bring_such_liars_together_serves_on_and_goes_once_one_is_evicted() {
+    let (mut world, liars, leaver) = retire_between_idle_liars();
+    let (mut without, status) = (world.roster(), world.node(leaver).unwrap().status());
+    assert!(status.sealed > 0 && status.unsealed == 0, "{status:?}");
+    let seat = *without.get(&world.peer(leaver).key).unwrap();
+    assert!(without.merge(Seat { stage: seat.stage.left(), ..seat }));
+    let group = without.group(Position(4 << 61));
+    assert!(liars.iter().all(|liar| group.contains(&world.peer(*liar).key)));
+
+    world.crash(liars[0]);
+    assert!(world.run_until(LONG, |world| world.has_retired(leaver)));
 }

@@ -90,6 +90,40 @@ fn a_node_that_stands_aside_can_retire() {
     assert!(world.run_until(3 * SOON, |world| world.has_retired(third)));
 }
 
+/// Its left fact is on the others' shelves, so they take it for a stranger.
+#[test]
+fn a_node_that_has_long_stood_aside_learns_that_a_cell_works_again() {
+    let mut world = World::found(Plan { shelves: true, ..crowded() });
+    let drop_all = |world: &mut World, is_lost: fn(&Message) -> bool| {
+        world.filter(move |it| if is_lost(&it.message) { Verdict::Drop } else { Verdict::Pass })
+    };
+    let proofs =
+        drop_all(&mut world, |it| matches!(it, Message::Notice(Notice::SameMachine { .. })));
+    world.run_for(SOON);
+    let lists = |world: &World, node: Id| !world.node(node).unwrap().holes().is_empty();
+    let lost = world.nodes()[12..15].to_vec();
+    lost.iter().for_each(|node| world.crash(*node));
+    assert!(world.run_until(9 * SOON, |world| trio(world).iter().all(|it| lists(world, *it))));
+
+    let checks = drop_all(&mut world, |it| matches!(it, Message::Holes(_)));
+    lost.iter().for_each(|node| world.restart(*node));
+    world.settle();
+    world.lift(proofs);
+    world.run_for(3 * SOON);
+    let [third] = aside(&world)[..] else { panic!("{:?} stand aside", aside(&world)) };
+    let key = world.peer(third).key;
+    assert!(
+        world
+            .honest_nodes()
+            .all(|(id, it)| id == third || it.roster().get_resident(&key).is_none())
+    );
+    assert!(lists(&world, third));
+
+    world.lift(checks);
+    world.run_for(Duration::from_secs(22));
+    assert!(!lists(&world, third), "it stays listed");
+}
+
 #[test]
 fn strangers_at_the_same_address_push_nobody_out() {
     let mut world = World::found(crowded());
