@@ -16,4 +16,4 @@ with the mutants `wiped-denies`, `dropper-denies`, `word-unasked` and `laggard-d
 
 **Cost.** One more question and answer. A lost disk [counts as a lost member does](evicted-marker-counts-as-a-denier.md), so the oracle's `balance` now excuses that too,
 if the mark came before the loss. In return it excuses nothing of which neither a mark nor a word is left.
-Seed 48 showed [one more such case](oracle-forgives-before-a-ruling.md).
+Seed 48 showed [one more such case](oracle-forgives-before-a-ruling.md), and seed 58 [a loss just before the mark](oracle-misses-an-earlier-loss.md).

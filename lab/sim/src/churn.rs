@@ -168,6 +168,11 @@ impl Trial {
     pub fn replace_disk(&mut self, id: Id, disk: MemoryStore) {
         self.premise.add_loss(id);
         self.oracle.absolve(id);
+        if thistle_membership::has_run(&disk) == Ok(false)
+            && let Some(seat) = self.world.roster().get(&self.world.peer(id).key)
+        {
+            self.oracle.marks.note_empty_disk(id, seat.stage);
+        }
         self.start_on(id, disk);
     }
 

@@ -6,7 +6,7 @@ use thistle_client::{Error, Reading, Standing};
 use thistle_liar::{Plot, Tactic};
 use thistle_money::Spend;
 use thistle_protocol::replication::{self, Answer};
-use thistle_protocol::{Message, ShortId, handover, position_of};
+use thistle_protocol::{Message, Reply, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::lone_marks::strand;
@@ -367,4 +367,24 @@ fn nor_is_one_that_has_lost_its_disk() {
     scene.world.lift(cut);
     scene.world.run_for(12 * SOON);
     assert!(!is_denied(read(&mut scene, &spend)), "a saved spend was ruled out");
+}
+
+/// A new disk cannot tell whether the old one was lost before the mark, or had given one too.
+#[test]
+fn a_disk_that_was_lost_before_a_lone_mark_counts_only_if_the_group_still_named_it() {
+    for has_reentered in [false, true] {
+        let mut scene = Scene::new(8);
+        let spend = scene.paid(100).pay(101).0;
+        let members = scene.world.group(spend.address());
+        scene.world.corrupt(members[6], Plot::new(1, Vec::new()).only(Tactic::Silent));
+        scene.hush(&members[..1]);
+        scene.world.wipe(members[5]);
+        if has_reentered {
+            scene.world.run_for(3 * SOON);
+        }
+        assert!(matches!(scene.offer(members[0], &spend), Reply::Acknowledged(_)));
+        scene.world.run_for(12 * SOON);
+        let expected = if has_reentered { Reading::Unsaved } else { Reading::Undecided };
+        assert_eq!(read(&mut scene, &spend), Ok(expected(spend.compact())));
+    }
 }

@@ -41,6 +41,8 @@ struct Ballots {
 pub struct Oracle {
     tap: Rc<RefCell<Tap>>,
     groups: BTreeMap<GroupId, Vec<Id>>,
+    /// The same, with each member's incarnation there.
+    seats: BTreeMap<GroupId, Vec<(Id, Stage)>>,
     open: BTreeMap<(Subject, GroupId), Ballots>,
     /// With the group that first saved each, and its speakers' views.
     saved: BTreeMap<Subject, (GroupId, Vec<Vec<Seat>>)>,
@@ -77,6 +79,7 @@ impl Oracle {
         Self {
             tap,
             groups,
+            seats: BTreeMap::new(),
             open,
             saved,
             choices,
@@ -167,8 +170,8 @@ impl Oracle {
     ) -> Checked {
         if !sight.premise.is_liar(id) {
             self.learn_group(sight, id, spend.0, group)?;
-            let members = self.groups.get(&group).map_or(&[][..], Vec::as_slice);
-            self.marks.hear(sight, id, spend, members);
+            let seats = self.seats.get(&group).map_or(&[][..], Vec::as_slice);
+            self.marks.hear(sight, id, spend, seats);
         }
         Ok(())
     }
@@ -241,7 +244,11 @@ impl Oracle {
                 named.is_some(),
                 "{id:?} spoke at {address} in a group that it never had"
             );
-            self.groups.extend(named.map(|named| (group, members(sight.world, &named))));
+            if let Some(named) = named {
+                let seat = |it: &Seat| Some((sight.world.id_of(&it.key)?, it.stage));
+                self.seats.insert(group, named.members().iter().filter_map(seat).collect());
+                self.groups.insert(group, members(sight.world, &named));
+            }
         }
         Ok(())
     }
