@@ -15,15 +15,14 @@ it got its link back and a fresh network file. It had learnt no move: its status
 **Fix of the first.** If the validated address has been silent for 2 s, the address that the caller names is challenged too, and gets the message once
 the key answers there. Of 30 runs before it one failed, and the slowest of the rest took 121 s. With it none of 30 failed, but the slowest took 95 s.
 
-**The second is open.** In `Membership::tick`, we had a node whose solitude lasts compare with one contact of each list. With both changes, 29 of 29 runs took
-20 to 25 s. But seed 58 of the simulator then failed `balance`: a wallet stayed incomplete beside a liar, over a spend that only one member answered for.
-That looks like [another bug](lone-mark-keeps-a-wallet-incomplete.md) that other random draws bring out. There was no time to show it, so the change was left out.
+**Fix of the second.** At each tick, a node whose solitude lasts compares with one contact of each list. With both changes, 29 of 29 runs took 20 to 25 s.
+The change was left out at first, since seed 58 of the simulator then failed `balance`. That was [an error of the oracle](oracle-misses-an-earlier-loss.md).
 
 **Tests.** In `crates/transport`, `a_peer_that_moved_unseen_is_reached_at_its_new_address_at_once` and
-`a_silent_peer_that_is_sought_elsewhere_still_gets_its_messages`. In `crates/membership`, expected to fail,
+`a_silent_peer_that_is_sought_elsewhere_still_gets_its_messages`. In `crates/membership`,
 `returning::a_lonely_node_tries_its_seeds_at_every_tick_although_its_other_contacts_have_gone`.
 
-**Cost.** A challenge, at the usual rate, to an address at which a silent key is sought.
+**Cost.** A challenge, at the usual rate, to an address at which a silent key is sought. Up to three more comparisons a tick from a node that hears no group.
 
 **Not explained.** Twice in over 300 set-ups the script's fleet did not settle after a move, and no node's log was kept.
 The script picks a port that is free for TCP, which a node may hold for UDP, but nothing shows that this was the cause.

@@ -89,6 +89,11 @@ impl Context {
         self.contacts.concat().choose(&mut self.random).copied()
     }
 
+    /// A contact from each list, since a whole list may have gone.
+    pub fn one_of_each_list(&mut self) -> Vec<Peer> {
+        self.contacts.iter().filter_map(|list| list.choose(&mut self.random)).copied().collect()
+    }
+
     pub fn any_member(&mut self) -> Option<Peer> {
         self.book.roster().live().choose(&mut self.random).map(Seat::peer)
     }

@@ -532,6 +532,11 @@ impl Membership {
             let contact = self.context.any_contact();
             self.compare(contact, Prefix::ROOT);
         }
+        if self.solitude.is_lasting() && self.may_compare_all() {
+            for contact in self.context.one_of_each_list() {
+                self.compare(Some(contact), Prefix::ROOT);
+            }
+        }
         // Neighbours need no new session key, and others carry facts from afar.
         if self.standing != Standing::Starting && self.context.random.random() {
             self.compare_with_neighbour();

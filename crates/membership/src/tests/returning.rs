@@ -44,7 +44,6 @@ fn a_node_that_missed_its_eviction_and_every_move_returns_through_the_seeds() {
 }
 
 #[test]
-#[should_panic(expected = "it leaves that to chance")] // Known bug: sleeper-is-slow-to-reach-the-seeds
 fn a_lonely_node_tries_its_seeds_at_every_tick_although_its_other_contacts_have_gone() {
     for seed in 0..10 {
         let mut fleet = Fleet::found(9, seed);
