@@ -312,6 +312,31 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
 }
 
 #[test]
+#[should_panic(expected = "IdStalled")] // Known bug: woken-server-reports-an-old-stall
+fn a_wallet_that_slept_through_the_end_of_a_stall_calls_no_id_stalled() {
+    for is_online in [false, true] {
+        let mut town = Town::new(1, 60, &[(1, 1000)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        if is_online {
+            town.go_online(&payer);
+        }
+        let slot = |town: &Town, id: &str| lasting(town, 1, (0u8, id));
+        let (lost, holes) = town.make_hole(slot(&town, "first"));
+        let ids = (0..).map(|number| format!("order-{number}"));
+        let ids = Vec::from_iter(ids.filter(|id| holes.contains(&slot(&town, id))).take(3));
+        assert_eq!(town.send(&payer, named("first", &shop, 10)), Err(SendError::IdStalled));
+
+        town.world.pause(payer.id);
+        town.reopen(&lost);
+        let sends = Vec::from_iter(ids.iter().map(|id| town.start(&payer, named(id, &shop, 10))));
+        town.world.resume(payer.id);
+        for send in sends {
+            town.world.finish(send).unwrap();
+        }
+    }
+}
+
+#[test]
 fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken_back() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
