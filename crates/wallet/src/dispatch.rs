@@ -24,8 +24,6 @@ const TRANSACTION_GAP: Duration = Duration::from_millis(4);
 const MAX_IDS_PER_TRANSACTION: usize = 16;
 /// How far a payment that can go may be behind ones that cannot.
 const MAX_OVERTAKEN: usize = 1024;
-/// An offline wallet hears of stalled cells only in answers, so it plans no payment after a longer silence.
-const HOLES_ARE_KNOWN_FOR: Duration = Duration::from_secs(3);
 /// The coins that an online wallet keeps ready when nothing is in flight, and at most.
 const MIN_READY_COINS: usize = 4;
 pub(crate) const MAX_READY_COINS: usize = 128;
@@ -145,8 +143,7 @@ impl Wallet {
     }
 
     fn dispatch(&self, place: Place) -> Result<(), WalletError> {
-        let heard_at = self.client().last_quorum_at();
-        if !self.is_online() && heard_at.is_none_or(|time| self.since(time) > HOLES_ARE_KNOWN_FOR) {
+        if !self.is_online() && !self.knows_holes() {
             // Preparing the coins anew brings the list.
             let mut pool = self.0.pool.borrow_mut();
             let drops = pool.openings_dropped;

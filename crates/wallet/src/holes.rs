@@ -6,9 +6,11 @@
 
 use std::future::Future;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use thistle_client::{Holes, spare_inbox};
+use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
 
 use crate::intent::Plan;
@@ -16,7 +18,29 @@ use crate::keyring::Lasting;
 use crate::payment::{Destination, Order};
 use crate::{Wallet, WalletError};
 
+/// A wallet hears of stalled cells only in answers, so its list may be wrong after a longer silence.
+const HOLES_ARE_KNOWN_FOR: Duration = Duration::from_secs(3);
+/// How long it waits for a fresh list, before it goes by the old one.
+const LIST_PATIENCE: Duration = Duration::from_secs(2);
+
 impl Wallet {
+    /// Whether a group has answered lately, so that the client's list is current.
+    pub(crate) fn knows_holes(&self) -> bool {
+        self.client().last_quorum_at().is_some_and(|time| self.since(time) <= HOLES_ARE_KNOWN_FOR)
+    }
+
+    /// Asks some working group, whose answers bring the list, unless that is current.
+    async fn learn_holes(&self) {
+        let client = self.client().with_patience(LIST_PATIENCE);
+        let keys = std::iter::repeat_with(|| PublicKey(client.random_bytes())).take(64);
+        let mut open = keys.filter(|key| !self.is_stalled(&Address::of(key)));
+        if !self.knows_holes()
+            && let Some(key) = open.next()
+        {
+            let _ = client.peek(key).await;
+        }
+    }
+
     pub(crate) fn is_stalled(&self, address: &Address) -> bool {
         self.client().holes().contains(address)
     }
@@ -35,9 +59,18 @@ impl Wallet {
     }
 
     /// The result of `work`, or `None` once the id [is stalled](Wallet::is_id_stalled). It is begun even
-    /// then, so a cancel is stored.
+    /// then, so a cancel is stored. Users are told of this, so an old list is renewed first.
     pub async fn unless_id_stalled<T>(&self, id: &str, work: impl Future<Output = T>) -> Option<T> {
-        self.unless_stalled(|| self.address_of(&Lasting::Id(id)), work).await
+        let stalled = async {
+            loop {
+                self.until_stalled(|| self.address_of(&Lasting::Id(id))).await;
+                self.learn_holes().await;
+                if self.is_id_stalled(id) {
+                    break;
+                }
+            }
+        };
+        unless(stalled, work).await
     }
 
     /// Waits until an address is listed. It is derived only if some cell is.
@@ -54,10 +87,7 @@ impl Wallet {
         address: impl Fn() -> Address,
         work: impl Future<Output = T>,
     ) -> Option<T> {
-        match select(pin!(work), pin!(self.until_stalled(address))).await {
-            Either::Left((result, _)) => Some(result),
-            Either::Right(_) => None,
-        }
+        unless(self.until_stalled(address), work).await
     }
 
     /// Freezes and thaws coins by the client's list. Until the client has heard any group, the list of
@@ -133,5 +163,13 @@ impl Wallet {
         let (source, payees) = (Source::Lead(plan.inputs[0].key), plan.payees(keys.network));
         let holes = &*holes;
         keys.view.steer(keys.network, source, &payees, &plan.entropy, |it| holes.contains(&it)).ok()
+    }
+}
+
+/// The result of `work`, or `None` if `end` comes first.
+async fn unless<T>(end: impl Future<Output = ()>, work: impl Future<Output = T>) -> Option<T> {
+    match select(pin!(work), pin!(end)).await {
+        Either::Left((result, _)) => Some(result),
+        Either::Right(_) => None,
     }
 }

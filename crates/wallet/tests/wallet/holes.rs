@@ -312,7 +312,6 @@ fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
 }
 
 #[test]
-#[should_panic(expected = "IdStalled")] // Known bug: woken-server-reports-an-old-stall
 fn a_wallet_that_slept_through_the_end_of_a_stall_calls_no_id_stalled() {
     for is_online in [false, true] {
         let mut town = Town::new(1, 60, &[(1, 1000)]);
