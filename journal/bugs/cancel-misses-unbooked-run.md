@@ -7,9 +7,8 @@
 **Cause.** `cancel` stopped the batches that it found booked, and no run looked at the name itself.
 
 **Fix.** `cancel` stops the name as an id, and then reads the bookings. A run books, and then looks at that id, so one of the two sees the other. If the name may be cancelled, the run refuses each batch that had no refusal when it began.
-A waiting payout of 0.2.0 has no name to go by, so `cancel` in its folder fails and gives its id.
+Payouts of 0.2.0 booked nothing, and have [an account of their own](cancel-denies-old-payout.md).
 
-**Tests.** `a_cancel_stops_a_run_that_has_yet_to_book` in `crates/thistle/tests/commands/interrupted_payouts.rs`, and
-`a_cancel_by_name_does_not_claim_to_have_stopped_a_payout_of_0_2_0` in `upgrade.rs` beside it.
+**Test.** `a_cancel_stops_a_run_that_has_yet_to_book` in `crates/thistle/tests/commands/interrupted_payouts.rs`.
 
 **Cost.** One round trip for each run. No clock says which came first, so the first run to book rows under a cancelled name exits 1, even if it began later. So does one that gets no answer about the name. The next run pays.

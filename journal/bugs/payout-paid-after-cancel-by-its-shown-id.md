@@ -24,4 +24,4 @@ A second record under the name could be stalled too, and payouts of 0.3.0 have n
 **Tests.** `a_cancel_does_not_claim_to_have_stopped_a_payout_whose_booking_is_hidden` and `a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches`, in `crates/thistle/tests/commands/stalled_payouts.rs`.
 The second also showed that a stalled name kept `cancel` from reading the archive at all.
 
-**Cost.** With an unread page, the `cancel` of a plain `send` exits 1 too. A payout of 0.2.0 has no name, and is cancelled by the ids that `history` shows.
+**Cost.** With an unread page, the `cancel` of a plain `send` exits 1 too. A payout of 0.2.0 is [not always known by its name](cancel-denies-old-payout.md).

@@ -120,8 +120,10 @@ impl Handle {
     /// It is stored first, and goes on after a time-out or a restart. To pay after all, take a new id.
     ///
     /// It also stops a payout that has the id for its `--id`, and says "no" only if that has not paid
-    /// either. It fails with [`Error::PayoutPaid`] if it has, and with [`WalletError::UnreadPages`] while a
-    /// stalled cell may hide one. Either way no payment has the id, or ever will.
+    /// either. It fails with [`Error::PayoutPaid`] if it has, with [`WalletError::UnreadPages`] while a
+    /// stalled cell may hide one, and with [`Error::MayBeOldPayout`] if one of release 0.2.0 or earlier may
+    /// have the name. In each case no payment has the id, or ever will. What such a release left
+    /// unfinished at another copy may not be seen at all.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience, archive_patience) = (id.into(), self.patience, self.archive_patience());
         self.call(async move |wallet, client| {
@@ -132,6 +134,7 @@ impl Handle {
             let answer = match found.map_err(unstopped)? {
                 Cancelled::Unpaid { .. } => return Ok(false),
                 Cancelled::MayMissBatches => return Err(unstopped(WalletError::UnreadPages)),
+                Cancelled::MayBeOldPayout => return Err(Error::MayBeOldPayout),
                 Cancelled::Paid => Ok(true),
                 Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
             };

@@ -94,7 +94,7 @@ fn failure(error: Error) -> Failure {
         Error::Send(error) => error.into(),
         Error::InvalidRequest(_) => Code::Invalid.because(error),
         Error::Expired => Code::Expired.because(error),
-        Error::PayoutPaid { .. } => Code::Conflict.because(error),
+        Error::PayoutPaid { .. } | Error::MayBeOldPayout => Code::Conflict.because(error),
         Error::Busy => Failure::busy(),
         _ => Code::OutcomeUnknown.because(
             "the payment is not finished, and may still complete; repeat this request, with the same id",

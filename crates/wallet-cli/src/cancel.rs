@@ -9,9 +9,9 @@ use thistle_wallet::{
     Wallet, WalletError,
 };
 
+use crate::Session;
 use crate::patience::Patience;
 use crate::untold::Untold;
-use crate::{Session, payout};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +41,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
              where a payout with this --id may be booked. Such rows are NOT stopped until this folder can \
              read them, and may have paid. In each copy that has run it, `cancel` the ids that `history` shows as waiting"
         ),
+        Cancelled::MayBeOldPayout => bail!(thistle_embed::Error::MayBeOldPayout),
         Cancelled::PayoutPaid { paid, batches } => bail!(
             "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
              {id:?}, which have paid. All else of that name is stopped; `payout --status` lists the rows"
@@ -55,15 +56,6 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
             "this is an address, and the payment to it is NOT stopped. `cancel` its id, {waiting:?}"
         );
     }
-    if !is_send
-        && let Some(batch) = payout::nameless_batch(session)?
-        && batch != *id
-    {
-        bail!(
-            "the id {id:?} is stopped, but a payout that release 0.2.0 began still waits, and its \
-             --id is not recorded. If you mean that one, `cancel` its id, {batch:?}"
-        );
-    }
     let text = match (batches == 0, session.wallet.last_refusal(id)?) {
         (false, _) => format!(
             "The payout with --id {id:?} has not paid. No copy will pay it, unless it is run again."
@@ -73,7 +65,8 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         }
         (_, None) if !is_send => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id. If it \
-             is a payout's --id, no run that has begun will pay."
+             is a payout's --id, no run that has begun will pay, unless release 0.2.0 or earlier left it \
+             unfinished in another folder. That one may have paid, and still can: cancel it there."
         ),
         (_, None) => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id."

@@ -13,6 +13,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{self, notice};
+use thistle_wallet::bookings::Digest;
 use thistle_wallet::{Entry, Kind, OpenOrder, OrderState, Payee, Payment, Recipient, SendError};
 
 use crate::Session;
@@ -199,8 +200,9 @@ pub(crate) fn tell_unpaid(session: &mut Session, earlier: &[Untold]) -> Result<(
                 _ => continue,
             },
             OrderState::Unknown => {
+                let command = if Digest::in_id(id).is_some() { "payout" } else { "send" };
                 notice!(
-                    "UNKNOWN: {payment}, is not in the wallet's records. Repeat that `send`, or `cancel` the id."
+                    "UNKNOWN: {payment}, is not in the wallet's records. Repeat that `{command}`, or `cancel` the id."
                 );
                 continue;
             }

@@ -3,7 +3,7 @@
 //! These encodings, and the ids, stay in the overlay for ever: add variants at the end, and change
 //! nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,6 +33,9 @@ pub struct Digest([u8; 16]);
 pub type Contents<'a> = (WalletAddress, Amount, &'a str);
 
 impl Digest {
+    /// How each batch's id begins.
+    pub(crate) const ID_PREFIX: &str = "payout-";
+
     /// The rows must be in ascending order.
     pub fn of(id: Option<&str>, sorted: &[Contents]) -> Digest {
         hash("thistle/payout", &(id, sorted)).into()
@@ -41,13 +44,21 @@ impl Digest {
     /// The id that pays a batch which the file with this digest brought. Release 0.2.0 gave the same
     /// file the same ids, so what it began is finished and not repeated.
     pub fn batch_id(self, number: usize) -> String {
-        format!("payout-{}-{number}", hex::encode(self.0))
+        format!("{}{}-{number}", Self::ID_PREFIX, hex::encode(self.0))
     }
 
     /// The digest in a batch's id.
     pub fn in_id(id: &str) -> Option<Digest> {
-        let (digits, _) = id.strip_prefix("payout-")?.split_once('-')?;
+        let (digits, _) = id.strip_prefix(Self::ID_PREFIX)?.split_once('-')?;
         hex::FromHex::from_hex(digits).ok().map(Digest)
+    }
+
+    /// Whether these ids, each with its count of rows, run from this file's first batch to a last one.
+    /// A full batch may be the last too, but nothing shows that.
+    pub fn is_whole_file<'a>(self, batches: impl Iterator<Item = (&'a String, usize)>) -> bool {
+        let (ids, sizes): (HashSet<_>, Vec<_>) = batches.unzip();
+        (0..ids.len()).all(|number| ids.contains(&self.batch_id(number)))
+            && sizes.iter().any(|rows| *rows < ROWS_PER_BATCH)
     }
 }
 
@@ -113,6 +124,12 @@ impl Name {
             None => Name::Unnamed(digest),
         }
     }
+
+    /// Its `--id`, if it is known to have one.
+    pub fn given(&self) -> Option<&str> {
+        let Name::Given(id) = self else { return None };
+        Some(id)
+    }
 }
 
 impl std::fmt::Display for Name {
@@ -177,13 +194,17 @@ pub fn takeover_pages(fates: &[(String, bool)]) -> std::io::Result<Vec<Vec<u8>>>
 impl Wallet {
     /// The `--id` of the payout that each payment's id belongs to, as far as this copy has read.
     pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
+        let booked = self.booked_payouts()?.into_iter();
+        Ok(booked.filter_map(|(id, payout)| Some((id, payout.given()?.to_owned()))).collect())
+    }
+
+    /// The payout of each id in the register, as far as this copy has read.
+    pub(crate) fn booked_payouts(&self) -> Result<HashMap<String, Name>, WalletError> {
         let mut names = HashMap::new();
         for page in self.register()?.0 {
             let Page::Bookings(bookings) = Page::decode(&page)? else { continue };
             for Booking { payout, id, .. } in bookings {
-                if let Name::Given(name) = payout {
-                    names.entry(id).or_insert(name);
-                }
+                names.entry(id).or_insert(payout);
             }
         }
         Ok(names)

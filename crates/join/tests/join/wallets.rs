@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use thistle_join::{JoinError, Step, join};
-use thistle_money::{Amount, WalletKeys};
+use thistle_money::{Amount, OneTimeKey, WalletKeys};
 use thistle_store::MemoryStore;
-use thistle_wallet::{Config, Seed, SendError, Wallet};
+use thistle_wallet::{Config, Payee, Payment, Recipient, Seed, SendError, Wallet};
 
 use crate::operator::{FUNDS, OTHER_SEED, Operator, PRICE};
 
@@ -58,4 +58,18 @@ fn a_wallet_that_cannot_pay_makes_way_for_another() {
     let (result, _) = join_with(&mut operator, Seed([6; 32]));
     assert!(matches!(result, Err(JoinError::Payment(SendError::Insufficient { .. }))));
     operator.join();
+}
+
+/// Release 0.1.0 named no payer, and recorded nothing until the price was paid.
+#[test]
+#[should_panic(expected = "it paid a second price")] // Known bug: first-release-join-pays-twice
+fn a_join_that_the_first_release_left_while_paying_takes_no_price_from_another_wallet() {
+    let mut operator = Operator::seeded(1);
+    let (wallet, node) = (operator.wallet(), operator.secret.public());
+    let payee = Payee::Key(OneTimeKey(node));
+    let recipients = vec![Recipient { payee, amount: PRICE, memo: "node ticket".into() }];
+    let price = Payment { id: Some(format!("ticket:{node}")), recipients };
+    operator.world.block_on(operator.machine, async move { wallet.send(price).await }).unwrap();
+    operator.crash();
+    assert_eq!(join_with(&mut operator, OTHER_SEED).1, FUNDS, "it paid a second price");
 }

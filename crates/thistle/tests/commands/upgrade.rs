@@ -134,11 +134,8 @@ fn a_send_that_0_3_0_left_half_done_is_paid_once() {
 /// `cut-short/0.2.0-payout` is from a payout of 3 to Bob that was killed as it stored its transfer.
 #[test]
 fn a_payout_that_0_2_0_left_half_done_is_not_finished_by_a_look_a_refusal_or_a_takeover() {
-    let (_, folder, _) = &resume("0.2.0");
-    std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
-    copy(&Path::new(RELEASED).join("cut-short/0.2.0-payout"), &folder.path("alice"));
+    let (_, folder, _) = &resume_with_march_half_done();
     let bob = folder.run("wallet --dir bob address");
-    folder.write("pay.csv", &format!("address,amount\n{},3", bob.trim()));
     folder.write("fix.csv", &format!("address,amount\n{},4", bob.trim()));
     let payout = "wallet --dir alice payout";
     folder.output(&format!("{payout} pay.csv --id march --status"));
@@ -224,16 +221,35 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
     }
 }
 
-#[test]
-fn a_cancel_by_name_does_not_claim_to_have_stopped_a_payout_of_0_2_0() {
-    let (_, folder, _) = &resume("0.2.0");
+/// The network of 0.2.0, with Alice's payout "march" of 3 to Bob half done. `pay.csv` is its file.
+fn resume_with_march_half_done() -> (Vec<Process>, Folder, File) {
+    let (nodes, folder, turn) = resume("0.2.0");
     std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
     copy(&Path::new(RELEASED).join("cut-short/0.2.0-payout"), &folder.path("alice"));
-    let cancel = folder.output("wallet --dir alice cancel march");
-    assert!(!cancel.status.success(), "it claimed to have stopped it");
-    let told = String::from_utf8(cancel.stderr).unwrap();
-    let id = told.split('"').find(|it| it.starts_with("payout-")).unwrap();
-    folder.run(&format!("wallet --dir alice cancel {id}"));
-    folder.run("wallet --dir alice sync");
+    let bob = folder.run("wallet --dir bob address");
+    folder.write("pay.csv", &format!("address,amount\n{},3", bob.trim()));
+    (nodes, folder, turn)
+}
+
+#[test]
+fn a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits() {
+    let (_, folder, _) = &resume_with_march_half_done();
+    let told = folder.run("wallet --dir alice cancel march");
+    assert!(told.contains("The payout with --id \"march\" has not paid"), "{told}");
+    let sync = folder.output("wallet --dir alice sync");
+    let advice = String::from_utf8(sync.stderr).unwrap();
+    assert!(sync.status.success() && !advice.contains("`send`"), "{advice}");
     assert_eq!(folder.synced_balance("bob"), 30 * TOKEN);
+}
+
+#[test]
+fn a_payout_of_0_2_0_that_has_been_finished_is_too_late_to_cancel_and_holds_up_no_other() {
+    let (_, folder, _) = &resume_with_march_half_done();
+    let april = "wallet --dir alice payout pay.csv --id april";
+    folder.refuses(april, "is unfinished");
+    folder.run("wallet --dir alice sync");
+    folder.refuses("wallet --dir alice payout pay.csv --id bonus", "paid a second time");
+    folder.refuses("wallet --dir alice cancel march", "too late");
+    folder.run(april);
+    assert_eq!(folder.synced_balance("bob"), 36 * TOKEN);
 }

@@ -31,9 +31,9 @@ impl Marker {
         self.payout.into()
     }
 
-    /// The id whose closing ends the marked payout, unless it is closed already.
+    /// The id whose closing ends the marked payout, unless it has ended already.
     pub fn id_to_close(&self, past: &Past) -> Option<String> {
         let mut ids = (0..).map(|number| self.digest().batch_id(number));
-        ids.find(|id| !past.paid.contains(id)).filter(|id| past.is_open(id))
+        ids.find(|id| !past.paid.contains(id)).filter(|id| past.is_open(id) && !past.is_marked_paid)
     }
 }

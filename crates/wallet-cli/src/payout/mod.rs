@@ -122,16 +122,6 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     }
 }
 
-/// The id of a batch that waits from a payout of release 0.2.0, which recorded no `--id`.
-pub(crate) fn nameless_batch(session: &Session) -> Result<Option<String>> {
-    let Some(marker) = Marker::read(&session.directory.unfinished_payout())? else {
-        return Ok(None);
-    };
-    let names = session.wallet.payout_names()?;
-    let mut ids = session.wallet.orders()?.into_iter().map(|order| order.id);
-    Ok(ids.find(|id| Digest::in_id(id) == Some(marker.digest()) && !names.contains_key(id)))
-}
-
 /// Why a batch got no receipt.
 enum Failure {
     Send(SendError),
@@ -273,8 +263,8 @@ impl<'a> Run<'a> {
     }
 
     fn load_past(&self) -> Result<Past> {
-        let past = Past::load(&self.session.wallet, self.args.id.as_deref())?;
-        Ok(Past { marked: self.marker.as_ref().map(Marker::digest), ..past })
+        let marked = self.marker.as_ref().map(Marker::digest);
+        Past::load(&self.session.wallet, self.args.id.as_deref(), marked)
     }
 
     fn foreign_marker(&self) -> Option<&Marker> {
@@ -289,7 +279,8 @@ impl<'a> Run<'a> {
     }
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>> {
-        if let Some(marker) = self.foreign_marker().filter(|_| !self.args.leave.ignore_unfinished) {
+        let is_in_the_way = !past.is_marked_paid && !self.args.leave.ignore_unfinished;
+        if let Some(marker) = self.foreign_marker().filter(|_| is_in_the_way) {
             bail!(
                 "a payout of {} with other rows or another --id is unfinished. If it is still owed, \
                  finish that one first. If not, pass --ignore-unfinished to end it for good",

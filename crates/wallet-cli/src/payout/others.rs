@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::months::Month;
 use super::plan::{File, Plan};
-use super::register::{Booking, Digest, Mark, Name, Past, ROWS_PER_BATCH};
+use super::register::{Booking, Digest, Mark, Name, Past};
 
 fn month_of(name: &Name) -> Option<Month<'_>> {
     let Name::Given(id) = name else { return None };
@@ -29,9 +29,7 @@ impl Other<'_> {
 
     /// Whether its batches are numbered from the first to a last one, as all those of one file are.
     pub fn is_whole_file(&self, digest: Digest) -> bool {
-        let ids: HashSet<_> = self.bookings.iter().map(|it| &it.id).collect();
-        (0..ids.len()).all(|number| ids.contains(&digest.batch_id(number)))
-            && self.bookings.iter().any(|it| it.rows.len() < ROWS_PER_BATCH)
+        digest.is_whole_file(self.bookings.iter().map(|it| (&it.id, it.rows.len())))
     }
 
     /// The rows of the batches whose ids are `wanted`.

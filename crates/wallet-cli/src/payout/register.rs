@@ -60,11 +60,13 @@ pub struct Past {
     pub untold: HashMap<TxId, Vec<Amount>>,
     /// The file that release 0.2.0 left unfinished in this folder.
     pub marked: Option<Digest>,
+    /// The history has all its rows: a sync has finished it since, or another copy.
+    pub is_marked_paid: bool,
 }
 
 impl Past {
     /// What this copy knows. `id` is the one given now, by which payouts of 0.2.0 may be recognised.
-    pub fn load(wallet: &Wallet, id: Option<&str>) -> Result<Past> {
+    pub fn load(wallet: &Wallet, id: Option<&str>, marked: Option<Digest>) -> Result<Past> {
         let (pages, end) = wallet.register()?;
         let (mut rows, mut untold) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         let mut paid_at = HashMap::new();
@@ -83,9 +85,26 @@ impl Past {
             Ok(())
         })?;
         let before_gap = wallet.register_pages_before_gap()?;
-        let mut past = Past { end, untold, paid_at, ..Past::of(&pages, before_gap, &rows, id)? };
+        let mut past =
+            Past { end, untold, paid_at, marked, ..Past::of(&pages, before_gap, &rows, id)? };
         past.date_by_payments();
+        past.is_marked_paid = marked.is_some_and(|digest| past.has_whole_file(digest, &rows));
         Ok(past)
+    }
+
+    /// Whether the `paid` rows include all those of the file. If it ends with a full batch, only its
+    /// digest shows that, and so its name must be known.
+    pub fn has_whole_file(&self, digest: Digest, paid: &[PaidRow]) -> bool {
+        let (mut sizes, mut rows) = (HashMap::new(), Vec::new());
+        for (id, to, amount, memo) in paid.iter().filter(|it| Digest::in_id(&it.0) == Some(digest))
+        {
+            *sizes.entry(id).or_default() += 1;
+            rows.push((*to, *amount, &memo[..]));
+        }
+        rows.sort();
+        let booking = self.bookings.iter().find(|it| sizes.contains_key(&it.id));
+        digest.is_whole_file(sizes.into_iter())
+            || booking.is_some_and(|it| Digest::of(it.payout.given(), &rows) == digest)
     }
 
     /// No payout is booked to an address that another has yet to pay. So of two batches with one

@@ -425,6 +425,23 @@ fn first_batch(id: &str, payments: &[(u8, u64)]) -> (register::Booking, Vec<Paid
 }
 
 #[test]
+fn a_marked_file_is_finished_only_when_the_history_has_all_its_rows() {
+    let is_finished = |count: u64, paid: std::ops::Range<usize>, guess| {
+        let rows = rows(&Vec::from_iter((1..=count).map(|units| (1, units))));
+        let file = File::new(&rows, Some("wages"));
+        let id = |at| file.digest.batch_id(at / register::ROWS_PER_BATCH);
+        let history: Vec<PaidRow> =
+            paid.map(|at| (id(at), rows[at].address, rows[at].amount, String::new())).collect();
+        Past::of(&[], None, &history, guess).unwrap().has_whole_file(file.digest, &history)
+    };
+    assert!(is_finished(501, 0..501, None));
+    assert!(is_finished(500, 0..500, Some("wages")));
+    for paid in [0..0, 0..500, 500..501] {
+        assert!(!is_finished(501, paid, Some("wages")));
+    }
+}
+
+#[test]
 fn a_late_row_does_not_make_a_payout_of_0_2_0_younger() {
     let (mut february, mut history) = first_batch("2027-02", &[(1, 10)]);
     history.extend(first_batch("payroll", &[(1, 11)]).1);

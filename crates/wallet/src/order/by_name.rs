@@ -6,6 +6,8 @@
 //!
 //! No copy can tell which of the two a user means, since an order may wait unseen at another. So both
 //! are stopped, "paid" is said only of the payment, and "not paid" only if it holds for both.
+//!
+//! Payouts of 0.2.0 and earlier booked nothing, and are looked for apart: see `unbooked`.
 
 use std::collections::BTreeSet;
 
@@ -14,14 +16,14 @@ use futures_util::future::{try_join, try_join_all};
 
 use super::cancel::{cancel_of, is_derived};
 use crate::books::Books;
-use crate::{Wallet, WalletError};
+use crate::{OrderState, Wallet, WalletError};
 
 /// What [`Wallet::cancel_by_name`] found. All that it found unpaid is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cancelled {
     /// Nothing of that name has paid.
     Unpaid {
-        /// How many batches a payout of this name has booked.
+        /// How many batches of a payout of this name are known.
         batches: usize,
     },
     /// The payment with this very id had been made.
@@ -30,12 +32,15 @@ pub enum Cancelled {
     PayoutPaid {
         /// How many batches had paid.
         paid: usize,
-        /// How many it has booked.
+        /// How many are known.
         batches: usize,
     },
     /// No payment has this id, but part of the archive cannot be read. Batches that are booked there are
     /// not stopped until this copy can read them, and may have paid.
     MayMissBatches,
+    /// No payment has this id. But a payout of release 0.2.0 or earlier has paid some batches, or waits
+    /// here, and nothing shows whether this is its name. It is not stopped.
+    MayBeOldPayout,
 }
 
 /// A cancel of a name that has yet to end. It is stored.
@@ -54,6 +59,16 @@ impl NameCancel {
     fn is_set_aside(&self, books: &Books) -> bool {
         !self.unread.is_empty() && self.unread.is_subset(&books.places.unread)
     }
+}
+
+/// What a reading of the register has shown.
+struct Found {
+    /// The places that it could not read.
+    unread: BTreeSet<u64>,
+    /// How many of the batches that were new had paid.
+    paid: usize,
+    /// An old payout may have the name.
+    has_nameless: bool,
 }
 
 impl Wallet {
@@ -136,15 +151,20 @@ impl Wallet {
         self.store_cancel(name, cancel_of(name))?;
         self.tell_of_cancel(name, true);
         self.change(|books| books.save_name_cancel(&cancel))?;
-        let batches = self.store_batch_cancels(&mut cancel)?;
+        let (batches, _) = self.store_batch_cancels(&mut cancel)?;
         Ok((cancel, batches))
     }
 
-    /// Returns the batches that are new to this cancel.
-    fn store_batch_cancels(&self, cancel: &mut NameCancel) -> Result<Vec<String>, WalletError> {
-        let booked = self.payout_names()?.into_iter().filter(|(_, payout)| *payout == cancel.name);
-        let booked: BTreeSet<_> = booked.map(|(id, _)| id).collect();
-        let new: Vec<_> = booked.difference(&cancel.batches).cloned().collect();
+    /// Returns the batches that are new to this cancel, and whether a payout with no known name may have more.
+    fn store_batch_cancels(
+        &self,
+        cancel: &mut NameCancel,
+    ) -> Result<(Vec<String>, bool), WalletError> {
+        let booked = self.booked_payouts()?;
+        let unbooked = self.unbooked_batches(&cancel.name, &booked)?;
+        let booked = booked.into_iter().filter(|(_, payout)| payout.given() == Some(&cancel.name));
+        let known: BTreeSet<_> = booked.map(|(id, _)| id).chain(unbooked.batches).collect();
+        let new: Vec<_> = known.difference(&cancel.batches).cloned().collect();
         for id in &new {
             self.store_cancel(id, cancel_of(id))?;
             cancel.batches.insert(id.clone());
@@ -152,7 +172,7 @@ impl Wallet {
         if !new.is_empty() && self.holds_record(cancel)? {
             self.change(|books| books.save_name_cancel(cancel))?;
         }
-        Ok(new)
+        Ok((new, unbooked.has_nameless))
     }
 
     fn holds_record(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
@@ -173,14 +193,14 @@ impl Wallet {
                 Some(is_paid) => (is_paid?, 0),
                 // A stalled name has no verdict, which must not spare the batches.
                 None => {
-                    let (_, paid) = self.stop_new_batches(&mut cancel).await?;
+                    let paid = self.stop_new_batches(&mut cancel).await?.paid;
                     (self.cancel(name.clone()).await?, paid)
                 }
             };
-            let (unread, more) = self.stop_new_batches(&mut cancel).await?;
-            Ok((is_paid, unread, paid + more))
+            let found = self.stop_new_batches(&mut cancel).await?;
+            Ok((is_paid, Found { paid: paid + found.paid, ..found }))
         };
-        let ((is_paid, unread, paid), more) =
+        let ((is_paid, Found { unread, paid, has_nameless }), more) =
             try_join(stop_the_rest, self.count_paid(known)).await?;
         // Those of an earlier run go on by their own records.
         try_join_all(cancel.batches.iter().map(|id| self.await_cancel(id))).await?;
@@ -200,17 +220,22 @@ impl Wallet {
         Ok(match paid + more {
             _ if is_paid => Cancelled::Paid,
             _ if !is_whole => Cancelled::MayMissBatches,
+            0 if has_nameless && !self.is_payments_id(&name)? => Cancelled::MayBeOldPayout,
             0 => Cancelled::Unpaid { batches },
             paid => Cancelled::PayoutPaid { paid, batches },
         })
     }
 
-    /// Reads the register, and stops the batches that are new in it. Returns the places that it could not
-    /// read, and how many of those had paid.
-    async fn stop_new_batches(
-        &self,
-        cancel: &mut NameCancel,
-    ) -> Result<(BTreeSet<u64>, usize), WalletError> {
+    /// Whether the name is known for a payment's. The doubt about an old payout may never end, and must
+    /// not keep a shop from hearing that its own order is stopped.
+    fn is_payments_id(&self, name: &str) -> Result<bool, WalletError> {
+        Ok(is_derived(name)
+            || matches!(self.order(name)?, OrderState::UnderWay(_))
+            || self.read(|books| books.unpaid(name))?.is_some())
+    }
+
+    /// Reads the register, and stops the batches that are new in it.
+    async fn stop_new_batches(&self, cancel: &mut NameCancel) -> Result<Found, WalletError> {
         let read = async |_| match self.read_archive().await {
             Ok(()) | Err(WalletError::UnreadPages) => {
                 self.read(|books| Ok(books.places.unread.clone()))
@@ -220,7 +245,8 @@ impl Wallet {
         // A derived id is a payment's own, and the way to cancel a batch whose booking is hidden.
         let unread =
             if is_derived(&cancel.name) { BTreeSet::new() } else { self.persist(read).await? };
-        Ok((unread, self.count_paid(self.store_batch_cancels(cancel)?).await?))
+        let (new, has_nameless) = self.store_batch_cancels(cancel)?;
+        Ok(Found { unread, paid: self.count_paid(new).await?, has_nameless })
     }
 
     /// Cancels the ids, and counts those that had paid.

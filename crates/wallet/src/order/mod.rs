@@ -23,6 +23,7 @@ mod half_done;
 mod machine;
 mod rivals;
 mod state;
+mod unbooked;
 mod used;
 
 use std::cell::{Cell, RefCell};

@@ -21,6 +21,7 @@ mod hostile;
 mod junk;
 mod memos;
 mod missed_pages;
+mod old_payouts;
 mod orders;
 mod other_spenders;
 mod paying;

@@ -1,0 +1,25 @@
+# `cancel` said that a payout of 0.1.0 or 0.2.0 had not paid (open in part)
+
+**Found by** an independent tester (a model) of upgrades.
+
+**How it showed.** After the upgrade, `cancel 2027-03` exited 0 with "has not paid", and the API answered `paid: false`, although an earlier release had paid every row of that payout.
+If that release had been killed with a batch waiting, `cancel` at another copy said that no run would pay, and the first folder's next `sync` paid.
+
+**Cause.** The cancel found batches only through the register, which those releases did not keep. The one guard was in the command, and needed a batch that waited in its own folder.
+
+**Fix.** The wallet also gathers the unbooked batches that have paid or that wait in this copy (`order/unbooked.rs`). Their ids hold a digest of the name and all the rows, so a file that is
+all there confirms or refutes the name. Its batches then count like booked ones. If some are missing, the cancel stops the id alone, and answers `MayBeOldPayout`. The command's own guard is gone.
+
+**Still open.** A batch that waits on another folder's disk has left nothing on the network. One that paid and was not archived has left amounts, and an id that cannot be derived without the rows.
+No copy can find either from the name, and the old order looks at no name before it pays. The command's answer says so, and the changelog has the step. The API's and the library's "not paid" cannot say it:
+to fail instead, every cancel of every wallet would have to fail.
+
+**Tests.** `crates/wallet/tests/wallet/old_payouts.rs`, where `a_cancel_at_another_copy_stops_the_batch_that_waits` is marked as expected to fail, and
+`a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits` in `crates/thistle/tests/commands/upgrade.rs`. That replaces a test which asked that the same cancel should fail and name the batch.
+
+**Cost.** Each cancel reads the receipts of the wallet's payouts twice, and the history's entry for each unbooked row. An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
+which looks the same. A cancel then fails unless this copy has ordered the id as a payment, although the id is stopped. That exception is wrong if the id is also that payout's name.
+
+**Not chosen.** Ending the doubt once the payout's first missing batch is cancelled. A repeat of a cancel that had said "too late" would then say "not paid".
+
+**Beside it.** `sync` advised "Repeat that `send`" for a dead batch of one row. It now names `payout`.
