@@ -150,3 +150,41 @@ fn of_two_outputs_to_one_key_only_the_one_that_was_spent_is_final() {
     assert_eq!(proof_of_a_key_paid_twice(0), Ok(true));
     assert_eq!(proof_of_a_key_paid_twice(1), Ok(false), "the larger one can never be spent");
 }
+
+/// The check of a proof whose paid key has spent the payment, or another coin, and has then signed again.
+fn proof_of_a_burnt_key(spends_the_payment: bool) -> Result<bool, ProofError> {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop, network) = (town.create(1), town.create(2), town.world.network().id());
+    let (loose, dust) = (loosen(&mut town, &payer, 100), loosen(&mut town, &payer, 2));
+    let (spend, note, proof) = loose.promise_with_proof(&town, &shop, 0);
+    assert!(write(&mut town, spend));
+    let pay = |input: Input, key| {
+        let effect = Effect::Pay(vec![Output { key, amount: input.amount }]);
+        Transaction { inputs: vec![input], effect }.assemble(network).unwrap()
+    };
+
+    let keys = WalletKeys::from_seed(&seed(2).0);
+    let mut coin = keys.view().open(&note, town.world.network().genesis()).unwrap().coin;
+    town.cheats.borrow_mut().push(coin.input.key);
+    if !spends_the_payment {
+        let small = pay(dust.coin.input, coin.input.key);
+        assert!(write(&mut town, small.spend(&dust.secret, dust.coin.origin.clone()).unwrap()));
+        (coin.input, coin.origin) = small.output(0).unwrap();
+    }
+    let sign = |to| keys.sign(&pay(coin.input, unheard_of(to)), &coin).unwrap();
+    assert!(write(&mut town, sign(1)));
+    assert_eq!(check(&mut town, &proof.to_string(), None), Ok(spends_the_payment));
+    assert!(!write(&mut town, sign(2)));
+    check(&mut town, &proof.to_string(), None)
+}
+
+#[test]
+#[should_panic(expected = "it was voided")] // Known bug: recipient-voids-a-final-proof
+fn a_recipient_cannot_void_the_proof_of_a_final_payment() {
+    assert_eq!(proof_of_a_burnt_key(true), Ok(true), "it was voided");
+}
+
+#[test]
+fn a_paid_key_that_burnt_after_spending_another_coin_makes_no_proof_final() {
+    assert_eq!(proof_of_a_burnt_key(false), Err(ProofError::Forfeited));
+}
