@@ -62,7 +62,7 @@ pub enum ProofError {
         "the payer burnt the payment before it was final; the recipient does not have the money"
     )]
     Burnt,
-    /// The recipient's own key is burnt, so its marks no longer count.
+    /// The recipient's own key is burnt, and no spend of this payment is known to have come first.
     #[error("the recipient has burnt the payment by signing with its key twice")]
     Forfeited,
     /// There is no majority either way.
@@ -157,7 +157,11 @@ impl PaymentProof {
         match finality(client, self.output.key).await {
             Finality::Final(_) => self.is_what_was_spent(client, paying).await,
             Finality::NotYet => Ok(false),
-            Finality::Forfeited => Err(ProofError::Forfeited),
+            // Only the recipient can sign with that key, and doing so again takes no payment back.
+            Finality::Forfeited => {
+                let was_spent = self.is_what_was_spent(client, paying).await?;
+                was_spent.then_some(true).ok_or(ProofError::Forfeited)
+            }
             Finality::Unknown => Err(ProofError::Unavailable),
         }
     }
@@ -179,7 +183,9 @@ impl PaymentProof {
         }
         // A mark does not say which of two outputs to one key was spent. Those from before release 0.3.0
         // name no parent, nor do those of genesis coins.
-        let spend = read(client, key).await?.0.ok_or(ProofError::Unavailable)?;
+        let (spend, is_burnt) = read(client, key).await?;
+        let spend =
+            spend.ok_or(if is_burnt { ProofError::Forfeited } else { ProofError::Unavailable })?;
         Ok(spend.transaction().is_some_and(|it| it.inputs.first() == Some(&self.output)))
     }
 

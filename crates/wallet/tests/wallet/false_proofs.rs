@@ -179,7 +179,6 @@ fn proof_of_a_burnt_key(spends_the_payment: bool) -> Result<bool, ProofError> {
 }
 
 #[test]
-#[should_panic(expected = "it was voided")] // Known bug: recipient-voids-a-final-proof
 fn a_recipient_cannot_void_the_proof_of_a_final_payment() {
     assert_eq!(proof_of_a_burnt_key(true), Ok(true), "it was voided");
 }
