@@ -351,6 +351,7 @@ impl Wallet {
             }
             offered.then(|_| {
                 self.change(|books| books.drop_chores(draft.chores_end))?;
+                self.close_outdone_places()?;
                 self.0.progress.notify_all();
                 Ok(Some(draft.notes))
             })

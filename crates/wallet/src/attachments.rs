@@ -42,6 +42,11 @@ impl Books {
         self.store.load(ATTACHMENTS, name.as_bytes())
     }
 
+    /// The page that gave the name its value.
+    pub(crate) fn place_of_attachment(&self, name: &str) -> Result<Option<u64>, StoreError> {
+        self.store.load(PLACES, name.as_bytes())
+    }
+
     pub(crate) fn shown_attachment(
         &self,
         name: &str,
@@ -60,7 +65,7 @@ impl Books {
         if self.places.unread.is_empty() {
             return Ok(None);
         }
-        let known = self.store.load::<u64>(PLACES, name.as_bytes())?;
+        let known = self.place_of_attachment(name)?;
         let first = self.places.first_to_bill_before(known.unwrap_or(u64::MAX), name);
         let Some(summary) = first else { return Ok(None) };
         let is_like = |it: Attachment| it.is_archived && summary.bills_like(&it);
@@ -86,7 +91,7 @@ impl Books {
         name: &str,
         value: &[u8],
     ) -> Result<bool, StoreError> {
-        if self.store.load::<u64>(PLACES, name.as_bytes())?.is_some_and(|known| known <= place)
+        if self.place_of_attachment(name)?.is_some_and(|known| known <= place)
             || self.hidden_terms(name)?.is_some_and(|it| it.has_stand_in && it.place < place)
         {
             return Ok(false);

@@ -121,6 +121,12 @@ impl Books {
         Ok(total)
     }
 
+    /// An invoice's held lines from the pages after `place`, in order.
+    pub(crate) fn held_after(&self, place: u64, name: &str) -> Result<Vec<Line>, StoreError> {
+        let held = self.held(&prefix_of(name))?.into_iter();
+        Ok(held.filter(|it| it.position.0 > place).map(|it| it.line).collect())
+    }
+
     fn held(&self, prefix: &[u8]) -> Result<Vec<Held>, StoreError> {
         let mut found = Vec::new();
         self.store.scan(HELD, prefix, &mut |key, value| {

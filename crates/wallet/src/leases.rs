@@ -4,9 +4,14 @@
 //! Nobody can tell of any other stalled place that it is empty, and every invoice's events then wait for it.
 //! So a shop keeps its next place leased, through restarts too.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use thistle_money::ViewKeys;
+
+use crate::abandoned::{Items, items_of};
+use crate::archive::Record;
 use crate::books::Books;
 use crate::keyring::Lasting;
 use crate::pages::{MAX_SKIPPED, Until};
@@ -18,8 +23,16 @@ use crate::{INVOICE_PREFIX, Wallet, WalletError};
 pub(crate) struct Lease {
     start: Cell<u64>,
     end: Cell<u64>,
-    /// This run has offered no page from here on.
-    offered_end: Cell<u64>,
+    /// By place, since this run's last page.
+    offers: RefCell<BTreeMap<u64, Offered>>,
+}
+
+/// What the pages that this run has offered to one place have.
+#[derive(Default)]
+struct Offered {
+    items: Items,
+    /// Only this run would offer that again.
+    has_booking: bool,
 }
 
 impl Lease {
@@ -27,8 +40,12 @@ impl Lease {
         self.start.get()..self.end.get()
     }
 
-    pub fn note_offer(&self, number: u64) {
-        self.offered_end.update(|end| end.max(number + 1));
+    pub fn note_offer(&self, number: u64, records: &[Record], view: &ViewKeys) {
+        let mut offers = self.offers.borrow_mut();
+        let (offered, mut items) = (offers.entry(number).or_default(), items_of(records, view));
+        items.retain(|it| !offered.items.contains(it));
+        offered.items.extend(items);
+        offered.has_booking |= records.iter().any(|it| matches!(it, Record::Register(_)));
     }
 }
 
@@ -48,6 +65,7 @@ impl Wallet {
     pub(crate) fn move_lease(&self, number: u64, last: Option<u64>) -> Result<(), WalletError> {
         let lease = &self.0.archive.lease;
         lease.start.set(number + 1);
+        lease.offers.borrow_mut().retain(|place, _| *place > number);
         let Some(last) = last else { return Ok(()) };
         lease.end.update(|end| end.max(last + 1));
         if self.read(|books| Ok(books.places.vacated.is_none()))? {
@@ -56,9 +74,29 @@ impl Wallet {
         Ok(())
     }
 
+    fn holds_lease(&self, number: u64) -> Result<bool, WalletError> {
+        Ok(self.0.archive.lease.places().contains(&number)
+            && self.read(|books| Ok(!books.places.abandoned.contains_key(&number)))?)
+    }
+
+    /// [Abandons](crate::abandoned) this place, if it may have this run's lines of invoices.
+    pub(crate) fn abandon_if_offered(&self, number: u64) -> Result<(), WalletError> {
+        match self.0.archive.lease.offers.borrow().get(&number) {
+            Some(offered) if !offered.items.is_empty() => self.abandon(number, offered),
+            _ => Ok(()),
+        }
+    }
+
+    fn abandon(&self, number: u64, offered: &Offered) -> Result<(), WalletError> {
+        if self.holds_lease(number)? && self.next_page()? <= number {
+            self.change(|books| books.abandon_place(number, offered.items.clone()))?;
+        }
+        Ok(())
+    }
+
     /// Whether another run may close this place, which a writer has reached by passing those from `first`.
     pub(crate) fn may_be_anothers(&self, first: u64, number: u64) -> Result<bool, WalletError> {
-        if self.0.archive.lease.places().contains(&number) {
+        if self.holds_lease(number)? {
             return Ok(false);
         }
         self.read(|Books { places, .. }| {
@@ -71,15 +109,21 @@ impl Wallet {
     /// Whether this copy knows that no other run's records are in this place, or ever will be.
     pub(crate) fn can_close(&self, number: u64) -> Result<bool, WalletError> {
         let is_vacated = |it: &Range<u64>| it.contains(&number);
-        Ok(self.0.archive.lease.places().contains(&number)
+        Ok(self.holds_lease(number)?
             || self.read(|books| Ok(books.places.vacated.as_ref().is_some_and(is_vacated)))?)
     }
 
-    /// For a run that ends: it notes in the store which of its places in the archive it has left empty.
-    /// Later runs then need not wait for a cell that stalls with them. [`Wallet::flush`] should follow.
+    /// For a run that ends: it notes in the store which of its places in the archive it has left empty, and
+    /// what the others may have. Later runs then need not wait for a cell that stalls with them.
+    /// [`Wallet::flush`] should follow.
     pub fn give_up_lease(&self) -> Result<(), WalletError> {
         let lease = &self.0.archive.lease;
-        let unused = lease.start.get().max(lease.offered_end.get())..lease.end.take();
+        let offers = lease.offers.borrow();
+        for (number, offered) in offers.iter().filter(|(_, it)| !it.has_booking) {
+            self.abandon(*number, offered)?;
+        }
+        let offered_end = offers.keys().next_back().map_or(0, |last| last + 1);
+        let unused = lease.start.get().max(offered_end)..lease.end.take();
         if unused.is_empty() {
             return Ok(());
         }

@@ -17,6 +17,7 @@
 //!
 //! `finality` says what is final, `freshness` what is up to date, and `search` gets a copy there.
 
+mod abandoned;
 mod addresses;
 mod archive;
 mod attachments;

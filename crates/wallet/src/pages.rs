@@ -160,6 +160,7 @@ impl Wallet {
         }
         let is_anothers = self.may_be_anothers(first, number)?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
+        archive.lease.note_offer(number, &records, &self.0.keys.view);
         records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
         records.extend(self.read(|books| {
             let used_bytes = borsh::object_length(&records)?;
@@ -175,7 +176,6 @@ impl Wallet {
         let lease = is_leasing.then(|| self.last_to_lease(number));
         records.extend(lease.map(Record::Leased));
         self.look_at_hands();
-        archive.lease.note_offer(number);
         let offered = self.offer_page(number, records).await?;
         if matches!(offered, Offer::Done(_)) {
             self.move_lease(number, lease)?;
@@ -269,6 +269,7 @@ impl Wallet {
         for number in passed.into_iter().filter(|it| !self.is_slot_stalled(&Lasting::Page(*it))) {
             self.read_passed_place(number).await?;
         }
+        self.close_outdone_places()?;
         self.release_held()
     }
 
@@ -360,19 +361,26 @@ impl Wallet {
     /// Every place that a reader or a writer goes past without a page comes through here.
     fn pass_over(&self, numbers: std::ops::Range<u64>) -> Result<(), WalletError> {
         for number in numbers {
+            self.abandon_if_offered(number)?;
             if self.can_close(number)? && !self.is_closed(number)? {
                 // What this run may have offered there has had no effect, and is offered again.
-                self.change(|books| {
-                    books.close_place(number);
-                    books.add_chore(&Chore::Archive(Record::Closed(number)));
-                    books.hurry_chores();
-                })?;
-                self.archive_soon();
+                self.close_own_place(number)?;
             } else {
                 self.change(|books| books.leave_unread(number))?;
                 self.watch_inboxes()?;
             }
         }
+        Ok(())
+    }
+
+    /// Closes a place that was leased to a run on this store, and has the archive say so.
+    pub(crate) fn close_own_place(&self, number: u64) -> Result<(), WalletError> {
+        self.change(|books| {
+            books.close_place(number);
+            books.add_chore(&Chore::Archive(Record::Closed(number)));
+            books.hurry_chores();
+        })?;
+        self.archive_soon();
         Ok(())
     }
 

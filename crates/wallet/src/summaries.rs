@@ -22,7 +22,7 @@ const MAX_SUMMARIES_PER_PAGE: usize = 8;
 /// The start of a memo's hash. If two invoices share it, one only waits without need.
 type Mark = [u8; 4];
 /// The start of a hash of all that events take from an invoice's terms. It is longer, since a match is trusted.
-type Gist = [u8; 8];
+pub(crate) type Gist = [u8; 8];
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Summary {
@@ -37,7 +37,7 @@ fn mark_of(name: &str) -> Mark {
     [a, b, c, d]
 }
 
-fn gist_of(attachment: &Attachment) -> Gist {
+pub(crate) fn gist_of(attachment: &Attachment) -> Gist {
     let terms = Terms::of(attachment).ok().map(|it| (it.amount, it.is_of_first_format()));
     let digest = hash("thistle/gist", &(&attachment.name, terms, Past::of(attachment))).0;
     std::array::from_fn(|at| digest[at])

@@ -6,10 +6,12 @@ use std::ops::Range;
 use thistle_store::{StoreError, StoreExt, Table};
 
 use super::{Books, HOLES, PASSED_PLACES};
+use crate::abandoned::Items;
 use crate::summaries::Summary;
 
 /// An unread place to its summary.
 const SUMMARIES: Table = Table(37);
+const ABANDONED: &[u8] = b"abandoned";
 const KNOWN: &[u8] = b"known";
 const LEASED: &[u8] = b"leased";
 const NEEDS_REVIEW: &[u8] = b"needs-review";
@@ -30,6 +32,8 @@ pub(crate) struct Places {
     pub leased: Option<u64>,
     /// Places that a run on this store leased, and left empty for good. `None` until some run has had a lease.
     pub vacated: Option<Range<u64>>,
+    /// Leased places that have no line of an invoice but these, and never will.
+    pub abandoned: BTreeMap<u64, Items>,
     /// Some page's writer had seen all places before this one decided.
     pub vouched: u64,
     /// A place has ceased to be unread, or has got a summary, since the held lines were last reviewed.
@@ -60,6 +64,7 @@ impl Books {
         }
         self.places.leased = self.store.load(HOLES, LEASED)?;
         self.places.vacated = self.store.load(HOLES, VACATED)?;
+        self.places.abandoned = self.store.load(HOLES, ABANDONED)?.unwrap_or_default();
         self.places.known = self.store.load(HOLES, KNOWN)?.unwrap_or(0);
         self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
         self.places.needs_review = self.store.load(HOLES, NEEDS_REVIEW)?.unwrap_or(false);
@@ -90,6 +95,9 @@ impl Books {
     fn strike_unread(&mut self, number: u64) -> bool {
         if self.places.summaries.remove(&number).is_some() {
             self.store.delete(SUMMARIES, &number.to_be_bytes());
+        }
+        if self.places.abandoned.remove(&number).is_some() {
+            self.store.save(HOLES, ABANDONED, &self.places.abandoned);
         }
         let was_unread = self.places.unread.remove(&number);
         if was_unread {
@@ -125,6 +133,12 @@ impl Books {
     pub fn vacate_places(&mut self, places: Range<u64>) {
         self.store.save(HOLES, VACATED, &places);
         self.places.vacated = Some(places);
+    }
+
+    pub fn abandon_place(&mut self, number: u64, items: Items) {
+        self.places.abandoned.insert(number, items);
+        self.store.save(HOLES, ABANDONED, &self.places.abandoned);
+        self.hurry_chores();
     }
 
     pub fn vouch_for_places(&mut self, end: u64) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_wallet::{Fact, Payment, Terms};
-use thistle_world::Id;
+use thistle_world::{Id, Verdict};
 
 use crate::completeness::are_apart;
 use crate::holes::lasting;
@@ -74,6 +74,36 @@ impl Scene {
         self.first = self.town.run_again(&self.first);
     }
 
+    fn stop(&mut self) {
+        self.first.wallet.give_up_lease().unwrap();
+        self.kill();
+    }
+
+    /// The cell of `place` stalls, and the server is asked for the invoice before that is listed.
+    fn bill_at_the_onset_of_a_stall(&mut self, place: u64) {
+        let address = page(&self.town, self.first.name, place);
+        self.lost = self.town.world.group(address)[..3].to_vec();
+        self.lost.iter().for_each(|node| self.town.world.crash(*node));
+        assert!(self.first.wallet.attach(MEMO.into(), terms(Some(10))).unwrap());
+        self.town.world.run_for(Duration::from_secs(6));
+        assert_eq!(lines(&self.first), []);
+    }
+
+    /// The server's page with this payment is decided, and the server is paused before it hears so.
+    fn archive_unheard(&mut self, units: u64) {
+        let payment = Payment { id: None, ..named(MEMO, &self.first, units) };
+        self.town.send(&self.payer, payment).unwrap();
+        self.town.world.run_for(Duration::from_secs(5));
+        let server = self.first.id;
+        let is_deaf = move |to| if to == server { Verdict::Drop } else { Verdict::Pass };
+        let deafness = self.town.world.filter(move |envelope| is_deaf(envelope.to));
+        self.first.wallet.hurry_archive().unwrap();
+        self.town.world.run_for(Duration::from_secs(1));
+        self.town.world.pause(server);
+        self.town.world.run_for(Duration::from_secs(1));
+        self.town.world.lift(deafness);
+    }
+
     /// The first copy makes the invoice, which is paid in full.
     fn assert_sale_is_told(&mut self) {
         let sale = [DUE, Step::Pay(10)];
@@ -112,11 +142,14 @@ fn take(town: &mut Town, payer: &Holder, copy: &Holder, step: Step) {
     }
 }
 
+fn terms(amount: Option<u64>) -> Vec<u8> {
+    Terms { amount: amount.map(Amount), lifetime_s: None, created_unix_ms: 1 }.to_bytes()
+}
+
 fn bill(town: &mut Town, copy: &Holder, amount: Option<u64>) {
-    let terms = Terms { amount: amount.map(Amount), lifetime_s: None, created_unix_ms: 1 };
     let wallet = copy.wallet.clone();
     town.world.block_on(copy.id, async move {
-        assert!(wallet.attach(MEMO.into(), terms.to_bytes()).unwrap());
+        assert!(wallet.attach(MEMO.into(), terms(amount)).unwrap());
         wallet.await_archived(MEMO).await.unwrap();
     });
 }
@@ -304,12 +337,58 @@ fn a_server_that_was_stopped_when_a_stall_began_tells_of_a_new_sale() {
     let mut scene = Scene::before_a_stall_of(1..2);
     scene.serve();
     scene.take(&[Step::Other]);
-    scene.first.wallet.give_up_lease().unwrap();
-    scene.kill();
+    scene.stop();
     scene.stall(1);
     scene.serve();
     scene.assert_sale_is_told();
     assert!(!scene.first.wallet.balance().has_stalled_records);
+}
+
+#[test]
+fn a_server_that_is_stopped_while_its_page_hangs_in_a_stall_tells_of_that_sale() {
+    for (places, restarts) in [(1..2, 1), (1..2, 2), (1..3, 1)] {
+        let mut scene = Scene::before_a_stall_of(places);
+        scene.serve();
+        scene.take(&[Step::Other]);
+        scene.bill_at_the_onset_of_a_stall(1);
+        for _ in 0..restarts {
+            scene.stop();
+            scene.first.wallet.go_online();
+            scene.town.world.run_for(Duration::from_secs(5));
+        }
+        scene.town.go_online(&scene.payer);
+        scene.town.world.run_for(Duration::from_secs(90));
+        scene.take(&[Step::Pay(10)]);
+        let all = [DUE, Step::Pay(10)];
+        assert_eq!(lines(&scene.first), all, "a paid invoice has no event");
+        let restored = scene.town.restore(scene.first.name);
+        assert_eq!(lines(&restored), all);
+        assert_eq!(scene.reopen(&restored), [all; 2]);
+    }
+}
+
+#[test]
+fn a_server_closes_no_place_whose_page_another_copy_has_followed() {
+    for is_stopped in [true, false] {
+        let mut scene = Scene::before_a_stall_of(1..2);
+        scene.serve();
+        scene.take(&[DUE]);
+        scene.archive_unheard(10);
+        if is_stopped {
+            scene.stop();
+            scene.town.world.pause(scene.first.id);
+        }
+        let other = scene.town.restore(scene.first.name);
+        take(&mut scene.town, &scene.payer, &other, Step::Pay(11));
+        let all = [DUE, Step::Pay(10), Step::Pay(11)];
+        assert_eq!(lines(&other), all);
+        scene.stall(1);
+        scene.town.world.resume(scene.first.id);
+        scene.serve();
+        scene.town.world.run_for(Duration::from_secs(60));
+        let restored = scene.town.restore(scene.first.name);
+        assert_eq!(scene.reopen(&restored), [all; 2], "the orders differ, stopped: {is_stopped}");
+    }
 }
 
 #[test]
