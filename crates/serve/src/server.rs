@@ -145,6 +145,7 @@ impl Server {
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
         let attached = copier.attach_awaited_invoices().await;
         wallet.go_online();
+        wallet.lease_next_place();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use thistle_money::ViewKeys;
+use thistle_store::StoreError;
 
 use crate::abandoned::{Items, items_of};
 use crate::archive::Record;
@@ -133,9 +134,6 @@ impl Wallet {
     /// Has empty pages written until the next place can be closed, if this store has served a shop before.
     /// A copy that never wrote takes no lease from one that does.
     pub(crate) fn renew_lease(&self) -> Result<(), WalletError> {
-        let has_served = |books: &Books| {
-            Ok(books.places.vacated.is_some() && books.has_attachment_under(INVOICE_PREFIX)?)
-        };
         if !self.is_watch_only() && self.read(has_served)? {
             self.spawn(async |wallet| {
                 let renew = async |_| {
@@ -148,6 +146,27 @@ impl Wallet {
         Ok(())
     }
 
+    /// For an online wallet that may get invoices, as a new shop's does. It writes an empty page if no run has
+    /// leased the archive's next place, so that a cell which stalls with that place holds back no event.
+    pub fn lease_next_place(&self) {
+        let is_wanted = |Books { places, .. }: &Books, next| {
+            places.unread.is_empty() && (places.vacated.is_some() || places.leased < Some(next))
+        };
+        if self.is_watch_only() || self.read(has_served) != Ok(false) {
+            return;
+        }
+        self.spawn(async move |wallet| {
+            let offer = async || {
+                wallet.read_pages(Until::FirstEmptyPlace).await?;
+                match wallet.read(|books| Ok(is_wanted(books, books.next_place())))? {
+                    true => wallet.offer_lease().await,
+                    false => Ok(Offer::Done(())),
+                }
+            };
+            wallet.persist(async |_| wallet.in_turn(&offer).await).await
+        });
+    }
+
     async fn offer_lease(&self) -> Result<Offer<()>, WalletError> {
         if !self.is_online() || self.can_close(self.read(|books| Ok(books.next_place()))?)? {
             return Ok(Offer::Done(()));
@@ -157,4 +176,8 @@ impl Wallet {
             Offer::Done(_) | Offer::Again => Offer::Again,
         })
     }
+}
+
+fn has_served(books: &Books) -> Result<bool, StoreError> {
+    Ok(books.places.vacated.is_some() && books.has_attachment_under(INVOICE_PREFIX)?)
 }

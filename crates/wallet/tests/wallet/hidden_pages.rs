@@ -70,6 +70,13 @@ impl Scene {
         self.town.world.run_for(Duration::from_secs(5));
     }
 
+    /// As `serve` starts.
+    fn open_shop(&mut self) {
+        self.first.wallet.go_online();
+        self.first.wallet.lease_next_place();
+        self.serve();
+    }
+
     fn kill(&mut self) {
         self.first = self.town.run_again(&self.first);
     }
@@ -389,6 +396,56 @@ fn a_server_closes_no_place_whose_page_another_copy_has_followed() {
         let restored = scene.town.restore(scene.first.name);
         assert_eq!(scene.reopen(&restored), [all; 2], "the orders differ, stopped: {is_stopped}");
     }
+}
+
+#[test]
+fn a_server_closes_its_place_although_another_copy_has_archived_the_same_payment_first() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.serve();
+    scene.take(&[DUE]);
+    scene.archive_unheard(10);
+    scene.stall(1);
+    let other = scene.restore(&[Step::Pay(11)]);
+    assert_eq!((lines(&other), held_total(&other)), (vec![DUE], Some(21)));
+    scene.town.world.resume(scene.first.id);
+    scene.town.world.run_for(Duration::from_secs(60));
+    scene.town.sync(&other);
+    let all = [DUE, Step::Pay(10), Step::Pay(11)];
+    assert_eq!([&scene.first, &other].map(lines), [all; 2]);
+}
+
+#[test]
+fn a_new_shop_tells_of_its_first_sale() {
+    for (has_command_written, is_killed) in [(false, false), (true, false), (false, true)] {
+        for place in 0..4 {
+            let mut scene = Scene::before_a_stall_of(place..place + 1);
+            if has_command_written {
+                scene.town.attach(&scene.first, "note", 1);
+            }
+            scene.open_shop();
+            if is_killed {
+                scene.kill();
+                scene.open_shop();
+            }
+            scene.stall(place);
+            scene.assert_sale_is_told();
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_starts_takes_no_lease_from_the_server() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.open_shop();
+    let standby = scene.town.restore(scene.first.name);
+    let server = std::mem::replace(&mut scene.first, standby);
+    scene.open_shop();
+    scene.first = server;
+    scene.stall(1);
+    let restored = scene.restore(&[]);
+    scene.assert_sale_is_told();
+    scene.town.sync(&restored);
+    assert!(!restored.wallet.balance().has_stalled_records, "the place is not closed");
 }
 
 #[test]

@@ -12,6 +12,9 @@ use crate::market::{Market, address, assert_fails};
 /// More than any wallet here writes.
 const PAGES: u64 = 12;
 
+/// Where [`records_of`] has the first page with records. A new server's very first page only takes a lease.
+const FIRST_PAGE: usize = 2;
+
 /// The addresses of a wallet's inbox, and then of its archive's places.
 fn records_of(market: &Market, wallet: u8) -> Vec<Address> {
     let (keys, network) = (WalletKeys::from_seed(&[wallet; 32]), market.fleet.network().id());
@@ -33,10 +36,10 @@ fn scene(market: &Market) -> (u8, u8, Vec<PublicKey>) {
         records.filter_map(|(at, address)| is_hit(address).then_some(at)).collect()
     };
     let scene = (2..=u8::MAX).find_map(|paged| {
-        let members = group(records_of(market, paged)[1]);
+        let members = group(records_of(market, paged)[FIRST_PAGE]);
         let lost = Vec::from_iter(members.members()[..3].iter().map(|seat| seat.key));
         let boxed = (2..=u8::MAX).find(|wallet| hit(*wallet, &lost) == [0])?;
-        (hit(paged, &lost) == [1]).then_some((paged, boxed, lost))
+        (hit(paged, &lost) == [FIRST_PAGE]).then_some((paged, boxed, lost))
     });
     scene.unwrap()
 }
