@@ -45,7 +45,7 @@ impl Books {
             for (_, item) in items.iter().filter(|(it, _)| it == name) {
                 let is_repeat = match item {
                     Item::Payment(key) => self.place_in_chronicle(key)?.is_some(),
-                    Item::Terms(_) => self.place_of_attachment(name)?.is_some_and(|it| it < place),
+                    Item::Terms(_) => self.has_terms_before(place, name)?,
                 };
                 if !is_repeat && later.next() != Some(*item) {
                     return Ok(false);
@@ -53,6 +53,11 @@ impl Books {
             }
         }
         Ok(true)
+    }
+
+    fn has_terms_before(&self, place: u64, name: &str) -> Result<bool, StoreError> {
+        Ok(self.places.first_to_bill_before(place, name).is_some()
+            || self.place_of_attachment(name)?.is_some_and(|it| it < place))
     }
 
     /// Those of an invoice that are held, each once.
@@ -68,11 +73,16 @@ impl Books {
         Ok(items)
     }
 
-    /// Only the last unread place can be, since a later one may hide any line.
     fn outdone_place(&self) -> Result<Option<u64>, StoreError> {
-        let last = self.places.unread.last().and_then(|it| self.places.abandoned.get_key_value(it));
-        let Some((place, items)) = last else { return Ok(None) };
-        Ok(self.is_outdone(*place, items)?.then_some(*place))
+        let (unread, end) = (&self.places.unread, self.totals.next_page);
+        for (place, items) in self.places.abandoned.iter().filter(|(it, _)| unread.contains(it)) {
+            // An unread place between this one and a later page may hide any line.
+            let is_last = unread.range(place + 1..).all(|it| *it >= end);
+            if is_last && self.is_outdone(*place, items)? {
+                return Ok(Some(*place));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use thistle_money::Amount;
-use thistle_wallet::{Fact, Payment, Terms};
+use thistle_wallet::{Fact, Payment, Terms, WalletError};
 use thistle_world::{Id, Verdict};
 
 use crate::completeness::are_apart;
 use crate::holes::lasting;
+use crate::missed_pages::flags;
 use crate::town::{Holder, Town, named};
 use crate::unread_pages::page;
 
@@ -42,6 +43,10 @@ impl Scene {
 
     /// These places share a cell, which has no other early place and no flag.
     fn before_a_stall_of(places: Range<u64>) -> Self {
+        Self::with_wallet(places, |_, _| true)
+    }
+
+    fn with_wallet(places: Range<u64>, suits: impl Fn(&Town, u32) -> bool) -> Self {
         let mut town = Town::new(1, 100, &[(2, 1000); 4]);
         let is_apart = |name: &u32| {
             let (page, hole) = (|it| page(&town, *name, it), page(&town, *name, places.start));
@@ -50,7 +55,7 @@ impl Scene {
             places.clone().all(|it| town.world.group(page(it)) == town.world.group(hole))
                 && are_apart(&town, &[hole], &Vec::from_iter(flags.chain(others)))
         };
-        let name = (3..).find(is_apart).unwrap();
+        let name = (3..).filter(is_apart).find(|name| suits(&town, *name)).unwrap();
         let (payer, first) = (town.create(2), town.restore(name));
         Self { town, payer, first, lost: Vec::new() }
     }
@@ -372,6 +377,26 @@ fn a_server_that_is_stopped_while_its_page_hangs_in_a_stall_tells_of_that_sale()
         assert_eq!(lines(&restored), all);
         assert_eq!(scene.reopen(&restored), [all; 2]);
     }
+}
+
+#[test]
+fn a_server_closes_the_place_of_its_hanging_page_although_one_far_ahead_is_unread() {
+    // Beside a stalled flag, a reading takes each stalled place up to 8 ahead as unread.
+    let holes = |town: &Town, name| [flags(town, name)[0], page(town, name, 8)];
+    let mut scene = Scene::with_wallet(1..2, |town, name| {
+        let others = (0..8).map(|it| page(town, name, it)).chain([flags(town, name)[1]]);
+        are_apart(town, &holes(town, name), &Vec::from_iter(others))
+    });
+    scene.serve();
+    scene.take(&[Step::Other]);
+    for hole in holes(&scene.town, scene.first.name) {
+        scene.town.make_hole(hole);
+    }
+    scene.town.world.run_for(Duration::from_secs(60));
+    assert_eq!(scene.town.read_archive(&scene.first), Err(WalletError::UnreadPages));
+    scene.bill_at_the_onset_of_a_stall(1);
+    scene.town.world.run_for(Duration::from_secs(90));
+    assert_eq!(lines(&scene.first), [DUE], "its lines are held");
 }
 
 #[test]

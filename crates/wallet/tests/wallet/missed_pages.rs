@@ -11,7 +11,7 @@ use crate::restoring::watch_only;
 use crate::town::{Holder, Town};
 use crate::unread_pages::{page, silence, value};
 
-fn flags(town: &Town, name: u32) -> [Address; 2] {
+pub fn flags(town: &Town, name: u32) -> [Address; 2] {
     let flag = |number: u32| lasting(town, name, (2u8, number));
     [flag(0), (1..).map(flag).find(|it| it.0.0[0] >> 7 != flag(0).0.0[0] >> 7).unwrap()]
 }
