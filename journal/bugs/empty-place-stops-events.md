@@ -14,14 +14,16 @@ With a fifth of the addresses stalled, 4 of 14 such shops were silent, and 2 of 
 - A run that stops cleanly stores which leased places it never used. That stays true in any copy of the folder, unlike a lease that could still be used.
 - A shop's server that starts without such places, as after a kill, takes a new lease at once.
 - A lease runs on until the next place in the other half of the space, so one cell cannot hide both its start and the place after it.
+- A later fix has any server take a lease at its start if nobody has one (`lease_next_place`), so a new shop has one before its first invoice. A standby that finds a lease leaves it.
 
 The tester also found that the earlier fix had loosened tests. A summary now tells terms from payments, and has a hash of what events take from the terms. Terms that are made again with the same amount
 stand in for hidden ones, at their place. That puts back three tests' events during a stall: see [the list](../loosened-tests.md).
 
-**Tests.** In `hidden_pages.rs`: `a_server_that_was_killed_before_a_stall…`, `a_server_that_was_stopped_when_a_stall_began…` and `a_server_tells_of_a_new_sale_although_one_cell_has_its_next_two_places`.
+**Tests.** In `hidden_pages.rs`: `a_server_that_was_killed_before_a_stall…`, `a_server_that_was_stopped_when_a_stall_began…`, `a_server_tells_of_a_new_sale_although_one_cell_has_its_next_two_places`,
+`a_new_shop_tells_of_its_first_sale` and `a_standby_that_starts_takes_no_lease_from_the_server`.
 Against wrong events: `another_copy_leaves_every_place_empty…`, `a_backup_of_a_running_server_closes_no_place…` and `a_late_summary_puts_terms_that_were_made_again…`.
 
-**Cost.** Another copy or run that follows a server writes two empty pages on average, not one, each a lasting slot and a round trip or two. A start after a kill writes three, without being asked.
+**Cost.** Another copy or run that follows a server writes two empty pages on average, not one, each a lasting slot and a round trip or two. A start after a kill writes three, without being asked, and a start that finds no lease writes one.
 A summary takes 4 bytes more, and 8 more for each invoice that is made.
 
 ## What is open
@@ -29,8 +31,9 @@ A summary takes 4 bytes more, and 8 more for each invoice that is made.
 The place is still unread, and all events wait, if no run that can answer for it has leased it:
 
 - the server lay killed when the stall began, or was restored since;
-- the server [was restarted](restart-at-onset-stops-events.md) before the cell was listed;
-- the last page is from a command, an earlier release or another copy that is gone, or there is no page yet;
+- the server [was killed](restart-at-onset-stops-events.md) before the cell was listed;
+- the last page is from an earlier release's server or another copy that is gone, or a command has written since the server last started;
+- the server first started after the stall began;
 - the last page closed places in one stalled cell, and so leased none, and a second cell stalls.
 
 `a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale` is expected to fail.

@@ -8,7 +8,8 @@
 
 **Cause.** [Terms that were completed elsewhere make no `matched`](old-invoice-never-completes-at-standby.md), and the payment's event exists already.
 
-**Why no fix works.** The main server has given the completion under the id `received-KEY`. Whether the shop has handled that is in neither the archive nor these books.
+**Why no fix works.** The main server has given the completion under the id `received-KEY`. Take two shops that skip known ids, as the manual says, and now read the standby. One had that id from the main server, and has delivered.
+The other had it from the standby, and has not. A server does not record who reads its events, so both know the same ids, and the books and the archive are the same. Any event that has the second deliver has the first deliver again.
 
 - A `matched` event has another id, so a shop that has handled the first would deliver twice. That is the usual shop, and it would do so for all its old orders.
 - A second event with the id `received-KEY` is skipped by every shop that has read the first, so it completes nothing.
@@ -20,11 +21,13 @@ Books that are rebuilt after the main server's upgrade have the main server's ev
 
 ## Related cases
 
-An invoice that is not `backed_up` is in no page, so other copies cannot know it.
+An invoice that is not `backed_up` is in no page, since a watch-only server has no key to write one. Another copy sees the same whether or not it exists, and gives the payment's id with no invoice.
+To agree, the watch-only server would have to leave its own invoices out of its events, and none of them would ever be completed.
 
 An independent tester (a model) of upgrades took a shop from 0.2.0 through 0.3.0. An invoice that was paid before it was made is then completed by `matched` at the upgraded server, and by the payment's own event at a restored copy.
 Release 0.3.0 archived those terms with no date and no `Past`, and a name's first value is final, so the restored copy cannot tell that the payment was early. By reading, a shop that heard 0.2.0 knows the payment's id, and so delivers once, on the `matched` event.
 
-No rule for a restored copy suits every shop, since the released versions have already given the payment's id two meanings. Release 0.2.0 gave it with no invoice, and a restore of 0.3.0 gave it as the completion.
+No rule suits every shop, since the released versions have already given the payment's id two meanings. Release 0.2.0 gave it with no invoice, and a restore of 0.3.0 gave it as the completion.
+Those are the two shops of the case above: they know the same ids, and only one has delivered.
 The upgraded books could archive a mark that has restored copies make their `matched` event. That would help a shop that heard 0.2.0 and changes copies before it has read that event. It would have a shop that heard
 the restore deliver twice. The archive does not say which a shop has heard, so this was rejected on paper. `books_that_went_through_each_release_complete_an_invoice_as_restored_ones_do` is expected to fail.

@@ -34,5 +34,4 @@ The invoice is still made, answered and listed as `paid`, and a copy that has th
 
 **Rejected on paper.** Pages that count only once two of three cells have them, which triples the archive. An event for completion whose id comes from the invoice, which breaks shops that follow 0.3.0's reference.
 
-**A lead, from reading.** A server closes its leased place when that stalls under its page, and writes the records again. If the first page was decided all the same, a copy that reads it has those lines earlier.
-The order then differs if another copy archived a line of the same invoice in between. No test or run has shown it.
+**A lead, from reading.** A server that closed the place of an unanswered page could change the order. That was [shown and fixed](closed-place-reorders-events.md).

@@ -1,4 +1,6 @@
-# A shop that is restarted early in a stall gets no invoice's event (open)
+# A shop that is restarted early in a stall gets no invoice's event
+
+Fixed for a clean stop. **Open** after a kill.
 
 **Found by** an independent tester (a model) of fixes. It is one more trigger of [the empty place that stops events](empty-place-stops-events.md).
 
@@ -7,6 +9,14 @@ That hit 12 of 23 shops after a kill, and 7 of 27 after a clean stop beside a ha
 
 **Cause.** A lease lives in memory until its cell is listed, and a new run cannot write into the stalled place to take another. A clean stop leaves out the place to which a page was still being offered.
 
-**Fix.** None has been tried. The clean stop could give up that place too, as the running server does once the cell is listed.
+**Fix.** A clean stop stores which lines of invoices that page had. The next run archives them again, and then [closes the place](closed-place-reorders-events.md), since nothing depends on it any more.
+A place to which a payout's booking was offered is left out, as no later run offers that again.
 
-**Test.** After a kill the store is that of `a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale`, which is expected to fail. The clean stop has no test.
+**Rejected on paper.** Giving the place up as empty. The page may have been decided, and another copy may have made events of it while the server was stopped.
+
+**After a kill** the store cannot be told from a backup of a server that went on, so [no rule helps](empty-place-stops-events.md#what-is-open).
+
+**Tests.** `a_server_that_is_stopped_while_its_page_hangs_in_a_stall_tells_of_that_sale`, and against wrong events `a_server_closes_no_place_whose_page_another_copy_has_followed`.
+After a kill the store is that of `a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale`, which is expected to fail.
+
+**Cost.** The next run writes a few empty pages first, and has `has_stalled_records` until it has archived those lines.
