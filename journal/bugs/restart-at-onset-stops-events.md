@@ -11,6 +11,9 @@ That hit 12 of 23 shops after a kill, and 7 of 27 after a clean stop beside a ha
 
 **Fix.** A clean stop stores which lines of invoices that page had. The next run archives them again, and then [closes the place](closed-place-reorders-events.md), since nothing depends on it any more.
 A place to which a payout's booking was offered is left out, as no later run offers that again.
+In two runs of the tester's script, 0 of 29 paid shops were then silent after a clean stop, and 16 of 25 after a kill.
+
+**An attempt that failed** closed the place only if no later one was unread. Beside a stalled flag, a place far ahead of the last page can be. One of 20 shops stayed silent with it.
 
 **Rejected on paper.** Giving the place up as empty. The page may have been decided, and another copy may have made events of it while the server was stopped.
 
