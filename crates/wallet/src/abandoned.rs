@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::{Hash, hash};
 use thistle_money::{OneTimeKey, ViewKeys};
 use thistle_store::StoreError;
 
@@ -16,25 +17,35 @@ use crate::chronicle::Line;
 use crate::summaries::{Gist, gist_of};
 use crate::{Attachment, INVOICE_PREFIX, Wallet, WalletError};
 
-/// All that events take from a line of an invoice.
+/// What a page has whose place matters. Of an invoice's line, it is all that events take.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Item {
     Payment(OneTimeKey),
     Terms(Gist),
+    /// Of an attachment that is no invoice's.
+    Value(Hash),
 }
 
-/// Items with their invoices' memos, in a page's order.
+/// Items with their memos or names, in a page's order.
 pub(crate) type Items = Vec<(String, Item)>;
 
 pub(crate) fn items_of(records: &[Record], view: &ViewKeys) -> Items {
     let item = |record: &Record| match record {
-        Record::Attachment(name, value) => {
+        Record::Attachment(name, value) if name.starts_with(INVOICE_PREFIX) => {
             let terms = Attachment { name: name.clone(), value: value.clone(), is_archived: true };
             Some((name.clone(), Item::Terms(gist_of(&terms))))
         }
-        _ => record.arrival(view).map(|it| (it.memo, Item::Payment(it.output.key))),
+        Record::Attachment(name, value) => Some((name.clone(), item_of_value(value))),
+        _ => {
+            let payment = record.arrival(view).filter(|it| it.memo.starts_with(INVOICE_PREFIX));
+            payment.map(|it| (it.memo, Item::Payment(it.output.key)))
+        }
     };
-    records.iter().filter_map(item).filter(|(name, _)| name.starts_with(INVOICE_PREFIX)).collect()
+    records.iter().filter_map(item).collect()
+}
+
+fn item_of_value(value: &[u8]) -> Item {
+    Item::Value(hash("thistle/offered-value", &value))
 }
 
 impl Books {
@@ -43,11 +54,13 @@ impl Books {
         for name in BTreeSet::from_iter(items.iter().map(|(name, _)| name)) {
             let mut later = self.items_after(place, name)?.into_iter();
             for (_, item) in items.iter().filter(|(it, _)| it == name) {
-                let is_repeat = match item {
+                let is_settled = match item {
                     Item::Payment(key) => self.place_in_chronicle(key)?.is_some(),
                     Item::Terms(_) => self.has_terms_before(place, name)?,
+                    Item::Value(_) => (self.attachment(name)?)
+                        .is_some_and(|it| it.is_archived && item_of_value(&it.value) == *item),
                 };
-                if !is_repeat && later.next() != Some(*item) {
+                if !is_settled && later.next() != Some(*item) {
                     return Ok(false);
                 }
             }

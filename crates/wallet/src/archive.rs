@@ -218,8 +218,12 @@ struct Draft {
 }
 
 impl Books {
-    /// Served copies collect the same payments, and one page is enough for each.
+    /// Served copies collect the same payments, and one page is enough for each. A value that has lost to
+    /// another copy's would count at a copy which lacks that one's page.
     fn is_archived(&self, record: &Record, view: &ViewKeys) -> Result<bool, StoreError> {
+        if let Record::Attachment(name, _) = record {
+            return Ok(self.place_of_attachment(name)?.is_some());
+        }
         let Some(arrival) = record.arrival(view) else { return Ok(false) };
         Ok(self.place_in_chronicle(&arrival.output.key)?.is_some())
     }

@@ -11,6 +11,7 @@ use futures_util::future::{join_all, select_ok};
 use thistle_client::{Peeked, Prepared};
 use thistle_crypto::SecretKey;
 
+use crate::books::Books;
 use crate::keyring::Lasting;
 use crate::{Wallet, WalletError};
 
@@ -26,7 +27,35 @@ pub(crate) struct Gaps {
     pub end: u64,
 }
 
+/// Whether a writer has passed over a place, and gone on in later ones that are now stalled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ahead {
+    None,
+    Flagged,
+    /// A flag that this store has yet to read may say so.
+    Unknown,
+}
+
 impl Wallet {
+    /// For the writer of place `number`, who may close or lease later places only if they hold no page.
+    pub(crate) async fn pages_ahead(
+        &self,
+        number: u64,
+        is_next_stalled: bool,
+    ) -> Result<Ahead, WalletError> {
+        if !is_next_stalled && self.read(|books| Ok(books.places.unread.last() <= Some(&number)))? {
+            return Ok(Ahead::None);
+        }
+        let gaps = self.read_gaps().await;
+        Ok(if gaps.flagged > number {
+            Ahead::Flagged
+        } else if gaps.end > number && self.read(|books| Ok(books.places.may_lack_a_flag))? {
+            Ahead::Unknown
+        } else {
+            Ahead::None
+        })
+    }
+
     /// Which half of the address space has this slot.
     pub(crate) fn half_of(&self, slot: &Lasting) -> u8 {
         self.address_of(slot).0.0[0] >> 7
@@ -81,6 +110,13 @@ impl Wallet {
         };
         let flags = join_all(self.gap_flags().map(read)).await;
         let flagged = flags.iter().flatten().copied().fold(0, u64::max);
-        Gaps { flagged, end: if flags.contains(&None) { u64::MAX } else { flagged } }
+        let end = if flags.contains(&None) { u64::MAX } else { flagged };
+        let has_caught_up =
+            |it: &Books| Ok(it.places.may_lack_a_flag && end <= it.totals.next_page);
+        if self.read(has_caught_up) == Ok(true) {
+            // A failure has stopped the wallet, which every later call reports.
+            let _ = self.change(|books| books.set_may_lack_a_flag(false));
+        }
+        Gaps { flagged, end }
     }
 }

@@ -32,7 +32,7 @@ pub(crate) struct Lease {
 #[derive(Default)]
 struct Offered {
     items: Items,
-    /// Only this run would offer that again.
+    /// Another copy may have paid by it, so the place is never closed.
     has_booking: bool,
 }
 
@@ -80,7 +80,7 @@ impl Wallet {
             && self.read(|books| Ok(!books.places.abandoned.contains_key(&number)))?)
     }
 
-    /// [Abandons](crate::abandoned) this place, if it may have this run's lines of invoices.
+    /// [Abandons](crate::abandoned) this place, if it may have this run's items.
     pub(crate) fn abandon_if_offered(&self, number: u64) -> Result<(), WalletError> {
         match self.0.archive.lease.offers.borrow().get(&number) {
             Some(offered) if !offered.items.is_empty() => self.abandon(number, offered),
@@ -89,7 +89,7 @@ impl Wallet {
     }
 
     fn abandon(&self, number: u64, offered: &Offered) -> Result<(), WalletError> {
-        if self.holds_lease(number)? && self.next_page()? <= number {
+        if !offered.has_booking && self.holds_lease(number)? && self.next_page()? <= number {
             self.change(|books| books.abandon_place(number, offered.items.clone()))?;
         }
         Ok(())
@@ -110,7 +110,9 @@ impl Wallet {
     /// Whether this copy knows that no other run's records are in this place, or ever will be.
     pub(crate) fn can_close(&self, number: u64) -> Result<bool, WalletError> {
         let is_vacated = |it: &Range<u64>| it.contains(&number);
-        Ok(self.holds_lease(number)?
+        let offers = self.0.archive.lease.offers.borrow();
+        let may_have_booking = offers.get(&number).is_some_and(|it| it.has_booking);
+        Ok((self.holds_lease(number)? && !may_have_booking)
             || self.read(|books| Ok(books.places.vacated.as_ref().is_some_and(is_vacated)))?)
     }
 
@@ -120,7 +122,7 @@ impl Wallet {
     pub fn give_up_lease(&self) -> Result<(), WalletError> {
         let lease = &self.0.archive.lease;
         let offers = lease.offers.borrow();
-        for (number, offered) in offers.iter().filter(|(_, it)| !it.has_booking) {
+        for (number, offered) in offers.iter() {
             self.abandon(*number, offered)?;
         }
         let offered_end = offers.keys().next_back().map_or(0, |last| last + 1);

@@ -7,7 +7,7 @@
 //! Until then it is *unread*: another copy may have written there just before the stall, and cleared the
 //! notes. No copy's ignorance changes that. A place is *closed*, and so hides nothing, only if
 //!
-//! - the page before it says so, which every writer reads first; or
+//! - the page before it says so, which every writer reads first, unless a flag tells of one that has passed it; or
 //! - an earlier page leased it to its own run, and that run says so: see `leases`. Without this, a busy
 //!   server would walk into each new hole before it is listed.
 
@@ -18,7 +18,7 @@ use thistle_client::{Client, Decision, Peeked, Prepared};
 
 use crate::archive::{Chore, MAX_RECORDS_BYTES, Record};
 use crate::books::Books;
-use crate::gaps::Gaps;
+use crate::gaps::{Ahead, Gaps};
 use crate::keyring::Lasting;
 use crate::turns::Offer;
 use crate::undecided::Verdict;
@@ -158,7 +158,10 @@ impl Wallet {
         if number > first {
             self.flag_gap(number).await?;
         }
-        let is_anothers = self.may_be_anothers(first, number)?;
+        let stalled = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
+        let ahead = self.pages_ahead(number, stalled > 0).await?;
+        // Records here would come before pages that are older.
+        let is_anothers = ahead == Ahead::Flagged || self.may_be_anothers(first, number)?;
         let mut records = if is_anothers { Vec::new() } else { records.to_vec() };
         archive.lease.note_offer(number, &records, &self.0.keys.view);
         records = records.into_iter().map(|record| record.tightened(&self.0.keys.view)).collect();
@@ -168,11 +171,11 @@ impl Wallet {
         })?);
         let nonce = if self.has_passed_places()? { Record::ShortNonce } else { Record::WholeNonce };
         records.push(nonce(self.client().random_bytes()));
-        let closing = (number + 1..=number + MAX_SKIPPED).take_while(is_stalled).count() as u64;
+        let closing = if ahead == Ahead::None { stalled } else { 0 };
         records.extend((number + 1..=number + closing).map(Record::Closed));
         // The holder of this place's lease may never read this page, so it must not grant another.
         // A copy that cannot read this page does not know what it closes, and so where a lease would begin.
-        let is_leasing = self.is_online() && !is_anothers && closing == 0;
+        let is_leasing = self.is_online() && !is_anothers && stalled == 0 && ahead == Ahead::None;
         let lease = is_leasing.then(|| self.last_to_lease(number));
         records.extend(lease.map(Record::Leased));
         self.look_at_hands();
@@ -363,7 +366,7 @@ impl Wallet {
         for number in numbers {
             self.abandon_if_offered(number)?;
             if self.can_close(number)? && !self.is_closed(number)? {
-                // What this run may have offered there has had no effect, and is offered again.
+                // Whatever else this run may have offered there is true on any page, and is offered again.
                 self.close_own_place(number)?;
             } else {
                 self.change(|books| books.leave_unread(number))?;

@@ -14,6 +14,7 @@ const SUMMARIES: Table = Table(37);
 const ABANDONED: &[u8] = b"abandoned";
 const KNOWN: &[u8] = b"known";
 const LEASED: &[u8] = b"leased";
+const MAY_LACK_A_FLAG: &[u8] = b"may-lack-a-flag";
 const NEEDS_REVIEW: &[u8] = b"needs-review";
 const VACATED: &[u8] = b"vacated";
 const VOUCHED: &[u8] = b"vouched";
@@ -34,6 +35,8 @@ pub(crate) struct Places {
     pub vacated: Option<Range<u64>>,
     /// Leased places that have no line of an invoice but these, and never will.
     pub abandoned: BTreeMap<u64, Items>,
+    /// The store was restored, and has yet to see both flags of `gaps` lie within the pages that it has.
+    pub may_lack_a_flag: bool,
     /// Some page's writer had seen all places before this one decided.
     pub vouched: u64,
     /// A place has ceased to be unread, or has got a summary, since the held lines were last reviewed.
@@ -65,6 +68,10 @@ impl Books {
         self.places.leased = self.store.load(HOLES, LEASED)?;
         self.places.vacated = self.store.load(HOLES, VACATED)?;
         self.places.abandoned = self.store.load(HOLES, ABANDONED)?.unwrap_or_default();
+        self.places.may_lack_a_flag = self.store.load(HOLES, MAY_LACK_A_FLAG)?.unwrap_or(false);
+        if self.totals.restoring && !self.places.may_lack_a_flag {
+            self.set_may_lack_a_flag(true);
+        }
         self.places.known = self.store.load(HOLES, KNOWN)?.unwrap_or(0);
         self.places.vouched = self.store.load(HOLES, VOUCHED)?.unwrap_or(0);
         self.places.needs_review = self.store.load(HOLES, NEEDS_REVIEW)?.unwrap_or(false);
@@ -109,6 +116,11 @@ impl Books {
     pub fn set_needs_review(&mut self, needs_review: bool) {
         self.places.needs_review = needs_review;
         self.store.save(HOLES, NEEDS_REVIEW, &needs_review);
+    }
+
+    pub fn set_may_lack_a_flag(&mut self, may_lack: bool) {
+        self.places.may_lack_a_flag = may_lack;
+        self.store.save(HOLES, MAY_LACK_A_FLAG, &may_lack);
     }
 
     pub fn close_place(&mut self, number: u64) {

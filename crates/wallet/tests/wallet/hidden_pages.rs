@@ -4,14 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use thistle_money::Amount;
-use thistle_wallet::{Fact, Payment, Terms, WalletError};
+use thistle_wallet::{Fact, Payment, Terms, Wallet, WalletError};
 use thistle_world::{Id, Verdict};
 
 use crate::completeness::are_apart;
 use crate::holes::lasting;
 use crate::missed_pages::flags;
 use crate::town::{Holder, Town, named};
-use crate::unread_pages::page;
+use crate::unread_pages::{page, silence};
 
 const MEMO: &str = "invoice:a";
 const DUE: Step = Step::Bill(Some(10));
@@ -106,10 +106,14 @@ impl Scene {
         let payment = Payment { id: None, ..named(MEMO, &self.first, units) };
         self.town.send(&self.payer, payment).unwrap();
         self.town.world.run_for(Duration::from_secs(5));
+        self.unheard(|wallet| wallet.hurry_archive().unwrap());
+    }
+
+    fn unheard(&mut self, write: impl FnOnce(&Wallet)) {
         let server = self.first.id;
         let is_deaf = move |to| if to == server { Verdict::Drop } else { Verdict::Pass };
         let deafness = self.town.world.filter(move |envelope| is_deaf(envelope.to));
-        self.first.wallet.hurry_archive().unwrap();
+        write(&self.first.wallet);
         self.town.world.run_for(Duration::from_secs(1));
         self.town.world.pause(server);
         self.town.world.run_for(Duration::from_secs(1));
@@ -437,6 +441,71 @@ fn a_server_closes_its_place_although_another_copy_has_archived_the_same_payment
     scene.town.sync(&other);
     let all = [DUE, Step::Pay(10), Step::Pay(11)];
     assert_eq!([&scene.first, &other].map(lines), [all; 2]);
+}
+
+#[test]
+fn terms_that_lost_to_an_unanswered_page_count_at_no_copy() {
+    let mut scene = Scene::before_a_stall_of(1..2);
+    scene.serve();
+    scene.take(&[Step::Other]);
+    let other = scene.town.restore(scene.first.name);
+    scene.unheard(|wallet| assert!(wallet.attach(MEMO.into(), terms(Some(10))).unwrap()));
+    bill(&mut scene.town, &other, Some(1));
+    take(&mut scene.town, &scene.payer, &other, Step::Pay(1));
+    scene.stall(1);
+    scene.town.world.resume(scene.first.id);
+    scene.town.world.run_for(Duration::from_secs(60));
+    let shown = scene.first.wallet.attachment(MEMO).unwrap().map(|it| it.value);
+    assert_eq!(shown, Some(terms(Some(10))), "other terms count");
+    assert_eq!(scene.reopen(&other), [[DUE, Step::Pay(1)]; 2]);
+}
+
+/// A server passes over place 1, and bills in place 2. Then the first reopens, and the second stalls, with
+/// the one flag that the server could raise or without. A copy goes on, and must not deny the invoice.
+fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
+    let places = |town: &Town, name| [1, 2].map(|it| page(town, name, it));
+    let mut scene = Scene::with_wallet(2..3, |town, name| {
+        let others = [0, 3, 4, 5, 6, 7, 8, 9].map(|it| page(town, name, it));
+        // So the lease ends with the first.
+        let [one, two] = places(town, name).map(|it| it.0.0[0] >> 7);
+        one != two && are_apart(town, &[places(town, name), flags(town, name)].concat(), &others)
+    });
+    let name = scene.first.name;
+    let ([passed, hidden], flags) = (places(&scene.town, name), flags(&scene.town, name));
+    scene.serve();
+    scene.take(&[Step::Other]);
+    scene.stop();
+    let standby = scene.town.restore(name);
+    let lost = [passed, flags[0]].map(|it| scene.town.make_hole(it).0).concat();
+    let next = page(&scene.town, name, 3);
+    silence(&mut scene.town, &scene.first, vec![next]);
+    scene.take(&[DUE]);
+    scene.town.crash(&scene.first);
+    scene.town.reopen(&lost);
+    scene.town.make_hole(hidden);
+    if is_flag_hidden {
+        scene.town.make_hole(flags[1]);
+    }
+    let copy = if is_restored { scene.town.restore(name) } else { standby };
+    scene.town.sync(&copy);
+    assert_eq!(scene.town.read_archive(&copy), Err(WalletError::UnreadPages));
+    scene.town.attach(&copy, "invoice:next", 1);
+    let read = scene.town.read_archive(&copy);
+    assert_eq!(copy.wallet.attachment(MEMO), Ok(None), "the page is in sight");
+    assert_eq!(read, Err(WalletError::UnreadPages), "a page is closed");
+}
+
+#[test]
+fn a_writer_closes_no_stalled_place_that_a_flag_may_tell_of() {
+    for (is_flag_hidden, is_restored) in [(false, false), (false, true), (true, true)] {
+        write_before_a_hidden_page(is_flag_hidden, is_restored);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a page is closed")] // Known bug: writer-closes-a-hidden-page
+fn neither_does_one_that_was_away_while_that_flag_was_raised() {
+    write_before_a_hidden_page(true, false);
 }
 
 #[test]
