@@ -34,6 +34,7 @@ The place is still unread, and all events wait, if no run that can answer for it
 - the server [was killed](restart-at-onset-stops-events.md) before the cell was listed;
 - the last page is from an earlier release's server or another copy that is gone, or a command has written since the server last started;
 - the server first started after the stall began;
+- the server was restored [beside a stalled flag](writer-closes-a-hidden-page.md);
 - the last page closed places in one stalled cell, and so leased none, and a second cell stalls.
 
 `a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale` is expected to fail.

@@ -34,4 +34,4 @@ The invoice is still made, answered and listed as `paid`, and a copy that has th
 
 **Rejected on paper.** Pages that count only once two of three cells have them, which triples the archive. An event for completion whose id comes from the invoice, which breaks shops that follow 0.3.0's reference.
 
-**A lead, from reading.** A server that closed the place of an unanswered page could change the order. That was [shown and fixed](closed-place-reorders-events.md).
+**A lead, from reading.** A server that closed the place of an unanswered page could change the order. That was [shown and fixed](closed-page-was-read-elsewhere.md).

@@ -9,7 +9,7 @@ That hit 12 of 23 shops after a kill, and 7 of 27 after a clean stop beside a ha
 
 **Cause.** A lease lives in memory until its cell is listed, and a new run cannot write into the stalled place to take another. A clean stop leaves out the place to which a page was still being offered.
 
-**Fix.** A clean stop stores which lines of invoices that page had. The next run archives them again, and then [closes the place](closed-place-reorders-events.md), since nothing depends on it any more.
+**Fix.** A clean stop stores which lines of invoices that page had. The next run archives them again, and then [closes the place](closed-page-was-read-elsewhere.md), since nothing depends on it any more.
 A place to which a payout's booking was offered is left out, as no later run offers that again.
 In two runs of the tester's script, 0 of 29 paid shops were then silent after a clean stop, and 16 of 25 after a kill.
 

@@ -465,7 +465,9 @@ fn terms_that_lost_to_an_unanswered_page_count_at_no_copy() {
 fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
     let places = |town: &Town, name| [1, 2].map(|it| page(town, name, it));
     let mut scene = Scene::with_wallet(2..3, |town, name| {
-        let others = [0, 3, 4, 5, 6, 7, 8, 9].map(|it| page(town, name, it));
+        let others = Vec::from_iter(
+            (0..12).filter(|it| ![1, 2].contains(it)).map(|it| page(town, name, it)),
+        );
         // So the lease ends with the first.
         let [one, two] = places(town, name).map(|it| it.0.0[0] >> 7);
         one != two && are_apart(town, &[places(town, name), flags(town, name)].concat(), &others)
@@ -476,9 +478,9 @@ fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
     scene.take(&[Step::Other]);
     scene.stop();
     let standby = scene.town.restore(name);
-    let lost = [passed, flags[0]].map(|it| scene.town.make_hole(it).0).concat();
+    let (lost, _) = scene.town.make_hole(passed);
     let next = page(&scene.town, name, 3);
-    silence(&mut scene.town, &scene.first, vec![next]);
+    silence(&mut scene.town, &scene.first, vec![next, flags[0]]);
     scene.take(&[DUE]);
     scene.town.crash(&scene.first);
     scene.town.reopen(&lost);
