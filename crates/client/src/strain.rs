@@ -30,6 +30,8 @@ const WARY_DELAY: Duration = Duration::from_millis(100);
 /// Queues are *clogged* if a strain comes with answers that were late without a resend, which loss
 /// alone cannot bring about. Few answers come then, so that is remembered longer.
 const CLOG_MEMORY: Duration = Duration::from_secs(30);
+/// An answer is compared with this many before it. They are counted, since few come in a clog.
+const RECENT_ANSWERS: usize = 128;
 /// The timeout in a clog. With its jitter it is less than the transport keeps fragments.
 const CLOG_TIMEOUT: Duration = Duration::from_secs(11);
 /// Resends after a call's first are paid for by answers. Time pays for this many, and so many can be saved up.
@@ -41,8 +43,10 @@ pub(crate) struct Strain {
     period_ends: Time,
     answers: u32,
     late_answers: u32,
-    /// The answers whose time is known, and those among them that were late and took twice the usual.
+    /// The answers whose time is known, and those among them that have stood in a queue.
     timed: (u32, u32),
+    /// What the last of those whose time is known took, the latest first.
+    recent: VecDeque<Duration>,
     /// What this period's answers took together.
     took: Duration,
     /// The mean of the quickest period. It creeps up, since a host may move.
@@ -67,14 +71,23 @@ impl Strain {
         self.answers += 1;
         self.late_answers += u32::from(took.is_none_or(|took| took > LATE));
         if let Some(took) = took {
-            // On a long path every answer is late, with no queue at all.
-            let has_queued = took > LATE && self.usual.is_some_and(|usual| took > 2 * usual);
+            self.recent.truncate(RECENT_ANSWERS - 1);
+            self.recent.push_front(took);
+            let has_queued = self.has_queued(took);
             self.timed = (self.timed.0 + 1, self.timed.1 + u32::from(has_queued));
         }
         self.took += took.unwrap_or(LATE);
         if self.answers >= LEAST_ANSWERS && now >= self.period_ends {
             self.end_period(now);
         }
+    }
+
+    /// On a long path every answer is late, with no queue at all. One that has grown long also makes
+    /// them slower than usual, but all alike, whereas queues fill and drain and differ among nodes.
+    fn has_queued(&self, took: Duration) -> bool {
+        took > LATE
+            && self.usual.is_some_and(|usual| took > 2 * usual)
+            && self.recent.iter().any(|other| took > *other * 3 / 2)
     }
 
     fn end_period(&mut self, now: Time) {
@@ -189,12 +202,30 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "distance passes for a clog")] // Known bug: far-wallet-counts-as-clogged
     fn nor_is_a_path_that_has_been_long_for_five_minutes() {
         let (strain, now) = (&mut Strain::default(), &mut Time(0));
         hear(strain, now, 20, Some(80));
         hear(strain, now, 300, Some(1000));
         assert!(!strain.is_clogged(*now), "distance passes for a clog");
+    }
+
+    #[test]
+    fn nor_is_loss_on_a_long_path() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 5, None);
+        hear(strain, now, 20, Some(2000));
+        assert!(!strain.is_clogged(*now), "loss passes for a clog");
+    }
+
+    #[test]
+    fn a_clog_lasts_for_as_long_as_some_answers_are_much_quicker_than_most() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 5, Some(80));
+        for _ in 0..300 {
+            strain.answered(*now, Some(Duration::from_millis(1200)));
+            hear(strain, now, 1, Some(2000));
+        }
+        assert!(strain.is_clogged(*now));
     }
 
     #[test]

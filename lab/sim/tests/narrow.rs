@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use thistle_money::{Amount, Source, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Kind, Payment, Seed, Wallet};
-use thistle_world::{Id, Plan, Width, World};
+use thistle_world::{Id, Plan, Verdict, Width, World};
 
 const WALLETS: u32 = 12;
 const COINS_EACH: u32 = 4;
@@ -92,4 +92,25 @@ fn a_fleet_on_narrow_links_with_deep_queues_recovers_from_a_choke() {
     assert!(has_recovered, "{} payments still wait", market.open.get());
     (0..3).for_each(|_| market.trade(gap));
     assert!(market.open.get() < 10, "the links have filled again");
+}
+
+/// No link is full. With two members down, a quorum needs every datagram of the other five.
+#[test]
+fn wallets_whose_paths_grow_long_and_lose_a_little_keep_up() {
+    let (mut market, gap) = (Market::new(7, 0), Duration::from_millis(200));
+    market.trade(gap);
+    let (nodes, mut random) = (market.world.nodes(), market.random.clone());
+    nodes[..2].iter().for_each(|node| market.world.crash(*node));
+    market.world.filter(move |envelope| {
+        if nodes.contains(&envelope.from) && nodes.contains(&envelope.to) {
+            Verdict::Pass
+        } else if random.random_bool(0.02) {
+            Verdict::Drop
+        } else {
+            Verdict::Delay(Duration::from_millis(500))
+        }
+    });
+    (0..18).for_each(|_| market.trade(gap));
+    // The orders of 20 s.
+    assert!(market.open.get() < 100, "{} payments wait", market.open.get());
 }
