@@ -19,5 +19,5 @@ A question to a neighbour that is heard backs off to 12 s. The tester's script i
 They use `World::narrow`, which drops single fragments and spreads repeats by the transport's rule. Without the fix they take 344 and 166 s where the link needs 28 and 45, and with it 53 and 66.
 The transport's part is `a_member_repeats_a_long_message_ever_more_slowly_and_holds_up_no_other`. That file's helper now moves its clock on while a repeat is spread.
 
-**Cost.** A copy over a wide link that loses at random is slower. In single runs of 12,000 items it took 52 s for 43 at 4% loss, and about 125 s for 82 at 10%.
+**Cost.** A copy over a wide link that loses at random is slower. In single runs of 12,000 items it took 52 s for 43 at 4% loss, and about 125 s for 82 at 10%, which [a later fix](lossy-repair-misses-ten-minutes.md) has lessened.
 A long message that has been repeated often, as during a partition, takes up to 1.5 s to leave.

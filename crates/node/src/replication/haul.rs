@@ -20,9 +20,9 @@ use crate::shared::Shared;
 
 /// How long a majority is waited for once the items are here.
 const MAJORITY_PATIENCE: Duration = Duration::from_millis(200);
-/// How often a source is asked. The second answer fills the gaps that loss left in the first.
+/// How often a source is asked. Each answer fills gaps that loss left in the others, and a new source starts afresh.
 /// It doubles with each source that has failed, since the fault may lie with this node's link.
-const TRIES: u32 = 3;
+const TRIES: u32 = 5;
 /// What storing an item costs in listed entries, and what checking its signature adds.
 const STORING_COST: usize = 6;
 const VERIFYING_COST: usize = 16;
@@ -100,9 +100,9 @@ impl Haul {
         true
     }
 
-    /// Whether its items have been asked for twice. Random loss seldom leaves a gap in both answers.
-    pub fn is_repeated(&self) -> bool {
-        self.tries >= 2
+    /// How often its items have been asked for.
+    pub fn tries(&self) -> u32 {
+        self.tries
     }
 
     /// Takes a member's first answer, and returns whether it brought the items.

@@ -284,9 +284,7 @@ impl Hauls {
         let has_failed = |(_, haul): &mut (Cell, Haul)| match haul.outcome(shared) {
             Outcome::Waiting(_) | Outcome::Agreed(_) => false,
             Outcome::Late => {
-                if haul.is_repeated() {
-                    self.window.lose(shared.now, haul.asked_at);
-                }
+                self.window.miss(shared.now, haul.asked_at, haul.tries());
                 !haul.ask(shared)
             }
             Outcome::Disputed => true,

@@ -12,6 +12,13 @@ const QUEUED: f64 = 3.0;
 const HEADROOM: f64 = 1.2;
 /// About 3 MB, which a socket's buffer holds.
 const MOST: f64 = 96.0;
+/// A chunk that so many tries have not brought has met a full queue, or heavy loss at random: one
+/// datagram in ten leaves a gap in half of the large ones. A smaller window cures only the first.
+const DOUBTFUL_TRIES: u32 = 2;
+/// So that leaves room for this many, which mostly wait for their repeats.
+const FEW: f64 = 4.0;
+/// Such loss hardly ever leaves a gap after this many tries, so the link is probably full.
+const FLOODED_TRIES: u32 = 5;
 
 pub(super) struct Window {
     chunks: f64,
@@ -33,12 +40,16 @@ impl Window {
         self.chunks as usize
     }
 
-    /// Takes a chunk that a repeat has not brought either. All that were on their way together count as one.
-    pub fn lose(&mut self, now: Time, asked_at: Time) {
-        if asked_at >= self.halved_at {
-            self.ceiling = (self.chunks / 2.0).max(1.0);
-            (self.chunks, self.halved_at) = (self.ceiling, now);
-        }
+    /// Takes a chunk that so many `tries` have not brought. All that were on their way together halve it once.
+    pub fn miss(&mut self, now: Time, asked_at: Time, tries: u32) {
+        self.ceiling = if tries >= FLOODED_TRIES {
+            1.0
+        } else if tries >= DOUBTFUL_TRIES && asked_at >= self.halved_at {
+            (self.chunks / 2.0).max(self.ceiling.min(FEW))
+        } else {
+            return;
+        };
+        (self.chunks, self.halved_at) = (self.ceiling, now);
     }
 
     /// Moves toward what the path would carry without the time that this chunk spent in queues.
@@ -76,5 +87,16 @@ mod tests {
         assert_eq!(settled(80.0, 0.4), MOST as usize);
         assert!((21..=29).contains(&settled(80.0, 4.0)));
         assert!(settled(0.0, 4.0) <= 8);
+    }
+
+    #[test]
+    fn a_third_try_halves_it_down_to_a_few_chunks_and_only_a_sixth_to_one() {
+        let mut window = Window { chunks: 20.0, ..Window::default() };
+        let misses = [(1, 1), (2, 2), (1, 3), (4, 2), (5, 3), (6, 4), (1, 5), (8, 2)];
+        let sizes = (1..).zip(misses).map(|(now, (asked_at, tries))| {
+            window.miss(Time(now), Time(asked_at), tries);
+            window.chunks()
+        });
+        assert_eq!(Vec::from_iter(sizes), [20, 10, 10, 5, 4, 4, 1, 1]);
     }
 }

@@ -158,7 +158,6 @@ fn slight_loss_leaves_a_copy_within_ten_minutes() {
 }
 
 #[test]
-#[should_panic(expected = "unfinished after")] // Known bug: lossy-repair-misses-ten-minutes
 fn so_does_a_loss_of_one_datagram_in_ten() {
     repair_slots_in_ten_minutes(0.1);
 }
