@@ -6,6 +6,7 @@ mod congestion;
 mod copying;
 mod disks;
 mod false_departures;
+mod false_origins;
 mod feeds;
 mod held_leavers;
 mod holes;
