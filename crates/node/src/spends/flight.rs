@@ -139,7 +139,7 @@ impl Flight {
             attempt.step = Step::Parting(Parting::new(shared));
         } else if refusal.is_lasting() {
             attempt.tell_waiters(shared, group, &refusal);
-            if !attempt.refuse(shared.now) {
+            if !attempt.refuse(shared.now) || self.hand_to_twin(index) {
                 self.attempts.remove(index);
             }
         } else if attempt.keep(shared, kept) {
@@ -152,6 +152,16 @@ impl Flight {
             attempt.tell_waiters(shared, GroupId::NONE, &Refusal::Busy);
             self.attempts.remove(index);
         }
+    }
+
+    /// A kept spend whose parents have failed stays only for its signature, and one copy of that is enough.
+    /// Otherwise anyone could fill the key's places with one spend under false origins.
+    fn hand_to_twin(&mut self, index: usize) -> bool {
+        let (tx, row, expires) =
+            (self.attempts[index].tx(), self.attempts[index].row, self.attempts[index].expires);
+        let mut kept = self.attempts.iter_mut().filter(|it| it.row.is_some() && it.row != row);
+        let twin = kept.find(|it| it.tx() == tx && !matches!(it.step, Step::Parting(_)));
+        twin.map(|twin| twin.expires = twin.expires.max(expires)).is_some()
     }
 
     /// Does all that can be done now, and sets when to look again.

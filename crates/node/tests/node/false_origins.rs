@@ -56,19 +56,16 @@ fn is_saved_between_jams(gap: Duration) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "it was locked out")] // Known bug: liar-blocks-a-settle
 fn false_origins_that_have_failed_leave_a_place_for_the_true_one() {
     assert!(is_saved_between_jams(SOON), "it was locked out");
 }
 
 #[test]
-#[should_panic(expected = "it was locked out")] // Known bug: liar-blocks-a-settle
 fn so_do_those_that_never_stop_coming() {
     assert!(is_saved_between_jams(Duration::from_millis(10)), "it was locked out");
 }
 
 #[test]
-#[should_panic(expected = "run_until")] // Known bug: liar-blocks-a-settle
 fn a_signature_that_came_only_under_false_origins_still_burns_its_rival() {
     let mut scene = Scene::new(20);
     let (coin, stranger) = (scene.paid(100), scene.world.add_client());
