@@ -30,6 +30,7 @@ To refuse only beside a nameless payment proves nothing, since a stall can hide 
 `a_payouts_name_belongs_to_one_file_before_during_and_after_a_stall` and `the_register_takes_no_page_that_was_planned_before_its_next_place_stalled` are in `crates/wallet/tests/wallet/unread_pages.rs`,
 and `a_readable_late_row_does_not_make_the_hidden_first_rows_new` is in `crates/wallet-cli/src/payout/tests.rs`.
 There, `a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id` had required that an unlike late row is paid under its `--id`. It now requires a refusal, and pays the row under a new one.
+The older guard that it had reached is now tested by `a_file_that_is_booked_in_part_books_no_row_that_may_be_a_hidden_late_one`.
 
 **Cost.** Each `--id` leaves up to seven small slots for good, and takes two more round trips. Earlier releases never look at them. Beside any unread place, even an empty one, late rows need a new `--id`.
 So does a file that was edited after a run claimed the name and was killed. Beside two unread places every new payout needs `--again`. An `--id` with four stalled slots books nothing.
@@ -40,5 +41,7 @@ So does a file that was edited after a run claimed the name and was killed. Besi
 A restored copy then sees just what it would if another `--id` had paid the same rows, which `--again` must pay. So only a refusal of all payouts would be safe.
 `again_pays_no_row_twice_whose_booking_and_record_are_hidden` and `again_does_not_take_a_hidden_late_row_for_another_payout`, in `crates/wallet-cli/src/payout/tests.rs`, are expected to fail.
 
-**A race, found by reading and never seen.** One copy claims a name while the archive's next place is stalled. Before it books, the cell reopens, and a second copy books another file of that name in that place.
-The first still takes the place for stalled, and books in the one after, before the second has written there. Neither has seen the other. It has no test.
+**A race, found by reading and never seen on real processes.** One copy claims a name while the archive's next place is stalled. Before it books, the cell reopens, and a second copy books another file of that name in that place.
+The first still takes the place for stalled, and books in the one after, before the second has written there. Neither has seen the other.
+`two_files_of_one_name_do_not_book_unseen_by_each_other_as_a_cell_reopens`, in `crates/wallet/tests/wallet/unread_pages.rs`, is expected to fail.
+No fix was tried. A second look at the claim would come after the booking, which any later run of that file pays, so it would also need a way to withdraw one.

@@ -9,6 +9,8 @@
 //! Generation 0 of each is decided for one file, and sharing moves it on. Both need a majority of the
 //! slots. So a claim holds only if no other file has claimed or shared the name.
 
+use std::collections::BTreeSet;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use thistle_client::Decision;
@@ -51,12 +53,13 @@ impl Wallet {
         .await
     }
 
+    /// The eighth that is left out differs from name to name, so a stalled half spares every other name.
     fn slots_of<'a>(&self, name: &'a str) -> impl Iterator<Item = Lasting<'a>> {
-        (0..SLOTS).map(move |eighth| {
-            let mut slots = (0..).map(|number| Lasting::Deed(name, number));
-            let slot = slots.find(|slot| self.address_of(slot).0.0[0] >> 5 == eighth);
-            slot.expect("one key in eight is there")
-        })
+        let mut eighths = BTreeSet::new();
+        (0..)
+            .map(move |number| Lasting::Deed(name, number))
+            .filter(move |slot| eighths.insert(self.address_of(slot).0.0[0] >> 5))
+            .take(SLOTS.into())
     }
 
     /// Ends as soon as a majority agrees, or none can.

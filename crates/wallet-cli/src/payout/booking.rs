@@ -91,7 +91,7 @@ impl<'a> Run<'a> {
             let mut doubtful: BTreeSet<_> = booked.filter(|_| is_short).collect();
             if !may_sync {
                 doubtful.retain(|id| under_way.contains(id));
-                doubtful.extend(self.unwanted(&plan, &past, under_way));
+                doubtful.extend(self.unwanted(&plan, under_way));
             }
             let known = paid.len();
             paid.extend(self.refuse(doubtful)?);
@@ -138,8 +138,8 @@ impl<'a> Run<'a> {
         }
         ensure!(
             deed == Deed::Granted,
-            "stalled cells hold the record of whether --id {name:?} has been used. Wait for them to \
-             reopen. Or pay only the rows that no earlier file had, with a new --id"
+            "stalled cells hold the record of whether --id {name:?} has been used. {}",
+            repeats::WITHOUT_THE_NAME
         );
         Ok(())
     }
@@ -183,13 +183,12 @@ impl<'a> Run<'a> {
         Ok(self.session.wallet.orders()?.into_iter().map(|order| order.id).collect())
     }
 
-    /// With `--ignore-unfinished`, the batches that other payouts have under way here. One that the
-    /// archive shows as paid was finished elsewhere, and is not for this run to find.
-    fn unwanted(&self, plan: &Plan, past: &Past, under_way: &BTreeSet<String>) -> Vec<String> {
+    /// With `--ignore-unfinished`, the batches that other payouts have under way here. That the archive
+    /// shows one as paid does not mean that a run has reported it: any copy's sync writes that record.
+    fn unwanted(&self, plan: &Plan, under_way: &BTreeSet<String>) -> Vec<String> {
         let ours: HashSet<_> = plan.batches.iter().map(|batch| &batch.booking.id).collect();
         let others =
             under_way.iter().filter(|id| Digest::in_id(id).is_some() && !ours.contains(id));
-        let others = others.filter(|id| !past.paid.contains(*id));
         others.filter(|_| self.args.leave.ignore_unfinished).cloned().collect()
     }
 

@@ -126,14 +126,20 @@ pub fn check(file: &File, plan: &Plan, past: &Past, leave: Leave) -> Result<BTre
     Ok(rivals)
 }
 
+/// What to do while a stall keeps a file from its `--id`. A file takes the name before it books, so an
+/// earlier one may have left nothing else behind.
+pub const WITHOUT_THE_NAME: &str = "Run this again when the stall has ended, or take two steps. An \
+    earlier file may have stopped before it paid anything: if its rows are owed, first finish it as it \
+    was, with its --id. Once that has succeeded, pay only the rows that no earlier file had, from a file \
+    of their own with a new --id";
+
 /// A second file of one name tells its new rows from the first file's only by the bookings, so it must
 /// have read them all. No option waives this.
 pub fn ensure_name_may_be_shared(plan: &Plan, past: &Past) -> Result<()> {
     ensure!(
         past.after_gaps.is_none(),
         "{} was begun with another file, and a stalled cell holds part of this wallet's archive, where \
-         any of these rows may be booked. Wait for it to reopen. Or pay only the rows that no earlier \
-         file had, from a file of their own with a new --id",
+         any of these rows may be booked. {WITHOUT_THE_NAME}",
         plan.payout
     );
     Ok(())

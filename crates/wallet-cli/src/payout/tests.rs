@@ -636,11 +636,23 @@ fn a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id() {
         for late in [(2, 25), (3, 20), (3, 30)] {
             let error = treasury.try_refusal("march", &[(1, 10), late], leave);
             assert!(error.contains("another file, and a stalled cell"), "{error}");
+            assert!(error.contains("first finish it as it was"), "{error}");
         }
         assert_eq!(treasury.pay("march", &[(1, 10), (2, 20)]), 0);
         assert_eq!(treasury.pay("march-late", &[(3, 30)]), 1);
         assert_eq!(treasury.pay("difference", &[(2, 5)]), 1);
     }
+}
+
+#[test]
+fn a_file_that_is_booked_in_part_books_no_row_that_may_be_a_hidden_late_one() {
+    let (mut treasury, file) = (Treasury::default(), [&[(1, 10); 500][..], &[(1, 20)]].concat());
+    treasury.run("march", &file, Leave::default(), 1).unwrap();
+    let (unbooked, _) = treasury.past.bookings.pop().unwrap().rows[0];
+    treasury.run("bonus", &[(2, unbooked.units)], AGAIN, 9).unwrap();
+    treasury.hide_last_booking();
+    let error = treasury.try_refusal("march", &file, Leave { again: true, ..IGNORE });
+    assert!(error.contains("1 of its rows may change rows of"), "{error}");
 }
 
 #[test]
@@ -651,6 +663,7 @@ fn a_paid_row_of_a_hidden_payout_that_was_cut_short_is_not_changed_under_its_id(
     treasury.hide_last_booking();
     treasury.past.end.may_be_hidden = false;
     treasury.refuses("march", &[(1, 11)], "stalled cell");
+    assert!(treasury.try_refusal("march", &[(1, 11)], AGAIN).contains("may change rows of"));
     assert_eq!(treasury.run("bonus", &[(2, 11)], AGAIN, 9).unwrap(), 1);
 }
 

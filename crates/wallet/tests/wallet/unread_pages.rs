@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use thistle_crypto::hash;
+use thistle_crypto::{Hash, hash};
 use thistle_money::{Address, Amount, WalletAddress};
 use thistle_wallet::bookings::{self, Booking, Digest, Name};
 use thistle_wallet::{Balance, Cancelled, Deed, Payment, Wallet, WalletError, address_of};
@@ -320,10 +320,10 @@ fn a_payouts_name_belongs_to_one_file_before_during_and_after_a_stall() {
     let lost = scene.town.world.group(scene.place)[..3].to_vec();
     let is_hit = |name: &String| {
         let slots = (0..u32::MAX).map(|it| lasting(&scene.town, scene.shop.name, (4u8, name, it)));
-        let slot = slots.into_iter().find(|it| it.0.0[0] >> 5 == scene.place.0.0[0] >> 5).unwrap();
-        lost.iter().all(|node| scene.town.world.group(slot).contains(node))
+        let mut eighths = BTreeSet::new();
+        let mut slots = slots.filter(|it| eighths.insert(it.0.0[0] >> 5)).take(7);
+        slots.any(|slot| lost.iter().all(|node| scene.town.world.group(slot).contains(node)))
     };
-    assert!(scene.place.0.0[0] >> 5 < 7, "no name has a slot in the last eighth");
     let names: Vec<_> = (0..).map(|it| format!("run-{it}")).filter(is_hit).take(3).collect();
     let [early, shared, late] = [0, 1, 2].map(|it| &names[it]);
     let claim = |scene: &mut Scene, copy: &Holder, name: &String, file: &str| {
@@ -347,6 +347,59 @@ fn a_payouts_name_belongs_to_one_file_before_during_and_after_a_stall() {
             assert_eq!(deeds, [Deed::Contested, first], "{name}");
         }
     }
+}
+
+#[test]
+fn whichever_half_of_the_space_is_stalled_some_names_can_be_claimed() {
+    for half in [0, 1] {
+        let point = |byte: u8| Address(Hash([byte; 32]));
+        let loses_the_half = |town: &Town| {
+            let lost = town.world.group(point(half << 7))[..3].to_vec();
+            let is_hit = |it| lost.iter().all(|node| town.world.group(point(it)).contains(node));
+            (0..=u8::MAX).all(|it| is_hit(it) == (it >> 7 == half))
+        };
+        let mut towns = (1..200).map(|seed| Town::new(seed, 12, &[(PAYER, 1000)]));
+        let mut town = towns.find(loses_the_half).unwrap();
+        let payer = town.create(PAYER);
+        town.make_hole(point(half << 7));
+        let claim = |number| {
+            let (wallet, name) = (payer.wallet.clone(), format!("run-{number}"));
+            let file = Digest::of(Some(&name), &[]);
+            town.world.block_on(payer.id, async move { wallet.claim_name(&name, file).await })
+        };
+        let deeds: Vec<_> = (0..12).map(claim).map(Result::unwrap).collect();
+        assert!(deeds.contains(&Deed::Granted) && deeds.contains(&Deed::Stalled), "{deeds:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "both files are booked")] // Known bug: again-repays-hidden-rows
+fn two_files_of_one_name_do_not_book_unseen_by_each_other_as_a_cell_reopens() {
+    let mut scene = Scene::new(0);
+    let (one, other) = (scene.copy(), scene.copy());
+    let [first, second] = ["first", "second"].map(|file| Digest::of(Some(file), &[]));
+    let lost = scene.stall();
+    assert_eq!(scene.read(&one), Err(WalletError::UnreadPages));
+    let planned = one.wallet.register().unwrap().1;
+    let deed = scene.ask(&one, async move |wallet| wallet.claim_name("run", first).await);
+    assert_eq!(deed, Ok(Deed::Granted));
+
+    let id = one.id;
+    let cut = scene.town.world.filter(move |it| match it.from == id || it.to == id {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    scene.town.reopen(&lost);
+    assert_eq!(scene.read(&other), Ok(()));
+    scene.ask(&other, async move |wallet| {
+        let end = wallet.register().unwrap().1;
+        assert_eq!(wallet.claim_name("run", second).await, Ok(Deed::Contested));
+        assert_eq!(wallet.share_name("run").await, Ok(Deed::Granted));
+        assert!(wallet.extend_register(end, vec![2]).await.unwrap().is_some());
+    });
+    scene.town.world.lift(cut);
+    let end = scene.ask(&one, async move |wallet| wallet.extend_register(planned, vec![1]).await);
+    assert_eq!(end.unwrap(), None, "both files are booked");
 }
 
 /// Three copies, one of them served, collect and give out addresses while a hole opens and heals.
