@@ -20,3 +20,5 @@ Before the limit on strays, one real run in four did so too. That strays caused 
 **Cost.** On a full link, a member copies what it has missed up to 10 s later, and gives many strays back more slowly. A clogged client may resend up to 14 s after the links have cleared,
 and a transaction that is stuck holds up its next for up to a minute. Recovery is not quick: after a choke of 120 s, five virtual runs took from 70 s to a little over 3 minutes.
 With 32 nodes on 256 kbit/s, a virtual run with most of the fix had 88 payments left after 3 minutes.
+
+After a fault of several minutes this fix [did not suffice](fleet-never-clears-after-long-outage.md).

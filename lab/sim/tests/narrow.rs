@@ -23,6 +23,8 @@ struct Market {
     random: ChaCha8Rng,
     /// Payments that were ordered, and that their payees have yet to show.
     open: Rc<Cell<u32>>,
+    /// Whether payments have ids, as a server's do.
+    has_ids: bool,
 }
 
 impl Market {
@@ -54,7 +56,7 @@ impl Market {
             (id, wallet)
         };
         let wallets = (0..WALLETS).map(|number| number * COINS_EACH).map(wallet).collect();
-        Self { world, wallets, random: ChaCha8Rng::seed_from_u64(seed), open }
+        Self { world, wallets, random: ChaCha8Rng::seed_from_u64(seed), open, has_ids: false }
     }
 
     /// Orders a payment every `gap`, for ten seconds.
@@ -65,6 +67,7 @@ impl Market {
                 (payer + self.random.random_range(1..self.wallets.len())) % self.wallets.len();
             let mut payment = Payment::to(self.wallets[payee].1.address(), Amount::TOKEN);
             payment.recipients[0].memo = "goods".to_owned();
+            payment.id = self.has_ids.then(|| format!("p{}", self.random.random::<u64>()));
             let (id, wallet) = self.wallets[payer].clone();
             self.world.spawn(id, async move { wallet.send(payment).await });
             self.open.update(|count| count + 1);
@@ -92,6 +95,35 @@ fn a_fleet_on_narrow_links_with_deep_queues_recovers_from_a_choke() {
     assert!(has_recovered, "{} payments still wait", market.open.get());
     (0..3).for_each(|_| market.trade(gap));
     assert!(market.open.get() < 10, "the links have filled again");
+}
+
+/// The same fleet is down for 5 minutes, and then has as many `minutes` to clear what has piled up.
+fn recover_from_a_long_outage(mut market: Market, minutes: u32) {
+    let (nodes, gap) = (market.world.nodes(), Duration::from_millis(200));
+    market.world.narrow(&nodes, Width { kbit_per_s: 1000, queue: QUEUE });
+    market.trade(gap);
+    nodes.iter().for_each(|id| market.world.crash(*id));
+    (0..30).for_each(|_| market.trade(gap));
+    assert!(market.open.get() >= 1500);
+    nodes.iter().for_each(|id| market.world.restart(*id));
+    let has_recovered = (0..6 * minutes).any(|_| {
+        market.trade(gap);
+        market.open.get() < 10
+    });
+    assert!(has_recovered, "{} payments still wait", market.open.get());
+}
+
+#[test]
+#[should_panic(expected = "payments still wait")] // Known bug: fleet-never-clears-after-long-outage
+fn a_fleet_on_narrow_links_recovers_from_a_long_outage() {
+    recover_from_a_long_outage(Market { has_ids: true, ..Market::new(16, 0) }, 5);
+}
+
+/// Orders without ids gather into transactions of a hundred and more.
+#[test]
+#[should_panic(expected = "payments still wait")] // Known bug: fleet-never-clears-after-long-outage
+fn so_does_one_whose_orders_have_no_ids() {
+    recover_from_a_long_outage(Market::new(16, 0), 5);
 }
 
 /// No link is full. With two members down, a quorum needs every datagram of the other five.
