@@ -96,6 +96,17 @@ fn a_waiting_batch_whose_name_cannot_be_checked_is_in_doubt_until_its_id_is_canc
 }
 
 #[test]
+#[should_panic(expected = "it said that all else was stopped")] // Known bug: cancel-says-all-else-is-stopped
+fn a_finished_file_of_the_name_hides_no_doubt_about_another() {
+    let (mut town, [payer, _, shop]) = scene();
+    pay(&mut town, &payer, batches("wages", 2, &shop).remove(0));
+    let batch = batches("wages", ROWS_PER_BATCH + 1, &shop).remove(0);
+    let payer = leave_waiting(&mut town, payer, batch);
+    let answer = cancel(&mut town, &payer, "wages");
+    assert_eq!(answer, Cancelled::MayBeOldPayout, "it said that all else was stopped");
+}
+
+#[test]
 #[should_panic(expected = "it paid after the cancel")] // Known bug: cancel-denies-old-payout
 fn a_cancel_at_another_copy_stops_the_batch_that_waits() {
     let (mut town, [first, second, shop]) = scene();
