@@ -9,6 +9,7 @@ If that release had been killed with a batch waiting, `cancel` at another copy s
 
 **Fix.** The wallet also gathers the unbooked batches that have paid or that wait in this copy (`order/unbooked.rs`). Their ids hold a digest of the name and all the rows, so a file that is
 all there confirms or refutes the name. Its batches then count like booked ones. If some are missing, the cancel stops the id alone, and answers `MayBeOldPayout`. The command's own guard is gone.
+At first [a paid file of the name hid that doubt](cancel-says-all-else-is-stopped.md).
 
 **Still open.** A batch that waits on another folder's disk has left nothing on the network. One that paid and was not archived has left amounts, and an id that cannot be derived without the rows.
 No copy can find either from the name, and the old order looks at no name before it pays. The command's answer says so, and the changelog has the step. The API's and the library's "not paid" cannot say it:
@@ -17,7 +18,7 @@ to fail instead, every cancel of every wallet would have to fail.
 **Tests.** `crates/wallet/tests/wallet/old_payouts.rs`, where `a_cancel_at_another_copy_stops_the_batch_that_waits` is marked as expected to fail, and
 `a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits` in `crates/thistle/tests/commands/upgrade.rs`. That replaces a test which asked that the same cancel should fail and name the batch.
 
-**Cost.** Each cancel reads the receipts of the wallet's payouts twice, and the history's entry for each unbooked row. An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
+**Cost.** Each cancel reads the receipts of the wallet's payouts twice, and a run [keeps the unbooked rows in memory](cancels-freeze-an-upgraded-server.md). An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
 which looks the same. A cancel then fails unless this copy has ordered the id as a payment, although the id is stopped. That exception is wrong if the id is also that payout's name.
 
 **Not chosen.** Ending the doubt once the payout's first missing batch is cancelled. A repeat of a cancel that had said "too late" would then say "not paid".

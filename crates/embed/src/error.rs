@@ -81,9 +81,9 @@ pub enum Error {
     },
     /// A cancel has stopped its id, but cannot tell whether that is the name of an old payout.
     #[error(
-        "no payment with this id has been made, and it is stopped. But a payout that release 0.2.0 or \
-         earlier began may be unfinished, and its --id is not recorded. If you mean that one, it is NOT \
-         stopped, and may have paid: see `history` in the folder that ran it, and `cancel` the ids that wait"
+        "no single payment with this id has been made, and it is stopped. But a payout with this --id may \
+         have paid. And one that release 0.2.0 or earlier began may be unfinished, with no --id recorded. \
+         If you mean that one, it is NOT stopped: see `history` in the folder that ran it, and `cancel` the ids that wait"
     )]
     MayBeOldPayout,
     /// The wallet's receipts do not begin with those that the cursor stands for.

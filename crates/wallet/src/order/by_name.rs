@@ -39,7 +39,8 @@ pub enum Cancelled {
     /// not stopped until this copy can read them, and may have paid.
     MayMissBatches,
     /// No payment has this id. But a payout of release 0.2.0 or earlier has paid some batches, or waits
-    /// here, and nothing shows whether this is its name. It is not stopped.
+    /// here, and nothing shows whether this is its name. It is not stopped. Other batches of the name
+    /// are, unless they had paid.
     MayBeOldPayout,
 }
 
@@ -172,7 +173,8 @@ impl Wallet {
         if !new.is_empty() && self.holds_record(cancel)? {
             self.change(|books| books.save_name_cancel(cancel))?;
         }
-        Ok((new, unbooked.has_nameless))
+        // A file that this cancel has recognised no longer shows its name once a batch is stopped.
+        Ok((new, unbooked.nameless.iter().any(|id| !cancel.batches.contains(id))))
     }
 
     fn holds_record(&self, cancel: &NameCancel) -> Result<bool, WalletError> {
@@ -220,7 +222,9 @@ impl Wallet {
         Ok(match paid + more {
             _ if is_paid => Cancelled::Paid,
             _ if !is_whole => Cancelled::MayMissBatches,
-            0 if has_nameless && !self.is_payments_id(&name)? => Cancelled::MayBeOldPayout,
+            paid if has_nameless && (paid > 0 || !self.is_payments_id(&name)?) => {
+                Cancelled::MayBeOldPayout
+            }
             0 => Cancelled::Unpaid { batches },
             paid => Cancelled::PayoutPaid { paid, batches },
         })

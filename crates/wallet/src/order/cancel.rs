@@ -62,6 +62,7 @@ pub(crate) struct Cancels {
     /// Notified when a cancel is stored, and when it has its verdict.
     changed: Notify,
     pub observer: RefCell<Option<Observer>>,
+    pub(super) paid_rows: super::unbooked::PaidRows,
 }
 
 impl Wallet {

@@ -96,7 +96,6 @@ fn a_waiting_batch_whose_name_cannot_be_checked_is_in_doubt_until_its_id_is_canc
 }
 
 #[test]
-#[should_panic(expected = "it said that all else was stopped")] // Known bug: cancel-says-all-else-is-stopped
 fn a_finished_file_of_the_name_hides_no_doubt_about_another() {
     let (mut town, [payer, _, shop]) = scene();
     pay(&mut town, &payer, batches("wages", 2, &shop).remove(0));
