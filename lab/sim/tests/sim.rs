@@ -167,7 +167,6 @@ fn so_does_one_that_was_choked_for_longer() {
 
 /// In this storm a node on a full link asks two members that it had given up, just before they return.
 #[test]
-#[should_panic(expected = "stale_hole")] // Known bug: strained-node-skips-a-check
 fn a_node_on_a_full_link_drops_a_cell_whose_members_return_while_it_awaits_them() {
     let report = search(9_710_710..9_710_711, None);
     assert_eq!(report.violations, 0, "{:#?}", report.failures);

@@ -72,15 +72,18 @@ impl Inquiry {
     pub fn step(&mut self, shared: &mut Shared, step: Duration, questions: &mut Pacer) {
         let now = shared.now;
         self.reports.retain(|_, (at, _)| now - *at < step * STEPS_REMEMBERED);
-        let pause = step * if shared.strain.is_strained(now) { STEPS_PER_STRAINED_TRY } else { 1 };
+        let is_strained = shared.strain.is_strained(now);
+        let pause = step * if is_strained { STEPS_PER_STRAINED_TRY } else { 1 };
         self.asked.retain(|key, (tries, asked_at)| {
             if now - *asked_at < pause {
                 return true;
             }
             let peer = shared.roster().get(key).map(|seat| seat.peer()).filter(|_| *tries < TRIES);
+            // A check leaves out whoever is awaited, so a long wait must end with a question.
+            let ends_long_wait = is_strained && *tries + 1 == TRIES;
             match peer {
                 // The dead are asked by every node for ever, so once will do. They get as long to answer.
-                Some(_) if matches!(self.reports.get(key), Some((_, None))) => {
+                Some(_) if !ends_long_wait && matches!(self.reports.get(key), Some((_, None))) => {
                     (*tries, *asked_at) = (*tries + 1, now);
                 }
                 Some(peer) if questions.is_free(now) => {
