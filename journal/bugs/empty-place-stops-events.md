@@ -32,6 +32,7 @@ The place is still unread, and all events wait, if no run that can answer for it
 
 - the server lay killed when the stall began, or was restored since;
 - the server [was killed](restart-at-onset-stops-events.md) before the cell was listed;
+- the server's [first page since a clean restart](clean-restart-then-early-sale.md) was written after the stall began, and before the cell was listed;
 - the last page is from an earlier release's server or another copy that is gone, or a command has written since the server last started;
 - the server first started after the stall began;
 - the server was restored [beside a stalled flag](writer-closes-a-hidden-page.md);

@@ -11,6 +11,7 @@ Once it had made another, it answered 404, and gave the reference out with other
 
 **Fix.** A writer with a stalled or unread place ahead now reads the flags (`pages_ahead` in `gaps.rs`). If one names a later place, it writes an empty page, which closes and leases nothing.
 A restored store also closes and leases none of those places while a flag does not answer, until it has once read both.
+That still took [a silent flag](cut-link-closes-a-hidden-page.md) as unraised, which a later fix ended.
 
 **Test.** `a_writer_closes_no_stalled_place_that_a_flag_may_tell_of`. One run of the tester's script had no such shop among 200.
 

@@ -38,6 +38,7 @@ pub(crate) enum Ahead {
 
 impl Wallet {
     /// For the writer of place `number`, who may close or lease later places only if they hold no page.
+    /// It fails while a flag that is not known to be stalled gives no answer.
     pub(crate) async fn pages_ahead(
         &self,
         number: u64,
@@ -46,9 +47,11 @@ impl Wallet {
         if !is_next_stalled && self.read(|books| Ok(books.places.unread.last() <= Some(&number)))? {
             return Ok(Ahead::None);
         }
-        let gaps = self.read_gaps().await;
-        Ok(if gaps.flagged > number {
+        let (gaps, is_silent) = self.read_flags().await;
+        Ok(if self.read(|books| Ok(books.places.flagged))? > number {
             Ahead::Flagged
+        } else if is_silent {
+            return Err(WalletError::Unavailable);
         } else if gaps.end > number && self.read(|books| Ok(books.places.may_lack_a_flag))? {
             Ahead::Unknown
         } else {
@@ -91,6 +94,11 @@ impl Wallet {
     }
 
     pub(crate) async fn read_gaps(&self) -> Gaps {
+        self.read_flags().await.0
+    }
+
+    /// Also tells whether a flag gave no answer although its cell is not listed.
+    async fn read_flags(&self) -> (Gaps, bool) {
         let client = self.client();
         let read = async |flag: Lasting<'static>| {
             let owner = self.0.keys.public_owner(&flag);
@@ -113,10 +121,15 @@ impl Wallet {
         let end = if flags.contains(&None) { u64::MAX } else { flagged };
         let has_caught_up =
             |it: &Books| Ok(it.places.may_lack_a_flag && end <= it.totals.next_page);
+        // A failure has stopped the wallet, which every later call reports.
+        if self.read(|books| Ok(books.places.flagged < flagged)) == Ok(true) {
+            let _ = self.change(|books| books.set_flagged(flagged));
+        }
         if self.read(has_caught_up) == Ok(true) {
-            // A failure has stopped the wallet, which every later call reports.
             let _ = self.change(|books| books.set_may_lack_a_flag(false));
         }
-        Gaps { flagged, end }
+        let is_silent = (self.gap_flags().iter().zip(flags))
+            .any(|(flag, read)| read.is_none() && !self.is_slot_stalled(flag));
+        (Gaps { flagged, end }, is_silent)
     }
 }

@@ -12,6 +12,7 @@ use crate::summaries::Summary;
 /// An unread place to its summary.
 const SUMMARIES: Table = Table(37);
 const ABANDONED: &[u8] = b"abandoned";
+const FLAGGED: &[u8] = b"flagged";
 const KNOWN: &[u8] = b"known";
 const LEASED: &[u8] = b"leased";
 const MAY_LACK_A_FLAG: &[u8] = b"may-lack-a-flag";
@@ -35,6 +36,8 @@ pub(crate) struct Places {
     pub vacated: Option<Range<u64>>,
     /// Leased places that have no line of an invoice but these, and never will.
     pub abandoned: BTreeMap<u64, Items>,
+    /// The highest place that this store has seen a flag of `gaps` name.
+    pub flagged: u64,
     /// The store was restored, and has yet to see both flags of `gaps` lie within the pages that it has.
     pub may_lack_a_flag: bool,
     /// Some page's writer had seen all places before this one decided.
@@ -68,6 +71,7 @@ impl Books {
         self.places.leased = self.store.load(HOLES, LEASED)?;
         self.places.vacated = self.store.load(HOLES, VACATED)?;
         self.places.abandoned = self.store.load(HOLES, ABANDONED)?.unwrap_or_default();
+        self.places.flagged = self.store.load(HOLES, FLAGGED)?.unwrap_or(0);
         self.places.may_lack_a_flag = self.store.load(HOLES, MAY_LACK_A_FLAG)?.unwrap_or(false);
         if self.totals.restoring && !self.places.may_lack_a_flag {
             self.set_may_lack_a_flag(true);
@@ -116,6 +120,11 @@ impl Books {
     pub fn set_needs_review(&mut self, needs_review: bool) {
         self.places.needs_review = needs_review;
         self.store.save(HOLES, NEEDS_REVIEW, &needs_review);
+    }
+
+    pub fn set_flagged(&mut self, number: u64) {
+        self.places.flagged = number;
+        self.store.save(HOLES, FLAGGED, &number);
     }
 
     pub fn set_may_lack_a_flag(&mut self, may_lack: bool) {

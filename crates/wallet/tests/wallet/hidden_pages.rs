@@ -461,8 +461,8 @@ fn terms_that_lost_to_an_unanswered_page_count_at_no_copy() {
 }
 
 /// A server passes over place 1, and bills in place 2. Then the first reopens, and the second stalls, with
-/// the one flag that the server could raise or without. A copy goes on, and must not deny the invoice.
-fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
+/// the one flag that the server could raise or without. Gives a copy that has just synced.
+fn copy_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) -> (Town, Holder) {
     let places = |town: &Town, name| [1, 2].map(|it| page(town, name, it));
     let mut scene = Scene::with_wallet(2..3, |town, name| {
         let others = Vec::from_iter(
@@ -491,8 +491,18 @@ fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
     let copy = if is_restored { scene.town.restore(name) } else { standby };
     scene.town.sync(&copy);
     assert_eq!(scene.town.read_archive(&copy), Err(WalletError::UnreadPages));
-    scene.town.attach(&copy, "invoice:next", 1);
-    let read = scene.town.read_archive(&copy);
+    (scene.town, copy)
+}
+
+fn write_before_a_hidden_page(is_flag_hidden: bool, is_restored: bool) {
+    let (mut town, copy) = copy_before_a_hidden_page(is_flag_hidden, is_restored);
+    assert_writing_closes_no_page(&mut town, &copy);
+}
+
+/// The copy goes on, and must not deny the invoice.
+fn assert_writing_closes_no_page(town: &mut Town, copy: &Holder) {
+    town.attach(copy, "invoice:next", 1);
+    let read = town.read_archive(copy);
     assert_eq!(copy.wallet.attachment(MEMO), Ok(None), "the page is in sight");
     assert_eq!(read, Err(WalletError::UnreadPages), "a page is closed");
 }
@@ -508,6 +518,57 @@ fn a_writer_closes_no_stalled_place_that_a_flag_may_tell_of() {
 #[should_panic(expected = "a page is closed")] // Known bug: writer-closes-a-hidden-page
 fn neither_does_one_that_was_away_while_that_flag_was_raised() {
     write_before_a_hidden_page(true, false);
+}
+
+#[test]
+fn a_writer_closes_no_place_while_the_flags_are_silent() {
+    let (mut town, copy) = copy_before_a_hidden_page(false, false);
+    let flags = flags(&town, copy.name).to_vec();
+    let cut = silence(&mut town, &copy, flags);
+    copy.wallet.go_online();
+    assert!(copy.wallet.attach("invoice:early".into(), vec![1]).unwrap());
+    town.world.run_for(Duration::from_secs(120));
+    town.world.lift(cut);
+    assert_writing_closes_no_page(&mut town, &copy);
+}
+
+#[test]
+fn a_writer_heeds_a_flag_that_has_stalled_since_its_store_read_it() {
+    let (mut town, copy) = copy_before_a_hidden_page(false, false);
+    town.make_hole(flags(&town, copy.name)[1]);
+    let copy = town.run_again(&copy);
+    town.sync(&copy);
+    assert_writing_closes_no_page(&mut town, &copy);
+}
+
+/// The cell of the first place after the server's lease stalls, just before a sale.
+fn sell_at_the_onset_of_a_stall_beyond_the_lease(is_restarted: bool) {
+    let half = |town: &Town, name, place| page(town, name, place).0.0[0] >> 7;
+    let mut scene =
+        Scene::with_wallet(2..3, |town, name| half(town, name, 1) != half(town, name, 2));
+    scene.serve();
+    scene.take(&[Step::Other]);
+    if is_restarted {
+        scene.stop();
+        scene.open_shop();
+    }
+    scene.lost = scene.town.world.group(page(&scene.town, scene.first.name, 2))[..3].to_vec();
+    scene.lost.iter().for_each(|node| scene.town.world.crash(*node));
+    assert!(scene.first.wallet.attach("invoice:early".into(), terms(Some(1))).unwrap());
+    scene.town.go_online(&scene.payer);
+    scene.town.world.run_for(Duration::from_secs(90));
+    scene.assert_sale_is_told();
+}
+
+#[test]
+fn a_server_tells_of_a_sale_that_follows_one_at_the_onset_of_a_stall() {
+    sell_at_the_onset_of_a_stall_beyond_the_lease(false);
+}
+
+#[test]
+#[should_panic(expected = "a paid invoice has no event")] // Known bug: clean-restart-then-early-sale
+fn so_does_one_that_has_written_nothing_since_a_clean_restart() {
+    sell_at_the_onset_of_a_stall_beyond_the_lease(true);
 }
 
 #[test]
