@@ -83,6 +83,8 @@ pub(crate) struct Exchange {
     queue: Rc<Queue>,
     /// Held until a majority has served the request.
     place: Option<Place>,
+    /// Its place among all of the host's requests, which is held as long.
+    wire_place: Option<Place>,
     /// Held until a majority has answered, if the request or its replies are large.
     load: Option<Load>,
     routes_version: u64,
@@ -133,6 +135,7 @@ impl Exchange {
         let (lane, routes_version) = (Lane::of(&request), client.routes_version());
         let queue = client.queue(group.id(), lane);
         let place = client.await_turn(&queue, lane).await?;
+        let wire_place = client.await_turn(&client.wire(), lane).await?;
         let load = client.await_link(&request).await?;
         if client.routes_version() != routes_version {
             group = client.find_group(address).await?;
@@ -150,6 +153,7 @@ impl Exchange {
             mailbox: Mailbox::default(),
             queue,
             place: Some(place),
+            wire_place: Some(wire_place),
             load,
             routes_version: client.routes_version(),
             regroups: 0,
@@ -389,7 +393,8 @@ impl Exchange {
             self.queue.halve(now);
         } else if count(false) >= quorum.majority() && self.place.take().is_some() {
             self.queue.served(now, self.started);
-            self.comeback = None;
+            self.client.wire().worked_at.set(now);
+            (self.comeback, self.wire_place) = (None, None);
         }
         if count(true) > 0 && self.comeback.is_none() {
             let (tries, sent_at) = self.comebacks;
