@@ -13,5 +13,6 @@ The same happened if the flag's cell had stalled since the store read it.
 **Fix.** The offer fails, and is repeated, while a flag is silent and its cell is not listed. The store also keeps the highest flag that it has read. Only the owner can raise a flag, and none falls.
 
 **Tests.** In `hidden_pages.rs`: `a_writer_closes_no_place_while_the_flags_are_silent` and `a_writer_heeds_a_flag_that_has_stalled_since_its_store_read_it`.
+One run of the tester's script had no such shop among 12 with a cut.
 
 **Cost.** A page that has a stalled or unread place ahead waits until each flag answers or is listed. The wallet's store has one more value, which is 0 in a store that lacks it.
