@@ -18,3 +18,5 @@ in `lab/sim/tests/narrow.rs`, has 42 payments waiting after 3 minutes, and 190 w
 **Cost.** A path that has just grown long passes for a clog until 128 answers have been timed, and for 30 s more. Real payments then took up to 31 s, and a virtual backlog was gone after 90 to 120 s.
 A process that starts in the middle of a clog knows no quicker answers, and so is only strained: it resends more often than those that ran before. So is one whose answers all stand in equally full queues.
 A choked fleet recovers as before: in 60 to 151 s in five real runs, and in 60 to 141 s in four without this fix.
+
+It is [still open for a path whose delay varies](jitter-counts-as-a-clog.md).

@@ -10,8 +10,8 @@ Each repeat prolonged that. So one signature held all 8, and the true spend, or 
 
 **Fix.** Such a write gives up its place if another of the same transaction is on disk, which then stays at least as long.
 
-**Tests.** The three in `crates/node/tests/node/false_origins.rs`, which all fail without it. In one, the false origins come every 10 ms on round trips of 80 ms, and the true spend gets in between them.
+**Tests.** Three in `crates/node/tests/node/false_origins.rs` fail without it. The finder's script can no longer fill the places. Another tester's adapted copy fails before the fix, and passes after it. In one, the false origins come every 10 ms on round trips of 80 ms, and the true spend gets in between them.
 
-**Tried and left out.** Taking a place from a sender that has several. No test needed it. A faster flood than that one may still delay the true spend, and was not tried at that round trip.
+**Tried and left out.** Taking a place from a sender that has several. No test needed it. [A flood from many addresses](false-origins-still-delay-a-settle.md) still delays the true spend.
 
 **Cost.** If a spend's true origin fails while a false one is kept, only the false one is checked again. The writer has been refused by then, and must send it again in any case.

@@ -210,6 +210,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "jitter passes for a clog")] // Known bug: jitter-counts-as-a-clog
+    fn nor_is_one_that_has_been_long_and_unsteady_for_five_minutes() {
+        let (strain, now) = (&mut Strain::default(), &mut Time(0));
+        hear(strain, now, 20, Some(80));
+        // A wallet that pays now and then hears few answers.
+        for took_ms in (700..1300).step_by(50).cycle().take(3000) {
+            *now = *now + Duration::from_millis(100);
+            strain.answered(*now, Some(Duration::from_millis(took_ms)));
+        }
+        assert!(!strain.is_clogged(*now), "jitter passes for a clog");
+    }
+
+    #[test]
     fn nor_is_loss_on_a_long_path() {
         let (strain, now) = (&mut Strain::default(), &mut Time(0));
         hear(strain, now, 5, None);

@@ -12,6 +12,7 @@ use crate::{SOON, Scene, is_burnt};
 
 /// As many as one key has places.
 const ORIGINS: u64 = 8;
+const ROUND_TRIP: Duration = Duration::from_millis(80);
 
 /// Sends `spend` to each of `members` under false origins.
 fn jam(scene: &mut Scene, stranger: Id, members: &[Id], spend: &Spend) {
@@ -34,20 +35,21 @@ fn jam_disks(scene: &mut Scene, stranger: Id, spend: &Spend) -> Vec<Id> {
     group
 }
 
-/// Whether a true spend is saved while the false origins are repeated after each `gap`.
-fn is_saved_between_jams(gap: Duration) -> bool {
+/// Whether a true spend is saved while so many `addresses` take turns, `gap` apart, to repeat the false origins.
+fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration) -> bool {
     let mut scene = Scene::new(20);
     let spend = scene.paid(100).pay(101).0;
-    let stranger = scene.world.add_client();
-    let group = jam_disks(&mut scene, stranger, &spend);
-    scene.world.set_links(Links { delay: Duration::from_millis(40), ..Links::default() });
+    let strangers = Vec::from_iter((0..addresses).map(|_| scene.world.add_client()));
+    let group = jam_disks(&mut scene, strangers[0], &spend);
+    scene.world.set_links(Links { delay: round_trip / 2, ..Links::default() });
     let (client, true_spend) = (scene.world.client(scene.client), spend.clone());
     let mut write = scene.world.spawn(scene.client, async move {
         client.sleep(SOON).await;
         client.write(&true_spend).await.is_ok()
     });
+    let mut turns = strangers.into_iter().cycle();
     loop {
-        jam(&mut scene, stranger, &group, &spend);
+        jam(&mut scene, turns.next().unwrap(), &group, &spend);
         scene.world.run_for(gap);
         if let Some(is_saved) = write.try_take() {
             return is_saved;
@@ -57,12 +59,19 @@ fn is_saved_between_jams(gap: Duration) -> bool {
 
 #[test]
 fn false_origins_that_have_failed_leave_a_place_for_the_true_one() {
-    assert!(is_saved_between_jams(SOON), "it was locked out");
+    assert!(is_saved_between_jams(1, SOON, ROUND_TRIP), "it was locked out");
 }
 
 #[test]
 fn so_do_those_that_never_stop_coming() {
-    assert!(is_saved_between_jams(Duration::from_millis(10)), "it was locked out");
+    assert!(is_saved_between_jams(1, Duration::from_millis(10), ROUND_TRIP), "it was locked out");
+}
+
+#[test]
+#[should_panic(expected = "it was locked out")] // Known bug: false-origins-still-delay-a-settle
+fn so_do_those_of_many_addresses_on_long_paths() {
+    let (gap, round_trip) = (Duration::from_millis(4), Duration::from_millis(200));
+    assert!(is_saved_between_jams(16, gap, round_trip), "it was locked out");
 }
 
 #[test]

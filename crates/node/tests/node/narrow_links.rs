@@ -108,25 +108,26 @@ fn fill_slot(world: &mut World, client: Id, number: u64) -> Address {
     address
 }
 
-/// The time for what the first node `lacks` and for some large slots, behind 2 Mbit/s and this `queue`.
-fn repair_behind(lacks: fn(usize) -> bool, queue: Duration, limit: Duration) -> Duration {
+/// The time for what the first node `lacks` and for some large slots, behind a link of this `width`.
+fn repair_behind(lacks: fn(usize) -> bool, width: Width, limit: Duration) -> Duration {
     let (mut world, node, addresses) = damaged(lacks);
     let client = world.add_client();
     let slots = Vec::from_iter((0..40).map(|number| fill_slot(&mut world, client, number)));
     world.set_links(Links::default());
-    let link = world.narrow(&[node], Width { kbit_per_s: 2000, queue });
+    let link = world.narrow(&[node], width);
     let took = restart(&mut world, node, &addresses, limit);
     assert!(slots.iter().all(|slot| item(&world, node, *slot, Kind::Slot).is_some()));
-    println!("{queue:?}: {} bytes, {took:?}", link.offered_bytes());
+    println!("{:?}: {} bytes, {took:?}", width.queue, link.offered_bytes());
     took
 }
 
 /// The brief allows 10 minutes, which is three times what this link needs for a history of 47 MB.
 /// The first queue holds a little less than one slot, and the second a third of one.
 fn keeps_pace_behind_a_short_queue(lacks: fn(usize) -> bool) {
-    let needed = repair_behind(lacks, Duration::MAX, Duration::from_secs(600));
+    let width = |queue| Width { kbit_per_s: 2000, queue };
+    let needed = repair_behind(lacks, width(Duration::MAX), Duration::from_secs(600));
     for (queue_ms, slack) in [(250, 3), (100, 4)] {
-        repair_behind(lacks, Duration::from_millis(queue_ms), needed * slack);
+        repair_behind(lacks, width(Duration::from_millis(queue_ms)), needed * slack);
     }
 }
 
@@ -138,6 +139,14 @@ fn a_copy_in_chunks_does_not_flood_a_short_queue() {
 #[test]
 fn a_comparison_of_ranges_does_not_flood_a_short_queue() {
     keeps_pace_behind_a_short_queue(|number| number % 10 == 0);
+}
+
+#[test]
+#[should_panic(expected = "unfinished after 600s")] // Known bug: narrow-repair-takes-four-times-its-link
+fn a_copy_that_a_narrower_link_carries_in_minutes_ends_within_ten_behind_a_short_queue() {
+    let width = |queue| Width { kbit_per_s: 500, queue };
+    repair_behind(|_| true, width(Duration::from_secs(4)), Duration::from_secs(200));
+    repair_behind(|_| true, width(Duration::from_millis(100)), Duration::from_secs(600));
 }
 
 /// 75 MB of large slots, over a path of 1 Gbit/s and 80 ms that loses this share of its datagrams.
