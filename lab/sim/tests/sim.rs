@@ -171,3 +171,11 @@ fn a_node_on_a_full_link_drops_a_cell_whose_members_return_while_it_awaits_them(
     let report = search(9_710_710..9_710_711, None);
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
 }
+
+/// In this storm a joiner is copied before its ticket is accepted, and a stall keeps that from happening.
+#[test]
+#[should_panic(expected = "both run")] // Known bug: unseated-copies-both-run
+fn one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat() {
+    let report = search(9_714_124..9_714_125, None);
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+}
