@@ -88,3 +88,8 @@ a refused payment. Minting promises nothing, so it now gives an id anyway, whose
 A test's first `send` on a fresh devnet once timed out. Devnets that started together could choose the same ports, since they only probed them, and now each holds a claim while
 it runs. But a taken port ends a devnet with "did not start", so that does not explain the time-out. With the claim, 600 fresh devnets, four at a time on a busy machine, all
 paid at once. The cause is unknown.
+
+## A step of the clock
+
+`shops` once broke `event_meaning`: a copy made two `sent` events without their payees under a minute after the payments, and `named` events later. The machine's date had stepped 98 s ahead during the run, as the dates of its
+invoices show. That wait of 2 minutes goes by the date, so that it outlasts a restart. Neither the rule nor the server was changed.

@@ -12,4 +12,6 @@ Release 0.3.0 took 6 s, and so does this one without the jitter or without the l
 **Fix.** None was tried. A low quantile in place of the quickest would end real clogs too, in which only a few answers are quick. Ending a clog when answers stay as slow although little is sent might work.
 A restart should avoid it, since a new run has never known the short path. That was not run.
 
+It also stands in the way of [a bound on a clogged client's requests](jittery-path-starves-a-wallet.md).
+
 **Test.** `nor_is_one_that_has_been_long_and_unsteady_for_five_minutes`, in that file, is expected to fail.

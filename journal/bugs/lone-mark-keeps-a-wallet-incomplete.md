@@ -22,3 +22,6 @@ A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the 
 **What it no longer holds up.** Invoices with other memos [are answered](waiting-notes-make-invoices-unknown.md), once the copy has been up to date since its restore.
 
 **Test.** `a_lone_mark_on_a_settle_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail.
+
+**A seed that may be of this kind.** In seed 9734686, at `8773fc62` and `bbdd250f`, `balance` fails after a machine is lost. The amounts are right, and the wallet stays incomplete while it asks after one key in a group with a silent liar.
+Whether that is this limit, which the oracle then fails to excuse, or another bug, was not traced.

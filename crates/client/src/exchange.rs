@@ -83,8 +83,6 @@ pub(crate) struct Exchange {
     queue: Rc<Queue>,
     /// Held until a majority has served the request.
     place: Option<Place>,
-    /// Its place among all of the host's requests, which is held as long.
-    wire_place: Option<Place>,
     /// Held until a majority has answered, if the request or its replies are large.
     load: Option<Load>,
     routes_version: u64,
@@ -135,7 +133,6 @@ impl Exchange {
         let (lane, routes_version) = (Lane::of(&request), client.routes_version());
         let queue = client.queue(group.id(), lane);
         let place = client.await_turn(&queue, lane).await?;
-        let wire_place = client.await_turn(&client.wire(), lane).await?;
         let load = client.await_link(&request).await?;
         if client.routes_version() != routes_version {
             group = client.find_group(address).await?;
@@ -153,7 +150,6 @@ impl Exchange {
             mailbox: Mailbox::default(),
             queue,
             place: Some(place),
-            wire_place: Some(wire_place),
             load,
             routes_version: client.routes_version(),
             regroups: 0,
@@ -393,8 +389,7 @@ impl Exchange {
             self.queue.halve(now);
         } else if count(false) >= quorum.majority() && self.place.take().is_some() {
             self.queue.served(now, self.started);
-            self.client.wire().worked_at.set(now);
-            (self.comeback, self.wire_place) = (None, None);
+            self.comeback = None;
         }
         if count(true) > 0 && self.comeback.is_none() {
             let (tries, sent_at) = self.comebacks;

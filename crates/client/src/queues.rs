@@ -1,5 +1,4 @@
-//! Where work waits until there is room for it: a transaction for the host, and a request for its group and
-//! then for the wire.
+//! Where work waits until there is room for it: a transaction for the host, and a request for its group.
 //!
 //! A request goes to all members at once or to none, since one that only some of them serve is
 //! wasted. And a payment's steps wait for each other for only a few seconds. If a whole backlog
@@ -26,11 +25,6 @@ use crate::{Client, Error, yield_now};
 const TRANSACTIONS: Window = Window::new(128, Duration::from_secs(8));
 /// Requests of one kind to one group. It halves when `f+1` members are busy, or slow.
 const REQUESTS: Window = Window::new(128, Duration::from_millis(1250));
-/// All of a host's requests together. Each payment has a note and a settle of its own, whatever
-/// transaction it shares, so only this keeps a backlog off full links. Nothing but a clog narrows it.
-const WIRE: Window = Window::new(1 << 16, Duration::from_secs(8));
-/// Room for the steps of one payment, and for others beside a request to a stalled cell.
-const LEAST_ON_WIRE: usize = 4;
 /// Loss makes a group slow too, so that counts only while more than a few requests are under way.
 const FEW_REQUESTS: usize = 16;
 /// No transaction starts while this many steps of others wait for their groups.
@@ -47,8 +41,6 @@ pub(crate) struct Queue {
     /// Held by the first who waits.
     head: Semaphore,
     window: Cell<Window>,
-    /// The room that it has however small the window is.
-    least: usize,
     /// How long a place outlasts its time in a clog, if the queue heeds clogs.
     clog_grace: Option<Duration>,
     /// The places that are taken, by number, and when each lapses.
@@ -69,13 +61,12 @@ pub struct Place {
 }
 
 impl Queue {
-    fn new(window: Window, least: usize, clog_grace: Option<Duration>) -> Rc<Self> {
+    fn new(window: Window, clog_grace: Option<Duration>) -> Rc<Self> {
         let (places, entered, freed, worked_at, works_since) = Default::default();
         let (head, window, quickest) = (Semaphore::new(1), Cell::new(window), Duration::MAX.into());
         Rc::new(Self {
             head,
             window,
-            least,
             clog_grace,
             places,
             entered,
@@ -140,8 +131,7 @@ impl Queue {
             if grace.is_some() {
                 self.halve(now);
             }
-            let size = self.window.get().size(now).max(self.least);
-            let grace = grace.unwrap_or_default();
+            let (size, grace) = (self.window.get().size(now), grace.unwrap_or_default());
             {
                 let mut places = self.places.borrow_mut();
                 if places.len() >= size {
@@ -198,7 +188,6 @@ impl Drop for Place {
 
 pub(crate) struct Queues {
     transactions: Rc<Queue>,
-    wire: Rc<Queue>,
     requests: HashMap<(GroupId, Lane), Rc<Queue>>,
     sweep_at: usize,
     /// Cloned by each step of a payment that has lately begun to wait for a group that works.
@@ -209,8 +198,7 @@ impl Default for Queues {
     fn default() -> Self {
         let (requests, held_up) = Default::default();
         Self {
-            transactions: Queue::new(TRANSACTIONS, 1, Some(CLOG_GRACE)),
-            wire: Queue::new(WIRE, LEAST_ON_WIRE, Some(Duration::ZERO)),
+            transactions: Queue::new(TRANSACTIONS, Some(CLOG_GRACE)),
             requests,
             sweep_at: SWEEP_AT_QUEUES,
             held_up,
@@ -235,11 +223,6 @@ impl Client {
         queue.take_place(self).await
     }
 
-    /// The queue that every request to a group passes.
-    pub(crate) fn wire(&self) -> Rc<Queue> {
-        Rc::clone(&self.shared.queues.borrow().wire)
-    }
-
     pub(crate) fn queue(&self, group: GroupId, lane: Lane) -> Rc<Queue> {
         let Queues { requests, sweep_at, .. } = &mut *self.shared.queues.borrow_mut();
         if requests.len() >= *sweep_at {
@@ -247,10 +230,10 @@ impl Client {
             requests.retain(|_, it| Rc::strong_count(it) > 1 || !it.window.get().is_whole(now));
             *sweep_at = SWEEP_AT_QUEUES.max(2 * requests.len());
         }
-        Rc::clone(requests.entry((group, lane)).or_insert_with(|| Queue::new(REQUESTS, 1, None)))
+        Rc::clone(requests.entry((group, lane)).or_insert_with(|| Queue::new(REQUESTS, None)))
     }
 
-    /// Waits for a place in a queue of requests, for as long as others in it are answered.
+    /// Waits for a place in a group's queue, for as long as the group keeps answering others.
     pub(crate) async fn await_turn(&self, queue: &Rc<Queue>, lane: Lane) -> Result<Place, Error> {
         let (start, mut place) = (self.now(), pin!(queue.enter(self)));
         let mut held_up = queue.hold_up(self, lane);
