@@ -1,6 +1,6 @@
 # The cost of the fixes
 
-Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets it, at `c9cc480`, beside 0.3.0 (`5785a8d`). [The last section](#three-loads-again-at-92798ac) repeats three loads at `92798ac`. Fixes that came after that are not measured.
+Release 0.4.0 only fixes bugs, and keeps each fix whatever it costs. This sets it, at `c9cc480`, beside 0.3.0 (`5785a8d`). Later sections repeat the runs, [last at `8773fc62`](#all-four-loads-again-at-8773fc62). Fixes that came after that are not measured.
 
 ## Method
 
@@ -178,4 +178,90 @@ Peak, Sparse and real wallets, by the same method. Shops was not run. The VM's p
 | Requests of a `send` and its `sync` | 0.3.0 | `92798ac` |
 |---|---|---|
 | The first receipt | 151 / 158 / 151 | 141 / 120 / 141 |
+| The next seven, the same in every run | 137 each | 134, 141, 148, 155, 162, 169, 176 |
+
+## All four loads again, at 8773fc62
+
+The same method. The VM's processors waited for the host's for 72 / 206 / 74 s in the runs of 0.3.0, and 16 / 103 / 100 s in those of `8773fc62`, so the third pair is the fairest.
+The loads with no delay, floods, repair of large stores, the shop's API at full rate and the full size were not run.
+
+- **Waits and messages are about as at `c9cc480`.** Against 0.3.0, Sparse's median is 40 ms higher, Peak's 54 and Shops' 46. A shop hears 120 to 135 ms later, or 205 with a minted id.
+- **Node CPU is above 0.3.0's range in every load.** The median run's rose by 10% in Peak and Sparse, 14% in Shops and 7% beside the real wallets.
+- **Peak's slowest repair took 18 s in each run,** against 8 to 13 for 0.3.0, which took 18 s in one earlier run. The cause was not sought.
+- The slower unlock of `92798ac` did not recur.
+
+**No run had a violation, and every payment became final.**
+
+| Peak: 60,088 payments | 0.3.0 | `8773fc62` |
+|---|---|---|
+| Slowest burn, s | 2.3 / 1.6 / 1.3 | 1.2 / 1.2 / 1.4 |
+| Slowest repair, s | 13.4 / 11.5 / 8.4 | 17.7 / 17.8 / 17.9 |
+| Final, ms: p50 | 275 / 283 / 276 | 318 / 330 / 330 |
+| p99 | 407 / 398 / 368 | 434 / 450 / 432 |
+| p99.9 | 521 / 489 / 465 | 588 / 583 / 538 |
+| Slowest | 1,282 / 1,230 / 1,112 | 1,348 / 1,319 / 1,282 |
+| Messages | 259 / 260 / 258 | 293 / 293 / 293 |
+| Datagrams | 252 / 252 / 251 | 303 / 302 / 301 |
+| KB | 115 / 115 / 114 | 113 / 113 / 113 |
+| fsyncs | 17.0 / 15.2 / 16.6 | 17.3 / 15.1 / 15.2 |
+| Node turns | 56 / 45 / 54 | 68 / 52 / 52 |
+| Node CPU, ms | 14.1 / 13.5 / 13.8 | 15.9 / 15.0 / 15.1 |
+| Wallet CPU, ms | 4.4 / 4.4 / 4.3 | 4.5 / 4.6 / 4.7 |
+
+| Sparse: 1,546 payments | 0.3.0 | `8773fc62` |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 285 / 285 / 285 |
+| p99 | 248 / 248 / 249 | 291 / 293 / 294 |
+| p99.9 | 252 / 257 / 251 | 324 / 325 / 324 |
+| Slowest | 308 / 309 / 309 | 348 / 349 / 349 |
+| Messages | 340 / 341 / 341 | 410 / 410 / 409 |
+| Datagrams | 328 / 330 / 330 | 402 / 401 / 401 |
+| KB | 105 / 106 / 105 | 109 / 108 / 109 |
+| fsyncs | 37.0 / 37.0 / 36.9 | 37.0 / 36.9 / 37.0 |
+| Node turns | 319 / 322 / 322 | 344 / 342 / 342 |
+| Node CPU, ms | 37.0 / 36.0 / 37.6 | 39.9 / 40.7 / 40.5 |
+| Wallet CPU, ms | 4.8 / 4.6 / 4.9 | 4.6 / 4.7 / 4.7 |
+
+| Shops: 70,094 payments | 0.3.0 | `8773fc62` |
+|---|---|---|
+| Final, ms: p50 | 278 / 284 / 270 | 321 / 324 / 324 |
+| p99 | 364 / 401 / 355 | 436 / 440 / 440 |
+| p99.9 | 422 / 445 / 410 | 465 / 472 / 462 |
+| Slowest | 582 / 560 / 571 | 620 / 614 / 620 |
+| Messages | 224 / 224 / 224 | 290 / 290 / 290 |
+| Datagrams | 237 / 236 / 238 | 304 / 304 / 304 |
+| KB | 102 / 102 / 102 | 104 / 104 / 104 |
+| fsyncs | 15.3 / 13.7 / 17.1 | 16.1 / 15.2 / 15.4 |
+| Node turns | 38 / 31 / 47 | 51 / 45 / 46 |
+| Node CPU, ms | 11.7 / 11.2 / 11.8 | 13.7 / 13.4 / 13.4 |
+| Wallet CPU, ms | 4.0 / 3.9 / 3.7 | 4.0 / 4.0 / 4.0 |
+
+| Lab wallets beside the real ones: 1,572 payments | 0.3.0 | `8773fc62` |
+|---|---|---|
+| Final, ms: p50 | 245 / 245 / 245 | 285 / 285 / 285 |
+| p99 | 248 / 247 / 247 | 287 / 287 / 288 |
+| p99.9 | 277 / 276 / 276 | 316 / 316 / 316 |
+| Slowest | 316 / 316 / 317 | 356 / 356 / 356 |
+| Messages | 356 / 357 / 357 | 430 / 430 / 430 |
+| Datagrams | 349 / 352 / 353 | 421 / 421 / 420 |
+| KB | 118 / 121 / 123 | 114 / 115 / 114 |
+| fsyncs | 40.9 / 40.8 / 41.0 | 41.3 / 41.3 / 41.2 |
+| Node turns | 311 / 312 / 313 | 336 / 336 / 334 |
+| Node CPU, ms | 41.0 / 40.6 / 37.5 | 43.3 / 42.7 / 44.9 |
+| Wallet CPU, ms | 5.4 / 5.2 / 4.7 | 5.0 / 5.0 / 5.2 |
+
+| Real wallets, ms | Count | Median: 0.3.0 | `8773fc62` | Slowest: 0.3.0 | `8773fc62` |
+|---|---|---|---|---|---|
+| Prepared id | 20 | 249 / 249 / 247 | 381 / 380 / 382 | 252 / 251 / 250 | 384 / 383 / 385 |
+| Minted id | 20 | 250 / 249 / 248 | 453 / 452 / 454 | 254 / 250 / 250 | 456 / 455 / 457 |
+| Caller's id, known shop | 20 | 330 / 330 / 328 | 453 / 452 / 453 | 334 / 331 / 330 | 455 / 455 / 460 |
+| Caller's id, new shop | 10 | 331 / 330 / 329 | 452 / 452 / 453 | 332 / 332 / 331 | 454 / 455 / 456 |
+| `send --id`, until the shop sees it | 8 | 353 / 339 / 335 | 460 / 459 / 459 | 366 / 363 / 345 | 482 / 516 / 495 |
+| `send --id`, until it exits | 8 | 389 / 373 / 387 | 420 / 421 / 414 | 394 / 404 / 415 | 458 / 459 / 462 |
+| `sync` | 8 | 513 / 491 / 491 | 493 / 494 / 496 | 533 / 506 / 505 | 513 / 552 / 535 |
+| Unlock | 16 | 132 / 130 / 121 | 120 / 121 / 128 | 168 / 170 / 144 | 170 / 158 / 167 |
+
+| Requests of a `send` and its `sync` | 0.3.0 | `8773fc62` |
+|---|---|---|
+| The first receipt | 158 / 151 / 158 | 141 / 141 / 148 |
 | The next seven, the same in every run | 137 each | 134, 141, 148, 155, 162, 169, 176 |
