@@ -92,6 +92,11 @@ fn a_network_of_0_3_0_goes_on() {
     goes_on("0.3.0");
 }
 
+#[test]
+fn a_network_of_0_4_0_goes_on() {
+    goes_on("0.4.0");
+}
+
 /// An earlier release refuses a number above its own, and takes rows that it cannot read for damage.
 #[test]
 fn every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses() {
