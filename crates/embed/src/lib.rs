@@ -62,6 +62,6 @@ pub mod local {
     pub use crate::directory::Directory;
     pub use crate::handle::Desk;
     pub use crate::secret::{Secret, new_seed, seed_words};
-    pub use crate::session::{Past, Session};
+    pub use crate::session::{Past, Session, unix_ms};
     pub use crate::vault::{Passphrase, composed};
 }

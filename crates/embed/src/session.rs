@@ -13,7 +13,7 @@ use thistle_program::home;
 use thistle_protocol::Network;
 use thistle_runtime::Driver;
 use thistle_store::{DiskStore, StoreError};
-use thistle_wallet::{Config, Seed, Wallet, WalletError};
+use thistle_wallet::{Clock, Config, Seed, Wallet, WalletError};
 use tokio::sync::oneshot;
 
 use crate::directory::Directory;
@@ -34,7 +34,8 @@ pub enum Past<'a> {
     Unknown,
 }
 
-pub(crate) fn unix_ms() -> u64 {
+/// The machine's wall clock, in milliseconds since 1970.
+pub fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
@@ -161,13 +162,7 @@ impl Session {
         let view = secret.view()?;
         let open = || {
             let store = Box::new(DiskStore::open(directory.store())?);
-            // The host's clock stands still while its driver does not run.
-            let lag_ms = (driver.now() - client.now()).as_millis() as u64;
-            let config = Config {
-                unix_ms_at_open: unix_ms().saturating_sub(lag_ms),
-                restoring,
-                ..Config::default()
-            };
+            let config = Config { clock: Clock::Wall(unix_ms), restoring, ..Config::default() };
             match secret {
                 Secret::Seed(seed) => Wallet::open(host.client(), store, &Seed(*seed), config),
                 Secret::View(..) => {

@@ -291,7 +291,10 @@ impl<'a> Copier<'a> {
     /// Copies the entries that have got their payees, and those that are given up.
     async fn copy_told(&self, is_given_up: impl Fn(u64) -> bool) -> Result<()> {
         let mut steps = Vec::new();
-        let waiting = self.untold.take().into_iter().map(|(at, since)| (at, Some(since)));
+        let waiting = self.untold.take().into_iter().map(|(at, since)| {
+            // A clock that is set back must not lengthen the wait.
+            (at, Some(since.min(unix_ms())))
+        });
         for (sequence, since) in
             self.given_up.take().into_iter().map(|at| (at, None)).chain(waiting)
         {

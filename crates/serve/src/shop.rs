@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use thistle_embed::Handle;
+pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 use thistle_wallet::Wallet;
 use tokio::sync::{Mutex, watch};
@@ -70,8 +71,4 @@ pub(crate) fn page_limit(asked: Option<usize>) -> Result<usize, Failure> {
     Some(asked.unwrap_or(DEFAULT_PAGE_ITEMS))
         .filter(|limit| (1..=MAX_PAGE_ITEMS).contains(limit))
         .ok_or_else(|| Code::Invalid.because(format!("`limit` is 1 to {MAX_PAGE_ITEMS}")))
-}
-
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

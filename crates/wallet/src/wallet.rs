@@ -25,7 +25,7 @@ use crate::order::Orders;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
 use crate::transfer::Transfers;
-use crate::{Entry, Seed, WalletError};
+use crate::{Clock, Entry, Seed, WalletError};
 
 /// An fsync stops the whole host, so a busy wallet makes no more than one in this time.
 const FLUSH_GAP: Duration = Duration::from_millis(10);
@@ -33,8 +33,8 @@ const FLUSH_GAP: Duration = Duration::from_millis(10);
 /// How a wallet is opened.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
-    /// The wall clock now. It dates the history and unpaid notes. No money depends on it.
-    pub unix_ms_at_open: u64,
+    /// Where dates come from.
+    pub clock: Clock,
     /// A payment that the balance cannot cover waits for money, where it would be refused, and one that
     /// needs a stalled cell waits for that to reopen.
     pub wait_for_funds: bool,
@@ -262,7 +262,12 @@ impl Wallet {
     }
 
     pub(crate) fn unix_ms(&self) -> u64 {
-        self.0.config.unix_ms_at_open + self.since(self.0.opened_at).as_millis() as u64
+        match self.0.config.clock {
+            Clock::Wall(read) => read(),
+            Clock::Simulated { unix_ms_at_open } => {
+                unix_ms_at_open + self.since(self.0.opened_at).as_millis() as u64
+            }
+        }
     }
 
     pub(crate) fn read<T>(

@@ -3,16 +3,17 @@
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_channel::oneshot;
 use serde_json::Value;
+use thistle_embed::local::unix_ms;
 use thistle_fleet::{Fleet, Side};
 use thistle_money::{Amount, Output, Source, WalletKeys};
 use thistle_serve::{Args, Server};
 use thistle_store::DiskStore;
-use thistle_wallet::{Config, Seed, Wallet};
+use thistle_wallet::{Clock, Config, Seed, Wallet};
 use ureq::Agent;
 
 /// Longer than the server makes any request wait.
@@ -145,10 +146,12 @@ fn open(
     number: u8,
     folder: &Path,
 ) -> Result<Wallet> {
-    let unix_ms_at_open = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
     // Books without a store show that the seed has been used.
-    let config =
-        Config { unix_ms_at_open, restoring: folder.join("shop").exists(), ..Config::default() };
+    let config = Config {
+        clock: Clock::Wall(unix_ms),
+        restoring: folder.join("shop").exists(),
+        ..Config::default()
+    };
     let (is_new, store) = (!config.restoring, Box::new(DiskStore::open(folder.join("store"))?));
     let wallet = Wallet::open(client, store, &seed(number), config)?;
     if is_new && let Some((input, origin)) = fleet.genesis().output(number.into()) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_money::{NOTE_BYTES, Note};
 use thistle_protocol::Request;
 use thistle_store::{MemoryStore, Store, Table};
-use thistle_wallet::Config;
+use thistle_wallet::{Clock, Config};
 use thistle_world::Verdict;
 
 use crate::hostile::{loosen, post, write};
@@ -36,7 +36,8 @@ pub fn parked(holder: &Holder) -> usize {
 }
 
 pub fn open_on(town: &mut Town, day: u64, disk: MemoryStore) -> Holder {
-    let config = Config { unix_ms_at_open: day * DAY_MS, restoring: true, ..Config::default() };
+    let clock = Clock::Simulated { unix_ms_at_open: day * DAY_MS };
+    let config = Config { clock, restoring: true, ..Config::default() };
     town.open_with(2, disk, config)
 }
 

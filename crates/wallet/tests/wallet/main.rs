@@ -7,6 +7,7 @@ mod completeness;
 mod copies;
 mod crowds;
 mod cut_short;
+mod dates;
 mod dormant;
 mod early_ids;
 mod ending_notes;

@@ -1,20 +1,20 @@
 //! What a server says of a payment that another copy made, and has not archived.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde_json::{Value, json};
+use thistle_embed::local::unix_ms;
 use thistle_fleet::Side;
 use thistle_money::Amount;
 use thistle_store::MemoryStore;
-use thistle_wallet::{Config, Payment, Receipt, Seed, Wallet};
+use thistle_wallet::{Clock, Config, Payment, Receipt, Seed, Wallet};
 
 use crate::market::{LIMIT, Market, address};
 
 /// Runs `work` in a copy of the shop's wallet, which does nothing more until it is run again.
 fn run_copy<T>(market: &Market, disk: &MemoryStore, work: impl AsyncFnOnce(&Wallet) -> T) -> T {
     let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
-    let unix_ms_at_open = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-    let config = Config { unix_ms_at_open, restoring: true, ..Config::default() };
+    let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
     let wallet = Wallet::open(host.client(), Box::new(disk.clone()), &Seed([1; 32]), config);
     let wallet = wallet.unwrap();
     let result = driver.block_on(&mut host, work(&wallet)).unwrap();
