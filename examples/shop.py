@@ -23,7 +23,9 @@ def call(url: str, body: dict[str, Any] | None = None) -> Any:
                 return json.load(response)
         except OSError as error:
             if isinstance(error, urllib.error.HTTPError) and error.code < 500:
-                sys.exit(json.load(error)["message"])
+                # A proxy's own error has no JSON, and says nothing about the money.
+                is_the_wallets = error.headers.get_content_type() == "application/json"
+                sys.exit(json.load(error)["message"] if is_the_wallets else f"The wallet was not reached: {error}")
             print(f"Trying again: {error}", file=sys.stderr)
             time.sleep(1)
 

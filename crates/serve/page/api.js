@@ -60,7 +60,8 @@ async function call(path, body) {
     // A proxy's own error page ends up here too.
   }
   if (response?.ok && result) return result;
-  if (typeof result?.code !== "string" || !result.message) throw new Error("The wallet cannot be reached.");
+  // A request that went astray says nothing about money.
+  if (typeof result?.code !== "string" || !result.message || result.code === "no_such_path") throw new Error("The wallet cannot be reached.");
   // What follows in a refusal is advice for programs.
   const [message] = result.message.split(". To ask again");
   throw Object.assign(new Error(sentence(message)), { code: result.code, refusal: result.refusal });
@@ -85,10 +86,10 @@ export const pay = ({ id, to, memo, after_refusal }, units) =>
   call("payments", `{"amount":${units},${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`);
 
 /** @type {(id: string) => Promise<Receipt>} */
-export const findPayment = (id) => call(`payments/${encodeURIComponent(id)}`);
+export const findPayment = (id) => call(`payment?${new URLSearchParams({ id })}`);
 
 /** @type {(id: string) => Promise<{ paid: boolean }>} */
-export const cancelPayment = (id) => call(`payments/${encodeURIComponent(id)}/cancel`, "{}");
+export const cancelPayment = (id) => call(`payment/cancel?${new URLSearchParams({ id })}`, "{}");
 
 /** @type {() => Promise<{ id: string }>} */
 export const mintId = () => call("payment-ids", "{}");

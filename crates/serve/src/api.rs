@@ -21,6 +21,10 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/request", get(requests::read))
         .route("/v1/invoices", post(invoices::create).get(invoices::list))
         .route("/v1/invoices/{reference}", get(invoices::find))
+        .route("/v1/invoice", get(invoices::find))
+        .route("/v1/payment", get(payments::find))
+        .route("/v1/payment/cancel", post(payments::cancel))
+        .route("/v1/payment/prepare", post(payments::prepare))
         .route("/v1/payments", post(payments::send).get(payments::under_way))
         .route("/v1/payments/{id}", get(payments::find))
         .route("/v1/payments/{id}/cancel", post(payments::cancel))
@@ -31,11 +35,14 @@ pub(crate) fn router(shop: Shop) -> Router {
         .route("/v1/events", get(events::list))
         .route("/v1/history", get(events::history))
         .fallback(async || {
-            Code::NotFound.because("there is no such path; /openapi.json lists them")
+            Code::NoSuchPath.because(
+                "there is no such path; /openapi.json lists them. Behind a proxy, give an id or a \
+                 reference in the query",
+            )
         })
         .method_not_allowed_fallback(async || {
             let failure =
-                Code::Invalid.because("this path takes another method; see /openapi.json");
+                Code::NoSuchPath.because("this path takes another method; see /openapi.json");
             (StatusCode::METHOD_NOT_ALLOWED, failure)
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))

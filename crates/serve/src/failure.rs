@@ -16,7 +16,10 @@ pub(crate) enum Code {
     Invalid,
     Unauthorized,
     Forbidden,
+    /// The wallet has looked, and has no such payment or invoice.
     NotFound,
+    /// It is no 404, which says that an id has not paid.
+    NoSuchPath,
     Conflict,
     InsufficientFunds,
     Burnt,
@@ -47,7 +50,7 @@ impl Code {
 
     fn status(self) -> StatusCode {
         match self {
-            Self::Invalid => StatusCode::BAD_REQUEST,
+            Self::Invalid | Self::NoSuchPath => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
@@ -70,6 +73,11 @@ impl Failure {
             self.code,
             Code::InsufficientFunds | Code::Expired | Code::Cancelled | Code::Stalled
         )
+    }
+
+    /// Whether the answer to a question says that nothing was paid.
+    pub fn is_denial(&self) -> bool {
+        matches!(self.code, Code::NotFound | Code::Cancelled | Code::Burnt)
     }
 
     pub fn naming_refusal(self, refusal: String) -> Self {

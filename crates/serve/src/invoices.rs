@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use futures_util::future::try_join;
 use serde::{Deserialize, Serialize};
 use thistle_money::{Amount, MAX_MEMO_BYTES, WalletAddress};
@@ -19,6 +20,7 @@ use tokio::sync::Mutex;
 use crate::access::Access;
 use crate::failure::{Code, Failure};
 use crate::invoice::{Invoice, Status, memo_of};
+use crate::names::{Name, Subject};
 use crate::payments::PATIENCE;
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit, unix_ms};
 
@@ -202,6 +204,7 @@ pub(crate) async fn create(
 ) -> Result<(StatusCode, Json<Bill>), Failure> {
     let NewInvoice { reference, amount, expires_in_s } = body?.0;
     check_reference(&reference)?;
+    shop.doubles.note(Subject::Invoice, &reference).await;
     if amount == Some(Amount::ZERO) {
         let advice = "leave it out to take deposits of any amount";
         return Err(Code::Invalid.because(format!("{}; {advice}", InvalidPayment::ZeroAmount)));
@@ -253,9 +256,10 @@ pub(crate) async fn create(
 pub(crate) async fn find(
     _: Access,
     State(shop): State<Shop>,
-    reference: Result<Path<String>, PathRejection>,
+    mut request: Parts,
 ) -> Result<Json<Bill>, Failure> {
-    let reference = reference?.0;
+    let name = Name::of(Subject::Invoice, &mut request).await?;
+    let reference = name.text.clone();
     check_reference(&reference)?;
     let look_up = || look_up(&shop, &reference, NETWORK_PATIENCE);
     match look_up().await? {
@@ -265,7 +269,7 @@ pub(crate) async fn find(
         Some(_) => {}
         None => {
             let archive = read_archive(&shop).await?;
-            look_up().await?.ok_or_else(|| missing(&archive))?;
+            name.vet(&shop, look_up().await?.ok_or_else(|| missing(&archive))).await?;
         }
     }
     let has_all_payments = shop.has_payments(Some(&reference)).await?;

@@ -14,6 +14,7 @@ mod failure;
 mod invoice;
 mod invoices;
 mod listener;
+mod names;
 mod page;
 mod payments;
 mod proofs;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
-use axum::extract::{FromRequestParts, Path, Query, State};
+use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use futures_util::future::join;
 use serde::Deserialize;
@@ -19,6 +19,7 @@ use thistle_wallet::{
 
 use crate::access::Owner;
 use crate::failure::{Code, Failure};
+use crate::names::{Name, Subject};
 use crate::shop::{NETWORK_PATIENCE, Shop, page_limit};
 
 /// How long a request waits for its payment: less than most HTTP clients and proxies wait.
@@ -49,15 +50,15 @@ fn check_id(id: &str) -> Result<(), Failure> {
     is_valid.then_some(()).ok_or_else(|| Code::Invalid.because(InvalidPayment::Id))
 }
 
-/// The payment's id in a request's path.
-pub(crate) struct PathId(String);
+/// The payment's id in a request's path or query.
+pub(crate) struct Id(Name);
 
-impl FromRequestParts<Shop> for PathId {
+impl FromRequestParts<Shop> for Id {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, shop: &Shop) -> Result<Self, Failure> {
-        let Path(id) = Path::<String>::from_request_parts(parts, shop).await?;
-        check_id(&id).map(|()| Self(id))
+    async fn from_request_parts(parts: &mut Parts, _: &Shop) -> Result<Self, Failure> {
+        let name = Name::of(Subject::Payment, parts).await?;
+        check_id(&name.text).map(|()| Self(name))
     }
 }
 
@@ -121,6 +122,7 @@ pub(crate) async fn send(
 ) -> Result<Json<Value>, Failure> {
     let Json(NewPayment { id, to, amount, memo, after_refusal }) = body?;
     check_id(&id)?;
+    shop.doubles.note(Subject::Payment, &id).await;
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
     let receipt = match shop.wallet.with_patience(PATIENCE).pay(pay).await {
         Ok(receipt) => receipt,
@@ -189,10 +191,11 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
 pub(crate) async fn find(
     _: Owner,
     State(shop): State<Shop>,
-    PathId(id): PathId,
+    Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
+    let id = name.text.clone();
     let found = shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await);
-    let paid = found.await??;
+    let paid = name.vet(&shop, found.await?).await?;
     let _ = shop.wallet.await_archive().await;
     Ok(paid)
 }
@@ -200,8 +203,10 @@ pub(crate) async fn find(
 pub(crate) async fn cancel(
     _: Owner,
     State(shop): State<Shop>,
-    PathId(id): PathId,
+    Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
+    name.ensure_meant(&shop).await?;
+    let id = name.text;
     let is_paid = match shop.wallet.with_patience(PATIENCE).cancel(&id).await {
         Err(Error::Send(SendError::Wallet(WalletError::UnreadPages))) => {
             return Err(Code::OutcomeUnknown.because(
@@ -222,8 +227,9 @@ pub(crate) async fn mint(_: Owner, State(shop): State<Shop>) -> Result<Json<Valu
 pub(crate) async fn prepare(
     _: Owner,
     State(shop): State<Shop>,
-    PathId(id): PathId,
+    Id(name): Id,
 ) -> Result<Json<Value>, Failure> {
+    let id = name.text;
     let prepared = shop.wallet.run(async move |wallet, client| {
         let prepared = match client.timeout(NETWORK_PATIENCE, wallet.prepare_id(&id)).await {
             None | Some(Err(SendError::Wallet(WalletError::Unavailable))) => false,

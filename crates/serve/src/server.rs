@@ -24,6 +24,7 @@ use crate::access::{Tokens, secret};
 use crate::books::Books;
 use crate::clerk::Clerk;
 use crate::copying::{Copied, Copier};
+use crate::names::Doubles;
 use crate::shop::Shop;
 use crate::webhook::{self, Webhook};
 use crate::{Args, api, listener};
@@ -101,6 +102,7 @@ impl Server {
             copied: copied.subscribe(),
             nonce: client.random_bytes(),
             unanswered: Arc::default(),
+            doubles: Doubles::default(),
             webhook_error,
         };
         runtime.spawn(listener::serve(socket, connections, api::router(shop)));

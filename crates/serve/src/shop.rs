@@ -14,6 +14,7 @@ use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::{Code, Failure};
+use crate::names::Doubles;
 
 /// How long a question waits for the network, before its answer says what is unknown.
 pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
@@ -34,6 +35,7 @@ pub(crate) struct Shop {
     pub nonce: [u8; 16],
     /// The invoices that this run has offered and told nobody of, by memo. A repeat after a 503 finds them new.
     pub unanswered: Arc<Mutex<HashSet<String>>>,
+    pub doubles: Doubles,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
     pub webhook_error: Option<watch::Receiver<Option<String>>>,
 }

@@ -16,7 +16,7 @@ fn every_described_operation_exists_and_takes_exactly_the_tokens_that_it_lists()
     let stranger = |token: &str| Api::new(shop.full.url.clone(), token.to_owned());
     let description = stranger("").get("/openapi.json").unwrap();
     let paths = description["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 15);
+    assert_eq!(paths.len(), 19);
     for (path, methods) in paths {
         let path = &path.replace(['{', '}'], "");
         for (method, operation) in methods.as_object().unwrap() {
@@ -225,7 +225,7 @@ fn bad_requests_are_refused_with_their_cause_and_pay_nothing() {
         ("/v1/payments/a", 404, "Nothing was paid"),
         ("/v1/payments/b", 404, "no finished payment"),
         ("/v1/payments/a/cancel", 405, "another method"),
-        ("/shop/full.token", 404, "no such path"),
+        ("/shop/full.token", 400, "no such path"),
     ] {
         assert_fails(api, path, None, status, cause);
     }

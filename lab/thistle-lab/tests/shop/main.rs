@@ -9,6 +9,7 @@ mod holes;
 mod invoices;
 mod lost_payers;
 mod market;
+mod names;
 mod orders;
 mod page;
 mod page_orders;

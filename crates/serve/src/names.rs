@@ -1,0 +1,143 @@
+//! How a request names a payment or an invoice: in its query, or in its path.
+//!
+//! Proxies pass a query on as it is. A path they may decode and tidy, so that `%2Fa` arrives as `a`,
+//! and nothing shows that it was ever another name. So a name in a path gets no "not paid" and no
+//! cancel while the wallet has another that a proxy would turn into it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::request::Parts;
+use thistle_wallet::{Entry, Kind, Wallet};
+use tokio::sync::Mutex;
+
+use crate::failure::{Code, Failure};
+use crate::invoice::reference_in;
+use crate::shop::Shop;
+
+/// The wallet's thread does nothing else while it reads these.
+const ENTRIES_PER_READ: usize = 1000;
+
+/// What a name is for.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Subject {
+    Payment,
+    Invoice,
+}
+
+impl Subject {
+    fn field(self) -> &'static str {
+        match self {
+            Self::Payment => "id",
+            Self::Invoice => "reference",
+        }
+    }
+}
+
+/// The payment or the invoice that a request is about.
+pub(crate) struct Name {
+    pub text: String,
+    subject: Subject,
+    is_from_path: bool,
+}
+
+impl Name {
+    pub async fn of(subject: Subject, parts: &mut Parts) -> Result<Self, Failure> {
+        let in_path = <Option<Path<String>>>::from_request_parts(parts, &()).await?;
+        if let Some(Path(text)) = in_path {
+            return Ok(Self { text, subject, is_from_path: true });
+        }
+        let Query(mut query) = Query::<Vec<(String, String)>>::try_from_uri(&parts.uri)?;
+        match (query.pop(), subject.field()) {
+            (Some((given, text)), field) if given == field && query.is_empty() => {
+                Ok(Self { text, subject, is_from_path: false })
+            }
+            (_, field) => Err(Code::Invalid
+                .because(format!("the query takes one `{field}`, percent-encoded, and no more"))),
+        }
+    }
+
+    /// Fails if the sender may have written another name.
+    pub async fn ensure_meant(&self, shop: &Shop) -> Result<(), Failure> {
+        if self.is_from_path && shop.doubles.has(shop, self).await? {
+            let field = self.subject.field();
+            return Err(Code::NoSuchPath.because(format!(
+                "a proxy could have made this {field} out of another of this wallet's, which has a \
+                 slash; give it in the query, as /openapi.json describes"
+            )));
+        }
+        Ok(())
+    }
+
+    /// `answer`, unless it denies what may be true of the name that was meant.
+    pub async fn vet<T>(&self, shop: &Shop, answer: Result<T, Failure>) -> Result<T, Failure> {
+        if answer.as_ref().is_err_and(Failure::is_denial) {
+            self.ensure_meant(shop).await?;
+        }
+        answer
+    }
+}
+
+/// What is left of `name` in a tidied path, if that is another name. More than one segment has no route.
+fn double_of(name: &str) -> Option<&str> {
+    let mut kept = Vec::new();
+    for segment in name.split('/') {
+        match segment {
+            "" | "." => {}
+            ".." => drop(kept.pop()),
+            segment => kept.push(segment),
+        }
+    }
+    kept.pop().filter(|last| kept.is_empty() && *last != name)
+}
+
+/// The names that a proxy can make out of those in use. Most wallets have none.
+#[derive(Clone, Default)]
+pub(crate) struct Doubles(Arc<Mutex<Known>>);
+
+#[derive(Default)]
+struct Known {
+    names: HashSet<(Subject, String)>,
+    last_entry: u64,
+}
+
+impl Known {
+    fn add(&mut self, subject: Subject, name: &str) {
+        self.names.extend(double_of(name).map(|double| (subject, double.to_owned())));
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        self.last_entry = entry.sequence;
+        match (&entry.kind, reference_in(&entry.memo)) {
+            (Kind::Sent { id: Some(id), .. }, _) => self.add(Subject::Payment, id),
+            (Kind::Received { .. }, Some(reference)) => self.add(Subject::Invoice, reference),
+            _ => {}
+        }
+    }
+}
+
+impl Doubles {
+    /// For a name that is coming into use. The history has it only once it is paid.
+    pub async fn note(&self, subject: Subject, name: &str) {
+        if double_of(name).is_some() {
+            self.0.lock().await.add(subject, name);
+        }
+    }
+
+    async fn has(&self, shop: &Shop, name: &Name) -> Result<bool, Failure> {
+        let mut known = self.0.lock().await;
+        for order in shop.wallet.ask(Wallet::orders).await?? {
+            known.add(Subject::Payment, &order.id);
+        }
+        loop {
+            let after = known.last_entry;
+            let read = move |wallet: &Wallet| wallet.history(after, ENTRIES_PER_READ);
+            let entries = shop.wallet.ask(read).await??;
+            entries.iter().for_each(|entry| known.add_entry(entry));
+            if entries.len() < ENTRIES_PER_READ {
+                return Ok(known.names.contains(&(name.subject, name.text.clone())));
+            }
+        }
+    }
+}

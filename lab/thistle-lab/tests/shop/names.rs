@@ -1,0 +1,67 @@
+//! Ids and references that a path cannot carry through a proxy.
+
+use serde_json::json;
+
+use crate::market::{Market, address, assert_fails};
+
+fn encoded(name: &str) -> String {
+    name.bytes().map(|byte| format!("%{byte:02X}")).collect()
+}
+
+#[test]
+fn every_name_can_be_asked_after_in_a_query() {
+    let market = Market::open(None);
+    let (payer, till, to) = (&market.customer.full, &market.shop.receive, address(&market.shop));
+    for name in ["W/27/8", "a//b", "/", "..", "../x", "a/cancel", "50%", "%2F", "a+b c&id=é?#"] {
+        let post = |verb: &str, id: &str| {
+            payer.post(&format!("/v1/payment/{verb}?id={}", encoded(id)), &json!({})).unwrap()
+        };
+        let path = format!("/v1/payment?id={}", encoded(name));
+        assert_eq!(post("prepare", name), json!({ "id": name, "prepared": true }));
+        assert_fails(payer, &path, None, 404, "no finished payment");
+        let keys = market.pay(name, &to, 1, "")["keys"].take();
+        assert_eq!(payer.get(&path).unwrap()["keys"], keys, "{name}");
+        assert_eq!(post("cancel", name), json!({ "id": name, "paid": true }));
+
+        let reference = format!("{name}.");
+        till.call("/v1/invoices", Some(&json!({ "reference": reference }))).unwrap();
+        let bill = till.get(&format!("/v1/invoice?reference={}", encoded(&reference))).unwrap();
+        assert_eq!(bill["reference"], reference);
+    }
+    for query in ["", "?id=a&id=b", "?id=a&b", "?reference=a"] {
+        assert_fails(payer, &format!("/v1/payment{query}"), None, 400, "takes one `id`");
+    }
+}
+
+#[test]
+fn no_path_that_a_proxy_has_tidied_says_that_a_paid_name_is_unpaid() {
+    let mut market = Market::open(None);
+    let (shop, customer) = (address(&market.shop), address(&market.customer));
+    // What was sent, and what is left of it once it is decoded and its dots and slashes are resolved.
+    let names = [("W/27/8", "W/27/8"), ("a//b", "a/b"), ("/c", "c"), ("x/../d", "d"), ("e/", "e")];
+    for (count, (name, _)) in (1..).zip(names) {
+        let till = &market.shop.full;
+        till.call("/v1/invoices", Some(&json!({ "reference": name, "amount": 9 }))).unwrap();
+        market.pay(&count.to_string(), &shop, 9, &format!("invoice:{name}"));
+        market.await_balance(&market.shop, 8 * count + 1);
+        till.post("/v1/payments", &json!({ "id": name, "to": customer, "amount": 1 })).unwrap();
+    }
+    for _ in 0..2 {
+        let till = &market.shop.full;
+        for (name, tidied) in names {
+            for (path, body) in [
+                (format!("/v1/payments/{tidied}"), None),
+                (format!("/v1/payments/{tidied}/cancel"), Some(json!({}))),
+                (format!("/v1/invoices/{tidied}"), None),
+                (format!("/till/v1/payments/{}", encoded(name)), None),
+            ] {
+                let (status, answer) = till.call(&path, body.as_ref()).unwrap();
+                assert_eq!((status, &answer["code"]), (400, &json!("no_such_path")), "{path}");
+            }
+            assert_eq!(till.get(&format!("/v1/payments/{}", encoded(name))).unwrap()["id"], name);
+        }
+        assert_fails(till, "/v1/payment?id=c", None, 404, "no finished payment");
+        assert_fails(till, "/v1/payments/f", None, 404, "no finished payment");
+        market.reopen_shop(None, |_| {});
+    }
+}
