@@ -1,0 +1,202 @@
+//! The three slots that keep the head. A quorum is a majority of one group in each of two of them.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thistle_client::{Ballot, Client, Outbid, Register};
+use thistle_crypto::{SecretKey, sealed};
+use thistle_protocol::pace::{RoundTrip, straggler_due};
+use thistle_protocol::slot::Proposal;
+
+use crate::Error;
+use crate::format::{self, Head};
+use crate::keys::{Keys, PLACES, Place, QUORUM};
+use crate::run::alarm;
+use crate::turns::Bid;
+
+/// Why a turn ends.
+#[derive(Clone, Debug)]
+pub(crate) enum Stop {
+    /// Another copy has made this bid, or a higher one.
+    Outbid(Bid),
+    Failed(Error),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// What a quorum shows.
+pub(crate) struct Sight {
+    /// The highest head. Its count covers all its entries, if a quorum has voted for it.
+    pub head: Head,
+    pub writer: Option<Bid>,
+    pub highest: Option<Bid>,
+}
+
+type Answers<T> = Vec<(usize, T)>;
+
+pub(crate) struct Homes {
+    places: [Place; PLACES],
+    /// Empty at a copy that can only read.
+    signing_keys: Vec<SecretKey>,
+    /// The two that last answered come first. Until some have, all are asked.
+    order: Cell<Option<[usize; PLACES]>>,
+    round_trip: Cell<RoundTrip>,
+}
+
+impl Homes {
+    pub fn new(keys: &Keys) -> Self {
+        let places = keys.home_places();
+        let writable = places.iter().filter(|_| keys.signer.is_some());
+        let signing_keys = writable.map(|place| keys.signing_key(place)).collect();
+        Self { places, signing_keys, order: Cell::new(None), round_trip: Cell::default() }
+    }
+
+    /// How long a home may take before something seems wrong.
+    pub fn timeout(&self) -> Duration {
+        self.round_trip.get().timeout(0)
+    }
+
+    /// Gets a quorum's promise, and gives the head that must be extended.
+    pub async fn prepare(&self, client: &Client, bid: Bid) -> Result<Head, Stop> {
+        let ask = |home: usize| client.claim_register(&self.signing_keys[home], bid.ballot(0));
+        let answers = self.gather(client, false, ask, |_| true).await?;
+        let proposals = answers.iter().filter_map(|(home, it)| Some((*home, it.as_ref()?)));
+        Ok(self.highest_head(proposals)?.map(|(_, head)| head).unwrap_or_default())
+    }
+
+    /// Has a quorum accept `head`.
+    pub async fn accept(
+        &self,
+        client: &Client,
+        ballot: Ballot,
+        head: &[u8],
+        is_for_all: bool,
+    ) -> Result<(), Stop> {
+        let ask = |home| self.write(client, home, ballot, head);
+        self.gather(client, is_for_all, ask, |_| true).await.map(drop)
+    }
+
+    /// Shows `head` to the home that is left out, and to one more, so that every quorum sees it.
+    /// It decides nothing, so it is not worth a wait for the slower.
+    pub async fn announce(&self, client: &Client, ballot: Ballot, head: &[u8]) {
+        let ([first, _, last], started) = (self.order.get().unwrap_or([0, 1, 2]), client.now());
+        let writes = [first, last].map(|home| self.write(client, home, ballot, head));
+        let mut writes = FuturesUnordered::from_iter(writes);
+        if client.timeout(self.timeout(), writes.next()).await.is_some() {
+            select(writes.next(), client.sleep_until(straggler_due(started, client.now()))).await;
+        }
+    }
+
+    /// Looks at a quorum. If `is_thorough`, the third home is heard on entries that two leave open.
+    pub async fn peek(&self, client: &Client, is_thorough: bool) -> Result<Sight, Error> {
+        let ask = |home: usize| {
+            let read = client.read_register(self.places[home].owner);
+            async move { read.await.map(Ok) }
+        };
+        let is_clear = |answers: &Answers<Register>| {
+            let is_open = |sight: Sight| sight.head.decided < sight.head.tail.end();
+            !is_thorough || !self.sight(answers).is_ok_and(is_open)
+        };
+        let answers = self.gather(client, false, ask, is_clear).await;
+        self.sight(&answers.map_err(|_| Error::Unavailable)?)
+    }
+
+    fn sight(&self, answers: &Answers<Register>) -> Result<Sight, Error> {
+        let proposals =
+            answers.iter().filter_map(|(home, it)| Some((*home, it.proposal.as_ref()?)));
+        let (ballot, head) = self.highest_head(proposals)?.unzip();
+        let mut head = head.unwrap_or_default();
+        let has_chosen = |register: &Register| {
+            register.is_chosen && register.proposal.as_ref().map(|it| it.ballot) == ballot
+        };
+        if answers.iter().filter(|(_, register)| has_chosen(register)).count() >= QUORUM {
+            head.decided = head.tail.end();
+        }
+        let highest = answers.iter().filter_map(|(_, register)| register.highest).max();
+        Ok(Sight { head, writer: ballot.map(Bid::of), highest: highest.map(Bid::of) })
+    }
+
+    fn highest_head<'a>(
+        &self,
+        proposals: impl Iterator<Item = (usize, &'a Proposal)>,
+    ) -> Result<Option<(Ballot, Head)>, Error> {
+        let Some((home, proposal)) = proposals.max_by_key(|(_, proposal)| proposal.ballot) else {
+            return Ok(None);
+        };
+        let plain = sealed::open(&self.places[home].cipher, &proposal.value);
+        Ok(Some((proposal.ballot, format::decode(&plain.ok_or(Error::NewerFormat)?)?)))
+    }
+
+    async fn write(
+        &self,
+        client: &Client,
+        home: usize,
+        ballot: Ballot,
+        head: &[u8],
+    ) -> Result<Result<(), Outbid>, thistle_client::Error> {
+        let own_ballots = (ballot, Bid::of(ballot).ballot(u32::MAX));
+        let value = sealed::seal(&self.places[home].cipher, head);
+        client.write_register(&self.signing_keys[home], own_ballots, value).await
+    }
+
+    /// The answers of two homes or more. The third is asked when one of the others is late, and when
+    /// their answers are not `is_clear`: then it gets one timeout.
+    async fn gather<T, F>(
+        &self,
+        client: &Client,
+        is_for_all: bool,
+        ask: impl Fn(usize) -> F,
+        is_clear: impl Fn(&Answers<T>) -> bool,
+    ) -> Result<Answers<T>, Stop>
+    where
+        F: Future<Output = Result<Result<T, Outbid>, thistle_client::Error>>,
+    {
+        let timed = |home| {
+            let (started, answer) = (client.now(), ask(home));
+            async move { (home, answer.await, client.now() - started) }
+        };
+        let [first, second, third] = self.order.get().unwrap_or([0, 1, 2]);
+        let mut asked = FuturesUnordered::from_iter([first, second].map(timed));
+        let (mut spare, mut answers, mut failures) = (Some(third), Vec::new(), 0);
+        if is_for_all || self.order.get().is_none() {
+            asked.extend(spare.take().map(timed));
+        }
+        let mut due = client.now() + self.timeout();
+        while !asked.is_empty() {
+            let has_timer = spare.is_some() || answers.len() >= QUORUM;
+            match select(asked.next(), alarm(client, has_timer.then_some(due))).await {
+                Either::Left((Some((home, Ok(answer), took)), _)) => {
+                    answers.push((home, answer.map_err(|Outbid(it)| Stop::Outbid(Bid::of(it)))?));
+                    self.note_answer(&answers, took);
+                    if answers.len() < QUORUM {
+                        continue;
+                    } else if is_clear(&answers) {
+                        break;
+                    }
+                    due = client.now() + self.timeout();
+                }
+                Either::Left(_) if failures == PLACES - QUORUM => break,
+                Either::Left(_) => failures += 1,
+                Either::Right(_) if answers.len() >= QUORUM => break,
+                Either::Right(_) => {}
+            }
+            asked.extend(spare.take().map(timed));
+        }
+        if answers.len() >= QUORUM { Ok(answers) } else { Err(Error::Unavailable.into()) }
+    }
+
+    fn note_answer<T>(&self, answers: &Answers<T>, took: Duration) {
+        let mut round_trip = self.round_trip.get();
+        round_trip.record(took);
+        self.round_trip.set(round_trip);
+        if let [(first, _), (second, _)] = answers[..] {
+            self.order.set(Some([first, second, PLACES - first - second]));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Winning turns, and storing large entries so that they need only a short one.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thistle_client::sync::Semaphore;
+
+use crate::format::{Item, MAX_PAGE_BYTES};
+use crate::homes::Stop;
+use crate::outbox::Pending;
+use crate::run::Run;
+use crate::term::Term;
+use crate::turns::Bid;
+use crate::{Error, pages};
+
+/// How often a copy that waits looks at its clock.
+const CLOCK_GAP: Duration = Duration::from_millis(25);
+/// A copy that has been fetching pages for this long would only waste a turn.
+const FAR_BEHIND: Duration = Duration::from_secs(2);
+const PIECES_AT_ONCE: usize = 16;
+
+impl Run<'_> {
+    pub async fn keep_leading(&self) -> Error {
+        let mut backoff = self.client().backoff();
+        loop {
+            let bid = self.await_turn().await;
+            let stop = match self.win(bid).await {
+                Ok(term) => {
+                    backoff = self.client().backoff();
+                    term.hold().await
+                }
+                Err(stop) => stop,
+            };
+            match stop {
+                Stop::Outbid(rival) => {
+                    self.turns.borrow_mut().see(self.client().now(), rival, None)
+                }
+                Stop::Failed(Error::Unavailable) => {
+                    self.shared.confirms.answer(&Err(Error::Unavailable));
+                    backoff.wait().await;
+                }
+                Stop::Failed(error) => return error,
+            }
+        }
+    }
+
+    async fn await_turn(&self) -> Bid {
+        loop {
+            let (client, shared) = (self.client(), self.shared);
+            let is_wanted = shared.leads.any()
+                || shared.confirms.any()
+                || shared.outbox.borrow_mut().wants_turn();
+            let is_behind =
+                self.behind_since.get().is_some_and(|it| client.now() - it > FAR_BEHIND);
+            let mut bid = None;
+            if !is_wanted {
+                self.turns.borrow_mut().stop_waiting();
+            } else if !is_behind {
+                let unix_ms = self.owner.unix_ms();
+                bid = self.turns.borrow_mut().bid(client.now(), unix_ms, client.random_u64());
+            }
+            let is_waiting = is_wanted && bid.is_none();
+            if self.is_waiting.replace(is_waiting) != is_waiting {
+                shared.changed.notify_all();
+            }
+            match bid {
+                Some(bid) => return bid,
+                None if is_waiting => {
+                    _ = client.timeout(CLOCK_GAP, shared.changed.notified()).await
+                }
+                None => shared.changed.notified().await,
+            }
+        }
+    }
+
+    async fn win(&self, bid: Bid) -> Result<Term<'_>, Stop> {
+        let asked_at = self.folded();
+        let head = self.homes.prepare(&self.client(), bid).await?;
+        self.last_bid.set(Some(bid));
+        let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
+        self.shared.outbox.borrow_mut().adopt(&open);
+        Ok(Term::new(self, bid, head, open))
+    }
+
+    /// Stores the pieces of large entries. It never ends.
+    pub async fn keep_storing(&self) -> Error {
+        let (permits, mut storing) = (Semaphore::new(PIECES_AT_ONCE), FuturesUnordered::new());
+        loop {
+            let changed = self.shared.changed.notified();
+            while storing.len() < PIECES_AT_ONCE
+                && let Some(pending) = self.shared.outbox.borrow_mut().unstored.pop_front()
+            {
+                storing.push(self.store_pieces(pending, &permits));
+            }
+            if storing.is_empty() {
+                changed.await;
+            } else {
+                select(storing.next(), changed).await;
+            }
+        }
+    }
+
+    async fn store_pieces(&self, pending: Rc<Pending>, permits: &Semaphore) {
+        let (bytes, withdrawn) = (pending.large.borrow().clone(), pending.ended.notified());
+        let store = async |piece: &[u8]| {
+            let _permit = permits.acquire().await;
+            pages::store(self.client(), &self.shared.keys, piece).await
+        };
+        let stored = async {
+            let names = join_all(bytes.chunks(MAX_PAGE_BYTES).map(|piece| store(piece))).await;
+            pending.item.get_or_init(|| Item::Pieces(names));
+            self.shared.changed.notify_all();
+        };
+        select(withdrawn, pin!(stored)).await;
+    }
+}

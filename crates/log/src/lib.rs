@@ -1,0 +1,87 @@
+//! One sequence of opaque entries, on which all copies of a wallet agree. See `docs/log.md`.
+//!
+//! The log's one changing part, the *head*, is kept in three slots, its *homes*. Older entries lie
+//! in *pages* that never change. Copies take turns to lead, by Paxos over whole heads.
+//!
+//! From the bottom up: `keys` says where things lie and `format` what they hold. `homes` and `pages`
+//! reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
+//! loops of a `run`, and serve what callers ask through a [`Log`].
+
+mod catch_up;
+mod draft;
+mod format;
+mod homes;
+mod keys;
+mod leading;
+mod log;
+mod outbox;
+mod pages;
+mod reading;
+mod run;
+mod term;
+mod turns;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::Client;
+
+pub use keys::{Keys, Signer};
+pub use log::{Log, Reading};
+pub use outbox::{Appending, Outcome};
+
+/// The longest entry.
+pub const MAX_ENTRY_BYTES: usize = 16 << 20;
+
+/// All that a copy must remember between runs: how far it has folded, and its last turn.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    folded: format::Mark,
+    last_bid: Option<turns::Bid>,
+}
+
+impl Cursor {
+    /// How many entries have been folded.
+    pub fn entries(&self) -> u64 {
+        self.folded.entries
+    }
+}
+
+/// The log's user.
+pub trait Owner {
+    /// The way to the network.
+    fn client(&self) -> Client;
+
+    /// The wall clock. A wrong one costs only time.
+    fn unix_ms(&self) -> u64;
+
+    /// Takes the next decided entries, each exactly once and in order, and stores `cursor` in the same
+    /// write. `first` is the number of `entries[0]`. The list is empty if only the cursor has changed.
+    /// It may call [`Log::append`]. An error ends the log with [`Error::Halted`].
+    fn fold(&self, first: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted>;
+}
+
+/// The owner cannot go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Halted;
+
+/// Why the log gave no result. The last three end it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// There was no quorum in time, or no cell gave a page.
+    #[error("too few of the nodes that keep the wallet's log answered: try again later")]
+    Unavailable,
+    /// The copy has no [`Keys::signer`].
+    #[error("a watch-only copy cannot write to the wallet's log")]
+    ReadOnly,
+    /// The entry is longer than [`MAX_ENTRY_BYTES`].
+    #[error("the entry is too large for the wallet's log")]
+    Oversized,
+    /// The network's log lacks entries that this copy has folded.
+    #[error("the wallet's log in the network contradicts this copy's store")]
+    Contradicted,
+    /// The owner's key signed something that this program cannot read.
+    #[error("a newer program has written to the wallet's log: upgrade")]
+    NewerFormat,
+    /// [`Owner::fold`] failed, or [`Log::run`] was dropped.
+    #[error("the wallet's log has stopped")]
+    Halted,
+}

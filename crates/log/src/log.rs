@@ -1,0 +1,175 @@
+//! The handle through which the owner asks for things. [`crate::run`] does them.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
+
+use futures_channel::oneshot;
+use thistle_client::sync::Notify;
+
+use crate::outbox::Outbox;
+use crate::run::Run;
+use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, Owner};
+
+/// The result of [`Log::read`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reading {
+    /// The entries after the folded ones, which may or may not be decided.
+    pub open: Vec<Vec<u8>>,
+}
+
+pub(crate) type Caller<T> = oneshot::Sender<Result<T, Error>>;
+
+/// Those who wait for one kind of thing.
+#[derive(Default)]
+pub(crate) struct Callers<T>(RefCell<Vec<Caller<T>>>);
+
+impl<T: Clone> Callers<T> {
+    pub fn any(&self) -> bool {
+        let mut callers = self.0.borrow_mut();
+        while callers.pop_if(|caller| caller.is_canceled()).is_some() {}
+        !callers.is_empty()
+    }
+
+    pub fn take(&self) -> Self {
+        Self(self.0.take().into())
+    }
+
+    pub fn add(&self, others: &Self) {
+        self.0.borrow_mut().extend(others.0.take());
+    }
+
+    pub fn answer(&self, result: &Result<T, Error>) {
+        self.0.take().into_iter().for_each(|caller| drop(caller.send(result.clone())));
+    }
+}
+
+pub(crate) struct Shared {
+    pub keys: Keys,
+    pub cursor: RefCell<Cursor>,
+    pub outbox: RefCell<Outbox>,
+    pub reads: Callers<Reading>,
+    pub confirms: Callers<()>,
+    pub leads: Callers<()>,
+    pub finishes: Callers<()>,
+    /// The copy holds a turn.
+    pub has_turn: Cell<bool>,
+    /// It has also folded all that it adopted.
+    pub is_leading: Cell<bool>,
+    /// Wakes the loops of the run.
+    pub changed: Notify,
+    end: OnceCell<Error>,
+}
+
+/// Ends the log, also when its run is dropped.
+struct Ending<'a>(&'a Shared);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        let shared = self.0;
+        shared.outbox.borrow_mut().end_all(shared.end.get_or_init(|| Error::Halted));
+        drop((shared.reads.take(), shared.confirms.take()));
+        drop((shared.leads.take(), shared.finishes.take()));
+    }
+}
+
+/// One copy's handle on its wallet's log. Clones share it.
+#[derive(Clone)]
+pub struct Log(Rc<Shared>);
+
+impl Log {
+    /// Sends nothing until it is asked to.
+    pub fn new(keys: Keys, cursor: Cursor) -> Log {
+        let (outbox, reads, confirms, leads, finishes, has_turn, is_leading, changed, end) =
+            Default::default();
+        Log(Rc::new(Shared {
+            keys,
+            cursor: RefCell::new(cursor),
+            outbox,
+            reads,
+            confirms,
+            leads,
+            finishes,
+            has_turn,
+            is_leading,
+            changed,
+            end,
+        }))
+    }
+
+    /// Does all the work until the log ends, and gives the cause. Run it once, and drop it to stop.
+    pub async fn run(&self, owner: impl Owner) -> Error {
+        let _ending = Ending(&self.0);
+        let error = Run::new(&self.0, &owner).work().await;
+        self.0.end.get_or_init(|| error).clone()
+    }
+
+    /// Folds every entry that was decided before this call, or returns it as open. Callers share
+    /// readings. [`Error::Unavailable`] without a quorum or a page, within the client's patience.
+    pub async fn read(&self) -> Result<Reading, Error> {
+        self.ask(&self.0.reads).await
+    }
+
+    /// Has one head of this copy decided, that was sent after this call. So all that was decided before
+    /// is folded, and nothing that another run sent before can be decided later unless that run
+    /// proposes it again. [`Error::Unavailable`] as for [`read`](Self::read).
+    pub async fn confirm(&self) -> Result<(), Error> {
+        self.check_writable()?;
+        self.ask(&self.0.confirms).await
+    }
+
+    /// Waits, however long, until this copy believes that it leads, and has folded every entry of the
+    /// head that it adopted. That is only a good moment to draft an entry: nothing is promised.
+    /// A caller that drops this no longer bids.
+    pub async fn lead(&self) -> Result<(), Error> {
+        self.check_writable()?;
+        if self.is_leading() { Ok(()) } else { self.ask(&self.0.leads).await }
+    }
+
+    /// Whether [`lead`](Self::lead) would return at once.
+    pub fn is_leading(&self) -> bool {
+        self.0.is_leading.get()
+    }
+
+    /// Queues the entry now, and has it decided however long that takes. One copy's entries first appear
+    /// in the order of these calls. Equal entries that are under way together may appear only once.
+    pub fn append(&self, entry: Vec<u8>) -> Result<Appending, Error> {
+        self.check_writable()?;
+        if entry.len() > MAX_ENTRY_BYTES {
+            return Err(Error::Oversized);
+        }
+        self.0.changed.notify_all();
+        Ok(self.0.outbox.borrow_mut().push(entry, &self.0.changed))
+    }
+
+    /// Waits a few round trips at most for entries under way, and tells the homes that this copy
+    /// rests. For a command that is about to exit.
+    pub async fn finish(&self) {
+        if self.0.has_turn.get() {
+            // It only saves others time, so its failure is nobody's concern.
+            let _ = self.ask(&self.0.finishes).await;
+        }
+    }
+
+    fn check_writable(&self) -> Result<(), Error> {
+        self.check_running()?;
+        self.0.keys.signer.as_ref().map(drop).ok_or(Error::ReadOnly)
+    }
+
+    fn check_running(&self) -> Result<(), Error> {
+        self.0.end.get().cloned().map_or(Ok(()), Err)
+    }
+
+    async fn ask<T>(&self, callers: &Callers<T>) -> Result<T, Error> {
+        self.check_running()?;
+        let (caller, answer) = oneshot::channel();
+        {
+            let mut callers = callers.0.borrow_mut();
+            if callers.len() == callers.capacity() {
+                callers.retain(|caller| !caller.is_canceled());
+            }
+            callers.push(caller);
+        }
+        self.0.changed.notify_all();
+        answer.await.unwrap_or_else(|_| self.check_running().and(Err(Error::Halted)))
+    }
+}

@@ -1,0 +1,180 @@
+//! This copy's entries, from their `append` until their outcome is known.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use thistle_client::sync::Notify;
+
+use crate::Error;
+use crate::catch_up::Open;
+use crate::format::{Entry, Item, MAX_INLINE_BYTES, MAX_PAGE_BYTES};
+
+/// How an [`Appending`] ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The entry is in the log, and has been folded.
+    Decided,
+    /// It was withdrawn, and will never be in the log.
+    Withdrawn,
+}
+
+/// An entry on its way into the log. Dropping this changes nothing.
+#[derive(Clone)]
+pub struct Appending(Rc<Pending>);
+
+impl Appending {
+    /// Resolves after [`Owner::fold`](crate::Owner::fold) has had the entry, or once it is certain
+    /// that it never will.
+    pub async fn outcome(&self) -> Result<Outcome, Error> {
+        loop {
+            match self.0.outcome.get() {
+                Some(outcome) => return outcome.clone(),
+                None => self.0.ended.notified().await,
+            }
+        }
+    }
+
+    /// The entry is not sent if it has not been, and is not proposed again after a lost turn.
+    /// It may be decided all the same.
+    pub fn withdraw(&self) {
+        self.0.is_withdrawn.set(true);
+        if !self.0.was_proposed.get() {
+            self.0.end(Ok(Outcome::Withdrawn));
+            self.0.log_changed.notify_all();
+        }
+    }
+}
+
+pub(crate) struct Pending {
+    /// The whole of a large entry.
+    pub large: RefCell<Vec<u8>>,
+    /// A large entry has none until its pieces are stored.
+    pub item: OnceCell<Item>,
+    was_proposed: Cell<bool>,
+    is_withdrawn: Cell<bool>,
+    /// It is in the log that the present turn extends.
+    is_placed: Cell<bool>,
+    outcome: OnceCell<Result<Outcome, Error>>,
+    pub ended: Notify,
+    log_changed: Notify,
+}
+
+impl Pending {
+    pub fn has_ended(&self) -> bool {
+        self.outcome.get().is_some()
+    }
+
+    fn end(&self, outcome: Result<Outcome, Error>) {
+        self.outcome.get_or_init(|| outcome);
+        self.large.take();
+        self.ended.notify_all();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// In the order of their calls. Those that have ended leave when they reach the front.
+    queue: VecDeque<Rc<Pending>>,
+    /// How many of them the present turn has dealt with.
+    taken: usize,
+    /// Where in the log each was proposed, in any turn. A later leader may adopt any of those heads.
+    places: BTreeMap<u64, Vec<Rc<Pending>>>,
+    /// Withdrawn, and left out of the present turn. Its next decided head ends them.
+    doubtful: Vec<Rc<Pending>>,
+    /// Large entries whose pieces are yet to be stored.
+    pub unstored: VecDeque<Rc<Pending>>,
+}
+
+impl Outbox {
+    pub fn push(&mut self, bytes: Vec<u8>, log_changed: &Notify) -> Appending {
+        let (item, large) = match bytes.len() {
+            ..=MAX_INLINE_BYTES => (Item::Inline(bytes).into(), RefCell::default()),
+            _ => (OnceCell::new(), bytes.into()),
+        };
+        let (was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
+        let log_changed = log_changed.clone();
+        let pending = Rc::new(Pending {
+            large,
+            item,
+            was_proposed,
+            is_withdrawn,
+            is_placed,
+            outcome,
+            ended,
+            log_changed,
+        });
+        self.unstored.extend(pending.item.get().is_none().then(|| Rc::clone(&pending)));
+        self.queue.push_back(Rc::clone(&pending));
+        Appending(pending)
+    }
+
+    /// Whether a turn would be of use. One piece is stored as soon as a turn is won.
+    pub fn wants_turn(&mut self) -> bool {
+        self.drop_ended();
+        let is_near =
+            |it: &Pending| it.item.get().is_some() || it.large.borrow().len() <= MAX_PAGE_BYTES;
+        self.queue.front().is_some_and(|first| is_near(first))
+    }
+
+    /// Begins a turn. What the adopted head has already is not proposed again.
+    pub fn adopt(&mut self, open: &Open) {
+        self.queue.iter().for_each(|pending| pending.is_placed.set(false));
+        (self.taken, self.doubtful) = (0, Vec::new());
+        for (number, entry) in (open.first..).zip(&open.entries) {
+            let proposed = self.places.get(&number).into_iter().flatten();
+            let same = proposed.filter(|pending| pending.item.get() == Some(&entry.item));
+            same.for_each(|pending| pending.is_placed.set(true));
+        }
+    }
+
+    /// The next entry to propose, which will have this `number`.
+    pub fn take(&mut self, number: u64) -> Option<Entry> {
+        loop {
+            let pending = self.queue.get(self.taken)?;
+            if pending.has_ended() || pending.is_placed.get() {
+                self.taken += 1;
+            } else if pending.is_withdrawn.get() {
+                self.doubtful.push(Rc::clone(pending));
+                self.taken += 1;
+            } else {
+                let item = pending.item.get()?.clone();
+                pending.was_proposed.set(true);
+                self.places.entry(number).or_default().push(Rc::clone(pending));
+                self.taken += 1;
+                return Some(Entry { item, joined: pending.large.borrow().clone() });
+            }
+        }
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.doubtful.is_empty()
+    }
+
+    /// A head of the present turn is decided, so no head of an earlier one can be adopted any more.
+    pub fn end_doubts(&mut self) {
+        self.doubtful.drain(..).for_each(|pending| pending.end(Ok(Outcome::Withdrawn)));
+    }
+
+    /// Takes those that were proposed as entry `number`, which turns out to be `item`.
+    pub fn matches(&mut self, number: u64, item: &Item) -> Vec<Rc<Pending>> {
+        let mut proposed = self.places.remove(&number).unwrap_or_default();
+        proposed.retain(|pending| pending.item.get() == Some(item));
+        proposed
+    }
+
+    pub fn end_decided(&mut self, decided: Vec<Rc<Pending>>) {
+        decided.iter().for_each(|pending| pending.end(Ok(Outcome::Decided)));
+        self.drop_ended();
+    }
+
+    pub fn end_all(&mut self, error: &Error) {
+        std::mem::take(self).queue.iter().for_each(|pending| pending.end(Err(error.clone())));
+    }
+
+    fn drop_ended(&mut self) {
+        while self.queue.pop_front_if(|pending| pending.has_ended()).is_some() {
+            self.taken = self.taken.saturating_sub(1);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Readings: for callers, and to follow the log while the copy waits for a turn.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use thistle_protocol::Time;
+
+use crate::format::{Entry, Head};
+use crate::log::Callers;
+use crate::run::{Run, alarm};
+use crate::{Error, Reading};
+
+/// A caller cannot share a reading that has begun. Beyond this many, callers gather for the next.
+const READINGS_AT_ONCE: usize = 4;
+/// The pause between the peeks of a copy that waits.
+const POLL_GAP: Duration = Duration::from_millis(100);
+
+impl Run<'_> {
+    pub async fn keep_reading(&self) -> Error {
+        // `None` while a poll's peek is under way.
+        let poll_due = Cell::new(Some(Time(0)));
+        let mut readings = FuturesUnordered::new();
+        loop {
+            let (client, changed) = (self.client(), self.shared.changed.notified());
+            if readings.len() < READINGS_AT_ONCE && self.shared.reads.any() {
+                readings.push(Either::Left(self.serve(self.shared.reads.take())));
+            }
+            let due = poll_due.get().filter(|_| self.is_waiting.get());
+            if due.is_some_and(|due| due <= client.now()) {
+                poll_due.set(None);
+                readings.push(Either::Right(self.poll(&poll_due)));
+                continue;
+            }
+            let woken = select(changed, alarm(&client, due));
+            if readings.is_empty() {
+                woken.await;
+            } else if let Either::Left((Some(Err(error)), _)) = select(readings.next(), woken).await
+                && error != Error::Unavailable
+            {
+                return error;
+            }
+        }
+    }
+
+    async fn serve(&self, callers: Callers<Reading>) -> Result<(), Error> {
+        let reading = async {
+            let asked_at = self.folded();
+            let head = self.peek(true).await?;
+            let Some(open) = self.catch_up(&head, asked_at).await? else {
+                return Ok(Reading::default());
+            };
+            let known = self.folded().entries.saturating_sub(open.first) as usize;
+            Ok(Reading {
+                open: open.entries.into_iter().skip(known).map(Entry::into_bytes).collect(),
+            })
+        };
+        let reading = reading.await;
+        if reading.is_err() {
+            callers.add(&self.shared.reads);
+        }
+        callers.answer(&reading);
+        reading.map(drop)
+    }
+
+    async fn poll(&self, due: &Cell<Option<Time>>) -> Result<(), Error> {
+        let asked_at = self.folded();
+        let head = self.peek(false).await;
+        due.set(Some(self.client().now() + POLL_GAP));
+        self.shared.changed.notify_all();
+        let followed = match head {
+            Ok(head) if self.behind_since.get().is_none() && !self.shared.has_turn.get() => {
+                self.catch_up(&head, asked_at).await.map(drop)
+            }
+            other => other.map(drop),
+        };
+        followed.inspect_err(|error| self.shared.confirms.answer(&Err(error.clone())))
+    }
+
+    async fn peek(&self, is_thorough: bool) -> Result<Head, Error> {
+        let client = self.client();
+        let sight = self.homes.peek(&client, is_thorough).await?;
+        let mut turns = self.turns.borrow_mut();
+        sight
+            .writer
+            .into_iter()
+            .for_each(|bid| turns.see(client.now(), bid, Some(sight.head.stage)));
+        sight.highest.into_iter().for_each(|bid| turns.see(client.now(), bid, None));
+        self.shared.changed.notify_all();
+        Ok(sight.head)
+    }
+}

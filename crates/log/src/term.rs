@@ -1,0 +1,248 @@
+//! One turn as the leader: from the adopted head until a higher ballot is seen.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::{FuturesOrdered, StreamExt};
+use thistle_client::{Ballot, yield_now};
+use thistle_protocol::Time;
+
+use crate::catch_up::Open;
+use crate::draft::Draft;
+use crate::format::{self, Head, Name, Stage};
+use crate::homes::Stop;
+use crate::log::Callers;
+use crate::pages;
+use crate::run::{Run, alarm};
+use crate::turns::Bid;
+
+/// Heads overlap until this many bytes are under way.
+const FLIGHT_BYTES: usize = 16 * 1024;
+/// After a burst, heads are this far apart. Each costs 14 nodes a write.
+const HEAD_GAP: Duration = Duration::from_millis(10);
+const HEAD_BURST: u32 = 4;
+/// Pages that are not full are this far apart.
+const PAGE_GAP: Duration = Duration::from_millis(20);
+/// While heads flow, one goes to all three homes this often.
+const THIRD_HOME_GAP: Duration = Duration::from_millis(500);
+/// A leader that has had nothing to do for this long says so.
+const REST_AFTER: Duration = Duration::from_millis(500);
+/// How many timeouts [`crate::Log::finish`] waits at most: for a page, a head, and the last word.
+const FINISH_TIMEOUTS: u32 = 3;
+/// Steps must not wrap.
+const LAST_STEP: u32 = 1 << 31;
+
+/// A head that is under way.
+struct Flight<'a> {
+    accepted: LocalBoxFuture<'a, Result<(), Stop>>,
+    end: u64,
+    bytes: usize,
+    stage: Stage,
+    confirms: Callers<()>,
+}
+
+pub(crate) struct Term<'a> {
+    run: &'a Run<'a>,
+    bid: Bid,
+    step: u32,
+    /// That of the last head.
+    stage: Stage,
+    draft: Draft,
+    adopted_end: u64,
+    /// This turn's own log, from where it is not known to be decided.
+    open: Open,
+    flights: VecDeque<Flight<'a>>,
+    pages: FuturesOrdered<LocalBoxFuture<'a, Name>>,
+    resting: Option<LocalBoxFuture<'a, ()>>,
+    head_due: Time,
+    page_due: Time,
+    third_home_due: Time,
+    rest_due: Time,
+    finish_due: Option<Time>,
+}
+
+impl<'a> Term<'a> {
+    pub fn new(run: &'a Run<'a>, bid: Bid, head: Head, open: Open) -> Self {
+        let now = run.client().now();
+        run.shared.has_turn.set(true);
+        Self {
+            run,
+            bid,
+            step: 0,
+            stage: Stage::Starting,
+            adopted_end: head.tail.end(),
+            draft: Draft::new(head.pages, head.tail),
+            open,
+            flights: VecDeque::new(),
+            pages: FuturesOrdered::new(),
+            resting: None,
+            head_due: Time(0),
+            page_due: now,
+            third_home_due: now + THIRD_HOME_GAP,
+            rest_due: now + REST_AFTER,
+            finish_due: None,
+        }
+    }
+
+    pub async fn hold(mut self) -> Stop {
+        loop {
+            if let Err(stop) = self.advance().await {
+                return stop;
+            }
+        }
+    }
+
+    async fn advance(&mut self) -> Result<(), Stop> {
+        let (shared, client) = (self.run.shared, self.run.client());
+        if self.open.first >= self.adopted_end {
+            shared.is_leading.set(true);
+            shared.leads.answer(&Ok(()));
+        }
+        // What the tasks that are ready now append shares a head.
+        yield_now().await;
+        if self.run.turns.borrow().is_outbid(self.bid) || self.step >= LAST_STEP {
+            return Err(Stop::Outbid(self.bid));
+        }
+        let mut changed = shared.changed.notified();
+        while self.draft.has_room()
+            && let Some(entry) = shared.outbox.borrow_mut().take(self.draft.end())
+        {
+            self.draft.push(entry.item.clone());
+            self.open.entries.push(entry);
+        }
+        let now = client.now();
+        let dues = [self.cut_pages(now), self.send_head(now), self.rest(now)?, self.finish(now)];
+        let mut alarm = alarm(&client, dues.into_iter().flatten().min());
+        poll_fn(|context| {
+            // The newest first, since it decides all before it.
+            for index in (0..self.flights.len()).rev() {
+                if let Poll::Ready(accepted) = self.flights[index].accepted.poll_unpin(context) {
+                    return Poll::Ready(accepted.and_then(|()| self.decide(index)));
+                }
+            }
+            let mut is_woken =
+                self.resting.take_if(|it| it.poll_unpin(context).is_ready()).is_some();
+            while let Poll::Ready(Some(name)) = self.pages.poll_next_unpin(context) {
+                self.draft.stored(name);
+                is_woken = true;
+            }
+            is_woken |=
+                changed.poll_unpin(context).is_ready() || alarm.poll_unpin(context).is_ready();
+            if is_woken { Poll::Ready(Ok(())) } else { Poll::Pending }
+        })
+        .await
+    }
+
+    /// Like the three after it, this does what is due, and says when it next has something to do.
+    fn cut_pages(&mut self, now: Time) -> Option<Time> {
+        while self.draft.can_cut() {
+            if now < self.page_due && !self.draft.has_full_page() {
+                return Some(self.page_due);
+            }
+            let store = pages::store(self.run.client(), &self.run.shared.keys, self.draft.cut());
+            self.pages.push_back(store.boxed_local());
+            self.page_due = now + PAGE_GAP;
+        }
+        None
+    }
+
+    fn needs_head(&self) -> bool {
+        let shared = self.run.shared;
+        let is_unsure = self.open.first < self.adopted_end || shared.outbox.borrow().has_doubts();
+        self.draft.has_more_to_show()
+            || shared.confirms.any()
+            || is_unsure && self.flights.is_empty()
+    }
+
+    fn send_head(&mut self, now: Time) -> Option<Time> {
+        let in_flight: usize = self.flights.iter().map(|flight| flight.bytes).sum();
+        if !self.needs_head() || in_flight >= FLIGHT_BYTES {
+            return None;
+        } else if self.head_due > now + HEAD_GAP * (HEAD_BURST - 1) {
+            return Some(now + (self.head_due - (now + HEAD_GAP * (HEAD_BURST - 1))));
+        }
+        self.head_due = self.head_due.max(now) + HEAD_GAP;
+        let confirms = self.run.shared.confirms.take();
+        if self.draft.has_more_to_show() || confirms.any() {
+            self.stage = Stage::Working;
+        }
+        let is_for_all = now >= self.third_home_due;
+        if is_for_all {
+            self.third_home_due = now + THIRD_HOME_GAP;
+        }
+        let (run, (ballot, head, end)) = (self.run, self.next_head());
+        let bytes = head.len();
+        let accepted =
+            async move { run.homes.accept(&run.client(), ballot, &head, is_for_all).await };
+        let (accepted, stage) = (accepted.boxed_local(), self.stage);
+        self.flights.push_back(Flight { accepted, end, bytes, stage, confirms });
+        None
+    }
+
+    fn rest(&mut self, now: Time) -> Result<Option<Time>, Stop> {
+        let is_busy =
+            !self.open.entries.is_empty() || !self.flights.is_empty() || self.needs_head();
+        if self.stage == Stage::Resting || is_busy || !self.pages.is_empty() || self.draft.can_cut()
+        {
+            return Ok(None);
+        } else if now < self.rest_due && !self.run.shared.finishes.any() {
+            return Ok(Some(self.rest_due));
+        }
+        // A turn that folded nothing has yet to store its bid.
+        self.run.fold(self.open.first, std::iter::empty())?;
+        self.run.turns.borrow_mut().stop_waiting();
+        self.stage = Stage::Resting;
+        let (run, (ballot, head, _)) = (self.run, self.next_head());
+        let announced = async move { run.homes.announce(&run.client(), ballot, &head).await };
+        (self.resting, self.third_home_due) = (Some(announced.boxed_local()), now + REST_AFTER);
+        Ok(None)
+    }
+
+    fn finish(&mut self, now: Time) -> Option<Time> {
+        let finishes = &self.run.shared.finishes;
+        let limit = self.run.homes.timeout() * FINISH_TIMEOUTS;
+        let due = self.finish_due.take().unwrap_or(now + limit);
+        if now >= due || self.stage == Stage::Resting && self.resting.is_none() {
+            finishes.answer(&Ok(()));
+        }
+        self.finish_due = finishes.any().then_some(due);
+        self.finish_due
+    }
+
+    fn next_head(&mut self) -> (Ballot, Vec<u8>, u64) {
+        self.step += 1;
+        let (pages, tail) = self.draft.show();
+        let end = tail.end();
+        let head = Head { stage: self.stage, decided: self.open.first, pages, tail };
+        (self.bid.ballot(self.step), format::encode(&head), end)
+    }
+
+    /// A quorum has accepted this one of the flights.
+    fn decide(&mut self, index: usize) -> Result<(), Stop> {
+        let (run, Flight { end, stage, .. }) = (self.run, &self.flights[index]);
+        let Open { first, entries } = &mut self.open;
+        run.fold(*first, entries.drain(..(end - *first) as usize))?;
+        *first = *end;
+        if *stage == Stage::Working {
+            run.turns.borrow_mut().stop_waiting();
+        }
+        run.shared.outbox.borrow_mut().end_doubts();
+        self.flights.drain(..=index).for_each(|flight| flight.confirms.answer(&Ok(())));
+        self.rest_due = run.client().now() + REST_AFTER;
+        Ok(())
+    }
+}
+
+impl Drop for Term<'_> {
+    fn drop(&mut self) {
+        let shared = self.run.shared;
+        shared.has_turn.set(false);
+        shared.is_leading.set(false);
+        shared.finishes.answer(&Ok(()));
+        self.flights.iter().for_each(|flight| shared.confirms.add(&flight.confirms));
+    }
+}

@@ -1,0 +1,4 @@
+//! The log, on simulated nodes.
+
+mod basics;
+mod stage;
