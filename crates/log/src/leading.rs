@@ -110,7 +110,7 @@ impl Run<'_> {
             pages::store(self.client(), &self.shared.keys, piece).await
         };
         let stored = async {
-            let names = join_all(bytes.chunks(MAX_PAGE_BYTES).map(|piece| store(piece))).await;
+            let names = join_all(bytes.chunks(MAX_PAGE_BYTES).map(&store)).await;
             pending.item.get_or_init(|| Item::Pieces(names));
             self.shared.changed.notify_all();
         };

@@ -35,14 +35,17 @@ impl Appending {
         }
     }
 
-    /// The entry is not sent if it has not been, and is not proposed again after a lost turn.
-    /// It may be decided all the same.
+    /// The entry is sent no more, unless a member turns out to have it. Then it is decided all the same.
     pub fn withdraw(&self) {
-        self.0.is_withdrawn.set(true);
-        if !self.0.was_proposed.get() {
-            self.0.end(Ok(Outcome::Withdrawn));
-            self.0.log_changed.notify_all();
+        let pending = &self.0;
+        if pending.is_withdrawn.replace(true) || pending.has_ended() {
+            return;
+        } else if pending.was_proposed.get() {
+            pending.recall.set(true);
+        } else {
+            pending.end(Ok(Outcome::Withdrawn));
         }
+        pending.log_changed.notify_all();
     }
 }
 
@@ -58,6 +61,7 @@ pub(crate) struct Pending {
     outcome: OnceCell<Result<Outcome, Error>>,
     pub ended: Notify,
     log_changed: Notify,
+    recall: Rc<Cell<bool>>,
 }
 
 impl Pending {
@@ -82,6 +86,8 @@ pub(crate) struct Outbox {
     places: BTreeMap<u64, Vec<Rc<Pending>>>,
     /// Withdrawn, and left out of the present turn. Its next decided head ends them.
     doubtful: Vec<Rc<Pending>>,
+    /// An entry that the present turn may be sending has been withdrawn.
+    recall: Rc<Cell<bool>>,
     /// Large entries whose pieces are yet to be stored.
     pub unstored: VecDeque<Rc<Pending>>,
 }
@@ -93,7 +99,7 @@ impl Outbox {
             _ => (OnceCell::new(), bytes.into()),
         };
         let (was_proposed, is_withdrawn, is_placed, outcome, ended) = Default::default();
-        let log_changed = log_changed.clone();
+        let (log_changed, recall) = (log_changed.clone(), Rc::clone(&self.recall));
         let pending = Rc::new(Pending {
             large,
             item,
@@ -103,6 +109,7 @@ impl Outbox {
             outcome,
             ended,
             log_changed,
+            recall,
         });
         self.unstored.extend(pending.item.get().is_none().then(|| Rc::clone(&pending)));
         self.queue.push_back(Rc::clone(&pending));
@@ -121,6 +128,7 @@ impl Outbox {
     pub fn adopt(&mut self, open: &Open) {
         self.queue.iter().for_each(|pending| pending.is_placed.set(false));
         (self.taken, self.doubtful) = (0, Vec::new());
+        self.recall.set(false);
         for (number, entry) in (open.first..).zip(&open.entries) {
             let proposed = self.places.get(&number).into_iter().flatten();
             let same = proposed.filter(|pending| pending.item.get() == Some(&entry.item));
@@ -145,6 +153,11 @@ impl Outbox {
                 return Some(Entry { item, joined: pending.large.borrow().clone() });
             }
         }
+    }
+
+    /// Whether the turn must end, since each of its heads extends the one before.
+    pub fn is_recalled(&self) -> bool {
+        self.recall.get()
     }
 
     pub fn has_doubts(&self) -> bool {

@@ -33,12 +33,15 @@ const THIRD_HOME_GAP: Duration = Duration::from_millis(500);
 const REST_AFTER: Duration = Duration::from_millis(500);
 /// How many timeouts [`crate::Log::finish`] waits at most: for a page, a head, and the last word.
 const FINISH_TIMEOUTS: u32 = 3;
+/// While a head has gone unanswered for this long, new entries stay where they can be withdrawn.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// Steps must not wrap.
 const LAST_STEP: u32 = 1 << 31;
 
 /// A head that is under way.
 struct Flight<'a> {
     accepted: LocalBoxFuture<'a, Result<(), Stop>>,
+    sent_at: Time,
     end: u64,
     bytes: usize,
     stage: Stage,
@@ -98,17 +101,20 @@ impl<'a> Term<'a> {
 
     async fn advance(&mut self) -> Result<(), Stop> {
         let (shared, client) = (self.run.shared, self.run.client());
-        if self.open.first >= self.adopted_end {
-            shared.is_leading.set(true);
+        let is_overdue = self.overdue_at().is_some_and(|due| due <= client.now());
+        shared.is_leading.set(self.open.first >= self.adopted_end && !is_overdue);
+        if shared.is_leading.get() {
             shared.leads.answer(&Ok(()));
         }
         // What the tasks that are ready now append shares a head.
         yield_now().await;
-        if self.run.turns.borrow().is_outbid(self.bid) || self.step >= LAST_STEP {
+        let is_outbid = self.run.turns.borrow().is_outbid(self.bid);
+        if is_outbid || shared.outbox.borrow().is_recalled() || self.step >= LAST_STEP {
             return Err(Stop::Outbid(self.bid));
         }
         let mut changed = shared.changed.notified();
-        while self.draft.has_room()
+        while !is_overdue
+            && self.draft.has_room()
             && let Some(entry) = shared.outbox.borrow_mut().take(self.draft.end())
         {
             self.draft.push(entry.item.clone());
@@ -116,7 +122,8 @@ impl<'a> Term<'a> {
         }
         let now = client.now();
         let dues = [self.cut_pages(now), self.send_head(now), self.rest(now)?, self.finish(now)];
-        let mut alarm = alarm(&client, dues.into_iter().flatten().min());
+        let dues = dues.into_iter().chain([self.overdue_at().filter(|_| !is_overdue)]);
+        let mut alarm = alarm(&client, dues.flatten().min());
         poll_fn(|context| {
             // The newest first, since it decides all before it.
             for index in (0..self.flights.len()).rev() {
@@ -135,6 +142,10 @@ impl<'a> Term<'a> {
             if is_woken { Poll::Ready(Ok(())) } else { Poll::Pending }
         })
         .await
+    }
+
+    fn overdue_at(&self) -> Option<Time> {
+        self.flights.front().map(|flight| flight.sent_at + OVERDUE)
     }
 
     /// Like the three after it, this does what is due, and says when it next has something to do.
@@ -179,7 +190,7 @@ impl<'a> Term<'a> {
         let accepted =
             async move { run.homes.accept(&run.client(), ballot, &head, is_for_all).await };
         let (accepted, stage) = (accepted.boxed_local(), self.stage);
-        self.flights.push_back(Flight { accepted, end, bytes, stage, confirms });
+        self.flights.push_back(Flight { accepted, sent_at: now, end, bytes, stage, confirms });
         None
     }
 
