@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use thistle_embed::Handle;
+pub(crate) use thistle_embed::local::unix_ms;
 use thistle_money::{NetworkId, WalletAddress};
 use thistle_wallet::Wallet;
 use tokio::sync::{Mutex, watch};
@@ -13,6 +14,7 @@ use crate::access::Tokens;
 use crate::clerk::Clerk;
 use crate::copying::Copied;
 use crate::failure::{Code, Failure};
+use crate::names::Doubles;
 
 /// How long a question waits for the network, before its answer says what is unknown.
 pub(crate) const NETWORK_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,6 +35,7 @@ pub(crate) struct Shop {
     pub nonce: [u8; 16],
     /// The invoices that this run has offered and told nobody of, by memo. A repeat after a 503 finds them new.
     pub unanswered: Arc<Mutex<HashSet<String>>>,
+    pub doubles: Doubles,
     /// Why the webhook's last attempt failed, if it did. `None` if there is no webhook.
     pub webhook_error: Option<watch::Receiver<Option<String>>>,
 }
@@ -70,8 +73,4 @@ pub(crate) fn page_limit(asked: Option<usize>) -> Result<usize, Failure> {
     Some(asked.unwrap_or(DEFAULT_PAGE_ITEMS))
         .filter(|limit| (1..=MAX_PAGE_ITEMS).contains(limit))
         .ok_or_else(|| Code::Invalid.because(format!("`limit` is 1 to {MAX_PAGE_ITEMS}")))
-}
-
-pub(crate) fn unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
