@@ -1,22 +1,24 @@
 //! Small named values that an application keeps with the wallet, such as the terms of its invoices.
 //!
-//! They go into the archive, so the seed restores them and every copy learns them. The first value in
-//! the archive is a name's value for good. Until then this copy's own is only offered, and is not shown.
+//! They go into the log, so the seed restores them and every copy learns them. The first value in
+//! the log is a name's value for good. Until then this copy's own is only offered, and is not shown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_store::short::{List, Text};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use crate::archive::{Chore, Record};
-use crate::books::Books;
-use crate::chronicle::Line;
+use crate::books::{Books, missing};
+use crate::log::Record;
 use crate::{Wallet, WalletError};
 
 /// Name to attachment.
-const ATTACHMENTS: Table = Table(30);
-/// Name to the place of the page that gave it its value.
-const PLACES: Table = Table(32);
+pub(crate) const ATTACHMENTS: Table = Table(30);
+/// The names that the log has given values. Only the fold writes it.
+const LOGGED_NAMES: Table = Table(78);
+/// Serial to name, for each time that a value came to be shown.
+const SHOWN: Table = Table(79);
 
-/// The most that a name and its value hold together, far below what fits on a page.
+/// The most that a name and its value hold together.
 pub const MAX_ATTACHMENT_BYTES: usize = 1024;
 
 /// A named value.
@@ -30,81 +32,34 @@ pub struct Attachment {
     pub is_archived: bool,
 }
 
-/// An invoice's first terms, on an unread page.
-pub(crate) struct HiddenTerms {
-    pub place: u64,
-    /// A later page has terms that give the same events.
-    pub has_stand_in: bool,
-}
-
 impl Books {
-    pub(crate) fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
+    fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
         self.store.load(ATTACHMENTS, name.as_bytes())
     }
 
-    /// The page that gave the name its value.
-    pub(crate) fn place_of_attachment(&self, name: &str) -> Result<Option<u64>, StoreError> {
-        self.store.load(PLACES, name.as_bytes())
+    pub(crate) fn is_attachment_logged(&self, name: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(LOGGED_NAMES, name.as_bytes())?.is_some())
     }
 
-    pub(crate) fn shown_attachment(
-        &self,
-        name: &str,
-        is_watch_only: bool,
-    ) -> Result<Option<Attachment>, StoreError> {
-        Ok(self.attachment(name)?.filter(|it| it.is_archived || is_watch_only))
-    }
-
-    pub(crate) fn has_attachment_under(&self, prefix: &str) -> Result<bool, StoreError> {
-        let next = self.range::<Attachment>(ATTACHMENTS, prefix.as_bytes(), 1)?;
-        Ok(next.iter().any(|(_, it)| it.name.starts_with(prefix)))
-    }
-
-    /// What summaries say of an invoice's terms that come before those which this copy has, if it has any.
-    pub(crate) fn hidden_terms(&self, name: &str) -> Result<Option<HiddenTerms>, StoreError> {
-        if self.places.unread.is_empty() {
-            return Ok(None);
+    /// Returns whether this value counts.
+    pub(crate) fn log_attachment(&mut self, name: &str, value: &[u8]) -> Result<bool, StoreError> {
+        let is_first = !self.is_attachment_logged(name)?;
+        if is_first {
+            self.store.save(LOGGED_NAMES, name.as_bytes(), &());
+            self.show(&Attachment { name: name.into(), value: value.into(), is_archived: true });
         }
-        let known = self.place_of_attachment(name)?;
-        let first = self.places.first_to_bill_before(known.unwrap_or(u64::MAX), name);
-        let Some(summary) = first else { return Ok(None) };
-        let is_like = |it: Attachment| it.is_archived && summary.bills_like(&it);
-        let has_stand_in = self.attachment(name)?.is_some_and(is_like);
-        Ok(Some(HiddenTerms { place: summary.place, has_stand_in }))
+        Ok(is_first)
     }
 
-    /// Forgets a value that came from a page. Returns whether this one did.
-    pub(crate) fn forget_archived(&mut self, name: &str) -> Result<bool, StoreError> {
-        let is_archived = self.attachment(name)?.is_none_or(|it| it.is_archived);
-        if is_archived {
-            self.store.delete(PLACES, name.as_bytes());
-            self.store.delete(ATTACHMENTS, name.as_bytes());
-        }
-        Ok(is_archived)
-    }
-
-    /// Notes that a decided page holds this value, which counts unless an earlier one has the name. That
-    /// one may be read later, if its cell was stalled. Returns whether this one counts.
-    pub fn record_attachment(
-        &mut self,
-        place: u64,
-        name: &str,
-        value: &[u8],
-    ) -> Result<bool, StoreError> {
-        if self.place_of_attachment(name)?.is_some_and(|known| known <= place)
-            || self.hidden_terms(name)?.is_some_and(|it| it.has_stand_in && it.place < place)
-        {
-            return Ok(false);
-        }
-        self.store.save(PLACES, name.as_bytes(), &place);
-        let new = Attachment { name: name.to_owned(), value: value.to_vec(), is_archived: true };
-        self.store.save(ATTACHMENTS, name.as_bytes(), &new);
-        Ok(true)
+    pub(crate) fn show(&mut self, attachment: &Attachment) {
+        self.store.save(ATTACHMENTS, attachment.name.as_bytes(), attachment);
+        self.totals.attachments += 1;
+        self.store.save(SHOWN, &self.totals.attachments.to_be_bytes(), &attachment.name);
     }
 }
 
 impl Wallet {
-    /// Offers this value for `name` unless this copy has one, and has it archived at once. A watch-only
+    /// Offers this value for `name` unless this copy has one, and has it logged at once. A watch-only
     /// wallet keeps it in its store alone. Returns whether it was offered.
     ///
     /// # Panics
@@ -114,25 +69,43 @@ impl Wallet {
         if self.read(|books| books.attachment(&name))?.is_some() {
             return Ok(false);
         }
-        let offer = Attachment { name: name.clone(), value, is_archived: false };
-        self.write(|books| {
-            books.store.save(ATTACHMENTS, name.as_bytes(), &offer);
+        let offer = Attachment { name, value, is_archived: false };
+        self.change(|books| {
             if self.is_watch_only() {
-                books.chronicle_line(Line::Attached(name.clone()))?;
-                return books.review_held(&name, true);
+                return books.show(&offer);
             }
-            books.add_chore(&Chore::Archive(Record::Attachment(offer.name, offer.value)));
-            books.hurry_chores();
-            Ok(())
+            books.store.save(ATTACHMENTS, offer.name.as_bytes(), &offer);
+            books.log_later(Record::Attached { name: Text(offer.name), value: List(offer.value) });
         })?;
         self.0.progress.notify_all();
-        self.archive_soon();
+        self.hurry_archive();
         Ok(true)
+    }
+
+    /// How many values have come to be shown. A crash may take back the last few, which then come again.
+    pub fn attachments_made(&self) -> u64 {
+        self.0.books.borrow().totals.attachments
+    }
+
+    /// Waits until that is more than `serial`.
+    pub async fn await_attachments(&self, serial: u64) -> Result<(), WalletError> {
+        self.until(|| Ok(self.attachments_made() > serial)).await
+    }
+
+    /// Up to `limit` of them after the first `serial`, each as it is now. A watch-only wallet's own comes
+    /// again if the log gives its name a value.
+    pub fn attachments_after(&self, serial: u64, limit: usize) -> Result<Vec<Attachment>, WalletError> {
+        self.read(|books| {
+            let names = books.range::<String>(SHOWN, &serial.saturating_add(1).to_be_bytes(), limit)?;
+            let value = |(_, name): (_, String)| books.attachment(&name)?.ok_or_else(|| missing("values"));
+            names.into_iter().map(value).collect()
+        })
     }
 
     /// What this copy knows under `name`. [`Wallet::read_archive`] learns what the others do.
     pub fn attachment(&self, name: &str) -> Result<Option<Attachment>, WalletError> {
-        self.read(|books| books.shown_attachment(name, self.is_watch_only()))
+        let attachment = self.read(|books| books.attachment(name))?;
+        Ok(attachment.filter(|it| it.is_archived || self.is_watch_only()))
     }
 
     /// Waits until `name` is archived, for as long as the network is unavailable.

@@ -2,7 +2,8 @@
 
 use thistle_money::Amount;
 
-use crate::books::UNTOLD;
+use crate::plan::Plan;
+use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
 
 /// What a wallet has. Incoming money that its payer could still destroy is never spendable.
@@ -15,8 +16,8 @@ pub struct Balance {
     pub pending: Amount,
     /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
     pub frozen: Amount,
-    /// A stalled cell holds an inbox, a page of the archive, a coin's key or a key that a note pays, and may
-    /// hide payments from before it stalled. No sync makes the balance `complete` until it reopens.
+    /// A stalled cell holds an inbox, a key that a note pays, or records of an earlier release, and may hide
+    /// payments from before it stalled. No sync makes the balance `complete` until it reopens.
     pub has_stalled_records: bool,
     /// Whether this copy is up to date. If not, the amounts may be too high or too low.
     pub complete: bool,
@@ -25,41 +26,78 @@ pub struct Balance {
 impl Wallet {
     /// The balance as of this copy's last look at the network. [`Wallet::checked_balance`] looks again.
     pub fn balance(&self) -> Balance {
-        let complete = self.is_up_to_date();
-        let has_untold = self.read(|books| books.count(UNTOLD, 1)) != Ok(0);
-        let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
-        let (totals, (unavailable, returning)) = (&books.totals, pool.units_in_flight(has_untold));
-        let idle = books.frost.coins.iter().filter(|(key, _)| !pool.is_in_flight(key));
-        let frozen = idle.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
+        let (has_stalled_records, complete) = (self.hides_records(), self.is_up_to_date());
+        let Shares { at_hand, merging, returning, frozen } = self.shares();
+        let income = self.0.books.borrow().totals.unsettled_units;
         Balance {
-            spendable: Amount(
-                totals.unspent_units.saturating_sub(unavailable).saturating_sub(frozen),
-            ),
-            pending: Amount(returning.saturating_add(totals.unsettled_units)),
+            spendable: Amount(at_hand.saturating_add(merging)),
+            pending: Amount(returning.saturating_add(income)),
             frozen: Amount(frozen),
-            has_stalled_records: self.hides_records(),
+            has_stalled_records,
             complete,
         }
     }
 
     /// What is spendable, with the change that is on its way back. Pending income may never come.
     pub fn funds(&self) -> Amount {
-        let Balance { spendable, pending, .. } = self.balance();
-        let income = self.0.books.borrow().totals.unsettled_units;
-        Amount(spendable.0.saturating_add(pending.0.saturating_sub(income)))
+        Amount(self.shares().funds())
     }
 
     /// Returns what is spendable and in no merge, once that is `needed` or no more change comes back. A
     /// stalled cell may hold it for good.
     pub async fn await_change(&self, needed: Amount) -> Result<Amount, WalletError> {
-        let lacking = || needed.min(self.funds()).0.saturating_sub(self.at_hand().0);
-        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| self.at_hand())
+        let lacking = || needed.min(self.funds()).0.saturating_sub(self.shares().at_hand);
+        self.wait_while_progressing(|| Ok(lacking())).await.map(|()| Amount(self.shares().at_hand))
     }
 
-    fn at_hand(&self) -> Amount {
-        let spendable = self.balance().spendable;
+    pub(crate) fn shares(&self) -> Shares {
         let (books, pool) = (self.0.books.borrow(), self.0.pool.borrow());
-        let merging = pool.in_merges().filter(|(key, _)| !books.is_frozen(key));
-        Amount(merging.fold(spendable.0, |left, (_, units)| left.saturating_sub(units)))
+        let frozen = books.frost.coins.iter().filter(|(key, _)| !pool.is_held(key));
+        let frozen = frozen.fold(0, |total: u64, (_, units)| total.saturating_add(*units));
+        let at_hand = books.totals.unspent_units.saturating_sub(frozen);
+        let mut shares = Shares { at_hand, merging: 0, returning: 0, frozen };
+        for proposal in pool.proposals() {
+            let plan = &proposal.built.plan;
+            let held = plan.inputs.iter().map(|input| input.amount.0).sum();
+            shares.at_hand = shares.at_hand.saturating_sub(held);
+            shares.expect(plan);
+        }
+        for transfer in self.0.transfers.unsaved() {
+            match transfer.is_stuck(&books.frost.holes) {
+                true => shares.frozen += transfer.built.plan.change_units(),
+                false => shares.expect(&transfer.built.plan),
+            }
+        }
+        shares
+    }
+
+    /// How many coins of change are on their way back, and their units.
+    pub(crate) fn expected_change(&self) -> (usize, u64) {
+        let (pool, holes) = (self.0.pool.borrow(), self.client().holes());
+        let mut unsaved = self.0.transfers.unsaved();
+        unsaved.retain(|it| !it.is_stuck(&holes) && self.since(it.opened_at) < SILENT_AFTER);
+        let all = pool.proposals().map(|it| &it.built).chain(unsaved.iter().map(|it| &it.built));
+        all.fold((0, 0), |(coins, units), it| {
+            (coins + it.change.len(), units.saturating_add(it.plan.change_units()))
+        })
+    }
+}
+
+/// Where the wallet's own money is, in units.
+pub(crate) struct Shares {
+    at_hand: u64,
+    merging: u64,
+    returning: u64,
+    pub frozen: u64,
+}
+
+impl Shares {
+    pub fn funds(&self) -> u64 {
+        self.at_hand.saturating_add(self.merging).saturating_add(self.returning)
+    }
+
+    fn expect(&mut self, plan: &Plan) {
+        let share = if plan.orders.is_empty() { &mut self.merging } else { &mut self.returning };
+        *share = share.saturating_add(plan.change_units());
     }
 }

@@ -1,45 +1,74 @@
 //! Which coins pay, and how the change is cut.
+//!
+//! Each payment moves its coins to new keys, any of which may lie in a cell that has just stalled. So an
+//! online wallet moves as little as it can: it pays from the smallest coin that suffices, and cuts a coin
+//! that is far too large into a rung of smaller ones.
 
-use thistle_money::{Amount, MAX_INPUTS, MAX_OUTPUTS};
+use thistle_money::{Amount, MAX_INPUTS, MAX_OUTPUTS, OneTimeKey};
 
-use crate::MAX_RECIPIENTS;
-use crate::pool::Candidate;
+use crate::books::End;
+use crate::{MAX_RECIPIENTS, Wallet, WalletError};
 
 /// The most change coins of one transaction.
 const MAX_CHANGE: usize = MAX_OUTPUTS - MAX_RECIPIENTS;
+/// Change of more than this many times the payment is cut into a rung.
+const RUNG_FROM: u64 = 256;
+const RUNG_COINS: usize = 16;
 
-/// The most that one transaction can pay from `candidates`, which are largest first.
-pub(crate) fn budget(candidates: &[Candidate]) -> u64 {
-    candidates.iter().take(MAX_INPUTS).fold(0, |total, coin| total.saturating_add(coin.units))
+/// An amount in units, and the coin that holds it.
+pub(crate) type Candidate = (u64, OneTimeKey);
+
+impl Wallet {
+    /// Up to `limit` coins that could go into a transaction, from `end` and no smaller than `least`.
+    pub(crate) fn usable_coins(
+        &self,
+        end: End,
+        least: u64,
+        limit: usize,
+    ) -> Result<Vec<Candidate>, WalletError> {
+        let (pool, now) = (self.0.pool.borrow(), self.now());
+        self.read(|books| books.usable_coins_from(end, least, limit, |key| pool.is_usable(key, now)))
+    }
+
+    /// The most that one transaction can pay now.
+    pub(crate) fn budget(&self) -> Result<u64, WalletError> {
+        Ok(total(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?))
+    }
+
+    /// Coins worth at least `units`, largest first, if that is within the [budget](Self::budget).
+    pub(crate) fn choose_inputs(&self, units: u64) -> Result<Vec<Candidate>, WalletError> {
+        let single = self.usable_coins(End::Smallest, units, 1)?;
+        if !single.is_empty() {
+            return Ok(single);
+        }
+        Ok(covering(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?, units).0.to_vec())
+    }
 }
 
-/// Coins worth at least `units`, which is within the [`budget`].
-///
-/// One input is cheapest, and a saved one depends on nothing. The smallest that will do leaves the
-/// large coins for large payments, unless one is wanted `for_splitting`.
-pub(crate) fn inputs(candidates: &[Candidate], units: u64, for_splitting: bool) -> Vec<Candidate> {
-    let enough = &candidates[..candidates.partition_point(|coin| coin.units >= units)];
-    let single = if for_splitting {
-        enough.first()
-    } else {
-        enough.iter().rfind(|coin| coin.saved).or(enough.last())
-    };
-    if let Some(coin) = single {
-        return vec![*coin];
-    }
+pub(crate) fn total(coins: &[Candidate]) -> u64 {
+    coins.iter().fold(0, |total, (units, _)| total.saturating_add(*units))
+}
+
+/// The first coins that add up to `units`, or all of them and what they lack.
+pub(crate) fn covering(coins: &[Candidate], units: u64) -> (&[Candidate], u64) {
     let mut missing = units;
-    let needed = candidates.iter().take_while(|coin| {
-        let is_needed = missing > 0;
-        missing = missing.saturating_sub(coin.units);
-        is_needed
-    });
-    needed.copied().collect()
+    for (position, (coin, _)) in coins.iter().enumerate() {
+        missing = missing.saturating_sub(*coin);
+        if missing == 0 {
+            return (&coins[..=position], 0);
+        }
+    }
+    (coins, missing)
+}
+
+/// How many coins the ladder makes of this much change.
+pub(crate) fn rung(change: u64, paid: u64) -> usize {
+    if change / RUNG_FROM > paid { RUNG_COINS } else { 1 }
 }
 
 /// Cuts `units` of change into up to `wanted` coins, none too small for a `typical` payment.
 ///
-/// About half stays whole, for large payments. Sizes vary with `random`, since equal outputs would
-/// show which are change.
+/// Sizes vary with `random`, since equal outputs would show which are change.
 pub(crate) fn change(
     units: u64,
     wanted: usize,
@@ -47,35 +76,20 @@ pub(crate) fn change(
     mut random: impl FnMut() -> u64,
 ) -> Vec<Amount> {
     let affordable = units / 4 / typical.max(1);
-    let pieces = affordable.min(wanted.clamp(1, MAX_CHANGE) as u64 - 1);
-    let largest = (units / 2).checked_div(pieces).unwrap_or(0);
-    let mut coins: Vec<_> = (0..pieces).map(|_| largest - random() % (largest / 2)).collect();
-    coins.push(units - coins.iter().sum::<u64>());
+    let count = affordable.clamp(1, wanted.clamp(1, MAX_CHANGE) as u64);
+    let mut coins = vec![units / count; count as usize];
+    coins[0] += units % count;
+    for next in 1..coins.len() {
+        let shift = random() % (units / count / 2);
+        coins[next - 1] -= shift;
+        coins[next] += shift;
+    }
     coins.into_iter().filter(|units| *units > 0).map(Amount).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use thistle_crypto::PublicKey;
-    use thistle_money::OneTimeKey;
-
     use super::*;
-
-    fn chosen(coins: &[(u64, bool)], units: u64, for_splitting: bool) -> Vec<u64> {
-        let key = OneTimeKey(PublicKey([0; 32]));
-        let coins: Vec<_> =
-            coins.iter().map(|&(units, saved)| Candidate { units, key, saved }).collect();
-        inputs(&coins, units, for_splitting).iter().map(|coin| coin.units).collect()
-    }
-
-    #[test]
-    fn the_smallest_saved_coin_that_will_do_is_taken() {
-        let coins = [(90, false), (50, true), (20, false), (5, true)];
-        assert_eq!(chosen(&coins, 10, false), [50]);
-        assert_eq!(chosen(&coins, 60, false), [90]);
-        assert_eq!(chosen(&coins, 10, true), [90]);
-        assert_eq!(chosen(&coins, 141, false), [90, 50, 20]);
-    }
 
     #[test]
     fn change_adds_up_and_no_piece_is_too_small() {

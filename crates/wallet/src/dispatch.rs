@@ -6,37 +6,36 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use thistle_client::{Ballot, Place};
-use thistle_crypto::Hash;
-use thistle_money::{Amount, Coin};
+use thistle_client::Place;
+use thistle_money::Amount;
 use thistle_protocol::Time;
 
-use crate::intent::{Intent, MAX_ORDERS_BYTES, Plan, indices_of};
-use crate::keyring::Lasting;
-use crate::order::Refusal;
+use crate::books::End;
+use crate::choose::{self, Candidate};
+use crate::order::{Life, Refusal};
 use crate::payment::Order;
-use crate::pool::{Candidate, Opening, STUCK_AFTER};
-use crate::{MAX_RECIPIENTS, Receipt, Waiting, Wallet, WalletError, choose};
+use crate::plan::{Built, MAX_ORDERS_BYTES};
+use crate::pool::SILENT_AFTER;
+use crate::sync::STALL;
+use crate::{MAX_RECIPIENTS, Waiting, Wallet, WalletError};
 
 /// Payments that come closer together than this share a transaction. The first never waits.
 const TRANSACTION_GAP: Duration = Duration::from_millis(4);
-/// Each id is one more slot, and so one more group that could stall the transaction.
-const MAX_IDS_PER_TRANSACTION: usize = 16;
 /// How far a payment that can go may be behind ones that cannot.
 const MAX_OVERTAKEN: usize = 1024;
 /// The coins that an online wallet keeps ready when nothing is in flight, and at most.
 const MIN_READY_COINS: usize = 4;
 pub(crate) const MAX_READY_COINS: usize = 128;
 
-/// `Ok(None)` when the intent died or the order left the queue, and its id must be looked at again.
-type Outcome = Result<Option<Receipt>, Refusal>;
+/// The transaction that counts, and the order's position in it. `Ok(None)` if there is none, and the id
+/// must be looked at again.
+type Outcome = Result<Option<(Rc<Built>, usize)>, Refusal>;
 
 struct Request {
     order: Order,
     units: u64,
     size_bytes: usize,
-    /// The slot of the order's id.
-    opening: Option<Opening>,
+    life: Life,
     waiting: Rc<Cell<Waiting>>,
     reply: oneshot::Sender<Outcome>,
 }
@@ -46,6 +45,7 @@ pub(crate) struct Queue {
     requests: VecDeque<Request>,
     dispatch_is_due: bool,
     recheck_is_due: bool,
+    is_bidding: bool,
     dispatched_at: Option<Time>,
 }
 
@@ -56,8 +56,7 @@ struct Batch {
     units: u64,
     lines: usize,
     size_bytes: usize,
-    ids: usize,
-    /// The amounts of payments that the wallet can afford, but its ready coins cannot.
+    /// The amounts of payments that the wallet can afford, but its usable coins cannot.
     waiting: Vec<u64>,
 }
 
@@ -65,15 +64,12 @@ impl Batch {
     fn has_room_for(&self, request: &Request) -> bool {
         self.lines + request.order.lines.len() <= MAX_RECIPIENTS
             && self.size_bytes + request.size_bytes <= MAX_ORDERS_BYTES
-            && self.ids + usize::from(request.opening.is_some()) <= MAX_IDS_PER_TRANSACTION
     }
 
     fn add(&mut self, request: Request) {
-        request.waiting.set(Waiting::Saving);
         self.units += request.units;
         self.lines += request.order.lines.len();
         self.size_bytes += request.size_bytes;
-        self.ids += usize::from(request.opening.is_some());
         self.requests.push(request);
     }
 }
@@ -82,23 +78,31 @@ impl Wallet {
     pub(crate) async fn enqueue(
         &self,
         order: Order,
-        opening: Option<Opening>,
+        life: Life,
         waiting: Rc<Cell<Waiting>>,
     ) -> Outcome {
         let (reply, outcome) = oneshot::channel();
         let (units, size_bytes) = (order.total(), order.size_bytes());
-        let request = Request { order, units, size_bytes, opening, waiting, reply };
+        let request = Request { order, units, size_bytes, life, waiting, reply };
         self.0.queue.borrow_mut().requests.push_back(request);
         self.dispatch_soon();
         outcome.await.unwrap_or(Ok(None))
     }
 
-    pub(crate) fn queue_length(&self) -> usize {
-        self.0.queue.borrow().requests.len()
-    }
-
-    pub(crate) fn queued_ids(&self) -> Vec<String> {
-        self.0.queue.borrow().requests.iter().filter_map(|it| it.order.id.clone()).collect()
+    /// Begins the round trips that a payment of `units` would otherwise make one after the other.
+    pub(crate) fn get_ready_to_pay(&self, units: u64) -> Result<(), WalletError> {
+        if !self.is_online() && self.0.queue.borrow().requests.is_empty() {
+            self.are_fit(&keys_of(&self.choose_inputs(units)?))?;
+        }
+        let mut queue = self.0.queue.borrow_mut();
+        if !self.0.log.is_leading() && !std::mem::replace(&mut queue.is_bidding, true) {
+            self.spawn(async |wallet| {
+                wallet.lead().await?;
+                wallet.0.queue.borrow_mut().is_bidding = false;
+                Ok(())
+            });
+        }
+        Ok(())
     }
 
     /// Sends queued orders back to look at their ids.
@@ -122,19 +126,21 @@ impl Wallet {
         let since = queue.dispatched_at.map_or(TRANSACTION_GAP, |time| self.since(time));
         self.spawn(async move |wallet| {
             wallet.client().sleep(TRANSACTION_GAP.saturating_sub(since)).await;
-            wallet.until(|| Ok(!wallet.0.orders.rivals.is_giving_way())).await?;
-            let is_idle = wallet.0.queue.borrow().requests.is_empty();
-            let place = if is_idle { None } else { Some(wallet.client().await_place().await) };
+            let mut place = None;
+            if !wallet.0.queue.borrow().requests.is_empty() {
+                place = Some(wallet.client().await_place().await);
+                wallet.lead().await?;
+            }
             wallet.0.queue.borrow_mut().dispatch_is_due = false;
             place.map_or_else(|| wallet.tend_coins(), |place| wallet.dispatch(place))
         });
     }
 
-    /// Nothing happens at the moment when a coin counts as stuck or a lull begins, so it needs a timer.
+    /// Nothing happens at the moment when a coin counts as silent or a lull begins, so it needs a timer.
     pub(crate) fn recheck_later(&self) {
         if !std::mem::replace(&mut self.0.queue.borrow_mut().recheck_is_due, true) {
             self.spawn(async |wallet| {
-                wallet.client().sleep(STUCK_AFTER).await;
+                wallet.client().sleep(SILENT_AFTER).await;
                 wallet.0.queue.borrow_mut().recheck_is_due = false;
                 wallet.coins_changed();
                 Ok(())
@@ -143,48 +149,64 @@ impl Wallet {
     }
 
     fn dispatch(&self, place: Place) -> Result<(), WalletError> {
-        if !self.is_online() && !self.knows_holes() {
-            // Preparing the coins anew brings the list.
-            let mut pool = self.0.pool.borrow_mut();
-            let drops = pool.openings_dropped;
-            pool.drop_openings(drops);
-        }
         self.heed_holes()?;
-        let candidates = self.0.pool.borrow().candidates(self.now());
-        let mut batch = self.take_batch(choose::budget(&candidates));
+        let mut batch = self.take_batch(self.budget()?)?;
         let waiting = std::mem::take(&mut batch.waiting);
         if !batch.requests.is_empty() {
-            self.0.queue.borrow_mut().dispatched_at = Some(self.now());
-            // While a large payment waits for large coins, cutting them up would starve it.
-            let may_split = waiting.iter().all(|units| *units <= batch.units);
-            self.start_batch(batch, &candidates, may_split, place)?;
-            self.coins_changed();
+            let coins = self.choose_inputs(batch.units)?;
+            if self.are_fit(&keys_of(&coins))? {
+                self.0.queue.borrow_mut().dispatched_at = Some(self.now());
+                // While a large payment waits for large coins, cutting them up would starve it.
+                let may_split = waiting.iter().all(|units| *units <= batch.units);
+                self.start_batch(batch, &coins, may_split, place)?;
+                self.coins_changed();
+            } else {
+                let requests = &mut self.0.queue.borrow_mut().requests;
+                for request in batch.requests.into_iter().rev() {
+                    request.waiting.set(Waiting::Coins);
+                    requests.push_front(request);
+                }
+            }
         }
-        if !waiting.is_empty() {
-            self.gather(&waiting)?;
+        if let Some(units) = waiting.first() {
+            self.check_old_coins_soon()?;
+            self.gather(*units)?;
+        }
+        if self.0.queue.borrow().requests.iter().any(|it| it.waiting.get() == Waiting::Coins) {
             self.recheck_later();
         }
         Ok(())
     }
 
-    fn take_batch(&self, budget: u64) -> Batch {
-        let balance = self.balance();
-        // Of what is pending, only change is sure to come.
-        let funds =
-            balance.spendable.0.saturating_add(self.0.pool.borrow().units_in_flight(false).1);
-        // An undecided intent may die and give its money back, so a refusal must not count on it.
-        let at_best = self
-            .read(|books| Ok(books.totals.unspent_units.saturating_sub(books.frost.units())))
-            .unwrap_or(funds);
+    pub(crate) fn check_old_coins_soon(&self) -> Result<(), WalletError> {
+        if self.read(|books| Ok(books.doubted_coins > 0))?
+            && !std::mem::replace(&mut self.0.pool.borrow_mut().is_checking_old_coins, true)
+        {
+            self.spawn(async |wallet| {
+                wallet.persist(async |_| wallet.check_old_coins().await).await?;
+                wallet.0.pool.borrow_mut().is_checking_old_coins = false;
+                wallet.coins_changed();
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    fn take_batch(&self, budget: u64) -> Result<Batch, WalletError> {
+        let shares = self.shares();
+        // An undecided intent may not count and give its money back, so a refusal must not count on it.
+        let proposed = self.0.pool.borrow().proposals().flat_map(|it| &it.built.plan.orders).map(Order::total).fold(0, u64::saturating_add);
+        let at_best = shares.funds().saturating_add(proposed);
         let requests = &mut self.0.queue.borrow_mut().requests;
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();
         while overtaken.len() < MAX_OVERTAKEN
             && let Some(request) = requests.pop_front_if(|request| batch.has_room_for(request))
         {
-            let available = funds.saturating_sub(batch.units);
-            if request.order.id.as_ref().is_some_and(|id| self.is_slot_stalled(&Lasting::Id(id))) {
-                // Its intent could never be decided, and would hold its coins for ever.
+            let available = shares.funds().saturating_sub(batch.units);
+            if let Some(id) = &request.order.id
+                && !self.read(|books| books.admits_order(id, request.life))?
+            {
                 let _ = request.reply.send(Ok(None));
             } else if request.units <= budget - batch.units {
                 if self.can_reach_recipients(&request.order) {
@@ -193,6 +215,7 @@ impl Wallet {
                     let _ = request.reply.send(Err(Refusal::Stalled));
                 }
             } else if request.units <= available {
+                request.waiting.set(Waiting::Coins);
                 batch.waiting.push(request.units);
                 overtaken.push(request);
             } else if self.0.config.wait_for_funds || request.units <= at_best {
@@ -201,93 +224,69 @@ impl Wallet {
                 overtaken.push(request);
             } else {
                 let (needed, available) = (Amount(request.units), Amount(available));
-                let frozen = balance.frozen;
-                let _ = request.reply.send(Err(match frozen {
+                let _ = request.reply.send(Err(match Amount(shares.frozen) {
                     Amount::ZERO => Refusal::Insufficient { needed, available },
-                    _ => Refusal::Frozen { needed, available, frozen },
+                    frozen => Refusal::Frozen { needed, available, frozen },
                 }));
             }
         }
         overtaken.into_iter().rev().for_each(|request| requests.push_front(request));
-        batch
+        Ok(batch)
     }
 
     /// How many more coins would let the payments that follow this batch go without waiting.
-    fn coins_wanted(&self, batch: &Batch, candidates: &[Candidate], typical: u64) -> usize {
+    fn coins_wanted(&self, batch: &Batch, typical: u64) -> Result<usize, WalletError> {
         let queued = self.0.queue.borrow().requests.len();
         let at_rest = if self.is_online() { MIN_READY_COINS } else { 1 };
-        let demand = self.transfers_in_flight() + batch.requests.len() - 1 + queued;
-        let useful = candidates.partition_point(|coin| coin.units >= typical);
-        let expected = self.0.pool.borrow().expected_coins;
-        (at_rest + 2 * demand).min(MAX_READY_COINS).saturating_sub(useful + expected)
+        let in_flight = self.0.transfers.unsaved().len() + self.0.pool.borrow().proposals().count();
+        let demand = in_flight + batch.requests.len() - 1 + queued;
+        let wanted = (at_rest + 2 * demand).min(MAX_READY_COINS);
+        let lacking = wanted.saturating_sub(self.expected_change().0);
+        if lacking == 0 {
+            return Ok(0);
+        }
+        Ok(lacking - self.usable_coins(End::Largest, typical, lacking)?.len())
     }
 
     fn start_batch(
         &self,
         batch: Batch,
-        candidates: &[Candidate],
+        coins: &[Candidate],
         may_split: bool,
         place: Place,
     ) -> Result<(), WalletError> {
         let typical = batch.units / batch.requests.len() as u64;
-        let wanted = if may_split { self.coins_wanted(&batch, candidates, typical) } else { 0 };
-        let chosen = choose::inputs(candidates, batch.units, wanted > 0);
-        let mut coins = Vec::new();
-        for candidate in &chosen {
-            let coin = self.read(|books| books.unspent(&candidate.key))?;
-            let opening = self.0.pool.borrow_mut().take_opening(&candidate.key);
-            coins.push(coin.zip(opening).expect("a candidate is unspent and ready"));
+        let (client, left) = (self.client(), choose::total(coins) - batch.units);
+        let mut pieces = 1;
+        if may_split {
+            let rung = if self.is_online() { choose::rung(left, batch.units) } else { 1 };
+            pieces = rung.max(1 + self.coins_wanted(&batch, typical)?);
         }
-        let client = self.client();
-        let left = choose::budget(&chosen) - batch.units;
-        let change = choose::change(left, wanted + 1, typical, || client.random_u64());
+        let change = choose::change(left, pieces, typical, || client.random_u64());
+        batch.requests.iter().for_each(|request| request.waiting.set(Waiting::Saving));
         let (orders, replies): (Vec<_>, Vec<_>) = (batch.requests.into_iter())
-            .map(|request| ((request.order, request.opening), request.reply))
+            .map(|request| ((request.order, request.life), request.reply))
             .unzip();
-        let Some((intent, ballots)) = self.draft(coins, orders, change)? else {
+        let Some(proposed) = self.propose(coins, orders, change)? else {
             replies.into_iter().for_each(|reply| drop(reply.send(Err(Refusal::Stalled))));
             return Ok(());
         };
         let pay = async move |wallet: Wallet| {
-            let Some(built) = wallet.conduct(intent, ballots).await? else {
-                replies.into_iter().for_each(|reply| drop(reply.send(Ok(None))));
-                return Ok(());
-            };
-            let is_saved = wallet.finished(&built).await?;
-            for ((order, paid), reply) in built.orders().zip(replies) {
-                let receipt = order.receipt(&built.assembled, &indices_of(paid));
-                let _ = reply.send(if is_saved { Ok(Some(receipt)) } else { Err(Refusal::Burnt) });
+            let built = wallet.conduct(proposed).await?;
+            for (position, reply) in replies.into_iter().enumerate() {
+                let _ = reply.send(Ok(built.clone().map(|built| (built, position))));
+            }
+            if let Some(built) = built {
+                // One that is stuck must not keep its place for ever.
+                wallet.client().timeout(STALL, wallet.await_saved(&built.id())).await;
             }
             Ok(())
         };
         self.spawn(async move |wallet| place.hold_for(pay(wallet)).await);
         Ok(())
     }
+}
 
-    /// Makes an intent of coins (largest first) and orders, holds its coins, and lists its ballots.
-    /// `None` if some output cannot be kept out of stalled cells.
-    pub(crate) fn draft(
-        &self,
-        coins: Vec<(Coin, Opening)>,
-        orders: Vec<(Order, Option<Opening>)>,
-        change: Vec<Amount>,
-    ) -> Result<Option<(Intent, Vec<Ballot>)>, WalletError> {
-        let (coins, mut openings): (Vec<_>, Vec<_>) = coins.into_iter().unzip();
-        openings.extend(orders.iter().filter_map(|(_, opening)| *opening));
-        let mut plan = Plan {
-            entropy: Hash(self.client().random_bytes()),
-            unix_ms: self.unix_ms(),
-            inputs: coins.iter().map(|coin| coin.input).collect(),
-            orders: orders.into_iter().map(|(order, _)| order).collect(),
-            change,
-            steering: thistle_money::Steering::default(),
-        };
-        let Some(steering) = self.steer(&plan) else { return Ok(None) };
-        plan.steering = steering;
-        let (generations, ballots) =
-            openings.iter().map(|opening| (opening.generation, opening.ballot)).unzip();
-        let intent = Intent { plan, coins, generations };
-        self.hold_coins(&intent)?;
-        Ok(Some((intent, ballots)))
-    }
+fn keys_of(coins: &[Candidate]) -> Vec<thistle_money::OneTimeKey> {
+    coins.iter().map(|(_, key)| *key).collect()
 }

@@ -14,16 +14,24 @@ pub enum WalletError {
     /// Too few nodes answered.
     #[error("too few nodes answered. Nothing is lost; check the connection and try again")]
     Unavailable,
-    /// The answer may be on a page of the archive that this copy could not read.
+    /// The answer may be on a page that an earlier release wrote, and that no copy has been able to read.
     #[error(
-        "a stalled cell of the network holds part of this wallet's archive, so this is unknown until it reopens"
+        "a stalled cell of the network holds records that an earlier release made for this wallet, so this is unknown until it reopens"
     )]
     UnreadPages,
-    /// The answer may be on the archive's last page, which a watch-only wallet cannot tell to be decided.
+    /// The answer may be in the log's last entries, which only a copy that writes can tell to be decided.
     #[error(
-        "the last page of this wallet's archive is not decided, so this is unknown until a copy with the seed writes another"
+        "a copy of this wallet stopped in the middle of writing, so this is unknown until one with the seed has synced"
     )]
-    UndecidedPage,
+    Undecided,
+    /// The network's log of this wallet is not the one that the store has followed.
+    #[error(
+        "the network's record of this wallet contradicts this store. Pay nothing from it; restore the seed words into a new folder, and compare the two histories"
+    )]
+    Contradicted,
+    /// Something is too large for one entry of the log.
+    #[error("this is too large for the wallet's log; split it")]
+    Oversized,
     /// [`Wallet::close`](crate::Wallet::close) was called.
     #[error("the wallet was closed; open it again")]
     Closed,
@@ -33,7 +41,7 @@ pub enum WalletError {
     /// The store was made with another seed or on another network.
     #[error("this store belongs to another seed or another network; use an empty one")]
     WrongStore,
-    /// A later release wrote to this wallet's store or slots.
+    /// A later release wrote to this wallet's store or log.
     #[error("a newer release has used this wallet. The money is safe; upgrade Thistle")]
     NewerFormat,
     /// An imported note yields no coin.
@@ -115,10 +123,10 @@ pub enum SendError {
          Nothing was paid; try again later, or ask the recipient for another address"
     )]
     Stalled,
-    /// The id's slot is in a stalled cell.
+    /// An earlier release may have used the id, and would have recorded that in a stalled cell.
     #[error(
-        "this id is recorded in a stalled cell of the network, so whether it has paid is unknown. It \
-         holds no coin, and is paid if that cell reopens"
+        "an earlier release may have recorded this id in a stalled cell of the network, so whether it has \
+         paid is unknown. It holds no coin, and is paid if that cell reopens"
     )]
     IdStalled,
     /// The wait ended while the request stood behind another order or a cancel of its id.

@@ -2,11 +2,11 @@
 //!
 //! A copy of a wallet is up to date when
 //!
-//! 1. it knows the past: its keys were made in this run, or in this run it has read every inbox and
-//!    the archive, and has looked at every coin since it last learnt of one that it had missed;
-//! 2. no coin is in doubt, unless it is shown as frozen;
-//! 3. every note has had an answer; and
-//! 4. no stalled cell may hide a note, a page, a coin's spend, or that a note's payment is final.
+//! 1. it knows the past: its keys were made in this run, or in this run it has read every inbox and then
+//!    the log;
+//! 2. every note has had an answer;
+//! 3. no stalled cell may hide a note, or that a note's payment is final; and
+//! 4. nothing that an earlier release may have done is in doubt.
 //!
 //! That is as of its last look, since another copy tells nobody when it pays. So whatever is shown
 //! to a person comes from [`Wallet::checked_balance`], which looks again.
@@ -16,37 +16,27 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
-use thistle_money::OneTimeKey;
 use thistle_protocol::Time;
-use thistle_store::StoreError;
 
-use crate::books::{Books, UNCHECKED};
+use crate::books::Books;
+use crate::log::Interest;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
-/// The pause after a look, and what each coin, inbox and waiting note adds: callers can cost 500 reads a second.
+/// The pause after a look, and what each inbox and waiting note adds: callers can cost 500 reads a second.
 const LOOK_GAP: Duration = Duration::from_millis(20);
 const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
-/// A wallet that keeps its coins merged never waits for their share of the pause.
+/// So many add nothing to the pause.
 const FREE_ITEMS: u64 = 256;
 
 pub(crate) struct Freshness {
     is_newborn: Cell<bool>,
-    /// How often this run has had cause to think that it missed something.
+    /// How often this run has had cause to think that it missed something: a look failed, or a cell reopened.
     doubts: Cell<u64>,
-    /// How many of those were not met on a walk: a look failed, or a cell reopened.
-    lapses: Cell<u64>,
     /// The doubts when the last whole search began.
     searched: Cell<Option<u64>>,
-    /// [`Books::strays`] when the last survey of all coins began.
-    pub surveyed: Cell<u64>,
-    /// When the last survey began.
-    pub surveyed_at: Cell<Option<Time>>,
     /// A sync is running for orders that the balance does not cover.
     pub is_sought: Cell<bool>,
-    /// Each caller who waits to learn whether the balance is complete holds a clone.
-    askers: Rc<()>,
     /// The kinds of look that are under way, or whose pause is.
     looks: RefCell<BTreeMap<Scope, Rc<Looks>>>,
 }
@@ -65,13 +55,13 @@ struct Looks {
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
-    /// The inboxes and the archive, without the notes that wait.
+    /// The inboxes and the log, without the notes that wait.
     News,
     /// The waiting notes with one memo. It follows a look for news.
     Memo(String),
     /// Every incoming payment.
     Receipts,
-    /// Those, and every coin.
+    /// Those, and what has been spent.
     Coins,
 }
 
@@ -83,10 +73,7 @@ impl Scope {
 
 /// The beginning of a search.
 #[derive(Clone, Copy)]
-pub(crate) struct Start {
-    doubts: u64,
-    lapses: u64,
-}
+pub(crate) struct Start(u64);
 
 /// What a look has shown, from the best to the worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,18 +90,10 @@ impl Freshness {
         Self {
             is_newborn: Cell::new(books.is_new && !books.totals.restoring),
             doubts: Cell::new(0),
-            lapses: Cell::new(0),
             searched: Cell::new(None),
-            surveyed: Cell::new(0),
-            surveyed_at: Cell::new(None),
             is_sought: Cell::new(false),
-            askers: Rc::default(),
             looks: RefCell::default(),
         }
-    }
-
-    pub fn is_newborn(&self) -> bool {
-        self.is_newborn.get()
     }
 
     /// Whether a search has found all that there was, and nothing has cast doubt on it since.
@@ -123,63 +102,26 @@ impl Freshness {
     }
 
     pub fn knows_the_past(&self) -> bool {
-        self.is_newborn() || self.has_searched()
-    }
-
-    /// Until the result is dropped, an answer rests on a survey that may have missed the newest coins.
-    pub fn ask(&self) -> Rc<()> {
-        Rc::clone(&self.askers)
-    }
-
-    pub fn is_asked(&self) -> bool {
-        Rc::strong_count(&self.askers) > 1
-    }
-
-    /// Whether no survey has begun after `time`.
-    pub fn is_since_survey(&self, time: Time) -> bool {
-        Some(time) >= self.surveyed_at.get()
+        self.is_newborn.get() || self.has_searched()
     }
 
     /// Something may have been missed that only a whole search, begun from now on, would find.
     pub fn doubt(&self) {
-        self.lapses.update(|count| count + 1);
-        self.meet_stray();
-    }
-
-    /// A coin has turned up that this copy had missed.
-    pub fn meet_stray(&self) {
         self.is_newborn.set(false);
         self.doubts.update(|count| count + 1);
     }
 
     pub fn start(&self) -> Start {
-        Start { doubts: self.doubts.get(), lapses: self.lapses.get() }
+        Start(self.doubts.get())
     }
 
     pub fn has_lapsed_since(&self, start: Start) -> bool {
-        self.lapses.get() != start.lapses
+        self.doubts.get() != start.0
     }
 
-    /// A search has ended. The doubts that its walk raised are over if that has reached its end.
-    pub fn searched_from(&self, start: Start, has_walked: bool) {
-        let is_forgiven = has_walked && !self.has_lapsed_since(start);
-        let doubts = if is_forgiven { self.doubts.get() } else { start.doubts };
-        self.searched.set(self.searched.get().max(Some(doubts)));
-    }
-
-    pub fn are_coins_checked(&self, books: &Books) -> bool {
-        books.doubted_coins == 0 && books.strays == self.surveyed.get()
-    }
-
-    /// Whether each coin in reach has answered, and those still in doubt are spent. Only a first input
-    /// or a page says what became of them.
-    pub fn is_walk_stuck(&self, books: &Books) -> Result<bool, StoreError> {
-        for (_, key) in books.range::<OneTimeKey>(UNCHECKED, &[], usize::MAX)? {
-            if !books.frost.hides(&key) && books.unspent(&key)?.is_some() {
-                return Ok(false);
-            }
-        }
-        Ok(books.strays == self.surveyed.get())
+    /// A search has ended.
+    pub fn searched_from(&self, start: Start) {
+        self.searched.set(self.searched.get().max(Some(start.0)));
     }
 }
 
@@ -201,7 +143,7 @@ impl Wallet {
     }
 
     fn knows(&self, scope: &Scope, knows_the_past: bool) -> bool {
-        let are_coins_checked = || self.read(|books| Ok(self.0.freshness.are_coins_checked(books)));
+        let are_coins_checked = || self.read(|books| Ok(books.doubted_coins == 0));
         knows_the_past
             && self.0.claims.are_all_answered(scope.memo())
             && (*scope != Scope::Coins || are_coins_checked() == Ok(true))
@@ -211,7 +153,6 @@ impl Wallet {
     ///
     /// An online wallet learns what it has missed. Any other only looks, and leaves the rest to a sync.
     pub async fn checked_balance(&self, patience: Duration) -> Balance {
-        let _asking = self.0.freshness.ask();
         let outlook = self.confirm(&Scope::Coins, patience).await;
         let mut balance = self.balance();
         balance.complete = outlook == Outlook::Complete;
@@ -219,8 +160,7 @@ impl Wallet {
         balance
     }
 
-    /// Whether the history holds every incoming payment, and the network can be reached now. For an online
-    /// wallet, the cost does not depend on how many coins it has.
+    /// Whether the history holds every incoming payment, and the network can be reached now. 
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
         self.confirm(&Scope::Receipts, patience).await == Outlook::Complete
     }
@@ -310,46 +250,18 @@ impl Wallet {
         }
     }
 
-    /// Returns how many coins, inboxes and waiting notes it has asked after.
+    /// Returns how many inboxes and waiting notes it has asked after.
     async fn look_once(&self, scope: &Scope) -> Result<u64, WalletError> {
         let search = Search::new(self);
         let inboxes = 2 * self.address_numbers()?.skip(1).len() as u64;
         Ok(match scope {
-            Scope::News => search.find_news(None).await.map(|()| inboxes)?,
+            Scope::News => search.find_news(None, Interest::Receipts).await.map(|()| inboxes)?,
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
-            Scope::Receipts => inboxes + search.find_receipts().await? as u64,
+            Scope::Receipts => inboxes + search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {
-                let coins = self.read(|books| Ok(books.totals.unspent_coins))?;
-                let (found, looked) = join(search.find_receipts(), search.look()).await;
-                looked.and(found)? as u64 + inboxes + coins
+                let notes = search.find_receipts(Interest::Money).await?;
+                search.check_spending().await.map(|()| inboxes + notes as u64)?
             }
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use thistle_money::{NetworkId, WalletKeys};
-    use thistle_store::MemoryStore;
-
-    use super::*;
-    use crate::keyring::Keyring;
-
-    #[test]
-    fn a_search_ends_the_doubts_of_its_own_walk_and_no_other_that_arose_meanwhile() {
-        let view = WalletKeys::from_seed(b"seed").view().clone();
-        let keys = Keyring { network: NetworkId(Default::default()), view, spending: None };
-        let freshness =
-            Freshness::new(&Books::open(Box::new(MemoryStore::new()), &keys, true).unwrap());
-        let search = |meanwhile: fn(&Freshness), has_walked| {
-            let start = freshness.start();
-            meanwhile(&freshness);
-            freshness.searched_from(start, has_walked);
-            freshness.knows_the_past()
-        };
-        assert!(search(Freshness::meet_stray, true));
-        assert!(!search(Freshness::meet_stray, false));
-        assert!(!search(Freshness::doubt, true));
-        assert!(search(|_| (), true));
     }
 }

@@ -33,7 +33,7 @@ pub enum Kind {
     Sent {
         /// The transaction that paid.
         transaction: TxId,
-        /// `None` for a bare key, or if the copy that paid has not archived whom it paid.
+        /// `None` for a bare key, or if an earlier release has lost whom it paid.
         to: Option<WalletAddress>,
         /// The idempotency key.
         id: Option<String>,

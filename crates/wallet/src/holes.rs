@@ -2,7 +2,7 @@
 //!
 //! The client's list is a hint that can be taken back, and two copies may hold different ones. So it
 //! only decides which coins to use, what to wait for, and choices that are then written down: a plan's
-//! counters, and the place of a page or a note. Whoever reads those looks in every place allowed.
+//! counters, and the place of a note. Whoever reads those looks in every place allowed.
 
 use std::future::Future;
 use std::pin::pin;
@@ -13,8 +13,7 @@ use thistle_client::{Holes, spare_inbox};
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
 
-use crate::intent::Plan;
-use crate::keyring::Lasting;
+use crate::plan::Plan;
 use crate::payment::{Destination, Order};
 use crate::{Wallet, WalletError};
 
@@ -25,7 +24,7 @@ const LIST_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Wallet {
     /// Whether a group has answered lately, so that the client's list is current.
-    pub(crate) fn knows_holes(&self) -> bool {
+    fn knows_holes(&self) -> bool {
         self.client().last_quorum_at().is_some_and(|time| self.since(time) <= HOLES_ARE_KNOWN_FOR)
     }
 
@@ -45,25 +44,14 @@ impl Wallet {
         self.client().holes().contains(address)
     }
 
-    pub(crate) fn address_of(&self, slot: &Lasting) -> Address {
-        Address::of(&self.0.keys.public_owner(slot))
-    }
-
-    pub(crate) fn is_slot_stalled(&self, slot: &Lasting) -> bool {
-        !self.client().holes().is_empty() && self.is_stalled(&self.address_of(slot))
-    }
-
-    /// Whether a payment under `id` would be recorded in a cell that is known to be stalled.
-    pub fn is_id_stalled(&self, id: &str) -> bool {
-        self.is_slot_stalled(&Lasting::Id(id))
-    }
-
     /// The result of `work`, or `None` once the id [is stalled](Wallet::is_id_stalled). It is begun even
     /// then, so a cancel is stored. Users are told of this, so an old list is renewed first.
     pub async fn unless_id_stalled<T>(&self, id: &str, work: impl Future<Output = T>) -> Option<T> {
         let stalled = async {
             loop {
-                self.until_stalled(|| self.address_of(&Lasting::Id(id))).await;
+                while !self.is_id_stalled(id) {
+                    self.client().holes_changed().await;
+                }
                 self.learn_holes().await;
                 if self.is_id_stalled(id) {
                     break;
@@ -101,23 +89,17 @@ impl Wallet {
         }
         let before = self.write(|books| books.set_holes(Holes::clone(&holes)))?;
         if before.cells().iter().any(|cell| !holes.lists(cell)) {
-            // What was out of reach may hold notes and pages.
+            // What was out of reach may hold notes.
             self.0.freshness.doubt();
         }
-        let books = self.0.books.borrow();
-        for key in books.frost.coins.keys() {
-            self.0.pool.borrow_mut().take_opening(key);
-        }
-        drop(books);
         self.coins_changed();
         Ok(())
     }
 
-    /// Whether a stalled cell may hold payments, in or out, that this copy has not counted. Another copy
-    /// may have spent a coin before its slot stalled.
+    /// Whether a stalled cell may hold payments, in or out, that this copy has not counted.
     pub(crate) fn hides_records(&self) -> bool {
         let books = self.0.books.borrow();
-        books.frost.hides_a_coin() || books.has_hidden_claim() || self.may_hide_payments(None)
+        books.frost.hides_a_doubt || books.has_hidden_claim() || self.may_hide_payments(None)
     }
 
     /// The same for incoming payments with one memo, or with any.
@@ -128,7 +110,7 @@ impl Wallet {
         // A store that fails here stops the wallet at its next use.
         let hides_inbox =
             || books.address_numbers().ok().is_none_or(|it| it.into_iter().any(is_hidden));
-        !books.places.unread.is_empty()
+        self.has_gaps()
             || (!holes.is_empty() && (hides_inbox() || self.0.claims.may_be_final(memo)))
     }
 

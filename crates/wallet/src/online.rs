@@ -12,6 +12,8 @@ use thistle_protocol::Time;
 
 use crate::books::Totals;
 use crate::claim::{Claim, Collector, Cue};
+use crate::log::Interest;
+use crate::pool::Bid;
 use crate::search::Search;
 use crate::{Wallet, WalletError};
 
@@ -32,7 +34,7 @@ pub(crate) struct Online {
     /// When the wallet last caught up, or was made. Going online again is no reason to do it sooner.
     caught_up_at: Cell<Time>,
     /// An earlier run may have proposed a payment that the books do not have.
-    pub may_have_lost_intents: Cell<bool>,
+    pub may_have_lost_orders: Cell<bool>,
 }
 
 impl Online {
@@ -42,13 +44,13 @@ impl Online {
             watchers: RefCell::default(),
             standing: Cell::new(0),
             caught_up_at: Cell::new(now),
-            may_have_lost_intents: Cell::new(totals.restoring || totals.was_online),
+            may_have_lost_orders: Cell::new(totals.restoring || totals.was_online),
         }
     }
 }
 
 impl Wallet {
-    /// From now on the wallet settles notes as they arrive, keeps coins ready, merges dust, archives, and
+    /// From now on the wallet settles notes as they arrive, keeps coins ready, merges dust, logs, and
     /// learns the network's zones.
     pub fn go_online(&self) {
         if self.is_online() {
@@ -70,7 +72,6 @@ impl Wallet {
             self.flush()?;
         }
         self.watch_inboxes()?;
-        self.renew_lease()?;
         Collector(self).resume()?;
         self.tend_coins()
     }
@@ -92,7 +93,7 @@ impl Wallet {
         let online = &self.0.online;
         let is_ready = || {
             Ok(online.standing.get() == online.watchers.borrow().len()
-                && !self.0.pool.borrow().has_busy_coins())
+                && self.0.pool.borrow().bid != Bid::Asked)
         };
         // A wallet that has stopped will never be more ready than this.
         let _ = self.until(is_ready).await;
@@ -112,18 +113,14 @@ impl Wallet {
     /// Looks at the network whenever there is cause for doubt, and now and then without.
     async fn stay_up_to_date(&self) -> Result<(), WalletError> {
         let (online, freshness) = (&self.0.online, &self.0.freshness);
-        let is_in_doubt = || {
-            self.read(
-                |books| Ok(!freshness.knows_the_past() || !freshness.are_coins_checked(books)),
-            )
-        };
+        let is_in_doubt = || Ok(!freshness.knows_the_past());
         let mut in_doubt_since = None;
         loop {
             let rest = CATCH_UP_INTERVAL.saturating_sub(self.since(online.caught_up_at.get()));
-            let is_routine = self.client().timeout(rest, self.until(is_in_doubt)).await.is_none();
+            self.client().timeout(rest, self.until(is_in_doubt)).await;
             let since = *in_doubt_since.get_or_insert(self.now());
-            match self.run(async move |wallet| wallet.round(is_routine).await).await {
-                Ok(()) | Err(WalletError::Unavailable) => {}
+            match self.run(async |wallet| wallet.round().await).await {
+                Ok(()) | Err(WalletError::Unavailable | WalletError::Undecided) => {}
                 Err(error) => {
                     freshness.doubt();
                     return Err(error);
@@ -136,25 +133,22 @@ impl Wallet {
         }
     }
 
-    async fn round(&self, is_routine: bool) -> Result<(), WalletError> {
+    async fn round(&self) -> Result<(), WalletError> {
         let (online, search) = (&self.0.online, Search::new(self));
-        if self.0.freshness.knows_the_past() && !is_routine {
-            return search.coins.check(false).await;
-        }
         online.caught_up_at.set(self.now());
         if !self.0.freshness.knows_the_past() || self.is_watch_only() {
             return search.run().await;
         }
-        // A note that is cleared before the watch stands is in the archive by then.
+        // A note that is cleared before the watch stands is in the log by then.
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
-        search.look().await.inspect_err(|_| self.0.freshness.doubt())?;
+        let look = async { self.catch_up(Interest::Money).await.and(search.check_spending().await) };
+        look.await.inspect_err(|_| self.0.freshness.doubt())?;
         // A payer may have taken an inbox for stalled while this wallet did not.
         let list = async |number| self.list_spare(number, |_| false).await;
         let spares = try_join_all(self.address_numbers()?.map(list)).await;
         if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
             self.0.freshness.doubt();
         }
-        self.keep_posting();
         Collector(self).wake_dormant(None).await.map(drop)
     }
 

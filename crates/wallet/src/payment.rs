@@ -8,7 +8,7 @@ use thistle_money::{
 };
 
 use crate::InvalidPayment;
-use crate::intent::MAX_ORDERS_BYTES;
+use crate::plan::MAX_ORDERS_BYTES;
 
 /// The most recipients of one payment. The rest of a transaction's outputs are kept for change.
 pub const MAX_RECIPIENTS: usize = 1000;
@@ -18,9 +18,7 @@ pub const MAX_ID_BYTES: usize = 128;
 /// A request to pay. All its recipients are paid by one transaction, or none is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
-    /// The idempotency key. It pays once, across every copy of the wallet and for ever, at the cost
-    /// of one more round trip, which [`Wallet::new_id`](crate::Wallet::new_id) and
-    /// [`Wallet::prepare_id`](crate::Wallet::prepare_id) save.
+    /// The idempotency key. It pays once, across every copy of the wallet and for ever.
     pub id: Option<String>,
     /// Who gets what.
     pub recipients: Vec<Recipient>,
@@ -46,7 +44,7 @@ pub enum Payee {
     Key(OneTimeKey),
 }
 
-/// A payment whose spends are saved.
+/// A payment whose spends are saved, and whose notes are in their inboxes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     /// The transaction that paid. It may hold other payments too.
@@ -136,7 +134,7 @@ impl Order {
         self.amounts().map(|amount| amount.0).sum()
     }
 
-    /// What it adds to an intent, with the generation of its id's slot.
+    /// What it adds to an intent, with its id's life.
     pub fn size_bytes(&self) -> usize {
         borsh::object_length(self).expect("an order is small") + size_of::<u32>()
     }

@@ -1,8 +1,8 @@
 //! Finding what happened while this copy was not looking.
 //!
 //! ```text
-//! list the inboxes ──┬─► claim their notes ──┬─► try the parked ─┬─► survey the coins ─► follow those in doubt
-//!                    └─► read the archive ───┘                   └─► archive, and clear
+//! list the inboxes ──┬─► claim their notes ──┬─► try the parked ─┬─► finish open transactions
+//!                    └─► read the log ───────┘                   └─► log, and clear
 //! ```
 
 use std::cell::RefCell;
@@ -15,15 +15,12 @@ use futures_util::future::{join, join_all, join3, try_join_all};
 use thistle_crypto::Hash;
 use thistle_money::{Note, Receiver};
 
-use crate::books::{Books, End};
+use crate::books::Books;
 use crate::claim::{Claim, Collector, Cue};
 use crate::freshness::Outlook;
-use crate::pages::Until;
-use crate::survey::Survey;
+use crate::log::Interest;
 use crate::{Wallet, WalletError};
 
-/// A fence costs two writes for each coin, and payments use the largest.
-const COINS_FENCED: usize = 256;
 /// Steps wait for the listing, which saves repeating them, but not for an inbox that is this slow.
 const LISTING_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -31,7 +28,6 @@ type Listing = (u32, Rc<Receiver>, (Vec<Note>, Result<(), WalletError>));
 
 pub(crate) struct Search<'a> {
     wallet: &'a Wallet,
-    pub coins: Survey<'a>,
     /// The claims that it has tried in vain.
     unanswered: RefCell<BTreeSet<Hash>>,
 }
@@ -51,79 +47,58 @@ async fn take_listed(
 
 impl<'a> Search<'a> {
     pub fn new(wallet: &'a Wallet) -> Self {
-        Self { wallet, coins: Survey::new(wallet), unanswered: RefCell::default() }
+        Self { wallet, unanswered: RefCell::default() }
     }
 
-    /// Whether the archive has brought a note since the search tried them, as it may whenever this copy writes
+    /// Whether the log has brought a note since the search tried them, as it may whenever this copy writes
     /// to it. An online wallet tries such a note by itself.
     pub fn has_left_notes(&self) -> bool {
         let is_untried = |id| !self.unanswered.borrow().contains(id);
         !self.wallet.is_online() && self.wallet.0.claims.unanswered().iter().any(is_untried)
     }
 
-    /// The whole search. It fails if an inbox or the archive is out of reach, but does the rest first.
+    /// The whole search. It fails if an inbox or the log is out of reach, but does the rest first.
     pub async fn run(&self) -> Result<(), WalletError> {
         let (wallet, freshness) = (self.wallet, &self.wallet.0.freshness);
         wallet.wake();
         let start = freshness.start();
-        let (is_online, strays) = (wallet.is_online(), self.coins.begin()?);
-        let (found, surveyed) = join(self.collect(), self.coins.look_at_rest()).await;
+        let found = self.collect().await;
         self.unanswered.replace(wallet.0.claims.unanswered().into_iter().collect());
-        surveyed?;
         wallet.heed_holes()?;
-        if found.is_ok() {
-            // The network is there now, whatever it was during the survey.
-            self.coins.forget_silence();
-        } else {
-            freshness.doubt();
-        }
-        wallet.keep_posting();
+        found.inspect_err(|_| freshness.doubt())?;
         let check = async {
-            if !is_online {
-                // Notes and the archive may have brought coins.
-                self.coins.look_at_rest().await?;
+            let lost_orders = &wallet.0.online.may_have_lost_orders;
+            if lost_orders.get() && !wallet.is_watch_only() {
+                // An intent that one member holds could come back after the user has paid anew.
+                wallet.0.log.confirm().await?;
+                wallet.finish_transfers();
             }
-            self.coins.end(strays);
-            let lost_intents = &wallet.0.online.may_have_lost_intents;
-            let fence = lost_intents.get() && !wallet.is_watch_only();
-            if fence {
-                wallet.write(|books| {
-                    let largest = books.coins_from(End::Largest, COINS_FENCED, |_| true)?;
-                    largest.iter().try_for_each(|(_, key)| books.doubt(key))
-                })?;
+            lost_orders.set(false);
+            if !wallet.is_online() && !wallet.is_watch_only() {
+                wallet.wait_while_progressing(|| Ok(wallet.moving_transfers())).await?;
             }
-            self.coins.check(fence).await?;
-            // An intent that ends may bring change, or give back its coins.
-            wallet.wait_while_progressing(|| Ok(wallet.transfers_in_flight() as u64)).await?;
-            self.coins.check(fence).await?;
+            self.check_spending().await?;
             let (is_online, is_answered) =
                 (wallet.is_online(), wallet.0.claims.are_all_answered(None));
-            let hides_records = wallet.hides_records();
-            let (is_checked, is_restored) = wallet.write(|books| {
-                let is_checked = freshness.are_coins_checked(books);
-                let has_ended = is_checked || (hides_records && freshness.is_walk_stuck(books)?);
-                if found.is_ok() && is_answered && has_ended {
-                    lost_intents.set(false);
-                    (books.totals.restoring, books.totals.was_online) = (false, is_online);
-                }
-                Ok((is_checked, !books.totals.restoring))
+            wallet.change(|books| {
+                books.totals.restoring &= !is_answered || books.doubted_coins > 0;
+                books.totals.was_online = is_online;
             })?;
-            if found.is_ok() && is_restored {
-                freshness.searched_from(start, is_checked);
+            if !wallet.is_restoring() {
+                freshness.searched_from(start);
                 wallet.0.progress.notify_all();
             }
-            Ok(())
+            Ok::<_, WalletError>(())
         };
-        let (checked, archived) = join(check, wallet.do_chores()).await;
-        checked.and(found).and(archived)
+        wallet.hurry_archive();
+        check.await.inspect_err(|_| freshness.doubt())
     }
 
-    /// Learns what other copies have done, for a wallet that watches its inboxes.
-    pub async fn look(&self) -> Result<(), WalletError> {
-        let (caught_up, surveyed) =
-            join(self.wallet.catch_up_wholly(), self.coins.look_at_all()).await;
-        self.wallet.heed_holes()?;
-        surveyed.and(self.coins.check(false).await).and(caught_up)
+    /// What a reading of the log leaves to be asked about the wallet's own money.
+    pub async fn check_spending(&self) -> Result<(), WalletError> {
+        let wallet = self.wallet;
+        let (coins, transfers) = join(wallet.check_old_coins(), wallet.check_transfers()).await;
+        coins.and(transfers).and(wallet.heed_holes())
     }
 
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns
@@ -131,11 +106,11 @@ impl<'a> Search<'a> {
     ///
     /// Another copy may have settled a note whose push was lost, whose attempt here is still under way,
     /// or that was unpaid when last tried.
-    pub async fn find_receipts(&self) -> Result<usize, WalletError> {
+    pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize, WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?.len());
         let (listed, retried) =
-            join(self.find_news(Some(&open)), collector.retry(open.clone())).await;
+            join(self.find_news(Some(&open), interest), collector.retry(open.clone())).await;
         listed.and(retried)?;
         let dormant = collector.wake_dormant(None).await?;
         // The history shows an entry only once it is on disk.
@@ -149,15 +124,15 @@ impl<'a> Search<'a> {
         self.wallet.durable().await.map(|()| tried)
     }
 
-    /// Tries the notes that this run has not met, and reads the archive. Given the claims that were `open`
+    /// Tries the notes that this run has not met, and reads the log. Given the claims that were `open`
     /// before, it also tries those that the watch meets meanwhile, which the listings leave out.
-    pub async fn find_news(&self, open: Option<&[Hash]>) -> Result<(), WalletError> {
+    pub async fn find_news(&self, open: Option<&[Hash]>, interest: Interest<'_>) -> Result<(), WalletError> {
         let mut done = BTreeSet::new();
-        // The archive may tell of more addresses.
+        // The log may tell of more addresses.
         while let numbers @ [_, ..] =
             &Vec::from_iter(self.wallet.address_numbers()?.filter(|it| done.insert(*it)))[..]
         {
-            self.find_new_notes(numbers, open).await?;
+            self.find_new_notes(numbers, open, interest).await?;
         }
         Ok(())
     }
@@ -166,6 +141,7 @@ impl<'a> Search<'a> {
         &self,
         numbers: &[u32],
         open: Option<&[Hash]>,
+        interest: Interest<'_>,
     ) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let list = async |&number| {
@@ -188,31 +164,25 @@ impl<'a> Search<'a> {
             },
         );
         let (claimed, retried, caught_up) =
-            join3(try_join_all(claims), collector.retry(met), wallet.catch_up_wholly()).await;
+            join3(try_join_all(claims), collector.retry(met), wallet.catch_up(interest)).await;
         claimed.and(retried).and(caught_up)
     }
 
     /// What a search would find. It changes nothing on the network.
     pub async fn glance(&self) -> Result<Outlook, WalletError> {
-        let wallet = self.wallet;
-        let news = async {
-            let mut listed = Vec::new();
-            for (number, _, (notes, result)) in self.list(&BTreeSet::new()).await? {
-                result?;
-                listed.extend(notes.into_iter().map(|note| Claim::new(number, note)));
+        let (wallet, mut done, mut listed) = (self.wallet, BTreeSet::new(), Vec::new());
+        // The log comes second, since another copy may be moving a note there. It may tell of more addresses.
+        while let listings @ [_, ..] = &mut self.list(&done).await?[..] {
+            for (number, _, (notes, result)) in listings {
+                result.clone()?;
+                done.insert(*number);
+                listed.extend(notes.drain(..).map(|note| Claim::new(*number, note)));
             }
-            // The archive comes second, since another copy may be moving a note there.
-            let (claims, has_pages) =
-                join(Collector(wallet).glance(listed), wallet.has_new_pages()).await;
-            let is_behind = has_pages? || wallet.is_restoring();
-            Ok::<_, WalletError>(claims?.max(if is_behind {
-                Outlook::Behind
-            } else {
-                Outlook::Complete
-            }))
-        };
-        let (outlook, surveyed) = join(news, self.coins.look_at_all()).await;
-        surveyed.and(wallet.heed_holes()).and(outlook)
+            wallet.glance_at_log(Interest::Money).await?;
+        }
+        let (claims, spending) = join(Collector(wallet).glance(listed), self.check_spending()).await;
+        let past = if wallet.is_restoring() { Outlook::Behind } else { Outlook::Complete };
+        spending.and(claims).map(|claims| claims.max(past))
     }
 
     /// Lists the inboxes of the addresses whose numbers are not in `done`.
@@ -225,7 +195,7 @@ impl<'a> Search<'a> {
         Ok(join_all(self.wallet.address_numbers()?.filter(|it| !done.contains(it)).map(list)).await)
     }
 
-    /// Gives every note an attempt, whether it is in an inbox, in the archive or parked.
+    /// Gives every note an attempt, whether it is in an inbox, in the log or parked.
     async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
@@ -234,11 +204,11 @@ impl<'a> Search<'a> {
         let patience = if is_far_behind { Duration::ZERO } else { LISTING_PATIENCE };
         let (mut listings, mut read) = match wallet.client().timeout(patience, &mut listing).await {
             Some(listings) => (listings, Ok(())),
-            None => join(listing, wallet.catch_up(Until::FirstEmptyPlace)).await,
+            None => join(listing, self.read_log()).await,
         };
         let mut result = Ok(());
         let mut tried = BTreeSet::new();
-        // The archive may tell of more addresses.
+        // The log may tell of more addresses.
         while !listings.as_ref().map_err(Clone::clone)?.is_empty() {
             let mut claims = Vec::new();
             for (number, receiver, (notes, listed)) in listings? {
@@ -250,11 +220,13 @@ impl<'a> Search<'a> {
                     claims.push(take_listed(wallet, Rc::clone(&receiver), claim));
                 }
             }
-            // A note is archived before it is cleared, so a reading that follows the listing finds
+            // A note is logged before it is cleared, so a reading that follows the listing finds
             // whatever another copy has taken out of the inbox.
-            let will_write = !claims.is_empty();
+            if !claims.is_empty() && !wallet.is_online() {
+                wallet.lead_soon();
+            }
             let reading =
-                async { if read.is_ok() { self.read_archive(will_write).await } else { Ok(()) } };
+                async { if read.is_ok() { self.read_log().await } else { Ok(()) } };
             let (reading, claimed) = join(reading, try_join_all(claims)).await;
             claimed?;
             read = read.and(reading);
@@ -291,25 +263,11 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Takes in every page that was decided before this call. No listed note is credited meanwhile.
-    async fn read_archive(&self, will_write: bool) -> Result<(), WalletError> {
-        let (wallet, readings) = (self.wallet, &self.wallet.0.claims.archive_readings);
-        let read = async {
-            let to_first_empty = async {
-                match will_write {
-                    true => wallet.catch_up_to_write().await,
-                    false => wallet.catch_up(Until::FirstEmptyPlace).await,
-                }
-            };
-            if let Some(gaps) = wallet.catch_up_after(to_first_empty).await?
-                && wallet.has_passed_places()?
-            {
-                wallet.catch_up(Until::NoPageCanFollow(gaps)).await?;
-            }
-            Ok(())
-        };
+    /// Folds all that was decided before this call. No listed note is credited meanwhile.
+    async fn read_log(&self) -> Result<(), WalletError> {
+        let (wallet, readings) = (self.wallet, &self.wallet.0.claims.log_readings);
         readings.update(|count| count + 1);
-        let read = read.await;
+        let read = wallet.catch_up(Interest::Money).await;
         readings.update(|count| count - 1);
         wallet.0.progress.notify_all();
         read

@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
-use crate::books::OUTBOX;
 use crate::search::Search;
 use crate::tending::MAX_MERGES;
 use crate::{Kind, Wallet, WalletError};
 
 /// How long a sync waits for background work that shows no progress.
 pub(crate) const STALL: Duration = Duration::from_secs(10);
-const MAX_COUNTED: u64 = 10_000;
 
 /// What a sync did. [`Wallet::balance`] says whether it left the wallet up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
-    /// Our transactions that are not yet saved, notes not yet posted, and coins and notes whose
+    /// Our transactions that are not yet saved or whose recipients are not told, and coins and notes whose
     /// groups did not answer.
     pub unfinished: u64,
     /// Notes whose payers have not paid, and may never.
@@ -29,10 +27,9 @@ pub struct SyncReport {
 
 impl Wallet {
     /// Settles what is in the inboxes, finishes interrupted payments, learns what other copies have
-    /// done, merges some dust, and archives. What is out of reach does not stop the rest.
+    /// done, merges some dust, and logs all that. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {
-            let _asking = wallet.0.freshness.ask();
             let mut report = wallet.sync_now().await?;
             // A command ends with its sync, and must not leave a cancel half done.
             if wallet.count_cancels()? > 0 {
@@ -57,16 +54,12 @@ impl Wallet {
             search = Search::new(self);
             result = search.run().await;
         }
-        let letters = || self.read(|books| books.count(OUTBOX, MAX_COUNTED));
-        self.merge_some_dust().await?;
-        self.wait_while_progressing(letters).await?;
         if result.is_ok() {
-            result = self.do_chores().await;
-            // A merge or a page may have met another copy's work.
-            search.coins.check(false).await?;
+            self.merge_some_dust().await?;
+            result = self.archive().await;
         }
         if result.is_ok() && search.has_left_notes() {
-            result = Search::new(self).run().await;
+            result = Search::new(self).run().await.and(self.archive().await);
         }
         self.durable().await?;
         result?;
@@ -74,7 +67,7 @@ impl Wallet {
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
         Ok(SyncReport {
             received: self.received_since(first_sequence)?,
-            unfinished: unknown + letters()? + self.transfers_in_flight() as u64,
+            unfinished: unknown + if self.is_watch_only() { 0 } else { self.transfers_in_flight() as u64 },
             waiting_notes: self.0.claims.count_waiting(),
             unknown_notes,
             stalled_notes: self.0.claims.count_stalled(),
@@ -96,7 +89,7 @@ impl Wallet {
         freshness.is_sought.set(false);
         self.0.progress.notify_all();
         match synced {
-            Ok(_) | Err(WalletError::Unavailable) => Ok(()),
+            Ok(_) | Err(WalletError::Unavailable | WalletError::Undecided) => Ok(()),
             Err(error) => Err(error),
         }
     }
@@ -120,8 +113,8 @@ impl Wallet {
         if self.0.pool.borrow().merges == 0 {
             return Ok(());
         }
-        let running = || self.0.pool.borrow().merges + self.transfers_in_flight();
-        self.wait_while_progressing(|| Ok(running() as u64)).await
+        let running = || self.0.pool.borrow().merges as u64;
+        self.wait_while_progressing(|| Ok(running())).await
     }
 
     /// Waits for `left` to reach zero, for as long as it keeps reaching new lows.

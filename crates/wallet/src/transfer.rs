@@ -1,58 +1,122 @@
-//! A transaction's way from proposal to saved spends.
+//! A decided transaction's way to its end: spends saved, and recipients told.
+//!
+//! The log holds all that this takes, so any copy with the seed can do it, and each does until it finds
+//! the transaction's `Ended` there.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
+use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
-use futures_util::future::{Either, FutureExt, LocalBoxFuture, join_all, select, try_join_all};
+use futures_util::future::{join_all, try_join_all};
 use thistle_client::sync::Notify;
-use thistle_client::{Ballot, Client, Error, Reading};
-use thistle_money::{Coin, Compact, OneTimeKey, TxId};
-use thistle_store::StoreExt;
+use thistle_client::{Client, Error, Holes, Reading};
+use thistle_money::{Address, Coin, OneTimeKey, TxId};
+use thistle_protocol::Time;
+use thistle_store::{StoreExt, Table};
 
-use crate::books::{Fate, PROPOSED, SIGNING, Source, UNTOLD};
-use crate::finality::has_moved_on;
-use crate::intent::{Built, Intent, Plan, Transfer};
-use crate::outbox::Letter;
-use crate::pool::Opening;
-use crate::pursuits::{Finding, Pursuits};
-use crate::slots::Verdict;
-use crate::{Wallet, WalletError};
+use crate::books::Fate;
+use crate::finality::{Finality, finality, has_moved_on};
+use crate::log::Record;
+use crate::plan::{Built, Plan, bare_coin};
+use crate::telling::Telling;
+use crate::{Waiting, Wallet, WalletError};
 
-/// The posting of a transaction's notes. It ends with those that no inbox has taken.
-type Posting = LocalBoxFuture<'static, Vec<Letter>>;
+/// Transaction to its plan and whether an earlier release made it, until it has ended.
+const OPEN: Table = Table(75);
+
+/// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
+const ENDED_WITHIN: Duration = Duration::from_secs(1);
+
+/// Who drafted a transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Author {
+    ThisRun,
+    Another,
+    /// Its change may have been spent by such a release too.
+    EarlierRelease,
+}
+
+pub(crate) struct Transfer {
+    pub built: Rc<Built>,
+    pub opened_at: Time,
+    author: Author,
+    /// Where its inputs and their parents lie.
+    places: Vec<Address>,
+    /// The task that finishes it.
+    task: Cell<Option<u64>>,
+    is_saved: Cell<bool>,
+    /// Notified when it is saved, when an order gets its receipt, and at the end.
+    changed: Notify,
+    /// For each order, whether it has its receipt.
+    is_done: RefCell<Vec<bool>>,
+}
+
+impl Transfer {
+    pub fn is_saved(&self) -> bool {
+        self.is_saved.get()
+    }
+
+    /// Whether a stalled cell keeps its spends from being saved.
+    pub fn is_stuck(&self, holes: &Holes) -> bool {
+        !holes.is_empty() && !self.is_saved() && self.places.iter().any(|it| holes.contains(it))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Transfers {
-    /// Decided transactions whose spends are not all saved, and who waits for each.
-    unfinished: RefCell<BTreeMap<TxId, Notify>>,
-    /// The ids that those pay.
-    ids: RefCell<BTreeSet<String>>,
+    open: RefCell<BTreeMap<TxId, Rc<Transfer>>>,
+    /// Those that no task is finishing.
+    idle: RefCell<Vec<TxId>>,
     /// What an earlier run left unfinished waits until the wallet is asked to pay, to sync or to go online.
     awake: Cell<bool>,
-    /// Decided transactions also go on once a cancel has come too late for one.
-    may_sign: Cell<bool>,
-    pub pursuits: Pursuits,
+}
+
+impl Transfers {
+    pub fn get(&self, transaction: &TxId) -> Option<Rc<Transfer>> {
+        self.open.borrow().get(transaction).cloned()
+    }
+
+    pub fn all(&self) -> Vec<Rc<Transfer>> {
+        self.open.borrow().values().cloned().collect()
+    }
+
+    pub fn unsaved(&self) -> Vec<Rc<Transfer>> {
+        self.open.borrow().values().filter(|it| !it.is_saved()).cloned().collect()
+    }
 }
 
 impl Wallet {
-    /// Our transactions that are proposed, or not yet saved.
+    /// Our transactions that are proposed, or have not ended.
     pub(crate) fn transfers_in_flight(&self) -> usize {
-        self.0.transfers.unfinished.borrow().len() + self.0.pool.borrow().proposals
+        self.0.transfers.open.borrow().len() + self.0.pool.borrow().proposals().count()
+    }
+
+    /// The same, but for those that wait for a stalled cell.
+    pub(crate) fn moving_transfers(&self) -> u64 {
+        let stalled = self.0.transfers.all().into_iter();
+        let stalled = stalled.filter(|it| self.waiting_of(it) == Waiting::Stalled).count();
+        (self.transfers_in_flight() - stalled) as u64
+    }
+
+    pub(crate) fn waiting_of(&self, transfer: &Transfer) -> Waiting {
+        let is_done = transfer.is_done.borrow();
+        let mut untold = transfer.built.plan.orders.iter().zip(&*is_done).filter(|(_, it)| !**it);
+        if !transfer.is_saved() {
+            let is_stuck = transfer.is_stuck(&self.client().holes());
+            if is_stuck { Waiting::Stalled } else { Waiting::Saving }
+        } else if untold.any(|(order, _)| !self.can_reach_recipients(order)) {
+            Waiting::Stalled
+        } else {
+            Waiting::Telling
+        }
     }
 
     pub(crate) fn wake(&self) {
-        self.allow_signing();
         if !self.0.transfers.awake.replace(true) {
             self.0.progress.notify_all();
         }
-    }
-
-    pub(crate) fn allow_signing(&self) {
-        if !self.0.transfers.may_sign.replace(true) {
-            self.0.progress.notify_all();
-        }
+        self.finish_transfers();
     }
 
     pub(crate) fn is_awake(&self) -> bool {
@@ -63,220 +127,147 @@ impl Wallet {
         self.until(|| Ok(self.is_awake())).await
     }
 
-    /// The plans of our transactions that are proposed and may yet be decided, or are not yet saved.
-    pub(crate) fn unfinished_plans(&self) -> Result<Vec<Plan>, WalletError> {
-        let mut proposed = Vec::new();
-        for (_, intent) in self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))? {
-            if !self.is_outlived(&intent)? {
-                proposed.push(intent.plan);
-            }
-        }
-        let decided = self.read(|books| books.range(SIGNING, &[], usize::MAX))?;
-        let decided = decided.into_iter().filter_map(|(_, transfer)| match transfer {
-            Transfer::Planned(plan) => Some(plan),
-            Transfer::Seen(_) => None,
-        });
-        Ok(proposed.into_iter().chain(decided).collect())
-    }
-
     /// Picks up the transactions that an earlier run left unfinished.
     pub(crate) fn reload_transfers(&self) -> Result<(), WalletError> {
-        for (_, transfer) in self.read(|books| books.range(SIGNING, &[], usize::MAX))? {
-            self.start_signing(Rc::new(Built::new(transfer, &[], &self.0.keys)?), None)?;
+        for (_, (plan, is_old)) in self.read(|books| books.range(OPEN, &[], usize::MAX))? {
+            let author = if is_old { Author::EarlierRelease } else { Author::Another };
+            self.track(self.build(plan)?, author)?;
         }
-        for (_, intent) in self.read(|books| books.range::<Intent>(PROPOSED, &[], usize::MAX))? {
-            self.hold_coins(&intent)?;
-            self.spawn(async move |wallet| {
-                wallet.until(|| Ok(wallet.is_awake() || wallet.is_outlived(&intent)?)).await?;
-                if let Some(built) = wallet.conduct(intent, Vec::new()).await? {
-                    wallet.finished(&built).await?;
+        Ok(())
+    }
+
+    /// The coins that the books have only add hints for walks to genesis.
+    pub(crate) fn build(&self, plan: Plan) -> Result<Rc<Built>, WalletError> {
+        let mut coins = Vec::new();
+        for input in &plan.inputs {
+            let coin = self.read(|books| books.coin(&input.key))?;
+            coins.push(coin.unwrap_or_else(|| bare_coin(*input)));
+        }
+        Built::new(plan, &coins, &self.0.keys).map(Rc::new)
+    }
+
+    /// Enters a decided transaction in the books, once.
+    pub(crate) fn open_transfer(
+        &self,
+        built: Rc<Built>,
+        author: Author,
+    ) -> Result<(), WalletError> {
+        let id = built.id();
+        if self.0.transfers.get(&id).is_some()
+            || matches!(self.read(|books| books.fate(&id))?, Some(Fate::Paid | Fate::Burnt))
+        {
+            return Ok(());
+        }
+        for input in &built.plan.inputs {
+            if self.read(|books| books.coin(&input.key))?.is_none() {
+                // Change is spent only once it is saved.
+                let is_parent =
+                    |it: &Rc<Transfer>| it.built.change.iter().any(|it| it.input.key == input.key);
+                if let Some(parent) = self.0.transfers.unsaved().into_iter().find(is_parent) {
+                    self.mark_saved(&parent)?;
+                }
+            }
+            self.write(|books| books.bind_coin(&input.key))?;
+            self.0.pool.borrow_mut().forget(&input.key);
+        }
+        let row = (&built.plan, author == Author::EarlierRelease);
+        self.change(|books| books.store.save(OPEN, &id.0.0, &row))?;
+        self.track(built, author)
+    }
+
+    fn track(&self, built: Rc<Built>, author: Author) -> Result<(), WalletError> {
+        let (id, mut places, mut is_done) = (built.id(), Vec::new(), Vec::new());
+        for input in &built.plan.inputs {
+            let coin = self.read(|books| books.coin(&input.key))?;
+            let keys = coin.iter().flat_map(parents_of).chain([&input.key]);
+            places.extend(keys.map(OneTimeKey::address));
+        }
+        let is_saved = self.read(|books| books.fate(&id))? == Some(Fate::Paid);
+        for order in &built.plan.orders {
+            is_done.push(is_saved && self.read(|books| books.receipt_for(order))?.is_some());
+        }
+        let transfer = Transfer {
+            built,
+            opened_at: self.now(),
+            author,
+            places,
+            task: Cell::new(None),
+            is_saved: Cell::new(is_saved),
+            changed: Notify::new(),
+            is_done: RefCell::new(is_done),
+        };
+        self.0.transfers.open.borrow_mut().insert(id, Rc::new(transfer));
+        if author != Author::ThisRun {
+            self.0.transfers.idle.borrow_mut().push(id);
+        }
+        Ok(())
+    }
+
+    /// Starts to finish what other runs have left open. It is for a copy that has just caught up, since
+    /// most transactions that it meets on the way have ended a few entries later.
+    pub(crate) fn finish_transfers(&self) {
+        if self.is_awake() {
+            for id in self.0.transfers.idle.take() {
+                self.finish_transfer(&id, None);
+            }
+        }
+    }
+
+    /// Starts to finish one, if it is open. Its author has begun the `telling`.
+    pub(crate) fn finish_transfer(&self, transaction: &TxId, telling: Option<Telling>) {
+        let Some(transfer) = self.0.transfers.get(transaction) else { return };
+        if self.is_watch_only() || transfer.task.get().is_some() {
+            return;
+        }
+        let telling = telling.unwrap_or_else(|| self.tell(&transfer.built, &transfer.is_done.borrow()));
+        let work = {
+            let transfer = Rc::clone(&transfer);
+            async move |wallet: Wallet| {
+                let is_burnt = !wallet.save_and_tell(&transfer, telling).await?;
+                let transaction = transfer.built.id();
+                transfer.task.set(None);
+                if wallet.close_transfer(&transaction, is_burnt)? {
+                    wallet.change(|it| it.log_later(Record::Ended { transaction, is_burnt }))?;
+                    wallet.archive_within(ENDED_WITHIN);
                 }
                 Ok(())
-            });
-        }
-        Ok(())
-    }
-
-    /// Takes the intent's coins out of the spendable balance, until [`Wallet::conduct`] has a verdict.
-    pub(crate) fn hold_coins(&self, intent: &Intent) -> Result<(), WalletError> {
-        let mut unspent = Vec::new();
-        for input in &intent.plan.inputs {
-            unspent.extend(self.read(|books| books.unspent(&input.key))?.map(|coin| coin.input));
-        }
-        self.0.pool.borrow_mut().propose(unspent.into_iter(), &intent.plan);
-        for id in intent.plan.orders.iter().filter_map(|order| order.id.as_ref()) {
-            if self.0.transfers.ids.borrow().contains(id) || self.receipt(id)?.is_some() {
-                self.0.pool.borrow_mut().note_paid(&[id]);
-            }
-        }
-        Ok(())
-    }
-
-    /// Has our own intent decided, and starts to sign it. `None` if it died.
-    ///
-    /// Only the run that made the intent has `ballots` for it.
-    pub(crate) async fn conduct(
-        &self,
-        intent: Intent,
-        ballots: Vec<Ballot>,
-    ) -> Result<Option<Rc<Built>>, WalletError> {
-        let plan = &intent.plan;
-        let openings_dropped = self.0.pool.borrow().openings_dropped;
-        let pursuit = self.0.transfers.pursuits.begin(plan.entropy).await;
-        let built =
-            Rc::new(Built::new(Transfer::Planned(plan.clone()), &intent.coins, &self.0.keys)?);
-        self.write(|books| {
-            books.store.save(PROPOSED, &plan.entropy.0, &intent);
-            Ok(())
-        })?;
-        if self.is_online() {
-            // So that the payments which use the change need not.
-            built.change.iter().for_each(|coin| self.client().look_up(coin.input.key.address()));
-        }
-        if !ballots.is_empty() {
-            // Saved spends drop their slots. After a crash, only this record then says whom they paid.
-            self.durable().await?;
-        }
-        let (decided, posting) =
-            (pin!(self.decide_all(&intent, &built, &ballots)), self.posting(&built));
-        let (verdict, posting) = if self.client().is_network_busy() || self.is_unwanted(&intent)? {
-            // A note that came long before its spends would have its recipient settle in vain.
-            (decided.await?, posting)
-        } else {
-            match select(decided, posting).await {
-                Either::Left((verdict, posting)) => (verdict?, posting),
-                Either::Right((left_over, decided)) => {
-                    (decided.await?, async { left_over }.boxed_local())
-                }
             }
         };
-        if verdict == Verdict::CoinTaken && !ballots.is_empty() {
-            self.0.pool.borrow_mut().drop_openings(openings_dropped);
-        }
-        self.0.pool.borrow_mut().conclude(plan);
-        self.write(|books| {
-            books.store.delete(PROPOSED, &plan.entropy.0);
-            Ok(())
-        })?;
-        let is_new = !verdict.is_dead() && self.commit(&built, &intent.coins, Some(posting))?;
-        pursuit.end(if verdict.is_dead() { Finding::Dead } else { Finding::Committed });
-        if is_new && verdict == Verdict::Decided && !ballots.is_empty() {
-            // One intent is ever decided for these inputs, and one run made it. So nobody else can
-            // use round 0 of the change's slots, and we may skip Prepare.
-            for coin in &built.change {
-                let key = &coin.input.key;
-                if self.read(|books| Ok(books.unspent(key)?.is_some() && !books.is_frozen(key)))? {
-                    let opening = Opening { generation: 0, ballot: self.client().author_ballot() };
-                    self.0.pool.borrow_mut().make_ready(&coin.input, opening);
-                }
-            }
-        }
-        self.coins_changed();
-        Ok((!verdict.is_dead()).then(|| Rc::clone(&built)))
+        transfer.task.set(Some(self.spawn(work)));
     }
 
-    fn posting(&self, built: &Rc<Built>) -> Posting {
-        let (wallet, built, since) = (self.clone(), Rc::clone(built), self.now());
-        async move { wallet.post_notes(&built, since).await }.boxed_local()
-    }
-
-    pub(crate) fn is_committed(&self, transaction: &TxId) -> Result<bool, WalletError> {
-        Ok(self.0.transfers.unfinished.borrow().contains_key(transaction)
-            || self.read(|books| books.fate(transaction))?.is_some())
-    }
-
-    /// Enters a decided transaction in the books and starts to sign it. False if that has been done.
-    pub(crate) fn commit(
+    /// False if the transaction can never be saved.
+    async fn save_and_tell(
         &self,
-        built: &Rc<Built>,
-        coins: &[Coin],
-        posting: Option<Posting>,
+        transfer: &Transfer,
+        telling: Telling,
     ) -> Result<bool, WalletError> {
-        let id = built.id();
-        let is_known = self.is_committed(&id)?;
-        // Whoever else made this transaction may have spent its change too.
-        let is_foreign = posting.is_none();
-        self.write(|books| {
-            built.inputs().iter().try_for_each(|input| books.bind_coin(&input.key))?;
-            coins.iter().try_for_each(|coin| books.add_coin(coin, false).map(drop))?;
-            if !is_known {
-                books.store.save(SIGNING, &id.0.0, &built.transfer);
-                if built.plan().is_none() {
-                    books.store.save(UNTOLD, &id.0.0, &());
-                }
-                built
-                    .change
-                    .iter()
-                    .try_for_each(|coin| books.add_coin(coin, is_foreign).map(drop))?;
-            }
-            Ok(())
-        })?;
-        self.note_decided(built);
-        if !is_known {
-            self.start_signing(Rc::clone(built), posting)?;
+        let saves = transfer.built.plan.inputs.iter().map(|it| self.save_input(transfer, it.key));
+        if try_join_all(saves).await?.contains(&false) {
+            return Ok(false);
         }
-        self.coins_changed();
-        Ok(!is_known)
-    }
-
-    /// Tells the pool and the queue that the books now hold this transaction.
-    pub(crate) fn note_decided(&self, built: &Built) {
-        let mut pool = self.0.pool.borrow_mut();
-        built.inputs().iter().for_each(|input| pool.forget(&input.key));
-        let ids = built.ids();
-        pool.note_paid(&ids);
-        // In an intent, an id that has paid would only kill the orders that share it.
-        self.unqueue(|order| order.id.as_ref().is_some_and(|id| ids.contains(&id)));
-    }
-
-    fn start_signing(&self, built: Rc<Built>, posting: Option<Posting>) -> Result<(), WalletError> {
-        self.0.transfers.unfinished.borrow_mut().insert(built.id(), Notify::new());
-        self.0.transfers.ids.borrow_mut().extend(built.ids().into_iter().cloned());
-        for coin in &built.change {
-            if self.read(|books| books.unspent(&coin.input.key))?.is_some() {
-                self.0.pool.borrow_mut().add_unsaved(&coin.input, built.inputs(), self.now());
-            }
-        }
-        let posting = posting.unwrap_or_else(|| self.posting(&built));
-        self.spawn(async move |wallet| {
-            wallet.until(|| Ok(wallet.0.transfers.may_sign.get())).await?;
-            // A saved spend drops its slot, and with it the only other way to make the notes.
-            wallet.secure_letters(posting.await).await?;
-            let saves = built.inputs().iter().map(|input| wallet.save_input(&built, input.key));
-            let all_saved = try_join_all(saves).await?.into_iter().all(|saved| saved);
-            wallet.end_transfer(&built, all_saved)
-        });
-        Ok(())
+        self.mark_saved(transfer)?;
+        let conclude = async |position| {
+            telling.await_order(position).await;
+            self.conclude_order(transfer, position)
+        };
+        try_join_all((0..transfer.built.plan.orders.len()).map(conclude)).await?;
+        Ok(true)
     }
 
     /// Gets one input's spend saved. False if it never can be.
-    async fn save_input(&self, built: &Built, key: OneTimeKey) -> Result<bool, WalletError> {
+    async fn save_input(&self, transfer: &Transfer, key: OneTimeKey) -> Result<bool, WalletError> {
+        let (keys, assembled) = (self.0.keys.spending()?, &transfer.built.assembled);
         self.persist(async |client| {
-            if self.read(|books| books.fate(&built.id()))?.is_some() {
+            if transfer.is_saved() {
                 return Ok(true);
             }
-            let was_saved = || has_moved_on(&client, &built.assembled);
-            if built.plan().is_none() {
-                match client.read(key).await? {
-                    Reading::Valid(_) | Reading::Burnt { saved: Some(_), .. } => return Ok(true),
-                    Reading::Burnt { saved: None, .. } => return Ok(was_saved().await?),
-                    Reading::Unsaved(_) | Reading::Undecided(_) | Reading::Absent => {}
-                }
-            }
-            // Without the coin or the key, we wait for a sync to find it or another copy to sign.
-            let coin = self.read(|books| books.spending(&key))?;
-            let (Some(coin), Some(keys)) = (coin, &self.0.keys.spending) else {
-                return Err(WalletError::Unavailable);
-            };
-            let spend = keys.sign(&built.assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
-            // The coin may be change whose transaction is still on its way. Any other write must not
-            // queue behind the settles that wait for it.
-            let parent = coin.origin.summary.as_ref().map(|it| it.id(self.0.keys.network));
-            let waits =
-                parent.is_some_and(|id| self.0.transfers.unfinished.borrow().contains_key(&id));
-            match client.write_with(&spend, waits).await {
+            // The import of an old wallet may have yet to find the coin.
+            let coin = self.read(|books| books.coin(&key))?.ok_or(WalletError::Unavailable)?;
+            let spend = keys.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
+            match client.write(&spend).await {
                 Ok(_) => Ok(true),
-                Err(Error::Burnt(_)) => Ok(was_saved().await?),
+                Err(Error::Burnt(_)) => Ok(has_moved_on(&client, assembled).await?),
                 Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),
                 Err(_) => Err(WalletError::Unavailable),
             }
@@ -284,98 +275,94 @@ impl Wallet {
         .await
     }
 
-    fn end_transfer(&self, built: &Built, saved: bool) -> Result<(), WalletError> {
-        let unix_ms = self.unix_ms();
-        self.write(|books| match saved {
-            true => books.record_sent(built, Source::Network, unix_ms),
-            false => books.record_burnt(built, unix_ms),
-        })?;
-        for coin in &built.change {
-            let mut pool = self.0.pool.borrow_mut();
-            if saved { pool.mark_saved(&coin.input.key) } else { pool.forget(&coin.input.key) }
+    fn mark_saved(&self, transfer: &Transfer) -> Result<(), WalletError> {
+        if !transfer.is_saved.replace(true) {
+            let is_old = transfer.author == Author::EarlierRelease;
+            self.write(|books| books.record_sent(&transfer.built, is_old))?;
+            if self.is_online() && transfer.author == Author::ThisRun {
+                // So that the payments which use the change need not.
+                let client = self.client();
+                transfer.built.change.iter().for_each(|it| client.look_up(it.input.key.address()));
+            }
+            transfer.changed.notify_all();
+            self.coins_changed();
         }
-        for id in built.ids() {
-            self.0.transfers.ids.borrow_mut().remove(id);
-        }
-        if let Some(waiters) = self.0.transfers.unfinished.borrow_mut().remove(&built.id()) {
-            waiters.notify_all();
-        }
-        self.coins_changed();
-        self.archive_soon();
         Ok(())
     }
 
-    /// Waits for the end of a transaction that has been committed.
-    pub(crate) async fn fate_of(&self, transaction: TxId) -> Result<Option<Fate>, WalletError> {
-        let ended = self.0.transfers.unfinished.borrow().get(&transaction).map(Notify::notified);
-        if let Some(ended) = ended {
-            ended.await;
+    fn conclude_order(&self, transfer: &Transfer, position: usize) -> Result<(), WalletError> {
+        if !std::mem::replace(&mut transfer.is_done.borrow_mut()[position], true) {
+            let (built, order) = (&transfer.built, &transfer.built.plan.orders[position]);
+            self.change(|books| books.save_receipt(order, || built.receipt(position)))?;
+            transfer.changed.notify_all();
         }
-        self.read(|books| books.fate(&transaction))
+        Ok(())
     }
 
-    /// Waits for the end of our own transaction. False if it was burnt.
-    pub(crate) async fn finished(&self, built: &Built) -> Result<bool, WalletError> {
-        let fate = self.fate_of(built.id()).await?;
-        if fate == Some(Fate::Seen) {
-            let unix_ms = self.unix_ms();
-            self.write(|books| books.record_sent(built, Source::Network, unix_ms))?;
-        }
-        Ok(fate != Some(Fate::Burnt))
-    }
-
-    /// Enters in the books what one of our keys has signed.
-    pub(crate) async fn follow(&self, key: OneTimeKey) -> Result<(), WalletError> {
-        let reading = self.client().read(key).await?;
-        if matches!(
-            &reading,
-            Reading::Absent
-                | Reading::Unsaved(Compact::Other { .. })
-                | Reading::Undecided(Compact::Other { .. })
-        ) && Box::pin(self.pursue_leftovers(key)).await?
-        {
-            return Ok(());
-        }
-        let spend = match reading {
-            Reading::Valid(spend) | Reading::Unsaved(spend) | Reading::Undecided(spend) => spend,
-            Reading::Absent => return Err(WalletError::Unavailable),
-            Reading::Burnt { .. } => {
-                let unix_ms = self.unix_ms();
-                self.write(|books| match books.unspent(&key)? {
-                    Some(coin) => books.record_lost(coin.input, unix_ms),
-                    None => books.bind_coin(&key),
-                })?;
-                self.0.pool.borrow_mut().forget(&key);
-                self.coins_changed();
-                return Ok(());
-            }
+    /// Ends a transaction. False if it was not open.
+    pub(crate) fn close_transfer(&self, id: &TxId, is_burnt: bool) -> Result<bool, WalletError> {
+        let Some(transfer) = self.0.transfers.open.borrow_mut().remove(id) else {
+            return Ok(false);
         };
-        if let Some(transaction) = spend.transaction() {
-            let built = Built::new(Transfer::Seen(transaction.clone()), &[], &self.0.keys)?;
-            return self.commit(&Rc::new(built), &[], None).map(drop);
+        transfer.task.take().into_iter().for_each(|task| self.abort(task));
+        self.0.transfers.idle.borrow_mut().retain(|it| it != id);
+        self.change(|books| books.store.delete(OPEN, &id.0.0))?;
+        // A burn does not undo what this copy saw saved before it.
+        if is_burnt && !transfer.is_saved() {
+            self.write(|books| books.record_burnt(&transfer.built, self.unix_ms()))?;
+        } else {
+            self.mark_saved(&transfer)?;
+            let mut orders = 0..transfer.built.plan.orders.len();
+            orders.try_for_each(|position| self.conclude_order(&transfer, position))?;
         }
-        // Only the first input's spend names the outputs. That coin is ours too, and no smaller. But a
-        // liar can make a first input look like any other, so this one is read again until we know.
-        let transaction = spend.signed(self.0.keys.network).tx;
-        let is_known = self.is_committed(&transaction)?;
-        self.write(|books| {
-            books.bind_coin(&key)?;
-            if !is_known {
-                books.doubt(&key)?;
+        transfer.changed.notify_all();
+        self.coins_changed();
+        Ok(true)
+    }
+
+    /// Finishes the transaction, and waits until it has ended or the order at `position` has its receipt.
+    pub(crate) async fn await_order(&self, transaction: &TxId, position: usize) {
+        self.finish_transfer(transaction, None);
+        while let Some(transfer) = self.0.transfers.get(transaction)
+            && !transfer.is_done.borrow()[position]
+        {
+            transfer.changed.notified().await;
+        }
+    }
+
+    pub(crate) async fn await_saved(&self, transaction: &TxId) {
+        while let Some(transfer) = self.0.transfers.get(transaction).filter(|it| !it.is_saved()) {
+            transfer.changed.notified().await;
+        }
+    }
+
+    /// Finds out which transactions of other runs are saved by now. It writes nothing to the network.
+    pub(crate) async fn check_transfers(&self) -> Result<(), WalletError> {
+        let check = async |transfer: Rc<Transfer>| {
+            let (client, id) = (self.client(), transfer.built.id());
+            let read = async |key: OneTimeKey| {
+                self.unless_stalled(|| key.address(), finality(&client, key)).await
+            };
+            let found = join_all(transfer.built.plan.inputs.iter().map(|it| read(it.key))).await;
+            if found.iter().all(|it| *it == Some(Finality::Final(id))) {
+                if self.0.transfers.get(&id).is_some() {
+                    self.mark_saved(&transfer)?;
+                }
+            } else if found.contains(&Some(Finality::Unknown)) && !transfer.is_saved() {
+                return Err(WalletError::Unavailable);
             }
             Ok(())
-        })?;
-        if !is_known {
-            self.0.freshness.meet_stray();
-        }
-        self.0.pool.borrow_mut().forget(&key);
-        self.coins_changed();
-        Ok(())
+        };
+        let others = self.0.transfers.unsaved().into_iter();
+        try_join_all(others.filter(|it| it.author != Author::ThisRun).map(check)).await.map(drop)
     }
 }
 
+pub(crate) fn parents_of(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
+    coin.origin.summary.iter().flat_map(|summary| &summary.keys)
+}
+
 async fn has_burnt_parent(client: &Client, coin: &Coin) -> bool {
-    let parents = coin.origin.summary.iter().flat_map(|summary| &summary.keys);
-    let readings = join_all(parents.map(|key| client.read(*key))).await;
+    let readings = join_all(parents_of(coin).map(|key| client.read(*key))).await;
     readings.iter().any(|reading| matches!(reading, Ok(Reading::Burnt { .. })))
 }

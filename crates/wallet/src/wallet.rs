@@ -6,14 +6,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use thistle_client::sync::Notify;
+use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Task};
+use thistle_log::Log;
 use thistle_money::{Input, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
 use thistle_protocol::Time;
 use thistle_store::{MemoryStore, Store, StoreError};
 
-use crate::archive::Archive;
-use crate::books::{Books, End};
+use crate::books::Books;
 use crate::claim::Claims;
 use crate::dispatch::Queue;
 use crate::freshness::Freshness;
@@ -22,7 +22,8 @@ use crate::inboxes::{InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::online::Online;
 use crate::order::Orders;
-use crate::outbox::Outbox;
+use crate::log::Chores;
+use crate::telling::Posts;
 use crate::pool::Pool;
 use crate::transfer::Transfers;
 use crate::{Clock, Entry, Seed, WalletError};
@@ -57,8 +58,11 @@ pub(crate) struct Shared {
     pub transfers: Transfers,
     pub claims: Claims,
     pub freshness: Freshness,
-    pub archive: Archive,
-    pub outbox: Outbox,
+    pub log: Log,
+    pub chores: Chores,
+    pub posts: Posts,
+    /// Callers that asked for the same number would all but one have to ask again.
+    pub address_turn: Semaphore,
     pub inbox_keys: InboxKeys,
     pub spare_notes: SpareNotes,
     pub online: Online,
@@ -110,6 +114,7 @@ impl Wallet {
         let keys = Keyring { network: client.network().id(), view, spending };
         let books = Books::open(store, &keys, config.restoring)?;
         let wallet = Wallet(Rc::new(Shared {
+            log: Log::new(keys.log_keys(), books.cursor.clone()),
             keys,
             config,
             pool: RefCell::default(),
@@ -118,8 +123,9 @@ impl Wallet {
             transfers: Transfers::default(),
             claims: Claims::new(),
             freshness: Freshness::new(&books),
-            archive: Archive::new(),
-            outbox: Outbox::new(),
+            chores: Chores::default(),
+            posts: Posts::default(),
+            address_turn: Semaphore::new(1),
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),
             online: Online::new(&books.totals, client.now()),
@@ -136,6 +142,7 @@ impl Wallet {
             flushed: Notify::new(),
             posted: Notify::new(),
         }));
+        wallet.run_log();
         wallet.reload_transfers()?;
         wallet.reload_orders()?;
         Ok(wallet)
@@ -180,7 +187,7 @@ impl Wallet {
     /// Every unspent coin, largest first. Unlike all else here, it takes time for each coin.
     pub fn coins(&self) -> Result<Vec<Input>, WalletError> {
         self.read(|books| {
-            let keys = books.coins_from(End::Largest, usize::MAX, |_| true)?;
+            let keys = books.all_coins()?;
             let coins = keys.iter().filter_map(|(_, key)| books.unspent(key).transpose());
             coins.map(|coin| Ok(coin?.input)).collect()
         })
@@ -300,6 +307,14 @@ impl Wallet {
         Ok(value)
     }
 
+    /// A [write](Self::write) that cannot fail.
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Books)) -> Result<(), WalletError> {
+        self.write(|books| {
+            change(books);
+            Ok(())
+        })
+    }
+
     fn flush_soon(&self) {
         if self.0.flush_is_due.replace(true) {
             return;
@@ -329,7 +344,7 @@ impl Wallet {
         result.map_err(WalletError::from).inspect_err(|error| self.stop(error.clone()))
     }
 
-    fn stop(&self, cause: WalletError) {
+    pub(crate) fn stop(&self, cause: WalletError) {
         self.0.failure.borrow_mut().get_or_insert(cause);
         self.0.tasks.take().values().for_each(Task::abort);
         self.0.flushed.notify_all();
@@ -358,9 +373,9 @@ impl Wallet {
     }
 
     pub(crate) fn abort(&self, task: u64) {
-        if let Some(task) = self.0.tasks.borrow_mut().remove(&task) {
-            task.abort();
-        }
+        // Whatever the task drops may abort others.
+        let task = self.0.tasks.borrow_mut().remove(&task);
+        task.as_ref().map(Task::abort);
     }
 
     /// Does `work` in a task of its own, so that a caller who gives up leaves nothing half done.

@@ -11,7 +11,7 @@ use super::{Books, COINS, LARGEST, SMALLEST, UNCHECKED};
 #[derive(BorshSerialize, BorshDeserialize)]
 enum State {
     Unspent(Coin),
-    /// Bound to a transaction. A walk can learn that before it has found the coin itself.
+    /// Bound to a transaction. An import can learn that before it has found the coin itself.
     Spending(Option<Coin>),
     Spent,
 }
@@ -53,15 +53,15 @@ impl Books {
     }
 
     /// The coin, if we have it and its spend may still have to be written.
-    pub fn spending(&self, key: &OneTimeKey) -> Result<Option<Coin>, StoreError> {
+    pub fn coin(&self, key: &OneTimeKey) -> Result<Option<Coin>, StoreError> {
         Ok(match self.state(key)? {
-            Some(State::Spending(coin)) => coin,
+            Some(State::Unspent(coin) | State::Spending(Some(coin))) => Some(coin),
             _ => None,
         })
     }
 
-    /// Returns whether the coin is new and unspent. It is `unchecked` if another copy may have spent it.
-    pub fn add_coin(&mut self, coin: &Coin, unchecked: bool) -> Result<bool, StoreError> {
+    /// Returns whether the coin is new and unspent. It `may_be_old` unless a logged intent made it.
+    pub fn add_coin(&mut self, coin: &Coin, may_be_old: bool) -> Result<bool, StoreError> {
         let input = &coin.input;
         match self.state(&input.key)? {
             None => {}
@@ -76,7 +76,7 @@ impl Books {
             self.store.save(end.table(), &end.key(input), &(input.amount.0, input.key));
         }
         self.frost.take_in(coin);
-        if unchecked {
+        if may_be_old && self.may_have_old_slot(&input.key)? {
             self.doubt(&input.key)?;
         }
         // A copy that is behind may count a coin beside the change that it became.
@@ -93,6 +93,7 @@ impl Books {
         if !self.is_doubted(key)? {
             self.store.save(UNCHECKED, &key.0.0, key);
             self.doubted_coins += u64::from(!self.frost.hides(key));
+            self.frost.hides_a_doubt |= self.frost.hides(key);
         }
         Ok(())
     }
@@ -101,6 +102,9 @@ impl Books {
         if (self.doubted_coins > 0 || !self.frost.holes.is_empty()) && self.is_doubted(key)? {
             self.store.delete(UNCHECKED, &key.0.0);
             self.doubted_coins -= u64::from(!self.frost.hides(key));
+            if self.frost.hides(key) {
+                self.frost.hides_a_doubt = self.count(UNCHECKED, u64::MAX)? > self.doubted_coins;
+            }
         }
         Ok(())
     }
@@ -109,10 +113,7 @@ impl Books {
     pub fn bind_coin(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         self.trust(key)?;
         let coin = match self.state(key)? {
-            None => {
-                self.strays += 1;
-                None
-            }
+            None => None,
             Some(State::Unspent(coin)) => {
                 for end in [End::Smallest, End::Largest] {
                     self.store.delete(end.table(), &end.key(&coin.input));
@@ -137,32 +138,38 @@ impl Books {
         Ok(())
     }
 
-    /// The amounts and keys of up to `limit` unspent coins from one end, of those that `wanted` takes.
-    pub fn coins_from(
-        &self,
-        end: End,
-        limit: usize,
-        wanted: impl Fn(&OneTimeKey) -> bool,
-    ) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
-        let mut found = Vec::new();
-        self.store.scan(end.table(), &[], &mut |_, value| {
-            let coin = decode::<(u64, OneTimeKey)>(end.table(), value);
-            if coin.as_ref().map_or(true, |(_, key)| wanted(key)) {
-                found.push(coin);
-            }
-            if found.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        found.into_iter().collect()
+    /// The amounts and keys of all unspent coins, largest first.
+    pub fn all_coins(&self) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
+        Ok(self.range(LARGEST, &[], usize::MAX)?.into_iter().map(|(_, coin)| coin).collect())
     }
 
-    /// Like [`Books::coins_from`], but for frozen coins.
+    /// Up to `limit` of those that `wanted` takes, from one end. None is frozen, in doubt, or below `least`.
     pub fn usable_coins_from(
         &self,
         end: End,
+        least: u64,
         limit: usize,
         wanted: impl Fn(&OneTimeKey) -> bool,
     ) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
-        self.coins_from(end, limit, |key| !self.is_frozen(key) && wanted(key))
+        let from = match end {
+            End::Smallest => least.to_be_bytes(),
+            End::Largest => [0; 8],
+        };
+        let mut found = Vec::new();
+        let mut visit = |value: &[u8]| {
+            let (units, key) = decode::<(u64, OneTimeKey)>(end.table(), value)?;
+            let is_doubted = || Ok::<_, StoreError>(self.doubted_coins > 0 && self.is_doubted(&key)?);
+            if units >= least && !self.is_frozen(&key) && wanted(&key) && !is_doubted()? {
+                found.push((units, key));
+            }
+            Ok(units >= least && found.len() < limit)
+        };
+        let mut goes_on: Result<bool, StoreError> = Ok(true);
+        self.store.scan(end.table(), &from, &mut |_, value| {
+            goes_on = visit(value);
+            if goes_on == Ok(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        goes_on.map(|_| found)
     }
 
     pub fn is_frozen(&self, key: &OneTimeKey) -> bool {

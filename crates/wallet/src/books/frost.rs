@@ -6,12 +6,14 @@ use thistle_client::Holes;
 use thistle_money::{Coin, OneTimeKey};
 use thistle_store::{StoreError, StoreExt};
 
-use super::{Books, End, HOLES, UNCHECKED};
+use super::{Books, HOLES, UNCHECKED};
 
 #[derive(Default)]
 pub(crate) struct Frost {
     /// The stalled cells, as last heard.
     pub holes: Holes,
+    /// Some coin that is in doubt cannot be checked.
+    pub hides_a_doubt: bool,
     /// The unspent coins whose key or some parent is in one, with their amounts.
     pub coins: BTreeMap<OneTimeKey, u64>,
 }
@@ -23,11 +25,6 @@ impl Frost {
 
     pub fn hides(&self, key: &OneTimeKey) -> bool {
         !self.holes.is_empty() && self.holes.contains(&key.address())
-    }
-
-    /// Whether some coin is frozen by its own key, and not only by a parent.
-    pub fn hides_a_coin(&self) -> bool {
-        self.coins.keys().any(|key| self.hides(key))
     }
 
     pub(super) fn take_in(&mut self, coin: &Coin) {
@@ -58,7 +55,7 @@ impl Books {
     fn find_frozen_coins(&mut self) -> Result<(), StoreError> {
         self.frost.coins.clear();
         if !self.frost.holes.is_empty() {
-            for (_, key) in self.coins_from(End::Largest, usize::MAX, |_| true)? {
+            for (_, key) in self.all_coins()? {
                 if let Some(coin) = self.unspent(&key)? {
                     self.frost.take_in(&coin);
                 }
@@ -67,6 +64,7 @@ impl Books {
         let doubted = self.range::<OneTimeKey>(UNCHECKED, &[], usize::MAX)?;
         self.doubted_coins =
             doubted.iter().filter(|(_, key)| !self.frost.hides(key)).count() as u64;
+        self.frost.hides_a_doubt = self.doubted_coins < doubted.len() as u64;
         Ok(())
     }
 }

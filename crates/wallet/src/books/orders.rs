@@ -6,10 +6,10 @@ use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
 use super::{
-    Books, CANCELS, GIVEN_AMOUNTS, MINTED, NAME_CANCELS, ORDERS, RECEIPTS, REFUSED, REFUSED_AT,
+    Books, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT,
     UNPAID,
 };
-use crate::order::{Generation, NameCancel, Refusal, Stop};
+use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt};
 
@@ -18,8 +18,8 @@ use crate::{MAX_REFUSED_ORDERS, Receipt};
 pub(crate) struct Placed {
     pub order: Order,
     pub unix_ms: u64,
-    /// The order may be paid only in this generation's life of its id.
-    pub generation: Generation,
+    /// The order may be paid only in this life of its id.
+    pub life: Life,
 }
 
 /// What is kept of a refused order, for whoever did not hear the answer.
@@ -57,7 +57,7 @@ impl Books {
         Ok(orders.into_iter().map(|(_, placed)| placed).collect())
     }
 
-    fn refused(&self, id: &str) -> Result<Option<(Refusal, Generation)>, StoreError> {
+    fn refused(&self, id: &str) -> Result<Option<(Refusal, Life)>, StoreError> {
         self.store.load(REFUSED, id.as_bytes())
     }
 
@@ -70,9 +70,9 @@ impl Books {
         self.store.load(REFUSED_AT, id.as_bytes())
     }
 
-    /// Where the id's slot goes on after the refusals that we know of.
-    pub fn first_generation(&self, id: &str) -> Result<Generation, StoreError> {
-        Ok(self.refused(id)?.map_or(Generation::FIRST, |(_, generation)| generation))
+    /// The life that follows the id's last refusal at this copy. Another copy's may have begun a later one.
+    pub fn known_life(&self, id: &str) -> Result<Life, StoreError> {
+        Ok(self.refused(id)?.map_or(Life::FIRST, |(_, life)| life))
     }
 
     /// Ends the id's order.
@@ -80,11 +80,11 @@ impl Books {
         &mut self,
         id: &str,
         refusal: &Refusal,
-        next: Generation,
+        next: Life,
         now_unix_ms: u64,
     ) -> Result<(), StoreError> {
         self.store.save(REFUSED_AT, id.as_bytes(), &now_unix_ms);
-        let next = next.max(self.first_generation(id)?);
+        let next = next.max(self.known_life(id)?);
         let refusal = next.explain(refusal.clone());
         self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));
         let Some(Placed { mut order, unix_ms, .. }) = self.placed(id)? else { return Ok(()) };
@@ -134,12 +134,12 @@ impl Books {
         Ok(stop)
     }
 
-    /// `next` is where the id's slot goes on, unless it has paid. A stronger stop stays to be decided.
+    /// `next` is the id's new life, unless it has paid. A stronger stop stays to be decided.
     pub fn end_cancel(
         &mut self,
         id: &str,
         stop: Stop,
-        next: Option<Generation>,
+        next: Option<Life>,
         now_unix_ms: u64,
     ) -> Result<(), StoreError> {
         if self.cancel(id)? <= Some(stop) {
@@ -148,29 +148,13 @@ impl Books {
         next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next, now_unix_ms))
     }
 
-    pub fn name_cancel(&self, name: &str) -> Result<Option<NameCancel>, StoreError> {
-        self.store.load(NAME_CANCELS, name.as_bytes())
-    }
-
-    pub fn name_cancels(&self) -> Result<Vec<NameCancel>, StoreError> {
-        Ok(self.range(NAME_CANCELS, &[], usize::MAX)?.into_iter().map(|(_, it)| it).collect())
-    }
-
-    pub fn save_name_cancel(&mut self, cancel: &NameCancel) {
-        self.store.save(NAME_CANCELS, cancel.name.as_bytes(), cancel);
-    }
-
-    pub fn end_name_cancel(&mut self, name: &str) {
-        self.store.delete(NAME_CANCELS, name.as_bytes());
-    }
-
-    pub(super) fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
+    pub fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {
         if let Some(id) = &order.id {
             self.keep_receipt(id, order.digest(), receipt());
         }
     }
 
-    pub(super) fn keep_receipt(&mut self, id: &str, order: Hash, receipt: Receipt) {
+    pub fn keep_receipt(&mut self, id: &str, order: Hash, receipt: Receipt) {
         self.store.delete(ORDERS, id.as_bytes());
         self.store.delete(REFUSED, id.as_bytes());
         self.store.delete(REFUSED_AT, id.as_bytes());

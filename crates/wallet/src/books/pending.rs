@@ -29,7 +29,7 @@ impl Books {
         Ok(self.unsettled(key)?.is_some_and(|(_, known)| known.is_none() || known == payer))
     }
 
-    /// Counts the payment of a transaction as pending, or stops doing so. The archive may have credited it
+    /// Counts the payment of a transaction as pending, or stops doing so. The log may have credited it
     /// while the network was being asked, and then it never counts.
     pub fn set_unsettled(
         &mut self,

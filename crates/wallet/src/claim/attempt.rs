@@ -1,18 +1,16 @@
 //! One attempt to make a note's payment final, and what it shows.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use thistle_client::{Error, Peeked, Reading};
+use thistle_client::{Error, Reading};
 use thistle_money::{NoteError, NoteVersion, OneTimeKey, Received, Settle, TxId};
 
 use super::Cue;
 use super::state::{Claim, Finding};
-use crate::archive::{Arrival, Chore, Record};
 use crate::finality::{Finality, finality};
 use crate::freshness::Outlook;
+use crate::log::{Arrival, Income, Record};
 use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
@@ -93,9 +91,14 @@ pub(super) async fn attempt(
 ) -> Result<Finding, WalletError> {
     let attempt = match begin(wallet, claim, opened, !wallet.is_watch_only())? {
         Begun::Asking(attempt) => attempt,
-        Begun::Found(finding) => return Ok(finding),
+        Begun::Found(finding) => {
+            if let (Finding::Credited, Ok(received)) = (finding, opened) {
+                wallet.write(|books| books.log_credit(received, wallet.view_keys()))?;
+            }
+            return Ok(finding);
+        }
     };
-    let (received, began, is_trusted) = (attempt.received, wallet.now(), Rc::default());
+    let received = attempt.received;
     let (paid, client, waiting) = (&received.coin, wallet.client(), &wallet.0.claims.waiting);
     let read = async || Box::pin(attempt.investigate()).await;
     // Most notes are honest, and reading a large payout's spend costs more than the settle. So a
@@ -105,37 +108,30 @@ pub(super) async fn attempt(
         (Some(_), _) => {
             waiting.attempt_listed(&client, transaction, attempt.write_again(), read()).await
         }
-        (None, Cue::Watch) => {
-            attempt.look_at_coin(Rc::clone(&is_trusted));
-            waiting.attempt(&client, attempt.write(true), &read).await
-        }
+        (None, Cue::Watch) => waiting.attempt(&client, attempt.write(true), &read).await,
         (None, Cue::Listing | Cue::Turn) => {
             waiting.attempt_listed(&client, transaction, attempt.write(false), read()).await
         }
     };
     let finding = attempt.find(ask).await?;
     if cue == Cue::Listing {
-        // The archive comes first, so that the history keeps its order and dates.
-        wallet.until(|| Ok(wallet.0.claims.archive_readings.get() == 0)).await?;
+        // The log comes first, so that the history keeps its order and dates.
+        wallet.until(|| Ok(wallet.0.claims.log_readings.get() == 0)).await?;
         if wallet.read(|books| books.is_credited(&paid.input.key))? {
+            wallet.write(|books| books.log_credit(received, wallet.view_keys()))?;
             return Ok(Finding::Credited);
         }
     }
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited && !has_loose_memo(received) {
-        // A write succeeds just as well if another copy made it long ago, and has spent the coin.
-        let is_trusted = is_trusted.get() || wallet.0.pool.borrow().has_early(&coin.input.key);
-        let unchecked = !(is_trusted && wallet.0.freshness.is_since_survey(began));
         let unix_ms = wallet.unix_ms();
-        wallet.write(|books| books.credit(received, coin, unix_ms, unchecked))?;
-        wallet.offer_early(coin)?;
+        wallet.write(|books| books.credit(received, coin, unix_ms, wallet.view_keys()))?;
         wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
         wallet.coins_changed();
         return Ok(finding);
     }
-    wallet.0.pool.borrow_mut().take_early(&coin.input.key);
     match finding {
-        Finding::Credited => return credit_by_archive(wallet, received).await,
+        Finding::Credited => return credit_by_log(wallet, received).await,
         Finding::Unknown | Finding::Unpaid | Finding::Undecided => {}
         _ => wallet.write(|books| {
             books.set_unsettled(&paid.input.output(), attempt.transaction(), finding.is_pending())
@@ -149,13 +145,13 @@ fn has_loose_memo(received: &Received) -> bool {
     received.version == NoteVersion::One && received.parents.is_some()
 }
 
-/// The payment is credited as the first page has it, so that every copy shows one memo.
-async fn credit_by_archive(wallet: &Wallet, received: &Received) -> Result<Finding, WalletError> {
+/// The payment is credited as the log first has it, so that every copy shows one memo.
+async fn credit_by_log(wallet: &Wallet, received: &Received) -> Result<Finding, WalletError> {
     if wallet.is_watch_only() {
         return Ok(Finding::Unknown);
     }
     let arrival = Arrival::of(&received.coin, received.memo.clone(), wallet.unix_ms());
-    wallet.change(|books| books.add_chore(&Chore::Archive(Record::Settled(arrival))))?;
+    wallet.change(|books| books.log_later(Record::Received(Income::Loose(arrival))))?;
     wallet.client().timeout(STALL, wallet.await_archive()).await.transpose()?;
     wallet.coins_changed();
     let is_credited = wallet.read(|books| books.is_credited(&received.coin.input.key))?;
@@ -187,21 +183,6 @@ impl Attempt<'_> {
         } else {
             finding
         })
-    }
-
-    /// A pushed note may be an old one, whose coin is spent. The next survey would show that, but a caller
-    /// who is waiting may have had its survey already. So the coin is then asked after beside the settle.
-    fn look_at_coin(&self, is_trusted: Rc<Cell<bool>>) {
-        let key = self.settle.coin.input.key;
-        let is_prepared = self.wallet.prepare_early(&self.settle.coin);
-        if !self.wallet.0.freshness.is_asked() {
-            is_trusted.set(true);
-        } else if !is_prepared {
-            self.wallet.spawn(async move |wallet| {
-                is_trusted.set(matches!(wallet.client().peek(key.0).await?, Peeked::Empty { .. }));
-                Ok(())
-            });
-        }
     }
 
     /// A payer can aim the settle at a stalled cell. That money could never be spent, so it is not settled,

@@ -1,71 +1,40 @@
-//! Dormant notes, which only the archive has.
+//! Dormant notes, which are no longer tried unasked.
 //!
 //! A date sends a note to sleep, and a date may be wrong. So no date says when it is woken: every look asks
-//! after each one that could matter to it. Junk never ends, so that must be cheap: a run reads each page once,
-//! and then only checks that some parent of each note is still unsaved.
+//! after each one that could matter to it. Junk never ends, so that must be cheap: a run opens each note once,
+//! and then only checks that some parent of it is still unsaved.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use futures_util::future::{LocalBoxFuture, Shared, try_join_all};
+use futures_util::future::{LocalBoxFuture, Shared};
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use thistle_client::Standing;
 use thistle_crypto::Hash;
-use thistle_money::{NoteError, OneTimeKey, Parents};
-use thistle_store::{StoreError, StoreExt};
+use thistle_money::{OneTimeKey, Parents};
+use thistle_store::{StoreError, StoreExt, Table};
 
 use super::state::Finding;
-use super::{Claim, Collector, attempt};
-use crate::archive::Record;
-use crate::books::{Books, PARKED_SINCE, WAITING_PAGES};
+use super::{Claim, Collector, MAX_GLANCES, attempt};
+use crate::books::Books;
 use crate::freshness::Outlook;
-use crate::keyring::Lasting;
+use crate::log::Record;
 use crate::{Wallet, WalletError};
 
-/// A page holds about 50 notes, so this many make about as many reads at once as a look's other notes.
-const PAGES_AT_ONCE: usize = 16;
-/// It has a row once a claim has gone to sleep. No claim's id is this short.
-const HAS_SLEPT: &[u8] = b"has-slept";
+/// A claim's id to the claim and its date.
+pub(super) const DORMANT: Table = Table(76);
 
 /// What a look needs of a note.
-enum Sleeper {
-    Opened {
-        memo: String,
-        parents: Option<Parents>,
-    },
-    /// It is kept for a later release.
-    Unreadable,
+struct Sleeper {
+    memo: String,
+    parents: Option<Parents>,
 }
 
-type Sleepers = BTreeMap<Hash, Rc<Sleeper>>;
-
-/// What this run has learnt of the pages that hold unpaid notes. A decided page never changes.
+/// The notes that this run has opened. `None` for one that is kept for a later release.
 #[derive(Default)]
-pub(super) struct Dormant {
-    /// The claims on each page that are not known to have ended.
-    pages: RefCell<BTreeMap<u64, Sleepers>>,
-    /// Pages that a stalled cell hid when they were last needed.
-    stalled: RefCell<BTreeSet<u64>>,
-}
-
-impl Dormant {
-    /// The page's readable claims with this memo, or with any. `None` if this run has not read it.
-    fn claims_on(&self, page: u64, wanted: Option<&str>) -> Option<Sleepers> {
-        let bears = |sleeper: &Sleeper| match sleeper {
-            Sleeper::Opened { memo, .. } => wanted.is_none_or(|wanted| wanted == memo),
-            Sleeper::Unreadable => false,
-        };
-        let pages = self.pages.borrow();
-        let claims = pages.get(&page)?.iter().filter(|(_, sleeper)| bears(sleeper));
-        Some(claims.map(|(id, sleeper)| (*id, Rc::clone(sleeper))).collect())
-    }
-
-    pub fn may_hide(&self, memo: Option<&str>) -> bool {
-        let may_bear = |page: &u64| self.claims_on(*page, memo).is_none_or(|it| !it.is_empty());
-        self.stalled.borrow().iter().any(may_bear)
-    }
-}
+pub(super) struct Dormant(RefCell<BTreeMap<Hash, Option<Rc<Sleeper>>>>);
 
 /// One look's short reads of parents, which any number of notes may share.
 struct Standings<'a> {
@@ -90,9 +59,7 @@ impl Standings<'_> {
 
     /// False says nothing.
     async fn show_unpaid(&self, sleeper: &Sleeper) -> bool {
-        let Sleeper::Opened { parents: Some((transaction, keys)), .. } = sleeper else {
-            return false;
-        };
+        let Some((transaction, keys)) = &sleeper.parents else { return false };
         for key in keys {
             match self.of(*key).await {
                 Some(Standing::Saved(saved)) if saved == *transaction => {}
@@ -104,26 +71,17 @@ impl Standings<'_> {
 }
 
 impl Books {
-    /// Remembers a page that holds unpaid notes, so that they can be woken.
-    pub fn index_page(&mut self, number: u64, records: &[Record], now_unix_ms: u64) {
-        if let Some(oldest) =
-            records.iter().filter_map(|it| it.claim(now_unix_ms)).map(|it| it.1).min()
-        {
-            self.store.save(WAITING_PAGES, &number.to_be_bytes(), &(number, oldest));
-        }
+    fn dormant_ids(&self) -> Result<Vec<Hash>, StoreError> {
+        let mut ids = Vec::new();
+        self.store.scan(DORMANT, &[], &mut |key, _| {
+            ids.extend(key.try_into().map(Hash));
+            ControlFlow::Continue(())
+        })?;
+        Ok(ids)
     }
 
-    /// From now on a note on one of those pages may be neither parked nor ended.
-    pub(super) fn expect_dormant_notes(&mut self) {
-        self.store.save(PARKED_SINCE, HAS_SLEPT, &());
-    }
-
-    fn dormant_pages(&self) -> Result<Vec<u64>, StoreError> {
-        if self.store.get(PARKED_SINCE, HAS_SLEPT)?.is_none() {
-            return Ok(Vec::new());
-        }
-        let rows = self.range::<(u64, u64)>(WAITING_PAGES, &[], usize::MAX)?;
-        Ok(rows.into_iter().map(|(_, (page, _))| page).collect())
+    fn dormant(&self, id: &Hash) -> Result<Option<(Claim, u64)>, StoreError> {
+        self.store.load(DORMANT, &id.0)
     }
 }
 
@@ -132,7 +90,7 @@ impl Collector<'_> {
     ///
     /// Parked claims are left to the caller, who tries them first, since an attempt may send one to sleep.
     pub async fn wake_dormant(self, memo: Option<&str>) -> Result<usize, WalletError> {
-        let wake = async |claim: Claim, since_unix_ms| {
+        let wake = async |(claim, since_unix_ms): (Claim, u64)| {
             let id = claim.id();
             self.adopt(claim, since_unix_ms)?;
             self.retry(vec![id]).await
@@ -144,91 +102,41 @@ impl Collector<'_> {
     pub(super) async fn ask_dormant(
         self,
         memo: Option<&str>,
-        on_news: impl AsyncFn(Claim, u64) -> Result<(), WalletError>,
+        on_news: impl AsyncFn((Claim, u64)) -> Result<(), WalletError>,
     ) -> Result<usize, WalletError> {
-        let (wallet, pages) = (self.0, &self.claims().dormant.pages);
+        let wallet = self.0;
         let standings = Standings { wallet, reads: RefCell::default() };
-        let ask = async |page: u64, (claim, since_unix_ms): (Claim, u64)| {
-            match attempt::glance(wallet, &claim, self.open(&claim, None)).await? {
-                (_, Outlook::Behind) => return on_news(claim, since_unix_ms).await,
-                (Finding::Credited | Finding::Dead, _) => {
-                    pages.borrow_mut().entry(page).and_modify(|it| _ = it.remove(&claim.id()));
+        let ask = async |id: Hash| {
+            let sleeper = self.sleeper(&id)?.filter(|it| memo.is_none_or(|memo| memo == it.memo));
+            let Some(sleeper) = sleeper else { return Ok(0) };
+            if standings.show_unpaid(&sleeper).await {
+                return Ok(0);
+            }
+            let Some(row) = wallet.read(|books| books.dormant(&id))? else { return Ok(0) };
+            match attempt::glance(wallet, &row.0, self.open(&row.0, None)).await? {
+                (_, Outlook::Behind) | (Finding::Credited, _) => on_news(row).await?,
+                (Finding::Dead, _) => {
+                    self.abandon(&id)?;
+                    wallet.change(|books| books.log_later(Record::Dropped(id)))?;
                 }
                 // What is hidden does not count, since junk can be aimed at a cell that never reopens.
                 _ => {}
             }
-            Ok(())
+            Ok::<_, WalletError>(1)
         };
-        let ask_page = async |page: u64| {
-            let claims = self.stirring_on(page, memo, &standings).await?;
-            let asked = try_join_all(claims.into_iter().map(|claim| ask(page, claim))).await?;
-            if pages.borrow().get(&page).is_some_and(BTreeMap::is_empty) {
-                wallet.change(|books| books.store.delete(WAITING_PAGES, &page.to_be_bytes()))?;
-            }
-            Ok::<_, WalletError>(asked.len())
-        };
-        let counts = stream::iter(wallet.read(Books::dormant_pages)?).map(ask_page);
-        let notes = counts
-            .buffer_unordered(PAGES_AT_ONCE)
-            .try_fold(0, async |sum, it| Ok(sum + it))
-            .await?;
+        let asked = stream::iter(wallet.read(Books::dormant_ids)?).map(ask);
+        let notes = asked.buffer_unordered(MAX_GLANCES).try_fold(0, async |sum, it| Ok(sum + it)).await?;
         Ok(notes + standings.reads.borrow().len())
     }
 
-    /// The page's claims with this memo, or any, that are neither parked nor shown to be unpaid.
-    async fn stirring_on(
-        self,
-        page: u64,
-        memo: Option<&str>,
-        standings: &Standings<'_>,
-    ) -> Result<Vec<(Claim, u64)>, WalletError> {
-        let dormant = &self.claims().dormant;
-        // Only a reading shows that a page which was hidden no longer is.
-        let is_known =
-            dormant.pages.borrow().contains_key(&page) && !dormant.stalled.borrow().contains(&page);
-        let read = if is_known { None } else { Some(self.read_page(page).await?) };
-        let stirs = async |(id, sleeper): (Hash, Rc<Sleeper>)| {
-            let is_parked = self.0.read(|books| books.parked(&id))?.is_some();
-            Ok::<_, WalletError>(
-                (!is_parked && !standings.show_unpaid(&sleeper).await).then_some(id),
-            )
-        };
-        let sleepers = dormant.claims_on(page, memo).unwrap_or_default();
-        let stirring = BTreeSet::from_iter(
-            try_join_all(sleepers.into_iter().map(stirs)).await?.into_iter().flatten(),
-        );
-        let mut claims = match read {
-            _ if stirring.is_empty() => Vec::new(),
-            Some(claims) => claims,
-            None => self.read_page(page).await?,
-        };
-        claims.retain(|(claim, _)| stirring.contains(&claim.id()));
-        Ok(claims)
-    }
-
-    /// The page's claims with their dates, or none if it is in a stalled cell.
-    async fn read_page(self, page: u64) -> Result<Vec<(Claim, u64)>, WalletError> {
-        let (wallet, dormant) = (self.0, &self.claims().dormant);
-        let address = || wallet.address_of(&Lasting::Page(page));
-        let Some(records) = wallet.unless_stalled(address, wallet.reread_page(page)).await else {
-            dormant.stalled.borrow_mut().insert(page);
-            return wallet.heed_holes().map(|()| Vec::new());
-        };
-        let claims = Vec::from_iter(records?.iter().filter_map(|record| record.claim(0)));
-        let sleeper = |(claim, _): &(Claim, u64)| {
-            let sleeper = match self.open(claim, None) {
-                Ok(it) => Sleeper::Opened { memo: it.memo, parents: it.parents },
-                Err(NoteError::Version) => Sleeper::Unreadable,
-                Err(_) => return None,
-            };
-            Some((claim.id(), Rc::new(sleeper)))
-        };
-        dormant.stalled.borrow_mut().remove(&page);
-        dormant
-            .pages
-            .borrow_mut()
-            .entry(page)
-            .or_insert_with(|| claims.iter().filter_map(sleeper).collect());
-        Ok(claims)
+    fn sleeper(self, id: &Hash) -> Result<Option<Rc<Sleeper>>, WalletError> {
+        let mut opened = self.claims().dormant.0.borrow_mut();
+        if !opened.contains_key(id)
+            && let Some((claim, _)) = self.0.read(|books| books.dormant(id))?
+        {
+            let received = self.open(&claim, None).ok();
+            opened.insert(*id, received.map(|it| Rc::new(Sleeper { memo: it.memo, parents: it.parents })));
+        }
+        Ok(opened.get(id).cloned().flatten())
     }
 }

@@ -32,8 +32,7 @@ impl Collector<'_> {
 
     fn credit_genesis(self, received: &Received) -> Result<(), WalletError> {
         let unix_ms = self.0.unix_ms();
-        let unchecked = !self.0.0.freshness.is_newborn();
-        self.0.write(|books| books.credit(received, &received.coin, unix_ms, unchecked))?;
+        self.0.write(|books| books.credit(received, &received.coin, unix_ms, self.0.view_keys()))?;
         self.0.coins_changed();
         if self.0.is_online() {
             self.0.archive_soon();
@@ -68,7 +67,7 @@ impl Wallet {
         })?;
         self.0.claims.unanswered.borrow_mut().insert(id, self.now());
         if self.is_online() {
-            self.archive_soon();
+            self.hurry_archive();
             self.spawn(async move |wallet| Collector(&wallet).retry(vec![id]).await);
         }
         Ok(())

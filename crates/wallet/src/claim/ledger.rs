@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use thistle_client::NoteId;
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Received};
+use thistle_money::{Coin, Received, ViewKeys};
 use thistle_store::{StoreError, StoreExt, Table};
 
+use super::dormant::DORMANT;
 use super::state::{Claim, Finding, Next, TIME_IN_INBOX};
-use crate::archive::{Arrival, Chore, Record};
-use crate::books::{Books, PARKED, PARKED_SINCE, WAITING_PAGES};
+use crate::books::{Books, PARKED, PARKED_SINCE};
+use crate::history::Direction;
+use crate::log::{Arrival, Chore, Income, Record};
 
 /// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
 const HIDDEN_CLAIMS: Table = Table(63);
@@ -20,10 +22,7 @@ fn age(since_unix_ms: u64, now_unix_ms: u64) -> Duration {
 
 impl Books {
     pub fn parked(&self, id: &Hash) -> Result<Option<Claim>, StoreError> {
-        let claim = self.store.load::<Claim>(PARKED, &id.0)?;
-        let is_dated = claim.is_some() && self.store.get(PARKED_SINCE, &id.0)?.is_some();
-        // A release that kept no dates kept no list of pages either, so its notes are archived again.
-        Ok(claim.map(|claim| Claim { archived: claim.archived && is_dated, ..claim }))
+        self.store.load(PARKED, &id.0)
     }
 
     pub fn parked_ids(&self) -> Result<Vec<Hash>, StoreError> {
@@ -40,41 +39,34 @@ impl Books {
         !self.frost.holes.is_empty() && self.count(HIDDEN_CLAIMS, 1).ok() != Some(0)
     }
 
-    fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
+    pub fn park(&mut self, claim: &Claim, since_unix_ms: u64) {
         let id = claim.id();
         self.store.save(PARKED, &id.0, claim);
         self.store.save(PARKED_SINCE, &id.0, &since_unix_ms);
     }
 
-    /// Releases before 0.4.0 filed each claim under its note's id, and did not record that one had gone to sleep.
-    pub fn upgrade_claims(&mut self) -> Result<(), StoreError> {
-        if self.count(WAITING_PAGES, 1)? > 0 {
-            self.expect_dormant_notes();
+    /// Returns the claim, if it was parked.
+    pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
+        let claim = self.parked(id)?;
+        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, DORMANT] {
+            self.store.delete(table, &id.0);
         }
-        for (name, claim) in self.range::<Claim>(PARKED, &[], usize::MAX)? {
-            for table in [PARKED, PARKED_SINCE] {
-                if let Some(row) = self.store.get(table, &name)? {
-                    self.store.delete(table, &name);
-                    self.store.put(table, &claim.id().0, row);
-                }
-            }
-        }
-        Ok(())
+        Ok(claim)
     }
 
-    /// Parks a note that the archive has. False if it was parked already.
+    /// Parks a note that the log has. False if it was parked already.
     pub fn park_archived(&mut self, claim: Claim, since_unix_ms: u64) -> Result<bool, StoreError> {
         let is_new = self.parked(&claim.id())?.is_none();
         if is_new {
+            self.store.delete(DORMANT, &claim.id().0);
             self.park(&Claim { archived: true, answers: 1, ..claim }, since_unix_ms);
         }
         Ok(is_new)
     }
 
-    /// Parks a note that no inbox has, and archives it.
+    /// Parks a note that no inbox has, and logs it.
     pub(super) fn park_imported(&mut self, claim: Claim, now_unix_ms: u64) {
         self.add_chore(&waiting(&claim, now_unix_ms));
-        self.hurry_chores();
         self.park(&Claim { archived: true, ..claim }, now_unix_ms);
     }
 
@@ -108,7 +100,7 @@ impl Books {
             claim.archived = true;
         }
         if is_in_inbox && (claim.archived || next == Next::End) {
-            // Chores are done in order, so the archive has the note or its money before this.
+            // Chores are done in order, so the log has the note or its money before this.
             let (address_number, note) = (claim.address_number, NoteId::of(&claim.note));
             self.add_chore(&Chore::Clear { address_number, note });
         }
@@ -117,24 +109,40 @@ impl Books {
             return Ok(Some(apparent_age));
         }
         if next == Next::Sleep {
-            self.expect_dormant_notes();
+            self.store.save(DORMANT, &id.0, &(&claim, since));
+        } else if claim.archived {
+            self.log_later(Record::Dropped(id));
         }
         self.store.delete(PARKED, &id.0);
         self.store.delete(PARKED_SINCE, &id.0);
         Ok(None)
     }
 
-    /// Credits a final payment, once. It is `unchecked` if another copy may have spent its coin.
+    /// Credits a final payment, once.
     pub(super) fn credit(
         &mut self,
         received: &Received,
         coin: &Coin,
         unix_ms: u64,
-        unchecked: bool,
+        view: &ViewKeys,
     ) -> Result<(), StoreError> {
         let arrival = Arrival::of(&received.coin, received.memo.clone(), unix_ms);
-        if self.record_received(arrival.posting(), coin, unchecked)? {
-            self.add_chore(&Chore::Archive(Record::of_final(arrival, received)));
+        self.record_received(arrival.posting(), coin)?;
+        self.log_credit(received, view)
+    }
+
+    /// Sees that the log will have a credited payment, before its note is cleared.
+    pub(super) fn log_credit(&mut self, received: &Received, view: &ViewKeys) -> Result<(), StoreError> {
+        let key = &received.coin.input.key;
+        if !self.is_income_logged(key)?
+            && let Some(sequence) = self.sequence_of(Direction::In, key)?
+        {
+            let posting = self.posting(sequence)?;
+            let arrival = Arrival::of(&received.coin, posting.memo, posting.unix_ms);
+            // Another note can name the same key with another output.
+            if arrival.output == posting.output {
+                self.log_later(Record::Received(Income::new(arrival, received, view)));
+            }
         }
         Ok(())
     }
@@ -142,5 +150,5 @@ impl Books {
 
 fn waiting(claim: &Claim, since_unix_ms: u64) -> Chore {
     let (address_number, note) = (claim.address_number, claim.note.clone());
-    Chore::Archive(Record::Waiting { address_number, note, since_unix_ms })
+    Chore::Log(Record::Parked { address_number, note, since_unix_ms })
 }

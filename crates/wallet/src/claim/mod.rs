@@ -49,7 +49,7 @@ const MAX_RETRY_GAP: Duration = Duration::from_secs(600);
 const BUSY_RETRY_GAP: Duration = Duration::from_secs(2);
 /// The longest pause for a claim that got no answer, so that the end of an outage is soon noticed.
 const MAX_UNANSWERED_GAP: Duration = Duration::from_secs(5);
-/// Notes stay in their inboxes until they are archived. Between this many and twice as many are remembered.
+/// Notes stay in their inboxes until they are logged. Between this many and twice as many are remembered.
 const RECENT_NOTES: usize = 8192;
 
 type Filter = Box<dyn Fn(&str) -> bool>;
@@ -83,8 +83,8 @@ pub(crate) struct Claims {
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
     recent: RefCell<[BTreeSet<(u32, NoteId)>; 2]>,
-    /// Searches that are reading the archive beside their listed notes' attempts.
-    pub archive_readings: Cell<usize>,
+    /// Searches that are reading the log beside their listed notes' attempts.
+    pub log_readings: Cell<usize>,
     filter: RefCell<Option<Filter>>,
     held: RefCell<Vec<Claim>>,
 }
@@ -102,7 +102,7 @@ impl Claims {
             dormant: Dormant::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
-            archive_readings: Cell::new(0),
+            log_readings: Cell::new(0),
             filter: RefCell::default(),
             held: RefCell::default(),
         }
@@ -131,7 +131,7 @@ impl Claims {
             matches!(finding, Finding::Stalled { may_be_final: true, .. })
                 && self.memos.borrow().may_bear(id, memo)
         };
-        self.answered.borrow().iter().any(is_hidden) || self.dormant.may_hide(memo)
+        self.answered.borrow().iter().any(is_hidden)
     }
 
     /// Whether the note's claim is sure to be active, parked or over.
@@ -147,7 +147,7 @@ impl Claims {
         newer.insert((claim.address_number, NoteId::of(&claim.note)));
     }
 
-    /// A watch-only wallet archives nothing, so only an inbox can wake its claim.
+    /// A watch-only wallet logs nothing, so only an inbox can wake its claim.
     fn unmeet(&self, note: &(u32, NoteId)) {
         self.recent.borrow_mut().iter_mut().for_each(|notes| _ = notes.remove(note));
     }
@@ -229,20 +229,36 @@ impl Collector<'_> {
             }
         }
         let outlook = Cell::new(Outlook::Complete);
-        let fall_behind = async |_, _| {
+        let fall_behind = async |_| {
             outlook.set(Outlook::Behind);
             Ok(())
         };
         self.ask_dormant(None, fall_behind).await.map(|_| outlook.get())
     }
 
-    /// Takes in a note that the archive has.
+    /// Takes in a note that the log has.
     pub fn adopt(self, claim: Claim, since_unix_ms: u64) -> Result<(), WalletError> {
         let id = claim.id();
         if self.0.write(|books| books.park_archived(claim, since_unix_ms))? {
             self.claims().unanswered.borrow_mut().insert(id, self.0.now());
             self.set_alarm(id, Duration::ZERO);
         }
+        Ok(())
+    }
+
+    /// Forgets a claim that some copy has seen end.
+    pub fn abandon(self, id: &Hash) -> Result<(), WalletError> {
+        let claims = self.claims();
+        if let Some(claim) = self.0.write(|books| books.drop_claim(id))?
+            && let Ok(received) = self.open(&claim, None)
+        {
+            let (output, payer) = (received.coin.input.output(), received.parents.map(|it| it.0));
+            self.0.write(|books| books.set_unsettled(&output, payer, false))?;
+        }
+        claims.unanswered.borrow_mut().remove(id);
+        claims.answered.borrow_mut().remove(id);
+        claims.memos.borrow_mut().forget(id);
+        claims.alarms.borrow_mut().remove(id).into_iter().for_each(|it| self.0.abort(it));
         Ok(())
     }
 

@@ -7,10 +7,10 @@
 //! in its inbox ───────────────────────────────────────────────┐
 //!    │ not payable after 32 answers or an hour;               │ final ───► credited
 //!    ▼ at once if burnt, undecided or unreadable              ├─ dead ───► gone
-//! in the archive ─────────────────────────────────────────────┘
+//! in the log ─────────────────────────────────────────────────┘
 //!    │ not payable after 30 days       ▲ a look finds it changed
 //!    ▼                                 │
-//! dormant: only the archive has it ────┘
+//! dormant: only a look asks after it───┘
 //! ```
 //!
 //! Anyone can post a note that will never be paid, and it looks just like one from a payer who has
@@ -25,7 +25,7 @@ use thistle_money::Note;
 /// A note that stays in its inbox raises the toll for honest payers.
 const ANSWERS_IN_INBOX: u32 = 32;
 pub(super) const TIME_IN_INBOX: Duration = Duration::from_secs(3600);
-/// Until then the store has the note.
+/// Until then the note is tried unasked.
 const TIME_AWAKE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// A note, and our efforts on it. The store holds this encoding.
@@ -35,7 +35,7 @@ pub(crate) struct Claim {
     pub note: Box<Note>,
     /// Attempts that the network answered.
     pub answers: u32,
-    /// The archive has the note, or soon will.
+    /// The log has the note, or soon will.
     pub archived: bool,
     /// The last answer was that a parent is undecided. Releases before 0.4.0 set it for a burnt one.
     pub was_undecided: bool,
@@ -85,9 +85,9 @@ pub(crate) enum Next {
     End,
     /// It stays where it is, and is tried again.
     Wait,
-    /// Its note moves from the inbox to the archive, and it is tried again.
+    /// Its note moves from the inbox to the log, and it is tried again.
     Archive,
-    /// It leaves the store.
+    /// It is no longer tried unasked.
     Sleep,
 }
 

@@ -4,15 +4,15 @@
 //! names the refusal that it follows, which it can do only if it was made after it. The name holds the
 //! life that the refusal began, and a check that only this wallet's refusal of this id can have.
 
-use super::Generation;
+use super::Life;
 use crate::{InvalidPayment, Wallet, WalletError};
 
 impl Wallet {
     /// The name of the id's last refusal that this copy knows of, for [`Wallet::send_after`]. `None` if
     /// there is none, or if the id can never be paid.
     pub fn last_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
-        let next = self.read(|books| books.first_generation(id))?;
-        Ok((next.life() > 0 && !next.is_last_life()).then(|| self.name_refusal(id, next.life())))
+        let next = self.read(|books| books.known_life(id))?;
+        Ok((next > Life::FIRST && !next.is_closed()).then(|| self.name_refusal(id, next.number())))
     }
 
     /// The same, unless it was recorded after this time. It is for a command, which may have waited for
@@ -34,7 +34,7 @@ impl Wallet {
         refusal: &mut Option<String>,
     ) -> Result<bool, WalletError> {
         let followed = refusal.as_ref().and_then(|name| self.life_after(id, name).ok());
-        let own = self.name_refusal(id, followed.map_or(0, Generation::life) + 1);
+        let own = self.name_refusal(id, followed.map_or(0, Life::number) + 1);
         let is_paid = self.is_paid(id.to_owned()).await?;
         if self.last_refusal(id)?.as_ref() == Some(&own) {
             *refusal = Some(own);
@@ -48,10 +48,10 @@ impl Wallet {
         format!("{life}-{}", hex::encode(&check.0[..12]))
     }
 
-    /// Where the id's slot went on after the refusal with this name.
-    pub(super) fn life_after(&self, id: &str, name: &str) -> Result<Generation, InvalidPayment> {
+    /// The life that the refusal with this name began.
+    pub(super) fn life_after(&self, id: &str, name: &str) -> Result<Life, InvalidPayment> {
         let life = name.split_once('-').and_then(|(life, _)| life.parse().ok());
         let life = life.filter(|life| self.name_refusal(id, *life) == name);
-        life.map(Generation::first_of).ok_or(InvalidPayment::Refusal)
+        life.map(Life::new).ok_or(InvalidPayment::Refusal)
     }
 }

@@ -1,23 +1,28 @@
 //! Ending an id unpaid, at a caller's word.
 //!
-//! A cancel is on disk before it sends anything, and stays there until the id's slot has a verdict.
+//! A cancel is on disk before it sends anything, and stays there until the log has a verdict.
 //! Meanwhile the id's order stands still, and this copy proposes nothing that would pay it. A cancel
 //! wakes no other order.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hex::FromHex;
-use thistle_client::sync::Notify;
-use thistle_crypto::{PublicKey, hash};
+use thistle_crypto::PublicKey;
+use thistle_store::short::Text;
 
-use super::fate::{IdSlot, Standing, Stop};
-use crate::intent::Intent;
-use crate::pursuits::Pursuits;
+use super::{Life, Stop};
+use crate::books::IdState;
+use crate::log::Record;
 use crate::{Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError};
+
+/// How long a cancel that came too late waits for the payment, so that a command does not leave it half done.
+const FINISH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether the id has the form of one that is derived from a payment request, a payout's file or a
 /// node's key. Their users cannot take another, so no cancel closes one.
-pub(super) fn is_derived(id: &str) -> bool {
+pub(crate) fn is_derived(id: &str) -> bool {
     let batch = id.strip_prefix("payout-").and_then(|rest| rest.split_once('-'));
     PaymentUri::is_payment_id(id)
         || batch.is_some_and(|(digest, number)| {
@@ -27,7 +32,7 @@ pub(super) fn is_derived(id: &str) -> bool {
 }
 
 /// What a cancel does to the id.
-pub(super) fn cancel_of(id: &str) -> Stop {
+pub(crate) fn cancel_of(id: &str) -> Stop {
     if is_derived(id) { Stop::Refuse } else { Stop::Close }
 }
 
@@ -54,16 +59,8 @@ impl Payment {
     }
 }
 
-type Observer = Box<dyn Fn(&str, bool)>;
-
-#[derive(Default)]
-pub(crate) struct Cancels {
-    turns: Pursuits,
-    /// Notified when a cancel is stored, and when it has its verdict.
-    changed: Notify,
-    pub observer: RefCell<Option<Observer>>,
-    pub(super) paid_rows: super::unbooked::PaidRows,
-}
+/// The ids whose cancels a task is deciding.
+pub(super) type Cancels = RefCell<BTreeSet<String>>;
 
 impl Wallet {
     /// Stops the payment with this id on every copy, and says whether it had paid. The id is
@@ -72,11 +69,6 @@ impl Wallet {
     pub async fn cancel(&self, id: String) -> Result<bool, WalletError> {
         let stop = cancel_of(&id);
         self.stop_id(id, stop).await
-    }
-
-    /// False means that no copy had [cancelled](Wallet::cancel) the id in time when the call began.
-    pub async fn may_be_cancelled(&self, id: &str) -> Result<bool, WalletError> {
-        IdSlot::may_be_stopped(self, id, cancel_of(id)).await
     }
 
     /// Like [`Wallet::send_after`], for an id that a user has chosen. If that only looks like a derived
@@ -123,7 +115,7 @@ impl Wallet {
     pub fn begin_refusal(&self, id: String) -> Result<(), WalletError> {
         self.0.keys.spending()?;
         self.store_cancel(&id, Stop::Refuse)?;
-        self.spawn(async move |wallet| wallet.decide_stored_cancel(&id).await);
+        self.spawn(async move |wallet| wallet.decide_cancel(&id, None).await.map(drop));
         Ok(())
     }
 
@@ -131,14 +123,9 @@ impl Wallet {
         self.0.keys.spending()?;
         self.store_cancel(&id, stop)?;
         self.run(async move |wallet| {
-            let turn = wallet.0.orders.cancels.turns.begin(hash("thistle/cancel", &id)).await;
-            // An earlier cancel of the id may have ended meanwhile, and taken the record with it.
-            let stop = wallet.store_cancel(&id, stop)?;
-            let is_paid = wallet.decide_cancel(&id, stop).await?;
-            drop(turn);
-            if is_paid && let Some(ended) = wallet.0.orders.find(&id).map(|it| it.ended.notified())
-            {
-                ended.await;
+            let is_paid = wallet.decide_cancel(&id, Some(stop)).await?;
+            if is_paid {
+                wallet.finish_payment(&id).await?;
             }
             wallet.durable().await?;
             Ok(is_paid)
@@ -146,45 +133,86 @@ impl Wallet {
         .await
     }
 
+    /// Gives the payment that a cancel came too late for some time to end.
+    pub(crate) async fn finish_payment(&self, id: &str) -> Result<(), WalletError> {
+        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
+            let finished = async {
+                self.await_id(&transaction, id).await;
+                self.until(|| Ok(self.0.orders.find(id).is_none())).await
+            };
+            self.client().timeout(FINISH_PATIENCE, finished).await.transpose()?;
+        }
+        Ok(())
+    }
+
     /// Returns the strongest stop that the id waits for.
-    pub(super) fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
+    pub(crate) fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
         let stop = self.write(|books| books.add_cancel(id, stop))?;
         if let Some(handle) = self.0.orders.find(id) {
             handle.withdraw();
             self.unqueue(|order| order.id.as_deref() == Some(id));
+            self.withdraw_proposal(id);
+            self.0.progress.notify_all();
         }
-        self.0.orders.cancels.changed.notify_all();
         Ok(stop)
     }
 
-    async fn decide_cancel(&self, id: &str, stop: Stop) -> Result<bool, WalletError> {
-        self.durable().await?;
-        let slot = IdSlot::new(self, id)?;
-        self.0.orders.early.take(id).await;
-        let next = loop {
-            if self.receipt(id)?.is_some() {
-                break None;
-            }
-            let known = self.read(|books| books.first_generation(id))?;
-            if known.is_last_life() {
-                break Some(known);
-            }
-            let Standing::Open(opening) = slot.open(known).await? else {
-                // It is decided, and beyond any cancel, so the recipient must not wait for a sync.
-                self.allow_signing();
-                break None;
+    /// Decides the id's stored cancel, and says whether it had paid. An earlier cancel of the id may end
+    /// meanwhile and take the record with it, so a caller that needs an answer gives its `stop` again.
+    async fn decide_cancel(&self, id: &str, stop: Option<Stop>) -> Result<bool, WalletError> {
+        let deciding = &self.0.orders.cancels;
+        self.until(|| Ok(deciding.borrow_mut().insert(id.to_owned()))).await?;
+        let decide = async {
+            let stop = match stop {
+                Some(stop) => Some(self.store_cancel(id, stop)?),
+                None => self.read(|books| books.cancel(id))?,
             };
-            if let Some(next) = slot.stop(opening, stop).await? {
-                break Some(next);
-            }
+            let Some(stop) = stop else { return Ok(false) };
+            self.durable().await?;
+            let next = self.stop_in_log(id, stop).await?;
+            self.end_cancel(id, stop, next).map(|()| next.is_none())
         };
+        let is_paid = decide.await;
+        deciding.borrow_mut().remove(id);
+        self.0.progress.notify_all();
+        is_paid
+    }
+
+    /// Ends a stored cancel, and the id's order. `next` is the id's new life, unless it has paid.
+    pub(crate) fn end_cancel(
+        &self,
+        id: &str,
+        stop: Stop,
+        next: Option<Life>,
+    ) -> Result<(), WalletError> {
         self.write(|books| books.end_cancel(id, stop, next, self.unix_ms()))?;
         if let (Some(handle), Some(next)) = (self.0.orders.find(id), next) {
             handle.cancelled.set(Some(next));
         }
-        self.0.orders.cancels.changed.notify_all();
         self.0.progress.notify_all();
-        Ok(next.is_none())
+        Ok(())
+    }
+
+    /// Ends the id's present life on every copy, and returns the next. `None` if the id has paid.
+    pub(super) async fn stop_in_log(
+        &self,
+        id: &str,
+        stop: Stop,
+    ) -> Result<Option<Life>, WalletError> {
+        if self.receipt(id)?.is_some() {
+            return Ok(None);
+        }
+        let state = || self.read(|books| books.id_state(id));
+        if matches!(state()?, IdState::Open(life) if !life.is_closed()) {
+            self.persist(async |_| self.consult_old_id(id).await).await?;
+            let ordered = self.read(|books| books.placed(id))?.map(|placed| placed.life);
+            let life = self.read(|books| books.known_life(id))?.max(ordered.unwrap_or(Life::FIRST));
+            self.record(&Record::Stopped { id: Text(id.to_owned()), life, stop }).await?;
+        }
+        Ok(match state()? {
+            IdState::Open(life) => Some(life),
+            IdState::Taken { .. } => None,
+        })
     }
 
     /// Picks up the cancels that an earlier run left without a verdict.
@@ -192,52 +220,23 @@ impl Wallet {
         for id in self.read(|books| books.cancelled_ids())? {
             self.spawn(async move |wallet| {
                 wallet.awake().await?;
-                wallet.decide_stored_cancel(&id).await
+                wallet.decide_cancel(&id, None).await.map(drop)
             });
         }
         Ok(())
     }
 
-    async fn decide_stored_cancel(&self, id: &str) -> Result<(), WalletError> {
-        let _turn = self.0.orders.cancels.turns.begin(hash("thistle/cancel", id)).await;
-        if let Some(stop) = self.read(|books| books.cancel(id))? {
-            self.decide_cancel(id, stop).await?;
-        }
-        Ok(())
+    /// How many cancels have yet to end, but for those that wait for a stalled cell.
+    pub(crate) fn count_cancels(&self) -> Result<u64, WalletError> {
+        let ids = self.read(|books| books.cancelled_ids())?;
+        Ok(ids.iter().filter(|id| !self.is_id_stalled(id)).count() as u64 + self.count_name_cancels()?)
     }
 
-    pub(super) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {
+    pub(crate) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {
         Ok(self.read(|books| books.cancel(id))?.is_some())
     }
 
-    pub(super) async fn await_cancel(&self, id: &str) -> Result<(), WalletError> {
+    pub(crate) async fn await_cancel(&self, id: &str) -> Result<(), WalletError> {
         self.until(|| Ok(!self.is_being_cancelled(id)?)).await
-    }
-
-    /// Whether one of the intent's ids is known to have gone on without it.
-    pub(crate) fn is_outlived(&self, intent: &Intent) -> Result<bool, WalletError> {
-        for (id, generation) in intent.ids() {
-            if self.read(|books| books.first_generation(id))?.0 > generation {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether this copy must do what it can to keep the intent from being decided.
-    pub(crate) fn is_unwanted(&self, intent: &Intent) -> Result<bool, WalletError> {
-        for (id, _) in intent.ids() {
-            if self.is_being_cancelled(id)? {
-                return Ok(true);
-            }
-        }
-        self.is_outlived(intent)
-    }
-
-    pub(crate) async fn until_unwanted(&self, intent: &Intent) -> Result<(), WalletError> {
-        while !self.is_unwanted(intent)? {
-            self.0.orders.cancels.changed.notified().await;
-        }
-        Ok(())
     }
 }

@@ -1,17 +1,17 @@
 //! The stages of one order.
 //!
 //! ```text
-//!            ┌───────────── its intent died, or it lacked money and a sync was due
+//!            ┌───────────── its intent did not count, or it lacked money and a sync was due
 //!            v           │
 //! start ─> Opening ─> Paying ───────────────────────> Ended: paid
 //!            │  │        │ no money
 //!            │  └────────┴─> Refusing ──────────────> Ended: refused
-//!            │  withdrawn, or    └─> Opening, if another copy was first
+//!            │  withdrawn, or    └─> Opening, if another copy has paid it first
 //!            │  refused elsewhere
-//!            └─> Recalling, if the id has paid ─────> Ended: paid, or the id is another's
+//!            └─> Finishing, if the id is taken ─────> Ended: paid, or the id is another's
 //! ```
 //!
-//! An order with no id has no slot. No other copy knows of it, so its refusal needs no record.
+//! No other copy knows of an order with no id, so its refusal needs no record.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -19,25 +19,18 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use futures_util::future::try_join;
+use thistle_client::Backoff;
 use thistle_client::sync::Notify;
-use thistle_client::{Backoff, Reading};
 use thistle_crypto::Hash;
-use thistle_money::{Assembled, OneTimeKey, TxId};
-use thistle_protocol::ShortId;
+use thistle_money::TxId;
 
-use super::fate::{Generation, IdSlot, Standing, Stop};
-use super::{Refusal, Waiting, rivals};
-use crate::books::{Fate, Placed};
-use crate::intent::Pointer;
+use super::{Life, Refusal, Stop, Waiting};
+use crate::books::{Fate, IdState, Placed};
 use crate::payment::Order;
-use crate::pool::Opening;
 use crate::{Receipt, SendError, Wallet, WalletError};
 
 /// An online wallet whose look takes longer than this syncs instead.
 const LOOK_PATIENCE: Duration = Duration::from_secs(5);
-
-/// Transactions that are kept for the next order that needs them.
-const MAX_RECALLED: usize = 64;
 
 type Answer = Result<Receipt, SendError>;
 
@@ -45,10 +38,10 @@ enum Stage {
     /// Finding out what has become of the id.
     Opening,
     /// In the queue, and then in an intent.
-    Paying(Option<Opening>),
-    Refusing(Option<Opening>, Refusal),
-    /// Another copy or an earlier run has used the id.
-    Recalling(Pointer),
+    Paying,
+    Refusing(Refusal),
+    /// The log has the id for these very terms.
+    Finishing(TxId),
     Ended(Result<Receipt, Refusal>),
 }
 
@@ -61,12 +54,12 @@ struct Caller {
 pub(super) struct Handle {
     digest: Option<Hash>,
     /// The life of its id that the order belongs to.
-    life: u32,
+    life: Life,
     callers: RefCell<Vec<Caller>>,
     /// Once set, the order is never queued again.
     refusal: RefCell<Option<Refusal>>,
-    /// Where the id's slot goes on, once a cancel at this copy has ended the order.
-    pub cancelled: Cell<Option<Generation>>,
+    /// The id's new life, once a cancel at this copy has ended the order.
+    pub cancelled: Cell<Option<Life>>,
     pub waiting: Rc<Cell<Waiting>>,
     pub ended: Notify,
 }
@@ -74,8 +67,8 @@ pub(super) struct Handle {
 impl Handle {
     /// A refusal answers only those who asked before it was proposed, so later callers start anew.
     /// So does one who follows a refusal that this order has yet to hear of.
-    pub fn takes(&self, order: &Order, generation: Generation) -> bool {
-        !self.is_doomed() && self.digest == Some(order.digest()) && generation.life() <= self.life
+    pub fn takes(&self, order: &Order, life: Life) -> bool {
+        !self.is_doomed() && self.digest == Some(order.digest()) && life <= self.life
     }
 
     pub fn ask(&self, is_repeat: bool) -> oneshot::Receiver<Answer> {
@@ -120,7 +113,7 @@ impl Machine {
         let (orders, order) = (&wallet.0.orders, &placed.order);
         let handle = Rc::new(Handle {
             digest: order.id.as_ref().map(|_| order.digest()),
-            life: placed.generation.life(),
+            life: placed.life,
             callers: RefCell::default(),
             refusal: RefCell::default(),
             cancelled: Cell::new(None),
@@ -156,15 +149,15 @@ impl Machine {
         let ending = loop {
             stage = match stage {
                 Stage::Opening => self.open().await?,
-                Stage::Paying(opening) => self.pay(opening).await?,
-                Stage::Refusing(opening, refusal) => self.refuse(opening, refusal).await?,
-                Stage::Recalling(pointer) => self.recall(pointer).await?,
+                Stage::Paying => self.pay().await?,
+                Stage::Refusing(refusal) => self.refuse(refusal).await?,
+                Stage::Finishing(transaction) => self.finish(transaction).await?,
                 Stage::Ended(ending) => break ending,
             };
         };
-        let ending = ending.map_err(|refusal| self.placed.generation.explain(refusal));
+        let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
-            let (next, now) = (self.placed.generation, self.wallet.unix_ms());
+            let (next, now) = (self.placed.life, self.wallet.unix_ms());
             self.wallet.write(|books| books.record_refused(id, refusal, next, now))?;
         }
         self.wallet.durable().await?;
@@ -183,73 +176,55 @@ impl Machine {
 
     async fn open(&mut self) -> Result<Stage, WalletError> {
         let (wallet, order) = (&self.wallet, &self.placed.order);
-        if let Some(id) = &order.id {
-            wallet.await_cancel(id).await?;
-        }
+        let Some(id) = &order.id else { return Ok(Stage::Paying) };
+        wallet.await_cancel(id).await?;
         if let Some(next) = self.handle.cancelled.get() {
-            self.placed.generation = next;
+            self.placed.life = next;
             return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
         }
         self.handle.waiting.set(Waiting::Network);
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
-            rivals::found(wallet);
             return Ok(Stage::Ended(ending));
         }
-        // Preparing a coin finishes whatever its slot holds.
-        if !self.handle.is_doomed() && !wallet.0.orders.rivals.is_giving_way() {
-            wallet.keep_coins_ready()?;
+        if !self.handle.is_doomed() {
+            wallet.get_ready_to_pay(order.total())?;
         }
-        let Some(id) = &order.id else { return Ok(Stage::Paying(None)) };
-        let known = self.placed.generation;
-        let early = wallet.0.orders.early.take(id).await.filter(|it| it.generation >= known.0);
-        let open = async {
-            match early {
-                Some(opening) => Ok(Standing::Open(opening)),
-                None => IdSlot::new(wallet, id)?.open(known).await,
-            }
-        };
-        // The order reaches the disk while the Prepare is on its way.
-        let opening = match try_join(open, wallet.durable()).await?.0 {
-            Standing::Open(opening) => opening,
-            Standing::Used(pointer) => {
-                rivals::found(wallet);
-                return Ok(Stage::Recalling(pointer));
-            }
-        };
-        let found = Generation(opening.generation);
-        assert!(found >= known, "a slot never goes back");
+        // The order reaches the disk before it can be paid.
+        let consulted = wallet.persist(async |_| wallet.consult_old_id(id).await);
+        try_join(consulted, wallet.durable()).await?;
         if wallet.is_being_cancelled(id)? || self.handle.cancelled.get().is_some() {
             return Ok(Stage::Opening);
         }
-        self.placed.generation = found;
-        if found.is_last_life() || found.life() > known.life() {
+        let life = match wallet.read(|books| books.id_state(id))? {
+            IdState::Open(life) => life,
+            IdState::Taken { transaction, order: digest, .. } if digest == order.digest() => {
+                return Ok(Stage::Finishing(transaction));
+            }
+            IdState::Taken { .. } => return Ok(Stage::Ended(Err(Refusal::IdReused))),
+        };
+        if !wallet.read(|books| books.admits_order(id, self.placed.life))? {
             self.handle.withdraw();
             // The id may have been asked for again elsewhere. Only an answer has to rule that out.
-            if !self.handle.has_callers() {
+            if life > self.placed.life && !self.handle.has_callers() {
+                self.placed.life = life;
                 return Ok(Stage::Ended(Err(Refusal::Withdrawn)));
             }
         }
-        if let Some(refusal) = self.handle.refusal.borrow().clone() {
-            return Ok(Stage::Refusing(Some(opening), refusal));
-        }
-        Ok(Stage::Paying(Some(opening)))
+        Ok(self.handle.refusal.borrow().clone().map_or(Stage::Paying, Stage::Refusing))
     }
 
-    async fn pay(&mut self, opening: Option<Opening>) -> Result<Stage, WalletError> {
-        let (wallet, order) = (&self.wallet, &self.placed.order);
-        assert!(self.handle.refusal.borrow().is_none(), "a refused order is never queued");
-        assert_eq!(opening.is_some(), order.id.is_some(), "an id is paid only through its slot");
-        self.handle.waiting.set(Waiting::Coins);
-        Ok(match wallet.enqueue(order.clone(), opening, self.handle.waiting.clone()).await {
-            Ok(Some(receipt)) => {
-                wallet.0.orders.rivals.count_own_payment();
-                Stage::Ended(Ok(receipt))
+    async fn pay(&mut self) -> Result<Stage, WalletError> {
+        let (wallet, Placed { order, life, .. }) = (&self.wallet, &self.placed);
+        assert!(!self.handle.is_doomed(), "a refused order is never queued");
+        Ok(match wallet.enqueue(order.clone(), *life, self.handle.waiting.clone()).await {
+            Ok(Some((built, position))) => {
+                wallet.await_order(&built.id(), position).await;
+                Stage::Ended(match wallet.read(|books| books.fate(&built.id()))? {
+                    Some(Fate::Burnt) => Err(Refusal::Burnt),
+                    _ => Ok(built.receipt(position)),
+                })
             }
-            // Another copy took one of the slots. The jitter keeps us from meeting it again.
-            Ok(None) => {
-                self.backoff.wait().await;
-                Stage::Opening
-            }
+            Ok(None) => Stage::Opening,
             // Another copy may have been paid, or have made change, since this one last looked.
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. }) if !self.has_looked => {
                 self.has_looked = true;
@@ -259,15 +234,12 @@ impl Machine {
                 self.backoff.wait().await;
                 Stage::Opening
             }
-            // Its intent was decided, so the id is used.
-            Err(Refusal::Burnt) => Stage::Ended(Err(Refusal::Burnt)),
             Err(Refusal::Insufficient { .. } | Refusal::Frozen { .. })
                 if !wallet.0.freshness.has_searched() =>
             {
                 self.look_for_funds().await?
             }
-            // It never left the queue, so the ballot is unused.
-            Err(refusal) => Stage::Refusing(opening, self.handle.doom(refusal)),
+            Err(refusal) => Stage::Refusing(self.handle.doom(refusal)),
         })
     }
 
@@ -290,76 +262,31 @@ impl Machine {
         Ok(Stage::Opening)
     }
 
-    async fn refuse(
-        &mut self,
-        opening: Option<Opening>,
-        refusal: Refusal,
-    ) -> Result<Stage, WalletError> {
-        assert!(self.handle.refusal.borrow().is_some(), "a refusal takes no more callers");
+    async fn refuse(&mut self, refusal: Refusal) -> Result<Stage, WalletError> {
+        assert!(self.handle.is_doomed(), "a refusal takes no more callers");
         self.handle.waiting.set(Waiting::Refusal);
         if let Some(id) = &self.placed.order.id {
-            let opening = opening.expect("an id is refused only through its slot");
-            match IdSlot::new(&self.wallet, id)?.stop(opening, Stop::Refuse).await? {
-                Some(next) => self.placed.generation = next,
+            match self.wallet.stop_in_log(id, Stop::Refuse).await? {
+                Some(next) => self.placed.life = next,
                 None => return Ok(Stage::Opening),
             }
         }
         Ok(Stage::Ended(Err(refusal)))
     }
 
-    /// The slot and the order together hold all that the payment's history and proof need.
-    async fn recall(&mut self, pointer: Pointer) -> Result<Stage, WalletError> {
+    async fn finish(&mut self, transaction: TxId) -> Result<Stage, WalletError> {
         let (wallet, order) = (&self.wallet, &self.placed.order);
-        let (digest, indices) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
-        if digest != order.digest() {
-            return Ok(Stage::Ended(Err(Refusal::IdReused)));
-        }
         self.handle.waiting.set(Waiting::Saving);
-        let lead = OneTimeKey(wallet.lead_of(&pointer)?.public());
-        match wallet.fate_of(pointer.transaction).await? {
-            Some(Fate::Paid | Fate::Seen) => {}
-            Some(Fate::Burnt) => return Ok(Stage::Ended(Err(Refusal::Burnt))),
-            None if matches!(wallet.client().read(lead).await, Ok(Reading::Burnt { .. })) => {
-                return Ok(Stage::Ended(Err(Refusal::Burnt)));
-            }
-            // A liar has hidden the transaction's outputs, which is no reason to say that it failed.
-            None => {
-                self.backoff.wait().await;
-                return Ok(Stage::Opening);
-            }
-        }
+        wallet.await_id(&transaction, order.id.as_deref().expect("only an id is taken")).await;
         if let Some(ending) = wallet.read(|books| books.receipt_for(order))? {
             return Ok(Stage::Ended(ending));
         }
-        let receipt =
-            order.receipt(&*read_transaction(wallet, lead, pointer.transaction).await?, &indices);
-        wallet.write(|books| books.record_recalled(&self.placed, &receipt, &pointer.entropy))?;
-        Ok(Stage::Ended(Ok(Receipt { repeated: true, ..receipt })))
+        if wallet.read(|books| books.fate(&transaction))? == Some(Fate::Burnt) {
+            return Ok(Stage::Ended(Err(Refusal::Burnt)));
+        }
+        wallet.persist(async |_| wallet.recall_old_payment(&self.placed).await).await?;
+        Ok(Stage::Finishing(transaction))
     }
-}
-
-/// The orders of one transaction share one read of it.
-pub(super) async fn read_transaction(
-    wallet: &Wallet,
-    lead: OneTimeKey,
-    id: TxId,
-) -> Result<Rc<Assembled>, WalletError> {
-    let (keys, recalled) = (&wallet.0.keys, &wallet.0.orders.recalled);
-    let _turn = wallet.0.transfers.pursuits.begin(id.0).await;
-    if let Some(known) = recalled.borrow().iter().find(|known| known.id() == id) {
-        return Ok(Rc::clone(known));
-    }
-    let assembled = wallet.persist(async |client| {
-        let spend =
-            client.marked(lead, ShortId::of(id)).await?.ok_or(WalletError::Unavailable)?.spend;
-        let assembled = spend.transaction().and_then(|it| it.clone().assemble(keys.network).ok());
-        assembled.filter(|it| it.id() == id).ok_or(WalletError::Unavailable)
-    });
-    let assembled = Rc::new(assembled.await?);
-    let mut recalled = recalled.borrow_mut();
-    recalled.push_front(Rc::clone(&assembled));
-    recalled.truncate(MAX_RECALLED);
-    Ok(assembled)
 }
 
 /// Also when the wallet stops, so that nobody waits for an order that has no task.
@@ -370,9 +297,6 @@ impl Drop for Machine {
         if let Some(id) = &order.id {
             orders.by_id.borrow_mut().remove(id);
             self.wallet.0.progress.notify_all();
-        }
-        if orders.by_id.borrow().is_empty() {
-            orders.rivals.forget();
         }
         self.handle.callers.take();
         self.handle.ended.notify_all();

@@ -3,72 +3,51 @@
 //! ```text
 //! mod        what callers can ask, and how a repeat joins the order that is under way
 //! machine    the stages of one order
-//! fate       the id's slot, in which it is paid or refused for all copies
+//! life       how refusals divide an id's orders
 //! cancel     ending an id unpaid, at a caller's word
-//! by_name    cancelling an id together with the batches of the payout that it names
 //! again      asking for a refused id again
 //! used       what an id has paid, by looks that change nothing
-//! early      ids whose slots are opened before their orders come
-//! rivals     what the queue does when another copy pays the same ids
-//! half_done  payments that are under way with no order
+//! ids        ids that the wallet makes
 //! state      what callers are told about an order
 //! ```
 
 mod again;
-mod by_name;
 mod cancel;
-mod early;
-mod fate;
-mod half_done;
+mod ids;
+mod life;
 mod machine;
-mod rivals;
 mod state;
-mod unbooked;
 mod used;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
-use futures_util::future::select_ok;
 use thistle_crypto::{Hash, hash};
-use thistle_money::Amount;
+use thistle_money::{Amount, TxId};
 
-pub use by_name::Cancelled;
-pub(crate) use by_name::NameCancel;
-pub use early::MAX_EARLY_IDS;
-pub(crate) use fate::{Generation, Stop};
+#[allow(unused_imports)]
+pub(crate) use cancel::{cancel_of, is_derived};
+pub(crate) use life::{Life, Stop};
 pub(crate) use state::Refusal;
 pub use state::{MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use used::{IdPeek, IdUse};
 
-use crate::books::{Placed, Unpaid};
-use crate::keyring::Lasting;
+use crate::books::{Fate, IdState, Placed, Unpaid};
 use crate::payment::Order;
+use crate::transfer::Transfer;
 use crate::{Payment, Receipt, SendError, Wallet, WalletError};
 use machine::{Handle, Machine};
 
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
 const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
 
-/// Of a random id outside the stalled cells.
-const MAX_DRAWS: usize = 64;
-/// In an outage an order must still be stored soon, so that it goes on later.
-const MINT_PATIENCE: Duration = Duration::from_secs(2);
-/// Ids whose Prepares begin within that time, until one is answered.
-const MINT_ATTEMPTS: u32 = 6;
-
 /// The orders that this run is working on.
 #[derive(Default)]
 pub(crate) struct Orders {
     recipients: Cell<usize>,
-    recalled: RefCell<VecDeque<Rc<thistle_money::Assembled>>>,
-    pub rivals: rivals::Rivals,
-    early: early::EarlyIds,
     cancels: cancel::Cancels,
     by_id: RefCell<BTreeMap<String, Rc<Handle>>>,
-    half_done: RefCell<BTreeSet<String>>,
 }
 
 impl Orders {
@@ -81,10 +60,14 @@ impl Wallet {
     /// How many orders with ids are under way, but for those that wait for a stalled cell.
     pub(crate) fn count_orders(&self) -> u64 {
         let orders = self.0.orders.by_id.borrow();
-        orders.keys().filter(|id| !self.is_slot_stalled(&Lasting::Id(id))).count() as u64
+        let is_moving = |id: &&String| {
+            let waiting = self.transfer_of(id).ok().flatten().map(|it| self.waiting_of(&it));
+            !self.is_id_stalled(id) && waiting != Some(Waiting::Stalled)
+        };
+        orders.keys().filter(is_moving).count() as u64
     }
 
-    /// Pays, and returns once the spends are saved. Any number of calls may run at once.
+    /// Pays, and returns once the spends are saved and the recipients told. Any number of calls may run at once.
     ///
     /// It keeps trying for as long as the network is unavailable, and dropping the future does not
     /// cancel the payment. An order with an id is on disk before it can be paid, goes on after a
@@ -111,12 +94,12 @@ impl Wallet {
             return Err(SendError::WatchOnly);
         }
         let Some(id) = order.id.clone() else {
-            return self.request(order, Generation::FIRST).await;
+            return self.request(order, Life::FIRST).await;
         };
-        let generation = self.generation_after(&id, refusal.as_deref())?;
-        // Another copy may have paid it, so an id cannot move elsewhere. Its order waits for the cell.
+        let life = self.life_of_request(&id, refusal.as_deref())?;
+        // An earlier release may have paid it, so an id whose old slot is stalled waits for that cell.
         let is_paid = self.receipt(&id)?.is_some();
-        let request = self.request(order, generation);
+        let request = self.request(order, life);
         if is_paid || self.0.config.wait_for_funds {
             return request.await;
         }
@@ -138,25 +121,24 @@ impl Wallet {
     ) -> Result<bool, SendError> {
         let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
         let Some(id) = &order.id else { return Ok(false) };
-        let life = self.generation_after(id, refusal)?.life();
-        let is_this =
-            |it: Placed| it.order.digest() == order.digest() && life <= it.generation.life();
+        let life = self.life_of_request(id, refusal)?;
+        let is_this = |it: Placed| it.order.digest() == order.digest() && life <= it.life;
         Ok(self.read(|books| {
             Ok(books.placed(id)?.is_some_and(is_this)
                 || books.receipt_for(&order)?.is_some_and(|paid| paid.is_ok()))
         })?)
     }
 
-    fn generation_after(&self, id: &str, refusal: Option<&str>) -> Result<Generation, SendError> {
-        let generation = refusal.map_or(Ok(Generation::FIRST), |name| self.life_after(id, name));
-        generation.map_err(SendError::Invalid)
+    fn life_of_request(&self, id: &str, refusal: Option<&str>) -> Result<Life, SendError> {
+        let life = refusal.map_or(Ok(Life::FIRST), |name| self.life_after(id, name));
+        life.map_err(SendError::Invalid)
     }
 
-    async fn request(&self, order: Order, generation: Generation) -> Result<Receipt, SendError> {
+    async fn request(&self, order: Order, life: Life) -> Result<Receipt, SendError> {
         self.wake();
         let answer = loop {
             let Some(id) = &order.id else {
-                break self.place(order, generation)?.ask(false);
+                break self.place(order, life)?.ask(false);
             };
             self.await_cancel(id).await?;
             if let Some(paid) = self.read(|books| books.receipt_for(&order))? {
@@ -164,8 +146,8 @@ impl Wallet {
                 return Ok(paid?);
             }
             let ended = match self.0.orders.find(id) {
-                None => break self.place(order, generation)?.ask(false),
-                Some(handle) if handle.takes(&order, generation) => break handle.ask(true),
+                None => break self.place(order, life)?.ask(false),
+                Some(handle) if handle.takes(&order, life) => break handle.ask(true),
                 Some(handle) => handle.ended.notified(),
             };
             ended.await;
@@ -187,22 +169,73 @@ impl Wallet {
         if let Some(placed) = self.read(|books| books.placed(id))? {
             return Ok(OrderState::UnderWay(self.describe(placed)?));
         }
-        if let Some(order) = self.half_done_orders(Some(id))?.pop() {
-            return Ok(OrderState::UnderWay(order));
+        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
+            let transfer = self.0.transfers.get(&transaction);
+            let mut orders = transfer.iter().flat_map(|transfer| self.orders_in(transfer));
+            if let Some(order) = orders.find(|order| order.id == id) {
+                return Ok(OrderState::UnderWay(order));
+            }
+            let is_burnt = self.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
+            return Ok(if is_burnt { OrderState::Refused(SendError::Burnt) } else { OrderState::Unknown });
         }
         let refusal = self.read(|books| books.refusal(id))?;
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
     }
 
-    /// This copy's orders that have an id and are under way, oldest first.
+    /// The orders that have an id and that this copy is to finish, oldest first. Those include any that it
+    /// has found unfinished in the log.
     pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
-        let placed = self.read(|books| books.placed_orders())?;
-        let mut orders = self.half_done_orders(None)?;
+        let (placed, mut orders) = (self.read(|books| books.placed_orders())?, Vec::new());
+        for order in self.logged_orders() {
+            let id = &order.id;
+            let is_known = self.read(|it| Ok(it.placed(id)?.is_some() || it.receipt(id)?.is_some()))?;
+            if !id.is_empty() && !is_known {
+                orders.push(order);
+            }
+        }
         for placed in placed {
             orders.push(self.describe(placed)?);
         }
         orders.sort_by_key(|order| order.unix_ms);
         Ok(orders)
+    }
+
+    /// The payments under way that have no id. Their ids are empty.
+    pub fn unnamed_orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
+        Ok(self.logged_orders().into_iter().filter(|order| order.id.is_empty()).collect())
+    }
+
+    fn logged_orders(&self) -> Vec<OpenOrder> {
+        let transfers = if self.is_watch_only() { Vec::new() } else { self.0.transfers.all() };
+        transfers.iter().flat_map(|transfer| self.orders_in(transfer)).collect()
+    }
+
+    fn orders_in(&self, transfer: &Transfer) -> Vec<OpenOrder> {
+        let (plan, waiting) = (&transfer.built.plan, self.waiting_of(transfer));
+        let describe = |order: &Order| OpenOrder {
+            id: order.id.clone().unwrap_or_default(),
+            unix_ms: plan.unix_ms,
+            recipients: order.lines.iter().map(|it| it.recipient(self.0.keys.network)).collect(),
+            waiting,
+        };
+        plan.orders.iter().map(describe).collect()
+    }
+
+    /// The open transaction that has taken the id.
+    fn transfer_of(&self, id: &str) -> Result<Option<Rc<Transfer>>, WalletError> {
+        Ok(match self.read(|books| books.id_state(id))? {
+            IdState::Taken { transaction, .. } => self.0.transfers.get(&transaction),
+            IdState::Open(_) => None,
+        })
+    }
+
+    /// Finishes the transaction, if it is open, as far as the order with this id.
+    pub(crate) async fn await_id(&self, transaction: &TxId, id: &str) {
+        let Some(transfer) = self.0.transfers.get(transaction) else { return };
+        let position = transfer.built.plan.orders.iter().position(|it| it.id.as_deref() == Some(id));
+        if let Some(position) = position {
+            self.await_order(transaction, position).await;
+        }
     }
 
     /// This copy's last refused orders, newest first, but for ids that have been ordered or paid since.
@@ -216,52 +249,6 @@ impl Wallet {
             reason: unpaid.refusal.into(),
         };
         Ok(self.read(|books| books.unpaid_orders())?.into_iter().map(describe).collect())
-    }
-
-    fn random_id(&self) -> String {
-        format!("send-{}", hex::encode(self.client().random_bytes::<12>()))
-    }
-
-    /// A random id whose slot is in no cell that is known to be stalled. `None` if nearly all are.
-    fn draw_id(&self) -> Option<String> {
-        std::iter::repeat_with(|| self.random_id())
-            .take(MAX_DRAWS)
-            .find(|id| !self.is_slot_stalled(&Lasting::Id(id)))
-    }
-
-    /// A new id for a payment whose caller has none. The caller stores it before it pays.
-    ///
-    /// An id that has reached the disk may be in a backup, and can never be given up for another. So this
-    /// waits, within `patience`, for the id's Prepare, whose answers also say which cells to avoid.
-    pub async fn mint_id(
-        &self,
-        payment: &Payment,
-        patience: Duration,
-    ) -> Result<String, SendError> {
-        self.0.keys.spending().map_err(|_| SendError::WatchOnly)?;
-        let order = Order::new(payment, self.0.keys.network).map_err(SendError::Invalid)?;
-        self.look_up_inboxes(&order);
-        self.keep_coins_ready()?;
-        // A cell is listed only a while after it has stalled, so a silent id gets rivals.
-        let attempt = |number: u32| {
-            Box::pin(async move {
-                self.client().sleep(MINT_PATIENCE * number / MINT_ATTEMPTS).await;
-                loop {
-                    let id = self.draw_id().ok_or(SendError::Stalled)?;
-                    let address = || self.address_of(&Lasting::Id(&id));
-                    if let Some(prepared) = self.unless_stalled(address, self.prepare_id(&id)).await
-                        && !self.is_slot_stalled(&Lasting::Id(&id))
-                    {
-                        return prepared.map(|_| id);
-                    }
-                }
-            })
-        };
-        let attempts = select_ok((0..MINT_ATTEMPTS).map(attempt));
-        match self.client().timeout(patience.min(MINT_PATIENCE), attempts).await {
-            Some(Ok((id, _))) => Ok(id),
-            _ => self.draw_id().ok_or(SendError::Stalled),
-        }
     }
 
     /// The id that release 0.3.0 minted for these payees and amounts, if it has not been released. It is
@@ -304,9 +291,11 @@ impl Wallet {
 
     fn describe(&self, placed: Placed) -> Result<OpenOrder, WalletError> {
         let id = placed.order.id.expect("only orders with ids are stored");
-        let waiting = if self.is_being_cancelled(&id)? {
+        let waiting = if let Some(transfer) = self.transfer_of(&id)? {
+            self.waiting_of(&transfer)
+        } else if self.is_being_cancelled(&id)? {
             Waiting::Refusal
-        } else if self.is_slot_stalled(&Lasting::Id(&id)) {
+        } else if self.is_id_stalled(&id) {
             Waiting::Stalled
         } else {
             self.0.orders.find(&id).map_or(Waiting::Network, |it| it.waiting.get())
@@ -316,11 +305,11 @@ impl Wallet {
         Ok(OpenOrder { id, unix_ms: placed.unix_ms, recipients, waiting })
     }
 
-    fn place(&self, order: Order, generation: Generation) -> Result<Rc<Handle>, SendError> {
+    fn place(&self, order: Order, life: Life) -> Result<Rc<Handle>, SendError> {
         if self.0.orders.recipients.get() + order.lines.len() > MAX_RECIPIENTS_UNDER_WAY {
             return Err(SendError::Busy);
         }
-        let placed = Placed { order, unix_ms: self.unix_ms(), generation };
+        let placed = Placed { order, unix_ms: self.unix_ms(), life };
         if placed.order.id.is_some() {
             self.write(|books| books.place(&placed))?;
         }
@@ -337,7 +326,6 @@ impl Wallet {
                 handle.withdraw();
             }
         }
-        self.reload_half_done()?;
         self.reload_cancels()?;
         self.reload_name_cancels()
     }

@@ -10,10 +10,9 @@ use crate::{Receipt, Recipient, SendError};
 /// What one copy of the wallet knows of an id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OrderState {
-    /// It will be paid or refused with no further request. One that release 0.2.0 or earlier left may
-    /// also become unknown.
+    /// It will be paid or refused with no further request.
     UnderWay(OpenOrder),
-    /// Its spends are saved.
+    /// Its spends are saved, and its recipients told.
     Paid(Receipt),
     /// This copy refused it. No copy has paid it or will, unless it has been asked for again since.
     Refused(SendError),
@@ -57,7 +56,7 @@ pub struct RefusedOrder {
 /// What an order is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    /// The nodes that hold its id.
+    /// The nodes that hold the wallet's log.
     Network,
     /// Coins that the wallet has, but cannot use yet.
     Coins,
@@ -67,8 +66,10 @@ pub enum Waiting {
     Saving,
     /// The nodes' record of its refusal. Until then another copy may pay it.
     Refusal,
-    /// The stalled cell that holds its id.
+    /// A stalled cell that holds one of its coins, both inboxes of a recipient, or an old record of its id.
     Stalled,
+    /// The inboxes of its recipients, who are paid and do not know.
+    Telling,
 }
 
 impl Waiting {
@@ -81,6 +82,7 @@ impl Waiting {
             Self::Saving => "saving",
             Self::Refusal => "refusal",
             Self::Stalled => "stalled",
+            Self::Telling => "telling",
         }
     }
 }
@@ -93,7 +95,8 @@ impl fmt::Display for Waiting {
             Self::Funds => "looking for enough money",
             Self::Saving => "waiting for the network to save it",
             Self::Refusal => "waiting for the network to record that it is refused",
-            Self::Stalled => "waiting for the stalled cell that holds its id",
+            Self::Stalled => "waiting for a stalled cell",
+            Self::Telling => "paid, and waiting for its recipient's inbox to take the note",
         })
     }
 }

@@ -1,15 +1,15 @@
 //! What an id has been used for, by looks that change nothing.
 
-use futures_util::future::try_join_all;
-use thistle_client::{Peeked, Reading};
-use thistle_money::{Amount, OneTimeKey};
+use futures_util::future::try_join;
+use thistle_money::Amount;
 
-use super::fate::{IdSlot, Shown};
-use super::machine::read_transaction;
-use crate::intent::{Pointer, SlotValue};
-use crate::{Receipt, Wallet, WalletError};
+use super::Stop;
+use super::cancel::cancel_of;
+use crate::books::IdState;
+use crate::log::{Interest, Record};
+use crate::{Wallet, WalletError};
 
-/// What an id's slot held when [`Wallet::peek_id`] was called.
+/// What the log said of an id when [`Wallet::peek_id`] was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdPeek {
     /// No payment.
@@ -29,18 +29,18 @@ pub enum IdUse {
     Closed,
     /// A payment is proposed, and may go through or not. Its total is given if the network has it.
     Proposed(Option<Amount>),
-    /// A transaction that pays this total under the id is signed. A repeat of the payment finishes it.
+    /// A transaction that pays this total under the id is decided. A repeat of the payment finishes it.
     Paid(Amount),
 }
 
 impl Wallet {
-    /// One look at the id's slot, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
-    /// does not keep a copy from paying the id later.
+    /// One look at the log, which a watch-only wallet can take too. Unlike [`Wallet::is_paid`], it
+    /// does not keep a copy from paying the id later. [`Wallet::order`] then knows what it has found.
     pub async fn peek_id(&self, id: &str) -> Result<IdPeek, WalletError> {
-        Ok(match IdSlot::peek(self, id).await? {
-            Shown::Nothing => IdPeek::Unpaid,
-            Shown::Closed => IdPeek::Closed,
-            Shown::Pointer(_) => IdPeek::MayBePaid,
+        Ok(match self.look_at_id(id).await? {
+            IdUse::Unpaid => IdPeek::Unpaid,
+            IdUse::Closed => IdPeek::Closed,
+            IdUse::Proposed(_) | IdUse::Paid(_) => IdPeek::MayBePaid,
         })
     }
 
@@ -52,79 +52,47 @@ impl Wallet {
     /// What the id has paid, from any copy. It stops nothing and wakes nothing, and waits for as long
     /// as the network is unavailable.
     pub async fn id_use(&self, id: &str) -> Result<IdUse, WalletError> {
+        self.persist(async |_| self.look_at_id(id).await).await
+    }
+
+    /// False means that no copy had [cancelled](Wallet::cancel) the id in time when the call began.
+    pub async fn may_be_cancelled(&self, id: &str) -> Result<bool, WalletError> {
+        let (state, open) = self.read_id(id).await?;
+        let IdState::Open(life) = state else { return Ok(false) };
+        let is_stopped = life.is_closed() || (cancel_of(id) == Stop::Refuse && life.number() > 0);
+        Ok(is_stopped || open.iter().any(|record| !matches!(record, Record::Intent(_))))
+    }
+
+    async fn look_at_id(&self, id: &str) -> Result<IdUse, WalletError> {
         if let Some(receipt) = self.receipt(id)? {
-            return total(receipt.outputs.iter().map(|output| output.amount)).map(IdUse::Paid);
+            let total = Amount::checked_sum(receipt.outputs.iter().map(|output| output.amount));
+            return total.map(IdUse::Paid).ok_or(WalletError::NewerFormat);
         }
-        self.persist(async |_| match IdSlot::peek(self, id).await? {
-            Shown::Nothing => Ok(IdUse::Unpaid),
-            Shown::Closed => Ok(IdUse::Closed),
-            Shown::Pointer(pointer) => self.use_behind(id, &pointer).await,
-        })
-        .await
-    }
-
-    /// The receipt of the id's payment, if the network shows all its spends saved. It needs nothing of
-    /// the copy that paid, and changes nothing. It has no origins, and does not say who was paid.
-    pub async fn find_receipt(&self, id: &str) -> Result<Option<Receipt>, WalletError> {
-        let Shown::Pointer(pointer) = IdSlot::peek(self, id).await? else { return Ok(None) };
-        let (client, lead) = (self.client(), self.lead_key(&pointer));
-        let is_saved = async |key| {
-            Ok::<_, WalletError>(matches!(
-                client.read(key).await?,
-                Reading::Valid(spend) if spend.signed(self.0.keys.network).tx == pointer.transaction
-            ))
-        };
-        if !is_saved(lead).await? {
-            return Ok(None);
+        let (state, open) = self.read_id(id).await?;
+        match state {
+            IdState::Taken { total, .. } => return Ok(IdUse::Paid(total)),
+            IdState::Open(life) if life.is_closed() => return Ok(IdUse::Closed),
+            IdState::Open(_) => {}
         }
-        let assembled = read_transaction(self, lead, pointer.transaction).await?;
-        let transaction = assembled.transaction();
-        let others = transaction.inputs[1..].iter().map(|input| is_saved(input.key));
-        if try_join_all(others).await?.contains(&false) {
-            return Ok(None);
-        }
-        let (_, indices) = pointer.order.ok_or(WalletError::NewerFormat)?;
-        let output = |index| assembled.output(index).map(|(output, _)| output);
-        let outputs = indices.into_iter().map(output).collect::<Option<_>>();
-        Ok(Some(Receipt {
-            transaction: pointer.transaction,
-            repeated: true,
-            outputs: outputs.ok_or(WalletError::NewerFormat)?,
-            origins: Vec::new(),
-        }))
-    }
-
-    fn lead_key(&self, pointer: &Pointer) -> OneTimeKey {
-        self.0.keys.view.receiver(pointer.lead_address_number).key(&pointer.lead_tweak)
-    }
-
-    async fn use_behind(&self, id: &str, pointer: &Pointer) -> Result<IdUse, WalletError> {
-        let lead = self.lead_key(pointer).0;
-        Ok(match self.client().peek(lead).await? {
-            Peeked::Spent(signed) if signed.tx == pointer.transaction => {
-                let (_, indices) = pointer.order.as_ref().ok_or(WalletError::NewerFormat)?;
-                let assembled = read_transaction(self, OneTimeKey(lead), signed.tx).await?;
-                let outputs = assembled.transaction().outputs();
-                IdUse::Paid(total(indices.iter().map(|index| outputs[*index as usize].amount))?)
-            }
-            Peeked::Spent(_) => IdUse::Unpaid,
-            Peeked::Empty { generation, .. } | Peeked::Value { generation, .. }
-                if generation > pointer.lead_generation =>
-            {
-                IdUse::Unpaid
-            }
-            Peeked::Empty { .. } => IdUse::Proposed(None),
-            Peeked::Value { value, .. } => match self.0.keys.unseal(&lead, &value)? {
-                SlotValue::Intent(intent) if intent.plan.entropy == pointer.entropy => {
-                    let order = intent.plan.orders.iter().find(|it| it.id.as_deref() == Some(id));
-                    IdUse::Proposed(order.map(|order| Amount(order.total())))
+        let mut found = IdUse::Unpaid;
+        for record in open {
+            match record {
+                Record::Intent(intent) => {
+                    let orders = intent.plan()?.orders;
+                    let order = orders.iter().find(|order| order.id.as_deref() == Some(id));
+                    return Ok(IdUse::Proposed(order.map(|order| Amount(order.total()))));
                 }
-                _ => IdUse::Proposed(None),
-            },
-        })
+                Record::Old(_) => found = IdUse::Proposed(None),
+                _ => {}
+            }
+        }
+        Ok(found)
     }
-}
 
-fn total(amounts: impl Iterator<Item = Amount>) -> Result<Amount, WalletError> {
-    Amount::checked_sum(amounts).ok_or(WalletError::NewerFormat)
+    /// The id's state, and the open records that might change it.
+    async fn read_id(&self, id: &str) -> Result<(IdState, Vec<Record>), WalletError> {
+        let (open, ()) = try_join(self.read_log(Interest::Id(id)), self.consult_old_id(id)).await?;
+        self.finish_transfers();
+        Ok((self.read(|books| books.id_state(id))?, open))
+    }
 }

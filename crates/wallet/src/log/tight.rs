@@ -1,6 +1,6 @@
-//! The short forms in which pages hold payments: nothing that the wallet's keys can derive.
+//! The short forms in which the log holds payments: nothing that the wallet's keys can derive.
 //!
-//! Amounts, indices and address numbers keep their full width. So a page's size, which its nodes see,
+//! Amounts, indices and address numbers keep their full width. So an entry's size, which its nodes see,
 //! depends only on how many things it holds and how long their texts are.
 //!
 //! These encodings stay in the overlay for ever: change nothing.
@@ -10,23 +10,9 @@ use thistle_crypto::Hash;
 use thistle_money::{Amount, Input, OneTimeKey, Source, Steering, ViewKeys};
 use thistle_store::short::{List, Number, Text};
 
-use crate::archive::{Arrival, Record};
-use crate::intent::Plan;
+use super::Arrival;
 use crate::payment::{Destination, Line, Order};
-
-impl Record {
-    /// The short form of this record, if it has one that gives all of it back.
-    pub fn tightened(self, view: &ViewKeys) -> Self {
-        let tight = match &self {
-            Self::Sent { plan, .. } => TightPlan::new(plan).map(Self::Planned),
-            Self::Steered(arrival, tweak) => {
-                TightArrival::new(arrival, *tweak, view).map(Self::Received)
-            }
-            _ => None,
-        };
-        tight.unwrap_or(self)
-    }
-}
+use crate::plan::Plan;
 
 type TightLine = (Destination, Amount, Text);
 
@@ -43,7 +29,7 @@ pub(crate) struct TightPlan {
 }
 
 impl TightPlan {
-    fn new(plan: &Plan) -> Option<Self> {
+    pub fn new(plan: &Plan) -> Option<Self> {
         let Plan { entropy, unix_ms, inputs, orders, change, steering } = plan.clone();
         let counters = steering.to_bytes()?;
         let line = |Line { to, amount, memo }| (to, amount, Text(memo));
@@ -101,7 +87,7 @@ pub(crate) struct TightArrival {
 }
 
 impl TightArrival {
-    fn new(arrival: &Arrival, tweak: Hash, view: &ViewKeys) -> Option<Self> {
+    pub fn new(arrival: &Arrival, tweak: Hash, view: &ViewKeys) -> Option<Self> {
         let Arrival { unix_ms, output, address_number, memo } = arrival.clone();
         let Source::Lead(payer) = output.source else { return None };
         let (unix_ms, index, memo) = (Number(unix_ms), output.index.try_into().ok()?, Text(memo));

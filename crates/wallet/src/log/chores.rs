@@ -1,0 +1,177 @@
+//! Facts that wait on disk for the log, and the notes that may be cleared once it has them.
+//!
+//! Chores go in order, ahead of any other record of this copy, or by themselves when they are due.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::{join, join_all};
+use thistle_client::NoteId;
+use thistle_log::Appending;
+use thistle_money::ViewKeys;
+use thistle_protocol::Time;
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::Record;
+use crate::books::{Books, missing};
+use crate::{Wallet, WalletError};
+
+/// Serial to chore.
+const CHORES: Table = Table(77);
+
+/// A head costs as much however little it holds, so chores wait for company, or this long.
+const BATCH_CHORES: u64 = 128;
+const BATCH_WAIT: Duration = Duration::from_secs(60);
+/// Up to this much is taken off each wait, or wallets that one payout paid would all write at once.
+const BATCH_SPREAD_MS: u64 = 20_000;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Chore {
+    Log(Record),
+    Clear { address_number: u32, note: NoteId },
+}
+
+#[derive(Default)]
+pub(crate) struct Chores {
+    /// This run has given the log the chores before this one.
+    sent: Cell<u64>,
+    last_sent: RefCell<Option<Appending>>,
+    /// Batches whose notes are not cleared yet.
+    batches: Cell<u64>,
+    due_at: Cell<Option<Time>>,
+}
+
+impl Books {
+    /// A watch-only wallet writes nothing, and clears nothing: a copy with the seed may need the note.
+    pub fn add_chore(&mut self, chore: &Chore) {
+        if !self.is_watch_only {
+            self.store.save(CHORES, &self.totals.next_chore.to_be_bytes(), chore);
+            self.totals.next_chore += 1;
+        }
+    }
+
+    pub fn log_later(&mut self, record: Record) {
+        self.add_chore(&Chore::Log(record));
+    }
+
+    /// Served copies collect the same payments, and one entry is enough for each.
+    fn has_logged(&self, record: &Record, view: &ViewKeys) -> Result<bool, StoreError> {
+        match record {
+            Record::Received(income) => self.is_income_logged(&income.arrival(view).output.key),
+            Record::Attached { name, .. } => self.is_attachment_logged(&name.0),
+            _ => Ok(false),
+        }
+    }
+
+    fn drop_chores(&mut self, end: u64) {
+        for serial in self.totals.first_chore..end {
+            self.store.delete(CHORES, &serial.to_be_bytes());
+        }
+        self.totals.first_chore = self.totals.first_chore.max(end);
+    }
+}
+
+impl Wallet {
+    /// Logs what has happened so far, and clears the notes that this covers. An online wallet does so by
+    /// itself within a minute, and so does a sync. It fails once the log has stood still for 10 s.
+    pub async fn archive(&self) -> Result<(), WalletError> {
+        if self.is_watch_only() {
+            return Ok(());
+        }
+        let end = self.read(|books| Ok(books.totals.next_chore))?;
+        let left = || self.read(|books| Ok(end.saturating_sub(books.totals.first_chore)));
+        self.archive_within(Duration::ZERO);
+        self.wait_while_progressing(left).await?;
+        if left()? > 0 {
+            return Err(WalletError::Unavailable);
+        }
+        if self.is_online() {
+            return Ok(());
+        }
+        let cleared = self.wait_while_progressing(|| Ok(self.0.chores.batches.get()));
+        join(cleared, self.0.log.finish()).await.0
+    }
+
+    /// Waits until what has happened so far would outlive this disk, however long that takes.
+    pub async fn await_archive(&self) -> Result<(), WalletError> {
+        let end = self.read(|books| Ok(books.totals.next_chore))?;
+        self.archive_within(Duration::ZERO);
+        self.until(|| self.read(|books| Ok(books.totals.first_chore >= end))).await
+    }
+
+    /// Has what has happened so far logged now, in the background, and not with the next batch.
+    pub fn hurry_archive(&self) {
+        self.archive_within(Duration::ZERO);
+    }
+
+    /// Sends the chores now if they are many, and otherwise sees that an online wallet will.
+    pub(crate) fn archive_soon(&self) {
+        if self.unsent_chores().count() as u64 >= BATCH_CHORES {
+            self.archive_within(Duration::ZERO);
+        } else if self.is_online() && self.0.chores.due_at.get().is_none() {
+            let early = Duration::from_millis(self.client().random_u64() % BATCH_SPREAD_MS);
+            self.archive_within(BATCH_WAIT - early);
+        }
+    }
+
+    pub(crate) fn archive_within(&self, wait: Duration) {
+        let (due_at, time) = (&self.0.chores.due_at, self.now() + wait);
+        if self.unsent_chores().is_empty() || due_at.get().is_some_and(|due| due <= time) {
+            return;
+        }
+        due_at.set(Some(time));
+        self.spawn(async move |wallet| {
+            wallet.client().sleep_until(time).await;
+            wallet.await_import().await?;
+            if wallet.0.chores.due_at.get() == Some(time) {
+                wallet.send_chores()?;
+            }
+            Ok(())
+        });
+    }
+
+    fn unsent_chores(&self) -> std::ops::Range<u64> {
+        let totals = &self.0.books.borrow().totals;
+        totals.first_chore.max(self.0.chores.sent.get())..totals.next_chore
+    }
+
+    pub(super) fn send_chores(&self) -> Result<(), WalletError> {
+        let (chores, serials) = (&self.0.chores, self.unsent_chores());
+        chores.due_at.set(None);
+        if serials.is_empty() {
+            return Ok(());
+        }
+        let (end, mut notes) = (serials.end, BTreeMap::<u32, Vec<NoteId>>::new());
+        for serial in serials {
+            let load = |books: &Books| books.store.load(CHORES, &serial.to_be_bytes());
+            match self.read(|books| load(books)?.ok_or_else(|| missing("chores")))? {
+                Chore::Log(record) => {
+                    if !self.read(|books| books.has_logged(&record, self.view_keys()))? {
+                        chores.last_sent.replace(Some(self.0.log.append(record.encode())?));
+                    }
+                }
+                Chore::Clear { address_number, note } => {
+                    notes.entry(address_number).or_default().push(note);
+                }
+            }
+        }
+        chores.sent.set(end);
+        chores.batches.update(|count| count + 1);
+        let last = chores.last_sent.borrow().clone();
+        self.spawn(async move |wallet| {
+            if let Some(last) = last {
+                last.outcome().await?;
+            }
+            wallet.change(|books| books.drop_chores(end))?;
+            wallet.0.progress.notify_all();
+            // A note that stays is listed again one day, and comes back here.
+            join_all(notes.iter().map(|(number, notes)| wallet.clear_notes(*number, notes))).await;
+            wallet.0.chores.batches.update(|count| count - 1);
+            wallet.0.progress.notify_all();
+            Ok(())
+        });
+        Ok(())
+    }
+}

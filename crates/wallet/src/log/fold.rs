@@ -1,0 +1,114 @@
+//! What each record does to the books.
+//!
+//! Whether a record counts may depend only on the tables of `books/logged.rs` and those of payouts and
+//! of the importer, which are the same at every copy. The rest of the books may be ahead of the log.
+
+use std::rc::Rc;
+
+use thistle_log::Cursor;
+use thistle_money::{OneTimeKey, TxId};
+
+use super::{Income, Intent, Record};
+use crate::claim::{Claim, Collector};
+use crate::plan::{Built, Plan};
+use crate::transfer::Author;
+use crate::{Wallet, WalletError};
+
+impl Wallet {
+    pub(super) fn fold(&self, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), WalletError> {
+        let mut may_void_proposals = false;
+        for entry in entries {
+            let record = Record::decode(entry)?;
+            may_void_proposals |= match &record {
+                Record::Intent(intent) => !self.0.pool.borrow().is_proposed(&intent.transaction),
+                Record::Stopped { .. } | Record::Payout(_) | Record::Old(_) => true,
+                _ => false,
+            };
+            self.fold_record(record)?;
+        }
+        self.change(|books| books.save_cursor(cursor))?;
+        if may_void_proposals {
+            self.drop_void_proposals()?;
+        }
+        if !entries.is_empty() {
+            self.coins_changed();
+        }
+        Ok(())
+    }
+
+    fn fold_record(&self, record: Record) -> Result<(), WalletError> {
+        match record {
+            Record::Intent(intent) => self.fold_intent(&intent),
+            Record::Ended { transaction, is_burnt } => {
+                if is_burnt {
+                    self.change(|books| books.log_burn(&transaction))?;
+                }
+                self.close_transfer(&transaction, is_burnt).map(drop)
+            }
+            Record::Stopped { id, life, stop } => {
+                self.write(|books| books.log_stop(&id.0, life, stop))
+            }
+            Record::Received(income) => self.fold_income(&income),
+            Record::Parked { address_number, note, since_unix_ms } => {
+                Collector(self).adopt(Claim::new(address_number, *note), since_unix_ms)
+            }
+            Record::Dropped(claim) => Collector(self).abandon(&claim),
+            Record::Address { number, nonce } => {
+                self.write(|books| books.log_address(number, nonce))?;
+                self.watch_inboxes()
+            }
+            Record::Attached { name, value } => {
+                self.write(|books| books.log_attachment(&name.0, &value.0).map(drop))
+            }
+            Record::Lost { coin, unix_ms } => self.write(|books| {
+                if books.is_coin_used(&coin.key)? {
+                    return Ok(());
+                }
+                books.log_use(&coin.key);
+                books.record_lost(coin, unix_ms)
+            }),
+            Record::Payout(record) => self.fold_payout(record),
+            Record::Old(record) => self.fold_old(record),
+        }
+    }
+
+    fn fold_intent(&self, intent: &Intent) -> Result<(), WalletError> {
+        let own = self.0.pool.borrow_mut().conclude(&intent.transaction);
+        let plan = intent.plan()?;
+        if !self.read(|books| books.admits(&plan, &intent.lives()))? {
+            return Ok(());
+        }
+        let built = match &own {
+            Some(own) => Rc::clone(&own.built),
+            None => self.rebuild(plan, intent.transaction)?,
+        };
+        self.write(|books| {
+            books.log_intent(&built);
+            Ok(())
+        })?;
+        self.open_transfer(built, if own.is_some() { Author::ThisRun } else { Author::Another })
+    }
+
+    pub(crate) fn rebuild(&self, plan: Plan, transaction: TxId) -> Result<Rc<Built>, WalletError> {
+        let built = self.build(plan)?;
+        (built.id() == transaction).then_some(built).ok_or(WalletError::NewerFormat)
+    }
+
+    pub(crate) fn fold_income(&self, income: &Income) -> Result<(), WalletError> {
+        let key = self.credit_income(income)?;
+        self.change(|books| books.log_income(&key))
+    }
+
+    /// Returns the key that was paid.
+    pub(super) fn credit_income(
+        &self,
+        income: &Income,
+    ) -> Result<OneTimeKey, WalletError> {
+        let arrival = income.arrival(&self.0.keys.view);
+        if !self.read(|books| books.is_credited(&arrival.output.key))? {
+            let coin = income.coin(&arrival, &self.0.keys)?;
+            self.write(|books| books.record_received(arrival.posting(), &coin))?;
+        }
+        Ok(arrival.output.key)
+    }
+}

@@ -1,0 +1,78 @@
+//! How the log says that a payment has come in.
+//!
+//! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Hash;
+use thistle_money::{Coin, Input, NoteVersion, Received, ViewKeys};
+
+use super::TightArrival;
+use crate::WalletError;
+use crate::history::{Cause, Posting};
+use crate::keyring::Keyring;
+use crate::plan::bare_coin;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Arrival {
+    pub unix_ms: u64,
+    pub output: Input,
+    pub address_number: u32,
+    pub memo: String,
+}
+
+impl Arrival {
+    pub fn of(paid: &Coin, memo: String, unix_ms: u64) -> Self {
+        Self { unix_ms, output: paid.input, address_number: paid.address_number, memo }
+    }
+
+    pub fn posting(&self) -> Posting {
+        let cause = Cause::Received { address_number: self.address_number };
+        Posting { unix_ms: self.unix_ms, output: self.output, memo: self.memo.clone(), cause }
+    }
+}
+
+/// What leads from the seed to the coin that a final payment brought.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Income {
+    /// [`Income::Steered`] in short.
+    Tight(TightArrival),
+    /// By a note of version 2, whose settle follows from the paid key's tweak.
+    Steered(Arrival, Hash),
+    /// By a note of version 1, which binds no memo. Its settle follows from the output.
+    Loose(Arrival),
+    Genesis(Arrival, Box<Coin>),
+}
+
+impl Income {
+    pub fn new(arrival: Arrival, received: &Received, view: &ViewKeys) -> Self {
+        let tweak = received.coin.tweak;
+        match (&received.parents, received.version) {
+            (None, _) => Self::Genesis(arrival, Box::new(received.coin.clone())),
+            (Some(_), NoteVersion::One) => Self::Loose(arrival),
+            (Some(_), NoteVersion::Two) => TightArrival::new(&arrival, tweak, view)
+                .map_or(Self::Steered(arrival, tweak), Self::Tight),
+        }
+    }
+
+    pub fn arrival(&self, view: &ViewKeys) -> Arrival {
+        match self {
+            Self::Tight(tight) => tight.arrival(view),
+            Self::Steered(it, _) | Self::Loose(it) | Self::Genesis(it, _) => it.clone(),
+        }
+    }
+
+    /// The coin that the wallet has from it, given its [arrival](Self::arrival).
+    pub fn coin(&self, arrival: &Arrival, keys: &Keyring) -> Result<Coin, WalletError> {
+        let (tweak, version) = match self {
+            Self::Genesis(_, coin) => return Ok(Coin::clone(coin)),
+            Self::Tight(TightArrival { tweak, .. }) | Self::Steered(_, tweak) => {
+                (*tweak, NoteVersion::Two)
+            }
+            Self::Loose(_) => (Hash::default(), NoteVersion::One),
+        };
+        let address_number = arrival.address_number;
+        let paid = Coin { tweak, address_number, ..bare_coin(arrival.output) };
+        let settle = keys.view.settle(keys.network, &paid, version);
+        Ok(settle.map_err(|_| WalletError::NewerFormat)?.coin)
+    }
+}

@@ -1,0 +1,111 @@
+//! The wallet's log, in which all its copies agree on everything.
+//!
+//! ```text
+//! record   what an entry can say
+//! income   how it says that a payment has come in
+//! tight    the short forms of both
+//! fold     what each record does to the books, and whether it counts
+//! chores   facts that wait on disk for the next head
+//! reading  how a copy catches up, and what it makes of entries that may not be decided
+//! ```
+//!
+//! The log only orders entries. Whether one counts is decided by the fold, from tables that nothing
+//! else writes. So a writer may draft from old knowledge, and an entry may come twice.
+
+mod chores;
+mod fold;
+mod income;
+mod reading;
+mod record;
+mod tight;
+
+use thistle_client::Client;
+use thistle_log::{Appending, Cursor, Error, Halted};
+
+pub(crate) use chores::{Chore, Chores};
+pub(crate) use income::{Arrival, Income};
+pub(crate) use reading::Interest;
+pub(crate) use record::{Intent, Record};
+#[allow(unused_imports)]
+pub(crate) use tight::{TightArrival, TightPlan};
+
+use crate::{Wallet, WalletError};
+
+struct Owner(Wallet);
+
+impl thistle_log::Owner for Owner {
+    fn client(&self) -> Client {
+        self.0.client()
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.0.unix_ms()
+    }
+
+    fn fold(&self, _: u64, entries: &[Vec<u8>], cursor: &Cursor) -> Result<(), Halted> {
+        // A stopped wallet never flushes, so a fold that fails half way leaves nothing on disk.
+        self.0.fold(entries, cursor).map_err(|error| {
+            self.0.stop(error);
+            Halted
+        })
+    }
+}
+
+impl From<Error> for WalletError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable => Self::Unavailable,
+            Error::ReadOnly => Self::WatchOnly,
+            Error::Contradicted => Self::Contradicted,
+            Error::NewerFormat => Self::NewerFormat,
+            Error::Oversized => Self::Oversized,
+            Error::Halted => Self::Closed,
+        }
+    }
+}
+
+impl Wallet {
+    pub(crate) fn run_log(&self) {
+        self.spawn(async |wallet| {
+            let cause = wallet.0.log.run(Owner(wallet.clone())).await;
+            wallet.stop(cause.into());
+            Ok(())
+        });
+    }
+
+    /// Waits for the best moment to draft a record: the fold is whole, and this copy has the turn.
+    pub(crate) async fn lead(&self) -> Result<(), WalletError> {
+        self.await_import().await?;
+        self.0.log.lead().await?;
+        self.finish_transfers();
+        Ok(())
+    }
+
+    /// Takes the turn in the background, for a caller that will soon write.
+    pub(crate) fn lead_soon(&self) {
+        if !self.is_watch_only() {
+            self.spawn(async |wallet| wallet.lead().await);
+        }
+    }
+
+    pub(crate) async fn await_import(&self) -> Result<(), WalletError> {
+        while !self.is_imported()? {
+            self.persist(async |_| self.import_old().await).await?;
+        }
+        Ok(())
+    }
+
+    /// Queues a record behind the chores, which may bring the coins that it names. Only for a caller
+    /// that has [awaited the import](Self::await_import).
+    pub(crate) fn append(&self, record: &Record) -> Result<Appending, WalletError> {
+        self.send_chores()?;
+        Ok(self.0.log.append(record.encode())?)
+    }
+
+    /// Returns once the fold has had the record, which may not have counted.
+    pub(crate) async fn record(&self, record: &Record) -> Result<(), WalletError> {
+        self.await_import().await?;
+        self.append(record)?.outcome().await?;
+        Ok(())
+    }
+}

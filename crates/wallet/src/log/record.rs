@@ -1,0 +1,77 @@
+//! What an entry of the log can say.
+//!
+//! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Hash;
+use thistle_money::{Input, Note, TxId};
+use thistle_store::short::{List, Number, Text};
+
+use super::{Income, TightPlan};
+use crate::order::{Life, Stop};
+use crate::plan::{Built, Plan};
+use crate::{WalletError, migrate, payout};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// If it counts, any copy signs it, and its coins and ids are used for good.
+    Intent(Intent),
+    /// No copy need finish this intent: its spends are saved and its notes stored, or it is burnt.
+    Ended { transaction: TxId, is_burnt: bool },
+    /// Ends the life that the id has here, or `life` if that is later, unless an intent has the id.
+    Stopped { id: Text, life: Life, stop: Stop },
+    /// A payment is final, so its note may be cleared.
+    Received(Income),
+    /// A note that is in no inbox, and may yet bring money.
+    Parked { address_number: u32, note: Box<Note>, since_unix_ms: u64 },
+    /// The parked claim with this id has ended.
+    Dropped(Hash),
+    /// This address is given out, by the first writer to say so.
+    Address { number: u32, nonce: [u8; 16] },
+    /// An application's name and value. The first for a name holds.
+    Attached { name: Text, value: List<u8> },
+    /// Other software has signed with this coin's key.
+    Lost { coin: Input, unix_ms: u64 },
+    Payout(payout::Record),
+    /// What an earlier release left.
+    Old(migrate::Record),
+}
+
+impl Record {
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("memory takes any encoding")
+    }
+
+    /// Only the wallet's own key can have written an entry, so one that we cannot read is from the future.
+    pub fn decode(entry: &[u8]) -> Result<Self, WalletError> {
+        borsh::from_slice(entry).map_err(|_| WalletError::NewerFormat)
+    }
+}
+
+/// A transaction that a copy wants to make.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Intent {
+    plan: TightPlan,
+    /// A copy that builds another transaction from the plan must not sign.
+    pub transaction: TxId,
+    /// One for each order that has an id.
+    lives: List<Number<u32>>,
+}
+
+impl Intent {
+    pub fn new(built: &Built, lives: impl IntoIterator<Item = Life>) -> Self {
+        Self {
+            plan: TightPlan::new(&built.plan).expect("a new plan has counters, and adds up"),
+            transaction: built.id(),
+            lives: lives.into_iter().map(|life| Number(life.number())).collect(),
+        }
+    }
+
+    pub fn plan(&self) -> Result<Plan, WalletError> {
+        self.plan.clone().plan().ok_or(WalletError::NewerFormat)
+    }
+
+    pub fn lives(&self) -> Vec<Life> {
+        self.lives.0.iter().map(|number| Life::new(number.0)).collect()
+    }
+}

@@ -1,0 +1,161 @@
+//! A transaction of this wallet, as the arguments that any copy can build it from.
+//!
+//! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
+use thistle_client::Inbox;
+use thistle_crypto::Hash;
+use thistle_money::{
+    Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note, Origin,
+    Paid, Proof, PublicKeys, Steering, Trail, TxId,
+};
+use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
+
+use crate::{Receipt, WalletError};
+use crate::keyring::Keyring;
+use crate::payment::{Destination, Order};
+
+/// The most that the orders of one transaction hold, which keeps its intent within one slot.
+pub(crate) const MAX_ORDERS_BYTES: usize =
+    MAX_SLOT_VALUE_BYTES - MAX_INPUTS * (NOTE_BYTES + 448) - MAX_OUTPUTS - 1024;
+
+/// An inbox's key takes a curve multiplication. From this many, they are worth other threads.
+const PARALLEL_FROM_LINES: usize = 64;
+
+/// The arguments from which any copy of the wallet builds the same transaction and notes.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    /// Fresh for each attempt, so it also names the intent.
+    pub entropy: Hash,
+    pub unix_ms: u64,
+    pub inputs: Vec<Input>,
+    pub orders: Vec<Order>,
+    pub change: Vec<Amount>,
+    pub steering: Steering,
+}
+
+impl Plan {
+    pub fn ids(&self) -> impl Iterator<Item = &str> {
+        self.orders.iter().filter_map(|order| order.id.as_deref())
+    }
+
+    pub fn change_units(&self) -> u64 {
+        self.change.iter().map(|amount| amount.0).sum()
+    }
+
+    /// The lines of each order, and then the change.
+    pub fn payees(&self, network: NetworkId) -> Vec<thistle_money::Payee> {
+        let lines = self.orders.iter().flat_map(|order| &order.lines);
+        let change = self.change.iter().copied().map(thistle_money::Payee::Own);
+        lines.map(|line| line.payee(network)).chain(change).collect()
+    }
+}
+
+/// A plan of version 1 has no counters. In its place of the inputs, of which there is always one, a
+/// later plan has an empty list and its counters. So whatever holds a plan keeps its own encoding.
+impl BorshSerialize for Plan {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.entropy, self.unix_ms).serialize(writer)?;
+        if let Some(counters) = self.steering.to_bytes() {
+            (Vec::<Input>::new(), counters).serialize(writer)?;
+        }
+        (&self.inputs, &self.orders, &self.change).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Plan {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (entropy, unix_ms, mut inputs): (_, _, Vec<Input>) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut steering = Steering::Version1;
+        if inputs.is_empty() {
+            let counters: Vec<u8>;
+            (counters, inputs) = BorshDeserialize::deserialize_reader(reader)?;
+            steering = Steering::from_bytes(&counters);
+        }
+        let (orders, change) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Plan { entropy, unix_ms, inputs, orders, change, steering })
+    }
+}
+
+/// A plan with its keys derived.
+pub(crate) struct Built {
+    pub plan: Plan,
+    pub assembled: Assembled,
+    pub change: Vec<Coin>,
+    /// For each order, what became of its lines.
+    paid: Vec<Vec<Paid>>,
+}
+
+impl Built {
+    /// The `coins` are the plan's inputs, and may be [bare](bare_coin).
+    pub fn new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Result<Built, WalletError> {
+        // What we built once builds again, unless a later release changed the rules.
+        Self::try_new(plan, coins, keys).ok_or(WalletError::NewerFormat)
+    }
+
+    fn try_new(plan: Plan, coins: &[Coin], keys: &Keyring) -> Option<Built> {
+        let payees = plan.payees(keys.network);
+        let payment =
+            keys.view.pay_steered(keys.network, coins, &payees, &plan.entropy, &plan.steering);
+        let thistle_money::Payment { assembled, paid } = payment.ok()?;
+        let mut rest = paid.into_iter();
+        let lines = |order: &Order| rest.by_ref().take(order.lines.len()).collect();
+        let paid = plan.orders.iter().map(lines).collect();
+        let change = rest.map(|paid| match paid {
+            Paid::Own(coin) => Some(coin),
+            _ => None,
+        });
+        Some(Built { change: change.collect::<Option<_>>()?, plan, assembled, paid })
+    }
+
+    pub fn id(&self) -> TxId {
+        self.assembled.id()
+    }
+
+    /// Each order, with what became of its lines.
+    pub fn orders(&self) -> impl Iterator<Item = (&Order, &[Paid])> {
+        self.plan.orders.iter().zip(self.paid.iter().map(Vec::as_slice))
+    }
+
+    /// The receipt of the order at this position.
+    pub fn receipt(&self, position: usize) -> Receipt {
+        let indices = Vec::from_iter(self.paid[position].iter().map(|paid| input_of(paid).index));
+        self.plan.orders[position].receipt(&self.assembled, &indices)
+    }
+
+    /// Each note, after its order's position and the inbox that it goes to.
+    pub fn notes(&self, network: NetworkId) -> Vec<(usize, Inbox, &Note)> {
+        let mut notes = Vec::new();
+        for (position, (order, paid)) in self.orders().enumerate() {
+            for (line, paid) in order.lines.iter().zip(paid) {
+                if let (Destination::Wallet(to), Paid::Wallet { note, .. }) = (&line.to, paid) {
+                    notes.push((position, to, &**note));
+                }
+            }
+        }
+        let address = |(position, to, note): (_, &PublicKeys, _)| {
+            (position, Inbox::of(&to.address(network)), note)
+        };
+        if notes.len() < PARALLEL_FROM_LINES {
+            return notes.into_iter().map(address).collect();
+        }
+        notes.into_par_iter().map(address).collect()
+    }
+}
+
+/// Enough of a spent coin to rebuild its transaction, which is all that the log keeps.
+pub(crate) fn bare_coin(input: Input) -> Coin {
+    let origin = Origin { summary: None, proof: Proof(Vec::new()), trail: Trail::default() };
+    Coin { input, origin, tweak: Hash([0; 32]), address_number: 0 }
+}
+
+pub(crate) fn input_of(paid: &Paid) -> Input {
+    match paid {
+        Paid::Wallet { input, .. } | Paid::Key(input, _) => *input,
+        Paid::Own(coin) => coin.input,
+    }
+}

@@ -1,0 +1,91 @@
+//! An intent's way from its draft into the log.
+
+use std::rc::Rc;
+
+use thistle_crypto::Hash;
+use thistle_log::Appending;
+use thistle_money::{Amount, Steering};
+
+use crate::books::missing;
+use crate::choose::Candidate;
+use crate::log::{Intent, Record};
+use crate::order::Life;
+use crate::payment::Order;
+use crate::plan::{Built, Plan};
+use crate::pool::Proposal;
+use crate::{Wallet, WalletError};
+
+/// What [`Wallet::conduct`] needs.
+pub(crate) struct Proposed(Rc<Built>, Appending);
+
+impl Wallet {
+    /// Appends an intent of coins (largest first) and orders, and holds its coins. `None` if some output
+    /// cannot be kept out of stalled cells.
+    pub(crate) fn propose(
+        &self,
+        coins: &[Candidate],
+        orders: Vec<(Order, Life)>,
+        change: Vec<Amount>,
+    ) -> Result<Option<Proposed>, WalletError> {
+        let coins: Vec<_> = self.read(|books| {
+            let coin = |(_, key): &Candidate| books.unspent(key)?.ok_or_else(|| missing("coins"));
+            coins.iter().map(coin).collect()
+        })?;
+        let named = orders.iter().filter(|(order, _)| order.id.is_some());
+        let lives: Vec<_> = named.map(|(_, life)| *life).collect();
+        let mut plan = Plan {
+            entropy: Hash(self.client().random_bytes()),
+            unix_ms: self.unix_ms(),
+            inputs: coins.iter().map(|coin| coin.input).collect(),
+            orders: orders.into_iter().map(|(order, _)| order).collect(),
+            change,
+            steering: Steering::default(),
+        };
+        let Some(steering) = self.steer(&plan) else { return Ok(None) };
+        plan.steering = steering;
+        let built = Rc::new(Built::new(plan, &coins, &self.0.keys)?);
+        let appending = self.append(&Record::Intent(Intent::new(&built, lives.clone())))?;
+        let proposed = Proposed(Rc::clone(&built), appending.clone());
+        self.0.pool.borrow_mut().propose(Proposal { built, lives, appending });
+        Ok(Some(proposed))
+    }
+
+    /// Waits for the intent's place in the log, and starts to sign it. `None` if it does not count.
+    pub(crate) async fn conduct(
+        &self,
+        Proposed(built, appending): Proposed,
+    ) -> Result<Option<Rc<Built>>, WalletError> {
+        // A note that came long before its spends would have its recipient settle in vain.
+        let telling = (!self.client().is_network_busy()).then(|| self.tell(&built, &[]));
+        appending.outcome().await?;
+        let id = built.id();
+        self.0.pool.borrow_mut().conclude(&id);
+        self.finish_transfer(&id, telling);
+        self.coins_changed();
+        let counts =
+            self.0.transfers.get(&id).is_some() || self.read(|books| books.fate(&id))?.is_some();
+        Ok(counts.then_some(built))
+    }
+
+    /// Does what this copy can to keep an intent with the id out of the log.
+    pub(crate) fn withdraw_proposal(&self, id: &str) {
+        let pool = self.0.pool.borrow();
+        let proposals = pool.proposals().filter(|it| it.built.plan.ids().any(|it| it == id));
+        proposals.for_each(|proposal| proposal.appending.withdraw());
+    }
+
+    /// Frees the coins of intents that the log has overtaken.
+    pub(crate) fn drop_void_proposals(&self) -> Result<(), WalletError> {
+        let mut void = Vec::new();
+        for proposal in self.0.pool.borrow().proposals() {
+            if !self.read(|books| books.admits(&proposal.built.plan, &proposal.lives))? {
+                void.push(proposal.built.id());
+            }
+        }
+        for id in void {
+            let proposal = self.0.pool.borrow_mut().conclude(&id);
+            proposal.inspect(|proposal| proposal.appending.withdraw());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Posting a transaction's notes. One inbox that is full or out of reach holds up only its own order.
+
+use std::cell::Cell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use thistle_client::sync::{Notify, Semaphore};
+use thistle_client::{Client, Inbox};
+use thistle_money::{Address, Note};
+
+use crate::payment::{Destination, Order};
+use crate::plan::Built;
+use crate::{Wallet, WalletError};
+
+/// Enough to fill a long link, and few enough that a post's time is its inbox's and not our queue's.
+const MAX_POSTS_IN_FLIGHT: usize = 1024;
+/// A post that takes longer no longer counts towards that.
+const POST_PLACE_TIME: Duration = Duration::from_secs(2);
+/// An inbox's key takes a curve multiplication, which a larger order should not pay for twice.
+const MAX_INBOXES_LOOKED_UP: usize = 64;
+
+pub(crate) struct Posts(Semaphore);
+
+impl Default for Posts {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_POSTS_IN_FLIGHT))
+    }
+}
+
+/// The posting of one transaction's notes, which ends when this is dropped.
+pub(crate) struct Telling {
+    wallet: Wallet,
+    task: u64,
+    orders: Rc<[Untold]>,
+}
+
+/// How many notes of an order no inbox has taken.
+#[derive(Default)]
+struct Untold {
+    notes: Cell<usize>,
+    told: Notify,
+}
+
+impl Telling {
+    pub async fn await_order(&self, position: usize) {
+        let order = &self.orders[position];
+        if order.notes.get() > 0 {
+            order.told.notified().await;
+        }
+    }
+}
+
+impl Drop for Telling {
+    fn drop(&mut self) {
+        self.wallet.abort(self.task);
+    }
+}
+
+impl Wallet {
+    /// Finds the groups that an order's notes will go to, while it waits for the log.
+    pub(crate) fn look_up_inboxes(&self, order: &Order) {
+        let client = self.client();
+        if order.lines.len() > MAX_INBOXES_LOOKED_UP || client.knows_all_zones() {
+            return;
+        }
+        for line in &order.lines {
+            if let Destination::Wallet(keys) = line.to {
+                client.look_up(Address::of(&keys.address(self.0.keys.network).inbox_key()));
+            }
+        }
+    }
+
+    /// Starts to post the notes of all orders but those that are known to be `told`.
+    pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Telling {
+        let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
+        for (position, order) in built.plan.orders.iter().enumerate() {
+            let lines = order.lines.iter().filter(|it| matches!(it.to, Destination::Wallet(_)));
+            if told.get(position) != Some(&true) {
+                orders[position].notes.set(lines.count());
+            }
+        }
+        let (built, shared) = (Rc::clone(built), Rc::clone(&orders));
+        let task = self.spawn(async move |wallet| {
+            let mut notes = built.notes(wallet.0.keys.network);
+            notes.retain(|(position, ..)| shared[*position].notes.get() > 0);
+            let post = async |(position, inbox, note): (usize, Inbox, &Note)| {
+                let order = &shared[position];
+                if wallet.post_note(inbox, note).await.is_ok() {
+                    order.notes.update(|count| count - 1);
+                    if order.notes.get() == 0 {
+                        order.told.notify_all();
+                    }
+                }
+            };
+            join_all(notes.into_iter().map(post)).await;
+            Ok(())
+        });
+        Telling { wallet: self.clone(), task, orders }
+    }
+
+    /// Returns once the inbox or its spare has the note, however long that takes.
+    pub(crate) async fn post_note(&self, inbox: Inbox, note: &Note) -> Result<(), WalletError> {
+        let attempt = async |client: Client| {
+            let permit = self.0.posts.0.acquire().await;
+            let was_stalled = self.is_stalled(&inbox.address());
+            let mut post = pin!(client.post(inbox, note));
+            if let Some(posted) = client.timeout(POST_PLACE_TIME, &mut post).await {
+                return Ok(posted?);
+            }
+            drop(permit);
+            if was_stalled {
+                return Ok(post.await?);
+            }
+            // The next attempt goes to the spare.
+            Ok(self.unless_stalled(|| inbox.address(), post).await.ok_or(WalletError::Unavailable)??)
+        };
+        self.persist(attempt).await
+    }
+}
