@@ -15,7 +15,7 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
 /// The wire version. It covers everything that travels, and two versions share nothing but the box.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 /// No version has had longer datagrams.
 const LONGEST_BYTES: usize = 1_452;
 const TAG_BYTES: usize = 16;

@@ -76,7 +76,9 @@ impl Wallet {
                 Ok((giver == Some(nonce)).then_some(number))
             };
             let _turn = self.0.address_turn.acquire().await;
-            if let Some(number) = self.client().timeout(STALL, offer).await.ok_or(WalletError::Unavailable)?? {
+            if let Some(number) =
+                self.client().timeout(STALL, offer).await.ok_or(WalletError::Unavailable)??
+            {
                 return Ok(number);
             }
         }

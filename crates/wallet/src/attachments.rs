@@ -94,10 +94,16 @@ impl Wallet {
 
     /// Up to `limit` of them after the first `serial`, each as it is now. A watch-only wallet's own comes
     /// again if the log gives its name a value.
-    pub fn attachments_after(&self, serial: u64, limit: usize) -> Result<Vec<Attachment>, WalletError> {
+    pub fn attachments_after(
+        &self,
+        serial: u64,
+        limit: usize,
+    ) -> Result<Vec<Attachment>, WalletError> {
         self.read(|books| {
-            let names = books.range::<String>(SHOWN, &serial.saturating_add(1).to_be_bytes(), limit)?;
-            let value = |(_, name): (_, String)| books.attachment(&name)?.ok_or_else(|| missing("values"));
+            let names =
+                books.range::<String>(SHOWN, &serial.saturating_add(1).to_be_bytes(), limit)?;
+            let value =
+                |(_, name): (_, String)| books.attachment(&name)?.ok_or_else(|| missing("values"));
             names.into_iter().map(value).collect()
         })
     }

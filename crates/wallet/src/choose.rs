@@ -27,7 +27,9 @@ impl Wallet {
         limit: usize,
     ) -> Result<Vec<Candidate>, WalletError> {
         let (pool, now) = (self.0.pool.borrow(), self.now());
-        self.read(|books| books.usable_coins_from(end, least, limit, |key| pool.is_usable(key, now)))
+        self.read(|books| {
+            books.usable_coins_from(end, least, limit, |key| pool.is_usable(key, now))
+        })
     }
 
     /// The most that one transaction can pay now.

@@ -195,7 +195,14 @@ impl Wallet {
     fn take_batch(&self, budget: u64) -> Result<Batch, WalletError> {
         let shares = self.shares();
         // An undecided intent may not count and give its money back, so a refusal must not count on it.
-        let proposed = self.0.pool.borrow().proposals().flat_map(|it| &it.built.plan.orders).map(Order::total).fold(0, u64::saturating_add);
+        let proposed = self
+            .0
+            .pool
+            .borrow()
+            .proposals()
+            .flat_map(|it| &it.built.plan.orders)
+            .map(Order::total)
+            .fold(0, u64::saturating_add);
         let at_best = shares.funds().saturating_add(proposed);
         let requests = &mut self.0.queue.borrow_mut().requests;
         let mut batch = Batch::default();

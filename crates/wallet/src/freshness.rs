@@ -160,7 +160,7 @@ impl Wallet {
         balance
     }
 
-    /// Whether the history holds every incoming payment, and the network can be reached now. 
+    /// Whether the history holds every incoming payment, and the network can be reached now.
     pub async fn has_all_receipts(&self, patience: Duration) -> bool {
         self.confirm(&Scope::Receipts, patience).await == Outlook::Complete
     }

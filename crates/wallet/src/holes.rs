@@ -13,8 +13,8 @@ use thistle_client::{Holes, spare_inbox};
 use thistle_crypto::PublicKey;
 use thistle_money::{Address, Source, Steering};
 
-use crate::plan::Plan;
 use crate::payment::{Destination, Order};
+use crate::plan::Plan;
 use crate::{Wallet, WalletError};
 
 /// A wallet hears of stalled cells only in answers, so its list may be wrong after a longer silence.

@@ -36,17 +36,17 @@ mod keyring;
 mod log;
 mod migrate;
 mod online;
-mod payout;
-mod plan;
-mod probe;
-mod proposing;
-mod telling;
 mod order;
 mod payment;
+mod payout;
+mod plan;
 mod pool;
+mod probe;
 mod proof;
+mod proposing;
 mod search;
 mod sync;
+mod telling;
 mod tending;
 mod terms;
 mod transfer;
@@ -62,10 +62,7 @@ pub use error::{InvalidPayment, SendError, WalletError};
 pub use finality::{Finality, finality};
 pub use history::{Entry, Kind};
 pub use keyring::{Seed, address_of};
-pub use order::{
-    IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState,
-    RefusedOrder, Waiting,
-};
+pub use order::{IdPeek, IdUse, MAX_REFUSED_ORDERS, OpenOrder, OrderState, RefusedOrder, Waiting};
 pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipient};
 pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;

@@ -14,9 +14,9 @@ use thistle_money::{
 };
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 
-use crate::{Receipt, WalletError};
 use crate::keyring::Keyring;
 use crate::payment::{Destination, Order};
+use crate::{Receipt, WalletError};
 
 /// The most that the orders of one transaction hold, which keeps its intent within one slot.
 pub(crate) const MAX_ORDERS_BYTES: usize =

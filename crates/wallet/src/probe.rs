@@ -58,7 +58,8 @@ impl Wallet {
                 // A copy logs its intent before it signs, so what the log lacks is other software's.
                 self.catch_up(Interest::Money).await?;
                 if is_at_hand()? {
-                    self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() }).await?;
+                    self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() })
+                        .await?;
                 }
                 Ok(false)
             }

@@ -126,7 +126,11 @@ impl<'a> Search<'a> {
 
     /// Tries the notes that this run has not met, and reads the log. Given the claims that were `open`
     /// before, it also tries those that the watch meets meanwhile, which the listings leave out.
-    pub async fn find_news(&self, open: Option<&[Hash]>, interest: Interest<'_>) -> Result<(), WalletError> {
+    pub async fn find_news(
+        &self,
+        open: Option<&[Hash]>,
+        interest: Interest<'_>,
+    ) -> Result<(), WalletError> {
         let mut done = BTreeSet::new();
         // The log may tell of more addresses.
         while let numbers @ [_, ..] =
@@ -180,7 +184,8 @@ impl<'a> Search<'a> {
             }
             wallet.glance_at_log(Interest::Money).await?;
         }
-        let (claims, spending) = join(Collector(wallet).glance(listed), self.check_spending()).await;
+        let (claims, spending) =
+            join(Collector(wallet).glance(listed), self.check_spending()).await;
         let past = if wallet.is_restoring() { Outlook::Behind } else { Outlook::Complete };
         spending.and(claims).map(|claims| claims.max(past))
     }
@@ -225,8 +230,7 @@ impl<'a> Search<'a> {
             if !claims.is_empty() && !wallet.is_online() {
                 wallet.lead_soon();
             }
-            let reading =
-                async { if read.is_ok() { self.read_log().await } else { Ok(()) } };
+            let reading = async { if read.is_ok() { self.read_log().await } else { Ok(()) } };
             let (reading, claimed) = join(reading, try_join_all(claims)).await;
             claimed?;
             read = read.and(reading);

@@ -67,7 +67,8 @@ impl Wallet {
         let unknown = unknown_notes + self.read(|books| Ok(books.doubted_coins))?;
         Ok(SyncReport {
             received: self.received_since(first_sequence)?,
-            unfinished: unknown + if self.is_watch_only() { 0 } else { self.transfers_in_flight() as u64 },
+            unfinished: unknown
+                + if self.is_watch_only() { 0 } else { self.transfers_in_flight() as u64 },
             waiting_notes: self.0.claims.count_waiting(),
             unknown_notes,
             stalled_notes: self.0.claims.count_stalled(),

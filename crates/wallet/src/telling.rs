@@ -114,7 +114,10 @@ impl Wallet {
                 return Ok(post.await?);
             }
             // The next attempt goes to the spare.
-            Ok(self.unless_stalled(|| inbox.address(), post).await.ok_or(WalletError::Unavailable)??)
+            Ok(self
+                .unless_stalled(|| inbox.address(), post)
+                .await
+                .ok_or(WalletError::Unavailable)??)
         };
         self.persist(attempt).await
     }

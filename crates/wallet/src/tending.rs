@@ -91,13 +91,15 @@ impl Wallet {
     async fn merge_now(&self, coins: Vec<Candidate>) -> Result<(), WalletError> {
         let (client, keys) = (self.client(), Vec::from_iter(coins.iter().map(|(_, key)| *key)));
         self.are_fit(&keys)?;
-        let answered = self.until(|| Ok(!keys.iter().any(|key| self.0.pool.borrow().is_asked(key))));
+        let answered =
+            self.until(|| Ok(!keys.iter().any(|key| self.0.pool.borrow().is_asked(key))));
         client.timeout(MERGE_PATIENCE, answered).await.transpose()?;
         self.lead().await?;
         self.heed_holes()?;
         let mut fit = Vec::new();
         for (units, key) in coins {
-            let is_at_hand = self.read(|it| Ok(it.unspent(&key)?.is_some() && !it.is_frozen(&key)))?;
+            let is_at_hand =
+                self.read(|it| Ok(it.unspent(&key)?.is_some() && !it.is_frozen(&key)))?;
             let pool = self.0.pool.borrow();
             if is_at_hand && pool.has_answered(&key, self.now()) && !pool.is_held(&key) {
                 fit.push((units, key));
@@ -112,7 +114,8 @@ impl Wallet {
         };
         let ended = self.run(async |wallet| {
             let built = wallet.conduct(proposal).await?;
-            let is_open = || built.as_ref().and_then(|it| wallet.0.transfers.get(&it.id())).is_some();
+            let is_open =
+                || built.as_ref().and_then(|it| wallet.0.transfers.get(&it.id())).is_some();
             wallet.until(|| Ok(!is_open())).await
         });
         client.timeout(MERGE_PATIENCE, ended).await.unwrap_or(Ok(()))

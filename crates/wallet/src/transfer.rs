@@ -219,7 +219,8 @@ impl Wallet {
         if self.is_watch_only() || transfer.task.get().is_some() {
             return;
         }
-        let telling = telling.unwrap_or_else(|| self.tell(&transfer.built, &transfer.is_done.borrow()));
+        let telling =
+            telling.unwrap_or_else(|| self.tell(&transfer.built, &transfer.is_done.borrow()));
         let work = {
             let transfer = Rc::clone(&transfer);
             async move |wallet: Wallet| {

@@ -20,11 +20,11 @@ use crate::freshness::Freshness;
 use crate::history::Direction;
 use crate::inboxes::{InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
+use crate::log::Chores;
 use crate::online::Online;
 use crate::order::Orders;
-use crate::log::Chores;
-use crate::telling::Posts;
 use crate::pool::Pool;
+use crate::telling::Posts;
 use crate::transfer::Transfers;
 use crate::{Clock, Entry, Seed, WalletError};
 

@@ -158,7 +158,8 @@ impl Books {
         let mut found = Vec::new();
         let mut visit = |value: &[u8]| {
             let (units, key) = decode::<(u64, OneTimeKey)>(end.table(), value)?;
-            let is_doubted = || Ok::<_, StoreError>(self.doubted_coins > 0 && self.is_doubted(&key)?);
+            let is_doubted =
+                || Ok::<_, StoreError>(self.doubted_coins > 0 && self.is_doubted(&key)?);
             if units >= least && !self.is_frozen(&key) && wanted(&key) && !is_doubted()? {
                 found.push((units, key));
             }

@@ -19,10 +19,6 @@ pub(crate) struct Frost {
 }
 
 impl Frost {
-    pub fn units(&self) -> u64 {
-        self.coins.values().fold(0, |total, units| total.saturating_add(*units))
-    }
-
     pub fn hides(&self, key: &OneTimeKey) -> bool {
         !self.holes.is_empty() && self.holes.contains(&key.address())
     }

@@ -29,7 +29,11 @@ pub(super) const CURSOR: &[u8] = b"log-cursor";
 pub(crate) enum IdState {
     /// Orders of earlier lives can never be paid.
     Open(Life),
-    Taken { transaction: TxId, order: Hash, total: Amount },
+    Taken {
+        transaction: TxId,
+        order: Hash,
+        total: Amount,
+    },
 }
 
 impl Books {

@@ -5,10 +5,7 @@ use thistle_crypto::Hash;
 use thistle_money::Amount;
 use thistle_store::{StoreError, StoreExt};
 
-use super::{
-    Books, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT,
-    UNPAID,
-};
+use super::{Books, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
 use crate::{MAX_REFUSED_ORDERS, Receipt};

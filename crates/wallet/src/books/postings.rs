@@ -63,11 +63,7 @@ impl Books {
     }
 
     /// Credits a final payment, once. `coin` is what it settled into, or a genesis coin itself.
-    pub fn record_received(
-        &mut self,
-        posting: Posting,
-        coin: &Coin,
-    ) -> Result<bool, StoreError> {
+    pub fn record_received(&mut self, posting: Posting, coin: &Coin) -> Result<bool, StoreError> {
         if self.is_credited(&posting.output.key)? {
             return Ok(false);
         }

@@ -125,7 +125,8 @@ impl Collector<'_> {
             Ok::<_, WalletError>(1)
         };
         let asked = stream::iter(wallet.read(Books::dormant_ids)?).map(ask);
-        let notes = asked.buffer_unordered(MAX_GLANCES).try_fold(0, async |sum, it| Ok(sum + it)).await?;
+        let notes =
+            asked.buffer_unordered(MAX_GLANCES).try_fold(0, async |sum, it| Ok(sum + it)).await?;
         Ok(notes + standings.reads.borrow().len())
     }
 
@@ -135,7 +136,10 @@ impl Collector<'_> {
             && let Some((claim, _)) = self.0.read(|books| books.dormant(id))?
         {
             let received = self.open(&claim, None).ok();
-            opened.insert(*id, received.map(|it| Rc::new(Sleeper { memo: it.memo, parents: it.parents })));
+            opened.insert(
+                *id,
+                received.map(|it| Rc::new(Sleeper { memo: it.memo, parents: it.parents })),
+            );
         }
         Ok(opened.get(id).cloned().flatten())
     }

@@ -32,7 +32,8 @@ impl Collector<'_> {
 
     fn credit_genesis(self, received: &Received) -> Result<(), WalletError> {
         let unix_ms = self.0.unix_ms();
-        self.0.write(|books| books.credit(received, &received.coin, unix_ms, self.0.view_keys()))?;
+        self.0
+            .write(|books| books.credit(received, &received.coin, unix_ms, self.0.view_keys()))?;
         self.0.coins_changed();
         if self.0.is_online() {
             self.0.archive_soon();

@@ -132,7 +132,11 @@ impl Books {
     }
 
     /// Sees that the log will have a credited payment, before its note is cleared.
-    pub(super) fn log_credit(&mut self, received: &Received, view: &ViewKeys) -> Result<(), StoreError> {
+    pub(super) fn log_credit(
+        &mut self,
+        received: &Received,
+        view: &ViewKeys,
+    ) -> Result<(), StoreError> {
         let key = &received.coin.input.key;
         if !self.is_income_logged(key)?
             && let Some(sequence) = self.sequence_of(Direction::In, key)?

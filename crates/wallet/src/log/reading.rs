@@ -36,7 +36,10 @@ impl Interest<'_> {
             (Self::Id(_), other) => matches!(other, Record::Payout(_)),
             (Self::Money, Record::Intent(_) | Record::Lost { .. }) => true,
             (_, other) => {
-                matches!(other, Record::Received(_) | Record::Parked { .. } | Record::Address { .. })
+                matches!(
+                    other,
+                    Record::Received(_) | Record::Parked { .. } | Record::Address { .. }
+                )
             }
         }
     }
@@ -104,7 +107,9 @@ impl Wallet {
             // Only the log's order gives such a payment its memo.
             Record::Received(Income::Loose(_)) => return Ok(false),
             Record::Received(income) => {
-                if !self.read(|books| books.is_credited(&income.arrival(self.view_keys()).output.key))? {
+                if !self
+                    .read(|books| books.is_credited(&income.arrival(self.view_keys()).output.key))?
+                {
                     self.credit_income(income)?;
                     self.change(|books| books.log_later(record.clone()))?;
                     self.coins_changed();

@@ -17,21 +17,41 @@ pub(crate) enum Record {
     /// If it counts, any copy signs it, and its coins and ids are used for good.
     Intent(Intent),
     /// No copy need finish this intent: its spends are saved and its notes stored, or it is burnt.
-    Ended { transaction: TxId, is_burnt: bool },
+    Ended {
+        transaction: TxId,
+        is_burnt: bool,
+    },
     /// Ends the life that the id has here, or `life` if that is later, unless an intent has the id.
-    Stopped { id: Text, life: Life, stop: Stop },
+    Stopped {
+        id: Text,
+        life: Life,
+        stop: Stop,
+    },
     /// A payment is final, so its note may be cleared.
     Received(Income),
     /// A note that is in no inbox, and may yet bring money.
-    Parked { address_number: u32, note: Box<Note>, since_unix_ms: u64 },
+    Parked {
+        address_number: u32,
+        note: Box<Note>,
+        since_unix_ms: u64,
+    },
     /// The parked claim with this id has ended.
     Dropped(Hash),
     /// This address is given out, by the first writer to say so.
-    Address { number: u32, nonce: [u8; 16] },
+    Address {
+        number: u32,
+        nonce: [u8; 16],
+    },
     /// An application's name and value. The first for a name holds.
-    Attached { name: Text, value: List<u8> },
+    Attached {
+        name: Text,
+        value: List<u8>,
+    },
     /// Other software has signed with this coin's key.
-    Lost { coin: Input, unix_ms: u64 },
+    Lost {
+        coin: Input,
+        unix_ms: u64,
+    },
     Payout(payout::Record),
     /// What an earlier release left.
     Old(migrate::Record),

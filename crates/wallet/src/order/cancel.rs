@@ -229,7 +229,8 @@ impl Wallet {
     /// How many cancels have yet to end, but for those that wait for a stalled cell.
     pub(crate) fn count_cancels(&self) -> Result<u64, WalletError> {
         let ids = self.read(|books| books.cancelled_ids())?;
-        Ok(ids.iter().filter(|id| !self.is_id_stalled(id)).count() as u64 + self.count_name_cancels()?)
+        Ok(ids.iter().filter(|id| !self.is_id_stalled(id)).count() as u64
+            + self.count_name_cancels()?)
     }
 
     pub(crate) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {

@@ -176,7 +176,11 @@ impl Wallet {
                 return Ok(OrderState::UnderWay(order));
             }
             let is_burnt = self.read(|books| books.fate(&transaction))? == Some(Fate::Burnt);
-            return Ok(if is_burnt { OrderState::Refused(SendError::Burnt) } else { OrderState::Unknown });
+            return Ok(if is_burnt {
+                OrderState::Refused(SendError::Burnt)
+            } else {
+                OrderState::Unknown
+            });
         }
         let refusal = self.read(|books| books.refusal(id))?;
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
@@ -188,7 +192,8 @@ impl Wallet {
         let (placed, mut orders) = (self.read(|books| books.placed_orders())?, Vec::new());
         for order in self.logged_orders() {
             let id = &order.id;
-            let is_known = self.read(|it| Ok(it.placed(id)?.is_some() || it.receipt(id)?.is_some()))?;
+            let is_known =
+                self.read(|it| Ok(it.placed(id)?.is_some() || it.receipt(id)?.is_some()))?;
             if !id.is_empty() && !is_known {
                 orders.push(order);
             }
@@ -232,7 +237,8 @@ impl Wallet {
     /// Finishes the transaction, if it is open, as far as the order with this id.
     pub(crate) async fn await_id(&self, transaction: &TxId, id: &str) {
         let Some(transfer) = self.0.transfers.get(transaction) else { return };
-        let position = transfer.built.plan.orders.iter().position(|it| it.id.as_deref() == Some(id));
+        let position =
+            transfer.built.plan.orders.iter().position(|it| it.id.as_deref() == Some(id));
         if let Some(position) = position {
             self.await_order(transaction, position).await;
         }
