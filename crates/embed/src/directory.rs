@@ -58,7 +58,7 @@ impl Directory {
         Self { tell, ..self }
     }
 
-    /// Ends the waits for another command and for the archive at `deadline`, if not before.
+    /// Ends the waits for another command and for the log at `deadline`, if not before.
     #[must_use]
     pub fn until(self, deadline: Option<Instant>) -> Self {
         Self { deadline, ..self }

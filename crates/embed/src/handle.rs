@@ -33,8 +33,6 @@ pub struct Handle {
     /// Its sender goes with the desk.
     desk_is_gone: watch::Receiver<()>,
     pub(crate) patience: Duration,
-    /// False for a command, which tells the outcome first and then archives for itself.
-    pub(crate) awaits_archive: bool,
 }
 
 struct Shared {
@@ -64,13 +62,8 @@ impl Desk {
         });
         let ((jobs, queue), (_presence, desk_is_gone)) =
             (mpsc::channel(QUEUED_JOBS), watch::channel(()));
-        let handle = Handle {
-            jobs,
-            shared: Arc::clone(&shared),
-            desk_is_gone,
-            patience: DEFAULT_PATIENCE,
-            awaits_archive: true,
-        };
+        let handle =
+            Handle { jobs, shared: Arc::clone(&shared), desk_is_gone, patience: DEFAULT_PATIENCE };
         (handle, Desk { jobs: queue, shared, _presence })
     }
 

@@ -12,7 +12,7 @@ use thistle_wallet::{
 use crate::session::unix_ms;
 use crate::{Error, Handle, Reply};
 
-/// How long the answer that a payment is paid waits for the archive.
+/// The longest that [`Handle::await_archive`] waits.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A payment to one recipient.
@@ -69,8 +69,8 @@ impl Pay {
 }
 
 impl Handle {
-    /// Pays, and replies once the network has saved the payment. A repeat gives the first one's receipt.
-    /// The reply also [waits for the archive](Self::await_archive).
+    /// Pays, and replies once the network has saved the payment and the recipient's inbox has its note.
+    /// A repeat gives the first one's receipt.
     ///
     /// After an error that is no [refusal](Error::is_refusal), repeat the call or [cancel](Self::cancel) it.
     /// Calls that overlap share transactions, so start many at once to pay many.
@@ -98,13 +98,12 @@ impl Handle {
         self.call(async move |wallet, _| Ok(wallet.last_refusal(&id)?))
     }
 
-    /// A new, random id, which keeps clear of the network's stalled cells.
-    /// Store it before you pay: the wallet does not.
+    /// A new, random id. Store it before you pay: the wallet does not.
     pub fn new_id(&self) -> Reply<String> {
         self.call(async |wallet, _| Ok(wallet.new_id()?))
     }
 
-    /// Makes a later payment with this id one round trip quicker. It pays and promises nothing.
+    /// Spends now the round trip that a payment with this id might begin with. It pays and promises nothing.
     /// False if there is nothing to gain, as when the id has been used.
     pub fn prepare(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience) = (id.into(), self.patience);
@@ -125,7 +124,7 @@ impl Handle {
     /// have the name. In each case no payment has the id, or ever will. What such a release left
     /// unfinished at another copy may not be seen at all.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
-        let (id, patience, archive_patience) = (id.into(), self.patience, self.archive_patience());
+        let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {
             check_id(&id)?;
             let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
@@ -138,20 +137,18 @@ impl Handle {
                 Cancelled::Paid => Ok(true),
                 Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
             };
-            await_archive(&wallet, &client, archive_patience).await;
             answer
         })
     }
 
-    /// Waits up to 2 seconds until a restore would show whom the payments so far have paid. It belongs
-    /// before telling anybody that one is paid, and the calls that pay or cancel do so themselves.
+    /// Waits up to 2 seconds until the wallet's log has all that this copy has seen happen. No payment
+    /// needs this: each is in the log before it is signed.
     pub fn await_archive(&self) -> Reply<()> {
-        let patience = self.archive_patience();
-        self.run(async move |wallet, client| await_archive(&wallet, &client, patience).await)
-    }
-
-    fn archive_patience(&self) -> Option<Duration> {
-        self.awaits_archive.then(|| self.patience.min(ARCHIVE_PATIENCE))
+        let patience = self.patience.min(ARCHIVE_PATIENCE);
+        self.run(async move |wallet, client| {
+            // The logging goes on after a time-out.
+            let _ = client.timeout(patience, wallet.await_archive()).await;
+        })
     }
 
     fn place(
@@ -160,7 +157,7 @@ impl Handle {
         refusal: Option<String>,
         has_expired: bool,
     ) -> Reply<Receipt> {
-        let (patience, archive_patience) = (self.patience, self.archive_patience());
+        let patience = self.patience;
         self.call(async move |wallet, client| {
             let id = payment.id.as_deref().unwrap_or_default();
             check_id(id)?;
@@ -182,9 +179,7 @@ impl Handle {
                     false => SendError::IdInUse.into(),
                 });
             };
-            let receipt = outcome?;
-            await_archive(&wallet, &client, archive_patience).await;
-            Ok(receipt)
+            outcome
         })
     }
 }
@@ -201,13 +196,6 @@ async fn unfinished(wallet: &Wallet, id: &str) -> Result<Error, WalletError> {
         OrderState::UnderWay(order) => Some(order.waiting),
         _ => None,
     }))
-}
-
-/// The payment is made whatever comes of this, and the archiving goes on after a time-out.
-async fn await_archive(wallet: &Wallet, client: &Client, patience: Option<Duration>) {
-    if let Some(patience) = patience {
-        let _ = client.timeout(patience, wallet.await_archive()).await;
-    }
 }
 
 /// Why an id could not be stopped.

@@ -23,7 +23,7 @@ use crate::seeds::{self, Seeds};
 use crate::vault::Passphrase;
 use crate::{Error, cancels};
 
-/// The longest that a command which pays waits for the archive. The next sync does what it leaves.
+/// The longest that a command which pays waits for the log. The next sync does what it leaves.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Whether a wallet's keys can have been used before.
@@ -205,11 +205,9 @@ impl Session {
     }
 
     /// A handle on the wallet, whose calls are served while this thread is in [`Session::block_on`].
-    /// Its payments do not wait for the archive: follow them with [`Session::try_to_archive`].
     pub fn handle(&self) -> Handle {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        let (mut handle, mut desk) = Desk::new(&wallet, &client);
-        handle.awaits_archive = false;
+        let (handle, mut desk) = Desk::new(&wallet, &client);
         drop(self.client().spawn(async move { desk.serve(&wallet, &client).await }));
         handle
     }
@@ -219,18 +217,18 @@ impl Session {
         Ok(self.driver.block_on(&mut self.host, future)?)
     }
 
-    /// Archives what is waiting, unless the archive stands still, or other copies keep it for a minute.
+    /// Logs what is waiting, unless the log stands still, or that takes a minute.
     pub fn try_to_archive(&mut self) -> Result<()> {
         let (wallet, client) = (self.wallet.clone(), self.client());
-        let archived = wallet.while_archive_moves(wallet.archive());
-        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), archived)).map(drop)
+        self.block_on(client.timeout(self.directory.at_most(ARCHIVE_PATIENCE), wallet.archive()))
+            .map(drop)
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
         // Whatever is not saved here is found again on the network.
-        let flushed = self.wallet.give_up_lease().and_then(|()| self.wallet.flush());
+        let flushed = self.wallet.flush();
         self.wallet.close();
         if let Err(WalletError::Store(StoreError::Damaged(_))) = flushed {
             let _ = self.directory.set_store_aside();

@@ -26,7 +26,7 @@ impl Patience {
         self.deadline().map(|deadline| deadline.saturating_duration_since(Instant::now()))
     }
 
-    /// Applies the limit to the waits for the folder and for the archive.
+    /// Applies the limit to the waits for the folder and for the log.
     pub fn bound(&self, directory: Directory) -> Directory {
         directory.until(self.deadline())
     }

@@ -111,14 +111,14 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     if let Some(order) = session.wallet.orders()?.iter().find(|it| it.waiting == Waiting::Stalled) {
         bail!(
             "the payment with the id {:?} is not finished, and waits for a stalled cell. It goes on \
-             if that reopens, unless you `cancel` it. `history` shows all that wait",
+             if that reopens. `history` shows all that wait",
             order.id
         );
     }
     ensure!(!balance.has_stalled_records, report::STALLED_RECORDS);
     ensure!(
         balance.complete,
-        "another copy of this wallet is paying faster than this one can follow; run `sync` again"
+        "the balance could not be brought up to date. Nothing is lost; run `sync` again"
     );
     Ok(())
 }

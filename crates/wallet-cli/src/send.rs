@@ -157,12 +157,7 @@ fn pay(
         let expired = anyhow!("the request has expired. Nothing was paid; ask for a new one");
         ensure!(is_paid, this.fail(session, &expired));
     }
-    // The seed must lead to a genesis coin before it can lead to that coin's change.
-    session.try_to_archive()?;
     let is_paid = session.wallet.receipt(&this.id)?.is_some();
-    if !is_paid {
-        session.wallet.prepare_archive();
-    }
     // A named id that has an order or a receipt may have had it for other terms.
     if this.is_minted || !(was_under_way || is_paid) {
         this.keep(session)?;
@@ -174,13 +169,13 @@ fn pay(
     let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
     let failure = match send(session, &this.payment(), refusal, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
-            session.archive_payments()?;
+            session.try_to_archive()?;
             pass_on()?;
             already_paid(naming, Some(&receipt))
         }
         Ok(receipt) => {
             print(request, &this.id, &receipt, was_under_way, format)?;
-            session.archive_payments()?;
+            session.try_to_archive()?;
             // This payment is made, so nothing that follows may fail the command.
             let _ = tell_unpaid(session, &earlier);
             match pass_on() {
@@ -346,8 +341,10 @@ fn begin(
     };
     let mut this = untold(request, id.clone().unwrap_or_default(), amount, id.is_none());
     if this.is_minted {
-        let (wallet, terms) = (session.wallet.clone(), this.terms());
-        this.id = session.block_on(wallet.mint_id(&terms, patience.for_payment()))??;
+        this.payment().recipients[0]
+            .check(session.client().network().id())
+            .map_err(SendError::Invalid)?;
+        this.id = session.wallet.new_id()?;
     }
     Ok(this)
 }

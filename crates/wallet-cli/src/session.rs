@@ -71,18 +71,6 @@ impl Session {
             bail!("the sync did not finish within --timeout. Nothing is lost, and the next one resumes it")
         })?
     }
-
-    /// Records the latest payments where a restore finds whom they paid, and warns of late notes.
-    pub(crate) fn archive_payments(&mut self) -> Result<()> {
-        self.try_to_archive()?;
-        if let Ok(count @ 1..) = self.wallet.unposted_notes() {
-            notice!(
-                "{count} recipients are paid, but their inboxes could not be reached to tell them. \
-                 Run `sync` later."
-            );
-        }
-        Ok(())
-    }
 }
 
 impl Deref for Session {

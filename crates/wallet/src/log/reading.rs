@@ -52,6 +52,11 @@ impl Wallet {
         self.catch_up(Interest::Everything).await?;
         // The history shows only what is on disk.
         self.durable().await?;
+        self.check_archive()
+    }
+
+    /// Fails if a stalled cell hides records of an earlier release, so that what this copy lacks may yet exist.
+    pub fn check_archive(&self) -> Result<(), WalletError> {
         if self.has_gaps() { Err(WalletError::UnreadPages) } else { Ok(()) }
     }
 
