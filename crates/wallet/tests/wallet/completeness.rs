@@ -10,7 +10,6 @@ use thistle_world::Verdict;
 
 use crate::ending_notes::fresh_address;
 use crate::freshness::{drop_requests, shower};
-use crate::holes::lasting;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{open_on, visit};
 use crate::restoring::{inbox, watch_only};
@@ -47,11 +46,9 @@ pub fn inboxes(town: &Town, name: u32, number: u32) -> [Address; 2] {
     [key, spare_inbox(&key).1].map(|key| Address::of(&key))
 }
 
-/// The main inboxes, the first pages and the flags.
+/// The homes and the main inboxes.
 pub fn records(town: &Town, name: u32) -> Vec<Address> {
-    let pages = (0..3u64).map(|it| lasting(town, name, (1u8, it)));
-    let flags = (0..3u32).map(|it| lasting(town, name, (2u8, it)));
-    pages.chain(flags).chain(inboxes(town, name, 0)).collect()
+    town.homes(name).into_iter().chain(inboxes(town, name, 0)).collect()
 }
 
 #[test]

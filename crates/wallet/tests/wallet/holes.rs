@@ -12,42 +12,8 @@ use thistle_world::{Id, Purse};
 use crate::hostile::{loosen, post, write};
 use crate::town::{Holder, Town, named, plain, seed, settled};
 
-const KNOWN_FOR: Duration = Duration::from_secs(120);
-
-impl Town {
-    /// Returns who is gone, and the cells that have stalled.
-    pub fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
-        let lost = self.world.group(address)[..3].to_vec();
-        lost.iter().for_each(|node| self.world.crash(*node));
-        self.world.run_for(KNOWN_FOR);
-        let holes = self.world.honest_nodes().next().unwrap().1.holes().clone();
-        assert!(holes.contains(&address));
-        (lost, holes)
-    }
-
-    pub fn reopen(&mut self, lost: &[Id]) {
-        lost.iter().for_each(|node| self.world.restart(*node));
-        self.world.settle();
-        self.world.run_for(Duration::from_secs(60));
-    }
-
-    /// The same folder in a new process, as for each command.
-    pub fn run_again(&mut self, holder: &Holder) -> Holder {
-        holder.wallet.flush().unwrap();
-        self.crash(holder);
-        self.open(holder.name, holder.disk.clone())
-    }
-}
-
 fn inbox_of(holder: &Holder) -> Address {
     Address::of(&holder.wallet.address().inbox_key())
-}
-
-/// One of the wallet's slots that outlive its coins, in the encoding that `formats.rs` pins.
-pub fn lasting(town: &Town, name: u32, slot: impl borsh::BorshSerialize) -> Address {
-    let keys = WalletKeys::from_seed(&seed(name).0);
-    let tweak = keys.view().derive("thistle/lasting-slot", &(town.world.network().id(), slot));
-    Address::of(&keys.secret_of(0, &tweak).public())
 }
 
 fn keys_of(holder: &Holder) -> Vec<OneTimeKey> {

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_client::Task;
+use thistle_client::{Holes, Task};
 use thistle_crypto::hash;
-use thistle_money::{Amount, OneTimeKey, Source, WalletAddress, WalletKeys};
+use thistle_money::{Address, Amount, OneTimeKey, Source, WalletAddress, WalletKeys};
 use thistle_protocol::{Message, Request};
 use thistle_store::MemoryStore;
 use thistle_wallet::{
     Balance, Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport,
     Wallet,
 };
-use thistle_world::{Envelope, Id, Links, PATIENCE, Plan, Verdict, World};
+use thistle_world::{Envelope, Filter, Id, Links, PATIENCE, Plan, Verdict, World};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(80);
 
@@ -221,4 +221,61 @@ pub fn seeds(name: &str, usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
         let (start, end) = text.split_once("..").unwrap();
         start.parse().unwrap()..end.parse().unwrap()
     })
+}
+
+const KNOWN_FOR: Duration = Duration::from_secs(120);
+
+impl Town {
+    /// Returns who is gone, and the cells that have stalled.
+    pub fn make_hole(&mut self, address: Address) -> (Vec<Id>, Holes) {
+        let lost = self.world.group(address)[..3].to_vec();
+        lost.iter().for_each(|node| self.world.crash(*node));
+        self.world.run_for(KNOWN_FOR);
+        let holes = self.world.honest_nodes().next().unwrap().1.holes().clone();
+        assert!(holes.contains(&address));
+        (lost, holes)
+    }
+
+    pub fn reopen(&mut self, lost: &[Id]) {
+        lost.iter().for_each(|node| self.world.restart(*node));
+        self.world.settle();
+        self.world.run_for(Duration::from_secs(60));
+    }
+
+    /// Where the head of a wallet's log lies.
+    pub fn homes(&self, name: u32) -> [Address; 3] {
+        let keys = WalletKeys::from_seed(&seed(name).0);
+        let secret = keys.view().derive("thistle/log", &self.world.network().id());
+        thistle_log::Keys { secret, owner: keys.view().public().spend, signer: None }.homes()
+    }
+
+    pub fn ask<T: 'static>(
+        &mut self,
+        copy: &Holder,
+        ask: impl AsyncFnOnce(Wallet) -> T + 'static,
+    ) -> T {
+        let wallet = copy.wallet.clone();
+        self.world.block_on(copy.id, async move { ask(wallet).await })
+    }
+
+    /// The same folder in a new process, as for each command.
+    pub fn run_again(&mut self, holder: &Holder) -> Holder {
+        holder.wallet.flush().unwrap();
+        self.crash(holder);
+        self.open(holder.name, holder.disk.clone())
+    }
+}
+
+/// Drops what `copy` asks about these addresses.
+pub fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filter {
+    let id = copy.id;
+    town.world.filter(move |envelope| {
+        let is_lost = envelope.from == id
+            && request(envelope).is_some_and(|it| addresses.contains(&it.address()));
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    })
+}
+
+pub fn value(copy: &Holder, name: &str) -> Option<u8> {
+    copy.wallet.attachment(name).unwrap().map(|it| it.value[0])
 }
