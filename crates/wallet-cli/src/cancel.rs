@@ -37,9 +37,10 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
             bail!("the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`")
         }
         Cancelled::MayMissBatches => bail!(
-            "no `send` with the id {id:?} has paid, or will. But a stalled cell holds part of the archive, \
-             where a payout with this --id may be booked. Such rows are NOT stopped until this folder can \
-             read them, and may have paid. In each copy that has run it, `cancel` the ids that `history` shows as waiting"
+            "no `send` with the id {id:?} has paid, or will. But a stalled cell hides whether an earlier \
+             release has booked or paid a payout with this --id. Rows that it booked there are NOT stopped \
+             until some copy can read them. In each copy that has run it, `cancel` the ids that `history` \
+             shows as waiting"
         ),
         Cancelled::MayBeOldPayout => bail!(thistle_embed::Error::MayBeOldPayout),
         Cancelled::PayoutPaid { paid, batches } => bail!(
@@ -65,8 +66,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         }
         (_, None) if !is_send => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id. If it \
-             is a payout's --id, no run that has begun will pay, unless release 0.2.0 or earlier left it \
-             unfinished in another folder. That one may have paid, and still can: cancel it there."
+             is a payout's --id, no run that has begun will pay."
         ),
         (_, None) => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id."

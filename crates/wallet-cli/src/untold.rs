@@ -13,7 +13,7 @@ use thistle_crypto::hash;
 use thistle_money::{Amount, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::{self, notice};
-use thistle_wallet::bookings::Digest;
+use thistle_wallet::payout::Digest;
 use thistle_wallet::{Entry, Kind, OpenOrder, OrderState, Payee, Payment, Recipient, SendError};
 
 use crate::Session;

@@ -127,13 +127,13 @@ impl Built {
         self.plan.orders[position].receipt(&self.assembled, &indices)
     }
 
-    /// Each note, after its order's position and the inbox that it goes to.
-    pub fn notes(&self, network: NetworkId) -> Vec<(usize, Inbox, &Note)> {
+    /// Each note, after the positions of its order and its line, and the inbox that it goes to.
+    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note)> {
         let mut notes = Vec::new();
         for (position, (order, paid)) in self.orders().enumerate() {
-            for (line, paid) in order.lines.iter().zip(paid) {
+            for (at, (line, paid)) in order.lines.iter().zip(paid).enumerate() {
                 if let (Destination::Wallet(to), Paid::Wallet { note, .. }) = (&line.to, paid) {
-                    notes.push((position, to, &**note));
+                    notes.push(((position, at), to, &**note));
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Posting a transaction's notes. One inbox that is full or out of reach holds up only its own order.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -36,19 +37,23 @@ pub(crate) struct Telling {
     orders: Rc<[Untold]>,
 }
 
-/// How many notes of an order no inbox has taken.
+/// The lines of an order whose notes no inbox has taken.
 #[derive(Default)]
 struct Untold {
-    notes: Cell<usize>,
+    lines: RefCell<BTreeSet<usize>>,
     told: Notify,
 }
 
 impl Telling {
     pub async fn await_order(&self, position: usize) {
         let order = &self.orders[position];
-        if order.notes.get() > 0 {
+        if !order.lines.borrow().is_empty() {
             order.told.notified().await;
         }
+    }
+
+    pub fn is_told(&self, position: usize, line: usize) -> bool {
+        !self.orders[position].lines.borrow().contains(&line)
     }
 }
 
@@ -76,20 +81,20 @@ impl Wallet {
     pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Telling {
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
         for (position, order) in built.plan.orders.iter().enumerate() {
-            let lines = order.lines.iter().filter(|it| matches!(it.to, Destination::Wallet(_)));
+            let lines = (0..order.lines.len()).filter(|at| matches!(order.lines[*at].to, Destination::Wallet(_)));
             if told.get(position) != Some(&true) {
-                orders[position].notes.set(lines.count());
+                orders[position].lines.replace(lines.collect());
             }
         }
         let (built, shared) = (Rc::clone(built), Rc::clone(&orders));
         let task = self.spawn(async move |wallet| {
             let mut notes = built.notes(wallet.0.keys.network);
-            notes.retain(|(position, ..)| shared[*position].notes.get() > 0);
-            let post = async |(position, inbox, note): (usize, Inbox, &Note)| {
+            notes.retain(|((position, _), ..)| !shared[*position].lines.borrow().is_empty());
+            let post = async |((position, line), inbox, note): ((usize, usize), Inbox, &Note)| {
                 let order = &shared[position];
                 if wallet.post_note(inbox, note).await.is_ok() {
-                    order.notes.update(|count| count - 1);
-                    if order.notes.get() == 0 {
+                    order.lines.borrow_mut().remove(&line);
+                    if order.lines.borrow().is_empty() {
                         order.told.notify_all();
                     }
                 }

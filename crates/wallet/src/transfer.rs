@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
@@ -50,11 +50,21 @@ pub(crate) struct Transfer {
     changed: Notify,
     /// For each order, whether it has its receipt.
     is_done: RefCell<Vec<bool>>,
+    telling: RefCell<Weak<Telling>>,
 }
 
 impl Transfer {
     pub fn is_saved(&self) -> bool {
         self.is_saved.get()
+    }
+
+    pub fn is_of_this_run(&self) -> bool {
+        self.author == Author::ThisRun
+    }
+
+    /// Whether this run has seen an inbox take the note of one line of an order.
+    pub fn is_told(&self, position: usize, line: usize) -> bool {
+        self.telling.borrow().upgrade().is_some_and(|it| it.is_told(position, line))
     }
 
     /// Whether a stalled cell keeps its spends from being saved.
@@ -195,6 +205,7 @@ impl Wallet {
             is_saved: Cell::new(is_saved),
             changed: Notify::new(),
             is_done: RefCell::new(is_done),
+            telling: RefCell::default(),
         };
         self.0.transfers.open.borrow_mut().insert(id, Rc::new(transfer));
         if author != Author::ThisRun {
@@ -221,6 +232,8 @@ impl Wallet {
         }
         let telling =
             telling.unwrap_or_else(|| self.tell(&transfer.built, &transfer.is_done.borrow()));
+        let telling = Rc::new(telling);
+        transfer.telling.replace(Rc::downgrade(&telling));
         let work = {
             let transfer = Rc::clone(&transfer);
             async move |wallet: Wallet| {
@@ -241,7 +254,7 @@ impl Wallet {
     async fn save_and_tell(
         &self,
         transfer: &Transfer,
-        telling: Telling,
+        telling: Rc<Telling>,
     ) -> Result<bool, WalletError> {
         let saves = transfer.built.plan.inputs.iter().map(|it| self.save_input(transfer, it.key));
         if try_join_all(saves).await?.contains(&false) {

@@ -1,71 +1,24 @@
-//! What became of each row of a payout.
+//! Printing and saving what became of each row of a payout.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, OneTimeKey, WalletAddress};
 use thistle_program::files::{Readers, replace};
 use thistle_program::output::Format;
-use thistle_wallet::{Balance, Receipt};
+use thistle_wallet::Balance;
+use thistle_wallet::payout::{Rehearsal, Results, Status};
 
-use super::plan::Batch;
 use super::sheet::Sheet;
 use crate::cells::inert;
 
 const COLUMNS: [&str; 6] = ["row", "address", "amount", "memo", "status", "key"];
-
-pub enum Status {
-    Unpaid,
-    /// It may have been sent, and may yet go through.
-    Unknown,
-    /// By another copy, which has not archived its receipt.
-    PaidElsewhere,
-    Paid(Receipt),
-}
-
-impl Status {
-    fn is_paid(&self) -> bool {
-        matches!(self, Status::Paid(_) | Status::PaidElsewhere)
-    }
-
-    fn name(&self) -> &'static str {
-        match self {
-            Status::Unpaid => "unpaid",
-            Status::Unknown => "unknown",
-            Status::Paid(receipt) if !receipt.repeated => "paid",
-            Status::Paid(_) | Status::PaidElsewhere => "already_paid",
-        }
-    }
-}
-
-pub struct Outcome<'a> {
-    pub batch: Batch<'a>,
-    pub status: Status,
-}
-
-impl Outcome<'_> {
-    fn key(&self, position: usize) -> Option<OneTimeKey> {
-        let Status::Paid(receipt) = &self.status else { return None };
-        receipt.outputs.get(position).map(|output| output.key)
-    }
-
-    /// The keys that the file's rows were paid to.
-    pub fn keys(&self) -> impl Iterator<Item = OneTimeKey> {
-        let positions = 0..self.batch.rows.len();
-        positions.filter_map(|position| self.batch.rows[position].and(self.key(position)))
-    }
-}
-
-pub fn total<'a>(batches: impl Iterator<Item = &'a Batch<'a>>) -> Amount {
-    let amounts = batches.flat_map(Batch::present).map(|(_, row)| row.amount);
-    Amount::checked_sum(amounts).expect("the whole file's sum was checked")
-}
 
 #[derive(Serialize)]
 struct RowResult<'a> {
@@ -73,10 +26,15 @@ struct RowResult<'a> {
     address: WalletAddress,
     amount: Amount,
     memo: &'a str,
-    status: &'static str,
+    #[serde(serialize_with = "status_name")]
+    status: Status,
     key: Option<OneTimeKey>,
     /// The sheet's other cells.
     columns: BTreeMap<&'a str, &'a str>,
+}
+
+fn status_name<S: Serializer>(status: &Status, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(status.name())
 }
 
 #[derive(Serialize)]
@@ -103,22 +61,23 @@ struct Collection<'a> {
 }
 
 /// Where the results go, and in what form.
-pub struct Results {
+pub struct Printer<'s> {
+    sheet: &'s Sheet,
     path: Option<PathBuf>,
     /// The names of the sheet's other columns, each unlike every other.
     columns: Vec<String>,
     format: Format,
 }
 
-impl Results {
+impl<'s> Printer<'s> {
     /// Checks `path` before anything is paid, and leaves what it holds as it is.
     pub fn new(
-        sheet: &Sheet,
+        sheet: &'s Sheet,
         path: Option<&Path>,
         payout_file: &Path,
         directory: &Directory,
         format: Format,
-    ) -> Result<Results> {
+    ) -> Result<Self> {
         let mut taken: HashSet<String> = COLUMNS.map(str::to_owned).into();
         let distinct = |name: &String| match taken.insert(name.to_lowercase()) {
             true => name.clone(),
@@ -132,50 +91,32 @@ impl Results {
             usable(path, payout_file, directory)
                 .with_context(|| format!("cannot write the results to {}", path.display()))
         };
-        Ok(Results { path: path.map(usable).transpose()?, columns, format })
+        Ok(Printer { sheet, path: path.map(usable).transpose()?, columns, format })
     }
 
-    pub fn report(&self, outcomes: &[Outcome], balance: Balance) -> Result<()> {
-        let report = self.tally(outcomes, balance);
+    pub fn report(&self, results: &Results, balance: Balance) -> Result<()> {
+        let report = self.tally(results, balance);
         self.print(&report, &report.results, summary(&report))
     }
 
     /// A payout that could not go on has its rows listed too, but replaces no file.
-    pub fn rehearse(
-        &self,
-        outcomes: &[Outcome],
-        balance: Balance,
-        is_covered: bool,
-        obstacle: Option<String>,
-    ) -> Result<()> {
-        let report = Report { dry_run: true, ..self.tally(outcomes, balance) };
-        let verdict = if is_covered { "" } else { ", which is NOT enough" };
+    pub fn rehearsal(&self, rehearsal: &Rehearsal, balance: Balance) -> Result<()> {
+        let report = Report { dry_run: true, ..self.tally(&rehearsal.results, balance) };
+        let verdict = if rehearsal.is_covered { "" } else { ", which is NOT enough" };
         let summary =
             format!("{}{verdict}\nThis was a dry run: nothing was paid.", summary(&report));
-        let lack = "the balance as of the last sync does not cover the unpaid rows";
-        let Some(obstacle) = obstacle.or((!is_covered).then(|| lack.to_owned())) else {
+        if rehearsal.is_covered && rehearsal.obstacle.is_none() {
             return self.print(&report, &report.results, summary);
-        };
-        self.format.print(&report, self.listing(&report.results)? + &summary)?;
-        anyhow::bail!(obstacle)
+        }
+        Ok(self.format.print(&report, self.listing(&report.results)? + &summary)?)
     }
 
-    /// Reports which rows are final. A key that `is_final` lacks got no answer.
-    pub fn report_collection(
-        &self,
-        outcomes: &[Outcome],
-        is_final: &HashMap<OneTimeKey, bool>,
-    ) -> Result<()> {
-        let mut results = self.rows(outcomes);
-        for result in results.iter_mut().filter(|result| result.status != Status::Unpaid.name()) {
-            result.status = match result.key.and_then(|key| is_final.get(&key)) {
-                Some(true) => "collected",
-                Some(false) => "uncollected",
-                None => "unknown",
-            };
-        }
+    /// Reports which rows are final.
+    pub fn collection(&self, results: &Results) -> Result<()> {
+        let results = self.rows(results);
         let [collected, uncollected, unpaid, unknown] =
-            ["collected", "uncollected", "unpaid", "unknown"].map(|status| count(&results, status));
+            [Status::Collected, Status::Uncollected, Status::Unpaid, Status::Unknown]
+                .map(|status| count(&results, status));
         let rows = results.len();
         let summary = format!(
             "{rows} rows: {collected} collected, {uncollected} paid but not collected, \
@@ -188,40 +129,36 @@ impl Results {
         Ok(())
     }
 
-    fn rows<'a>(&'a self, outcomes: &'a [Outcome]) -> Vec<RowResult<'a>> {
-        let mut results = Vec::new();
-        for outcome @ Outcome { batch, status } in outcomes {
-            for (position, row) in batch.rows.iter().enumerate() {
-                let Some(row) = row else { continue };
-                let cells = self.columns.iter().zip(&row.other_cells);
-                results.push(RowResult {
-                    row: row.line,
-                    address: row.address,
-                    amount: row.amount,
-                    memo: &row.memo,
-                    status: status.name(),
-                    key: outcome.key(position),
-                    columns: cells.map(|(name, cell)| (&name[..], &cell[..])).collect(),
-                });
+    fn rows(&self, results: &Results) -> Vec<RowResult<'_>> {
+        assert!(self.sheet.rows.iter().map(|it| it.line).eq(results.rows.iter().map(|it| it.line)));
+        let rows = self.sheet.rows.iter().zip(&results.rows);
+        rows.map(|(row, result)| {
+            let cells = self.columns.iter().zip(&row.other_cells);
+            RowResult {
+                row: row.line,
+                address: row.address,
+                amount: row.amount,
+                memo: &row.memo,
+                status: result.status,
+                key: result.key,
+                columns: cells.map(|(name, cell)| (&name[..], &cell[..])).collect(),
             }
-        }
-        results.sort_by_key(|result| result.row);
-        results
+        })
+        .collect()
     }
 
-    fn tally<'a>(&'a self, outcomes: &'a [Outcome], balance: Balance) -> Report<'a> {
-        let results = self.rows(outcomes);
-        let (rows, paid) = (results.len(), count(&results, "paid"));
-        let already_paid = count(&results, "already_paid");
-        let unpaid = outcomes.iter().filter(|it| !it.status.is_paid());
+    fn tally(&self, results: &Results, balance: Balance) -> Report<'_> {
+        let results = self.rows(results);
+        let (rows, paid) = (results.len(), count(&results, Status::Paid));
+        let already_paid = count(&results, Status::AlreadyPaid);
         Report {
             dry_run: false,
             rows,
-            total: total(outcomes.iter().map(|it| &it.batch)),
+            total: total(results.iter()),
             paid,
             already_paid,
             unpaid: rows - paid - already_paid,
-            unpaid_total: total(unpaid.map(|it| &it.batch)),
+            unpaid_total: total(results.iter().filter(|it| !it.status.is_paid())),
             spendable: balance.spendable,
             results,
         }
@@ -239,7 +176,7 @@ impl Results {
         for RowResult { row, address, amount, status, .. } in
             rows.iter().filter(|_| !self.format.json)
         {
-            writeln!(text, "row {row:<6} {status:<12} {amount:>14}  {address}")?;
+            writeln!(text, "row {row:<6} {:<12} {amount:>14}  {address}", status.name())?;
         }
         Ok(text)
     }
@@ -252,7 +189,7 @@ impl Results {
             let key = it.key.map(|key| key.to_string()).unwrap_or_default();
             let (row, address, amount) =
                 (it.row.to_string(), it.address.to_string(), it.amount.to_string());
-            let ours = [row, address, amount, inert(it.memo), it.status.to_owned(), key];
+            let ours = [row, address, amount, inert(it.memo), it.status.name().to_owned(), key];
             let others =
                 self.columns.iter().map(|name| inert(it.columns.get(&name[..]).unwrap_or(&"")));
             writer.write_record(ours.into_iter().chain(others))?;
@@ -265,7 +202,11 @@ impl Results {
     }
 }
 
-fn count(results: &[RowResult], status: &str) -> usize {
+fn total<'a>(results: impl Iterator<Item = &'a RowResult<'a>>) -> Amount {
+    Amount::checked_sum(results.map(|it| it.amount)).expect("the whole file's sum was checked")
+}
+
+fn count(results: &[RowResult], status: Status) -> usize {
     results.iter().filter(|result| result.status == status).count()
 }
 

@@ -61,7 +61,7 @@ impl Books {
     /// Whether an order in this life of its id could be paid by the next entry.
     pub fn admits_order(&self, id: &str, life: Life) -> Result<bool, StoreError> {
         let is_open = matches!(self.id_state(id)?, IdState::Open(open) if open <= life);
-        Ok(is_open && !life.is_closed() && self.payout_admits(id, life)?)
+        Ok(is_open && !life.is_closed() && self.payout_bar(id)?.is_none())
     }
 
     /// Whether the plan would count as the next entry. `lives` are those of its ids.
@@ -101,7 +101,6 @@ impl Books {
         self.store.save(BURNS, &transaction.0.0, &());
     }
 
-    #[allow(dead_code)]
     pub fn is_burn_logged(&self, transaction: &TxId) -> Result<bool, StoreError> {
         Ok(self.store.get(BURNS, &transaction.0.0)?.is_some())
     }

@@ -164,17 +164,6 @@ impl Books {
         self.store.load(RECEIPTS, id.as_bytes())
     }
 
-    /// Up to `limit` ids that have paid, in their order as text, with their receipts.
-    pub fn receipts_after(
-        &self,
-        id: &str,
-        limit: usize,
-    ) -> Result<Vec<(String, Receipt)>, StoreError> {
-        let from = [id.as_bytes(), &[0]].concat();
-        let found = self.range::<(Hash, Receipt)>(RECEIPTS, &from, limit)?.into_iter();
-        Ok(found.map(|(id, (_, it))| (String::from_utf8_lossy(&id).into_owned(), it)).collect())
-    }
-
     /// How the order ends, if its id has paid.
     pub fn receipt_for(
         &self,

@@ -67,7 +67,7 @@ impl Wallet {
                 books.log_use(&coin.key);
                 books.record_lost(coin, unix_ms)
             }),
-            Record::Payout(record) => self.fold_payout(record),
+            Record::Payout(record) => self.write(|books| books.fold_payout(record, self.unix_ms())),
             Record::Old(record) => self.fold_old(record),
         }
     }
@@ -84,7 +84,7 @@ impl Wallet {
         };
         self.write(|books| {
             books.log_intent(&built);
-            Ok(())
+            built.plan.orders.iter().try_for_each(|order| books.fold_paid_order(order))
         })?;
         self.open_transfer(built, if own.is_some() { Author::ThisRun } else { Author::Another })
     }

@@ -17,7 +17,20 @@ impl Totals {
     }
 }
 
+/// What an earlier release may have paid unseen.
+#[derive(Default)]
+pub(crate) struct OldDoubts {
+    /// The gaps, waived or not.
+    pub unread: usize,
+    pub gaps: usize,
+    pub lost_plans: usize,
+}
+
 impl Books {
+    pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
+        Ok(OldDoubts::default())
+    }
+
     /// Brings the rows of a store of format 1 or 2 up to date.
     pub(crate) fn upgrade(&mut self, _format: u32, _keys: &Keyring) -> Result<(), StoreError> {
         Ok(())
@@ -38,6 +51,11 @@ impl Books {
 }
 
 impl Wallet {
+    /// Declares that what cannot be read of an earlier release's records holds no payout's rows.
+    pub async fn waive_old_doubts(&self) -> Result<(), WalletError> {
+        Ok(())
+    }
+
     pub(crate) fn fold_old(&self, _record: Record) -> Result<(), WalletError> {
         Ok(())
     }

@@ -148,13 +148,23 @@ impl Wallet {
     /// Returns the strongest stop that the id waits for.
     pub(crate) fn store_cancel(&self, id: &str, stop: Stop) -> Result<Stop, WalletError> {
         let stop = self.write(|books| books.add_cancel(id, stop))?;
+        self.halt_order(id);
+        Ok(stop)
+    }
+
+    /// Has this copy's order of the id refused, unless an intent of it is decided first.
+    pub(crate) fn halt_order(&self, id: &str) {
         if let Some(handle) = self.0.orders.find(id) {
             handle.withdraw();
             self.unqueue(|order| order.id.as_deref() == Some(id));
             self.withdraw_proposal(id);
             self.0.progress.notify_all();
         }
-        Ok(stop)
+    }
+
+    /// Waits for the end of this copy's order of the id, if that is halted.
+    pub(crate) async fn await_halted_order(&self, id: &str) -> Result<(), WalletError> {
+        self.until(|| Ok(self.0.orders.find(id).is_none_or(|it| !it.is_doomed()))).await
     }
 
     /// Decides the id's stored cancel, and says whether it had paid. An earlier cancel of the id may end
@@ -217,13 +227,15 @@ impl Wallet {
 
     /// Picks up the cancels that an earlier run left without a verdict.
     pub(super) fn reload_cancels(&self) -> Result<(), WalletError> {
-        for id in self.read(|books| books.cancelled_ids())? {
-            self.spawn(async move |wallet| {
-                wallet.awake().await?;
-                wallet.decide_cancel(&id, None).await.map(drop)
-            });
-        }
+        self.read(|books| books.cancelled_ids())?.into_iter().for_each(|id| self.resume_cancel(id));
         Ok(())
+    }
+
+    pub(crate) fn resume_cancel(&self, id: String) {
+        self.spawn(async move |wallet| {
+            wallet.awake().await?;
+            wallet.decide_cancel(&id, None).await.map(drop)
+        });
     }
 
     /// How many cancels have yet to end, but for those that wait for a stalled cell.
@@ -234,7 +246,7 @@ impl Wallet {
     }
 
     pub(crate) fn is_being_cancelled(&self, id: &str) -> Result<bool, WalletError> {
-        Ok(self.read(|books| books.cancel(id))?.is_some())
+        self.read(|books| Ok(books.cancel(id)?.is_some() || books.is_payout_being_cancelled(id)?))
     }
 
     pub(crate) async fn await_cancel(&self, id: &str) -> Result<(), WalletError> {

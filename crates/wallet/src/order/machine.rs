@@ -95,7 +95,7 @@ impl Handle {
         self.callers.borrow().iter().any(|caller| !caller.answer.is_canceled())
     }
 
-    fn is_doomed(&self) -> bool {
+    pub fn is_doomed(&self) -> bool {
         self.refusal.borrow().is_some()
     }
 }
@@ -202,6 +202,11 @@ impl Machine {
             }
             IdState::Taken { .. } => return Ok(Stage::Ended(Err(Refusal::IdReused))),
         };
+        // The log has stopped the whole payout. A refusal of this id would stop its next run too.
+        if let Some(refusal) = wallet.read(|books| books.payout_bar(id))? {
+            self.handle.withdraw();
+            return Ok(Stage::Ended(Err(refusal)));
+        }
         if !wallet.read(|books| books.admits_order(id, self.placed.life))? {
             self.handle.withdraw();
             // The id may have been asked for again elsewhere. Only an answer has to rule that out.

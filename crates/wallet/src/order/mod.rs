@@ -24,9 +24,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use thistle_crypto::{Hash, hash};
-use thistle_money::{Amount, TxId};
+use thistle_money::{Amount, OneTimeKey, TxId};
 
-#[allow(unused_imports)]
 pub(crate) use cancel::{cancel_of, is_derived};
 pub(crate) use life::{Life, Stop};
 pub(crate) use state::Refusal;
@@ -41,6 +40,8 @@ use machine::{Handle, Machine};
 
 /// The most recipients of all orders under way. Each holds about 2 KiB while it is being paid.
 const MAX_RECIPIENTS_UNDER_WAY: usize = 65_536;
+
+type SavedOrder = (Hash, Vec<Option<OneTimeKey>>);
 
 /// The orders that this run is working on.
 #[derive(Default)]
@@ -227,11 +228,25 @@ impl Wallet {
     }
 
     /// The open transaction that has taken the id.
-    fn transfer_of(&self, id: &str) -> Result<Option<Rc<Transfer>>, WalletError> {
+    pub(crate) fn transfer_of(&self, id: &str) -> Result<Option<Rc<Transfer>>, WalletError> {
         Ok(match self.read(|books| books.id_state(id))? {
             IdState::Taken { transaction, .. } => self.0.transfers.get(&transaction),
             IdState::Open(_) => None,
         })
+    }
+
+    /// If the id's spends are saved: its order's digest, and the key of each recipient who has been told.
+    pub(crate) fn saved_order(&self, id: &str) -> Result<Option<SavedOrder>, WalletError> {
+        if let Some((digest, receipt)) = self.read(|books| books.receipt(id))? {
+            return Ok(Some((digest, receipt.outputs.iter().map(|it| Some(it.key)).collect())));
+        }
+        Ok(self.transfer_of(id)?.filter(|it| it.is_saved()).and_then(|transfer| {
+            let orders = &transfer.built.plan.orders;
+            let position = orders.iter().position(|it| it.id.as_deref() == Some(id))?;
+            let outputs = transfer.built.receipt(position).outputs.into_iter().enumerate();
+            let keys = outputs.map(|(line, it)| transfer.is_told(position, line).then_some(it.key));
+            Some((orders[position].digest(), keys.collect()))
+        }))
     }
 
     /// Finishes the transaction, if it is open, as far as the order with this id.

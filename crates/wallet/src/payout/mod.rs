@@ -1,34 +1,57 @@
-//! Payouts: which rows are bound to which ids.
+//! Payouts: the rows of a file, each paid once, whichever copies run it and wherever they are killed.
+//!
+//! A run binds its rows to payments' ids in one entry of the log, and then pays those ids. The entry
+//! counts only if no other booking came between it and its checks, so no two runs plan unseen by each other.
+//!
+//! ```text
+//! rows      rows, names and batches' ids
+//! register  the fold: bookings, takeovers, cancels and reports
+//! unbooked  what releases up to 0.2.0 paid, which booked nothing
+//! past      all that, as the rules need it
+//! plan      gives each row the id that pays it
+//! rules     refuses what may be a second payment (edits, repeats, others, months)
+//! booking   a run, up to its first payment
+//! paying    its batches
+//! results   what became of each row
+//! cancel    stopping a payout by its name
+//! ```
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_store::StoreError;
+mod booking;
+mod cancel;
+mod edits;
+mod months;
+mod objection;
+mod others;
+mod past;
+mod paying;
+mod plan;
+mod register;
+mod repeats;
+mod results;
+mod rows;
+mod rules;
+#[cfg(test)]
+mod tests;
+mod unbooked;
 
-use crate::books::Books;
-use crate::order::Life;
+use std::collections::HashMap;
+
+pub use booking::{Booked, Payout, PayoutError, TakenOver};
+pub use cancel::Cancelled;
+pub(crate) use cancel::Cancels;
+pub use objection::{Objection, Problems};
+pub use paying::Failure;
+pub(crate) use register::Record;
+pub use results::{Rehearsal, Results, RowResult, Status};
+pub use rows::{Digest, MAX_NAME_BYTES, Name, ROWS_PER_BATCH, Row};
+pub use rules::Leave;
+
 use crate::{Wallet, WalletError};
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record;
-
-impl Books {
-    /// Whether payouts let an order of this id count. It may rest only on what the fold has written.
-    pub(crate) fn payout_admits(&self, _id: &str, _life: Life) -> Result<bool, StoreError> {
-        Ok(true)
-    }
-}
-
 impl Wallet {
-    pub(crate) fn fold_payout(&self, _record: Record) -> Result<(), WalletError> {
-        Ok(())
-    }
-
-    /// Picks up the cancels of names that an earlier run left unfinished.
-    pub(crate) fn reload_name_cancels(&self) -> Result<(), WalletError> {
-        Ok(())
-    }
-
-    /// How many of those have yet to end. A sync waits for them.
-    pub(crate) fn count_name_cancels(&self) -> Result<u64, WalletError> {
-        Ok(0)
+    /// The `--id` of the payout that each payment's id belongs to, as far as this copy has read.
+    pub fn payout_names(&self) -> Result<HashMap<String, String>, WalletError> {
+        let booked = self.read(|books| books.booked_ids())?.into_iter();
+        Ok(booked.filter_map(|(id, (payout, _))| Some((id, payout.given()?.to_owned()))).collect())
     }
 }

@@ -4,29 +4,32 @@ use std::collections::HashSet;
 
 use proptest::prelude::*;
 use thistle_crypto::{Hash, hash};
-use thistle_money::WalletAddress;
-use thistle_wallet::{Seed, address_of};
+use thistle_money::{Amount, NetworkId, WalletAddress};
 
-use super::register::{Digest, Name, PaidRow};
-use super::sheet::Row;
-use super::*;
+use super::objection::Objection;
+use super::past::Past;
+use super::plan::{File, Plan};
+use super::rows::{Digest, Name, Row};
+use super::rules::{self, Leave};
+use crate::{Seed, address_of};
 
+pub const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 const AGAIN: Leave = Leave { again: true, ignore_unfinished: false };
 const IGNORE: Leave = Leave { again: false, ignore_unfinished: true };
+const BOTH: Leave = Leave { again: true, ignore_unfinished: true };
 
 pub fn address(person: u8) -> WalletAddress {
     static ALL: std::sync::OnceLock<Vec<WalletAddress>> = std::sync::OnceLock::new();
-    let address = |person| address_of(&Seed([person; 32]), NetworkId(Hash([1; 32])));
+    let address = |person| address_of(&Seed([person; 32]), NETWORK);
     ALL.get_or_init(|| (0..=u8::MAX).map(address).collect())[usize::from(person)]
 }
 
-fn rows(payments: &[(u8, u64)]) -> Vec<Row> {
+pub fn rows(payments: &[(u8, u64)]) -> Vec<Row> {
     let row = |(line, (person, units)): (u64, &(u8, u64))| Row {
         line,
         address: address(*person),
         amount: Amount(*units),
         memo: String::new(),
-        other_cells: Vec::new(),
     };
     (2..).zip(payments).map(row).collect()
 }
@@ -47,17 +50,17 @@ impl Treasury {
         payments: &[(u8, u64)],
         leave: Leave,
         batches: usize,
-    ) -> Result<usize> {
+    ) -> Result<usize, Objection> {
         let mut rows = rows(payments);
         rows.iter_mut().for_each(|row| row.memo = self.memo.to_owned());
         let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
         let plan = Plan::new(&file, &self.past);
-        let rivals = repeats::check(&file, &plan, &self.past, leave)?;
-        rivals.into_iter().for_each(|id| self.past.add_fate((id, false)));
-        assert!(repeats::check(&file, &plan, &self.past, leave).unwrap().is_empty());
-        let bookings = plan.to_register(&self.past);
-        self.past.just_ended.retain(|_| bookings.is_empty());
-        self.past.bookings.extend(bookings);
+        let rivals = rules::check(&file, &plan, &self.past, leave)?;
+        self.past.closed.extend(rivals);
+        let bookings = plan.to_book(&self.past);
+        self.past
+            .bookings
+            .extend(bookings.into_iter().filter(|it| !self.past.unbooked.remove(&it.id)));
         let before = self.paid.len();
         for batch in plan.batches.iter().filter(|it| !it.is_paid && it.is_whole()).take(batches) {
             self.record_payment(&batch.booking.id);
@@ -68,8 +71,6 @@ impl Treasury {
 
     fn record_payment(&mut self, id: &str) {
         assert!(self.past.paid.insert(id.to_owned()));
-        let now = self.past.paid.len() as u64;
-        self.past.paid_at.insert(id.to_owned(), (now, now));
     }
 
     fn pay(&mut self, id: &str, payments: &[(u8, u64)]) -> usize {
@@ -87,18 +88,16 @@ impl Treasury {
         self.run(id, payments, leave, usize::MAX).expect_err("it was not refused").to_string()
     }
 
-    fn hide_last_booking(&mut self) {
-        let mut booking = self.past.bookings.pop().unwrap();
-        booking.payout = Name::Forgotten(Digest::in_id(&booking.id).unwrap());
-        self.past.add_unregistered(booking);
-        self.hide_next_place();
+    /// An earlier release made all the bookings, and a gap holds this one and the record of its payment.
+    fn hide_booking(&mut self, place: usize) {
+        let booking = self.past.bookings.remove(place);
+        self.past.paid.remove(&booking.id);
+        self.add_gap();
     }
 
-    fn hide_next_place(&mut self) {
-        self.past.end.may_be_hidden = true;
-        self.past.end.unread_places += 1;
-        self.past.after_gaps = Some(self.past.bookings.len());
-        self.past.date_by_payments();
+    fn add_gap(&mut self) {
+        self.past.gaps += 1;
+        self.past.imported = self.past.bookings.len();
     }
 
     fn pay_as_0_2_0(&mut self, id: &str, payments: &[(u8, u64)], batches: usize) {
@@ -111,7 +110,7 @@ impl Treasury {
                 booking.payout = Name::Forgotten(file.digest);
             }
             self.record_payment(&booking.id);
-            self.past.add_unregistered(booking);
+            self.past.add_unbooked(booking);
         }
     }
 }
@@ -170,28 +169,6 @@ fn a_slip_in_the_id_and_a_corrected_cell_together_pay_nothing_again() {
 }
 
 #[test]
-fn a_register_that_may_lack_its_last_page_books_nothing_without_leave() {
-    let mut treasury = Treasury::default();
-    treasury.pay("march", &[(1, 10)]);
-    treasury.past.end.may_be_hidden = true;
-    assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
-    treasury.refuses("april", &[(1, 10)], "may have booked");
-    assert!(treasury.run("slip", &[(1, 10)], IGNORE, 9).is_err());
-    assert_eq!(treasury.run("april", &[(1, 10)], IGNORE, 9).unwrap(), 1);
-}
-
-#[test]
-fn an_archive_that_may_hide_a_whole_payout_books_nothing_without_again() {
-    let mut treasury = Treasury::default();
-    treasury.pay("march", &[(1, 10)]);
-    (treasury.past.end.may_be_hidden, treasury.past.end.unread_places) = (true, 2);
-    assert_eq!(treasury.pay("march", &[(1, 10)]), 0);
-    assert!(treasury.try_refusal("slip", &[(1, 11)], IGNORE).contains("a second time"));
-    assert!(treasury.try_refusal("slip", &[(2, 11)], IGNORE).contains("may be hidden"));
-    assert_eq!(treasury.run("april", &[(1, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
-}
-
-#[test]
 fn an_unfinished_payout_is_finished_or_taken_over_but_never_both() {
     let (mut treasury, all) = (Treasury::default(), many(1200));
     assert_eq!(treasury.run("march", &all, Leave::default(), 1).unwrap(), 500);
@@ -219,9 +196,9 @@ fn a_file_gets_the_ids_that_the_last_release_gave_it_whichever_of_them_have_paid
     let mut old = file.first_bookings().swap_remove(1);
     old.payout = Name::Forgotten(Digest::in_id(&old.id).unwrap());
     past.paid.insert(old.id.clone());
-    past.add_unregistered(old);
+    past.add_unbooked(old);
     let mut plan = Plan::new(&file, &past);
-    repeats::check(&file, &plan, &past, Leave::default()).unwrap();
+    rules::check(&file, &plan, &past, Leave::default()).unwrap();
     plan.batches.sort_by(|left, right| left.booking.id.cmp(&right.booking.id));
     assert_eq!(plan.batches.len(), 4);
     for (number, (batch, cut)) in plan.batches.iter().zip(sorted.chunks(500)).enumerate() {
@@ -229,31 +206,6 @@ fn a_file_gets_the_ids_that_the_last_release_gave_it_whichever_of_them_have_paid
         assert!(batch.present().map(|(_, row)| row.contents()).eq(cut.iter().copied()));
         assert_eq!(batch.is_paid, number == 1);
     }
-}
-
-#[test]
-fn amounts_that_an_unknown_copy_paid_to_unknown_people_stop_the_rows_that_have_them() {
-    let mut treasury = Treasury::default();
-    let untold = [(1, vec![Amount(10), Amount(20)]), (2, vec![Amount(7)])];
-    treasury.past.untold = untold.map(|(id, it)| (thistle_money::TxId(Hash([id; 32])), it)).into();
-    treasury.refuses("march", &[(1, 10), (2, 20), (3, 5)], "2 of its rows may have been paid");
-    assert_eq!(treasury.pay("march", &[(1, 7), (2, 8), (3, 9)]), 3);
-}
-
-#[test]
-fn a_page_of_the_register_keeps_its_encoding() {
-    let rows = rows(&[(1, 10)]);
-    let pages = register::pages(&File::new(&rows, Some("m")).first_bookings()).unwrap();
-    assert_eq!(
-        hex::encode(&pages[0]),
-        concat!(
-            "000100000000010000006d290000007061796f75742d3463623362346163363831623730363662393234",
-            "3035353339353933346238352d3001000000fc1d6f511c6337684e1e224f0a000000000000001a7ff0f5",
-            "02000000"
-        )
-    );
-    let pages = register::takeover_pages(&[("a".to_owned(), false), ("b".to_owned(), true)]);
-    assert_eq!(hex::encode(&pages.unwrap()[0]), "0102000000010000006100010000006201");
 }
 
 #[test]
@@ -276,16 +228,6 @@ fn a_late_row_or_a_fix_of_last_month_does_not_excuse_this_one() {
         treasury.pay(&format!("{february}-fix"), &[(3, 5)]);
         treasury.refuses(&format!("{march}-fix"), &[(1, 11)], "a second time");
     }
-}
-
-#[test]
-fn a_payout_whose_booking_is_hidden_is_not_taken_for_an_old_one() {
-    let mut treasury = Treasury::default();
-    treasury.pay("2027-02", &[(1, 10)]);
-    treasury.pay("payroll", &[(1, 11)]);
-    treasury.hide_last_booking();
-    let error = treasury.try_refusal("2027-03", &[(1, 11)], IGNORE);
-    assert!(error.contains("a second time"), "{error}");
 }
 
 #[test]
@@ -350,19 +292,7 @@ fn a_payout_that_0_2_0_began_is_not_taken_for_the_one_before_it() {
 }
 
 #[test]
-fn the_marker_alone_shows_that_0_2_0_began_a_file() {
-    let mut treasury = Treasury::default();
-    treasury.pay_as_0_2_0("", &[(1, 10)], 1);
-    let april = [(1, 10), (2, 20)];
-    treasury.past.marked = Some(File::new(&rows(&april), None).digest);
-    treasury.past.after_gaps = Some(1);
-    treasury.refuses("", &april, "cannot be told from an earlier one");
-    treasury.past.after_gaps = None;
-    assert_eq!(treasury.pay("", &april), 2);
-}
-
-#[test]
-fn a_copy_without_the_marker_skips_no_row_of_a_file_that_0_2_0_may_have_begun() {
+fn no_row_is_skipped_of_a_file_that_0_2_0_may_have_begun() {
     for id in ["", "payroll"] {
         let mut treasury = Treasury::default();
         treasury.pay_as_0_2_0(id, &[(1, 10), (2, 20)], 1);
@@ -402,88 +332,6 @@ fn a_corrected_row_with_no_memo_is_refused_if_the_wrong_one_went_through_unrepor
     treasury.pay("march", &[(1, 200)]);
     treasury.past.add_unreported(treasury.past.bookings[0].id.clone());
     assert!(treasury.try_refusal("fix", &[(1, 20)], IGNORE).contains("its address was paid"));
-}
-
-#[test]
-fn a_hidden_payout_is_older_than_a_month_that_was_booked_after_the_gap() {
-    let mut treasury = Treasury::default();
-    treasury.pay("2027-02", &[(1, 10)]);
-    treasury.hide_last_booking();
-    treasury.run("2027-03", &[(1, 10)], Leave { again: true, ..IGNORE }, 9).unwrap();
-    treasury.past.end.may_be_hidden = false;
-    // Its name may have had April. Once April is booked, that has been weighed.
-    treasury.refuses("2027-04", &[(1, 10)], "booked in a stalled cell");
-    treasury.run("2027-04", &[(1, 10)], AGAIN, 0).unwrap();
-    assert_eq!(treasury.pay("2027-04", &[(1, 10)]), 1);
-}
-
-fn first_batch(id: &str, payments: &[(u8, u64)]) -> (register::Booking, Vec<PaidRow>) {
-    let rows = rows(payments);
-    let booking = File::new(&rows, Some(id)).first_bookings().remove(0);
-    let paid = rows.iter().map(|it| (booking.id.clone(), it.address, it.amount, String::new()));
-    (booking.clone(), paid.collect())
-}
-
-#[test]
-fn a_marked_file_is_finished_only_when_the_history_has_all_its_rows() {
-    let is_finished = |count: u64, paid: std::ops::Range<usize>, guess| {
-        let rows = rows(&Vec::from_iter((1..=count).map(|units| (1, units))));
-        let file = File::new(&rows, Some("wages"));
-        let id = |at| file.digest.batch_id(at / register::ROWS_PER_BATCH);
-        let history: Vec<PaidRow> =
-            paid.map(|at| (id(at), rows[at].address, rows[at].amount, String::new())).collect();
-        Past::of(&[], None, &history, guess).unwrap().has_whole_file(file.digest, &history)
-    };
-    assert!(is_finished(501, 0..501, None));
-    assert!(is_finished(500, 0..500, Some("wages")));
-    for paid in [0..0, 0..500, 500..501] {
-        assert!(!is_finished(501, paid, Some("wages")));
-    }
-}
-
-#[test]
-fn a_late_row_does_not_make_a_payout_of_0_2_0_younger() {
-    let (mut february, mut history) = first_batch("2027-02", &[(1, 10)]);
-    history.extend(first_batch("payroll", &[(1, 11)]).1);
-    february.rows[0].1 = 0;
-    let past = Past::of(&register::pages(&[february]).unwrap(), None, &history, None).unwrap();
-    Treasury { past, ..Treasury::default() }.refuses("2027-03", &[(1, 11)], "a second time");
-}
-
-#[test]
-fn of_two_bookings_of_one_id_the_one_that_was_paid_counts() {
-    let (paid, history) = first_batch("march", &[(1, 10), (2, 20)]);
-    let other = register::Booking { rows: paid.rows[..1].to_vec(), ..paid.clone() };
-    for bookings in [[paid.clone(), other.clone()], [other, paid.clone()]] {
-        let past = Past::of(&register::pages(&bookings).unwrap(), None, &history, None).unwrap();
-        assert_eq!(past.bookings.iter().map(|it| &it.rows).collect::<Vec<_>>(), [&paid.rows]);
-    }
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
-
-    #[test]
-    fn no_edits_slips_or_kills_pay_a_row_twice(
-        runs in prop::collection::vec((0..4usize, 0..6u8, 0..1100usize, 0..4usize), 1..8)
-    ) {
-        let (mut treasury, original) = (Treasury::default(), many(1100));
-        for (id, edit, at, batches) in runs {
-            let mut payments = original.clone();
-            match edit {
-                0 => payments[at].1 += 10_000,
-                1 => drop(payments.remove(at)),
-                2 => payments.push((250, 5000 + at as u64)),
-                3 => payments.rotate_left(at),
-                4 => treasury.memo = ["", "a", "b"][at % 3],
-                _ => {}
-            }
-            let _ = treasury.run(["m", "m", "M", ""][id], &payments, Leave::default(), batches);
-            // An edited amount stands for the row that it was.
-            let rows: HashSet<_> = treasury.paid.iter().map(|(to, units)| (to, units % 10_000)).collect();
-            prop_assert_eq!(rows.len(), treasury.paid.len());
-        }
-    }
 }
 
 #[test]
@@ -586,7 +434,7 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
         let mut sheet = rows(&[(1, 5), (2, 6)]);
         (sheet[0].memo, sheet[1].memo) = ("Ann".to_owned(), "Bob".to_owned());
         let file = File::new(&sheet, Some("march"));
-        let added = Plan::new(&file, &treasury.past).to_register(&treasury.past);
+        let added = Plan::new(&file, &treasury.past).to_book(&treasury.past);
         treasury.past.paid.extend(added.iter().take(batches).map(|it| it.id.clone()));
         treasury.past.bookings.extend(added);
         let error = treasury.run("fix", &[(2, 5)], IGNORE, 9).expect_err("it would pay");
@@ -611,90 +459,70 @@ fn a_takeover_that_would_end_nothing_pays_without_the_option_or_with_again() {
     let error = treasury.try_refusal("fix", &[(2, 11)], IGNORE);
     assert!(error.contains("would not end the payout with --id \"march\""), "{error}");
     assert_eq!(treasury.pay("bonus", &[(3, 12)]), 1);
-    assert_eq!(treasury.run("more", &[(2, 11)], Leave { again: true, ..IGNORE }, 9).unwrap(), 1);
+    assert_eq!(treasury.run("more", &[(2, 11)], BOTH, 9).unwrap(), 1);
 }
 
-#[test]
-fn an_unread_place_does_not_let_a_takeover_correct_a_row_that_has_gone_through() {
-    for fix in [(1, 12), (2, 10)] {
-        let mut treasury = Treasury::default();
-        treasury.pay("march", &[(1, 10)]);
-        treasury.hide_next_place();
-        assert!(treasury.try_refusal("fix", &[fix], IGNORE).contains("a second time"));
-    }
-}
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
 
-#[test]
-fn a_late_row_whose_booking_is_hidden_is_not_changed_under_its_id() {
-    for leave in [Leave::default(), IGNORE, AGAIN] {
-        let mut treasury = Treasury::default();
-        treasury.pay("march", &[(1, 10)]);
-        treasury.pay("march", &[(1, 10), (2, 20)]);
-        treasury.hide_last_booking();
-        treasury.run("bonus", &[(9, 1)], IGNORE, 9).unwrap();
-        treasury.past.end.may_be_hidden = false;
-        for late in [(2, 25), (3, 20), (3, 30)] {
-            let error = treasury.try_refusal("march", &[(1, 10), late], leave);
-            assert!(error.contains("another file, and a stalled cell"), "{error}");
-            assert!(error.contains("first finish it as it was"), "{error}");
+    #[test]
+    fn no_edits_slips_or_kills_pay_a_row_twice(
+        runs in prop::collection::vec((0..4usize, 0..6u8, 0..1100usize, 0..4usize), 1..8)
+    ) {
+        let (mut treasury, original) = (Treasury::default(), many(1100));
+        for (id, edit, at, batches) in runs {
+            let mut payments = original.clone();
+            match edit {
+                0 => payments[at].1 += 10_000,
+                1 => drop(payments.remove(at)),
+                2 => payments.push((250, 5000 + at as u64)),
+                3 => payments.rotate_left(at),
+                4 => treasury.memo = ["", "a", "b"][at % 3],
+                _ => {}
+            }
+            let _ = treasury.run(["m", "m", "M", ""][id], &payments, Leave::default(), batches);
+            // An edited amount stands for the row that it was.
+            let rows: HashSet<_> = treasury.paid.iter().map(|(to, units)| (to, units % 10_000)).collect();
+            prop_assert_eq!(rows.len(), treasury.paid.len());
         }
-        assert_eq!(treasury.pay("march", &[(1, 10), (2, 20)]), 0);
-        assert_eq!(treasury.pay("march-late", &[(3, 30)]), 1);
-        assert_eq!(treasury.pay("difference", &[(2, 5)]), 1);
     }
 }
 
 #[test]
-fn a_file_that_is_booked_in_part_books_no_row_that_may_be_a_hidden_late_one() {
-    let (mut treasury, file) = (Treasury::default(), [&[(1, 10); 500][..], &[(1, 20)]].concat());
-    treasury.run("march", &file, Leave::default(), 1).unwrap();
-    let (unbooked, _) = treasury.past.bookings.pop().unwrap().rows[0];
-    treasury.run("bonus", &[(2, unbooked.units)], AGAIN, 9).unwrap();
-    treasury.hide_last_booking();
-    let error = treasury.try_refusal("march", &file, Leave { again: true, ..IGNORE });
-    assert!(error.contains("1 of its rows may change rows of"), "{error}");
-}
-
-#[test]
-fn a_paid_row_of_a_hidden_payout_that_was_cut_short_is_not_changed_under_its_id() {
-    let mut treasury = Treasury::default();
-    treasury.run("march", &[(1, 10); 501], Leave::default(), 1).unwrap();
-    treasury.past.bookings.pop();
-    treasury.hide_last_booking();
-    treasury.past.end.may_be_hidden = false;
-    treasury.refuses("march", &[(1, 11)], "stalled cell");
-    assert!(treasury.try_refusal("march", &[(1, 11)], AGAIN).contains("may change rows of"));
-    assert_eq!(treasury.run("bonus", &[(2, 11)], AGAIN, 9).unwrap(), 1);
-}
-
-#[test]
-fn again_pays_no_row_of_a_hidden_payout_that_was_cut_short() {
-    let (mut treasury, first) = (Treasury::default(), [(1, 10); 501]);
-    treasury.run("run-17", &first, AGAIN, 1).unwrap();
-    treasury.past.bookings.pop();
-    treasury.hide_last_booking();
-    treasury.past.end.may_be_hidden = false;
-    for changed in [&[&first[..], &[(2, 20)]].concat()[..], &[(1, 11)]] {
-        assert!(treasury.try_refusal("run-17", changed, AGAIN).contains("stalled cell"));
-    }
-    assert_eq!(treasury.run("run-17", &first, AGAIN, 9).unwrap(), 1);
-}
-
-#[test]
-fn a_hidden_month_with_no_year_keeps_its_turn() {
-    let months = ["january", "february", "march"];
-    for hidden in 0..months.len() {
+fn no_option_books_a_row_beside_a_gap() {
+    for hidden in 0..2 {
         let mut treasury = Treasury::default();
-        months.iter().for_each(|month| _ = treasury.pay(month, &[(1, 10)]));
-        let booking = treasury.past.bookings.remove(hidden);
-        treasury.past.add_unregistered(booking);
-        treasury.hide_next_place();
-        assert_eq!(treasury.run("march", &[(1, 10)], Leave::default(), 9).ok(), Some(0));
-        treasury.refuses("january", &[(1, 10)], "later months have been paid since");
-        treasury.past.paid_at.clear();
-        treasury.past.date_by_payments();
-        treasury.refuses("january", &[(1, 10)], "a stalled cell hides whether");
+        treasury.run("run-17", &[(1, 10)], AGAIN, 9).unwrap();
+        treasury.run("run-17", &[(1, 10), (2, 20)], AGAIN, 9).unwrap();
+        treasury.hide_booking(hidden);
+        for leave in [Leave::default(), AGAIN, IGNORE, BOTH] {
+            for id in ["run-17", "run-18", "2027-03", ""] {
+                assert!(treasury.run(id, &[(1, 10), (2, 20), (3, 30)], leave, 9).is_err());
+                assert_eq!(treasury.run(id, &[(4, 40)], leave, 9), Err(Objection::UnreadPages));
+            }
+        }
+        assert_eq!(treasury.paid.len(), 2);
     }
+}
+
+#[test]
+fn no_option_books_a_row_beside_a_payment_whose_plan_is_lost() {
+    let mut treasury = Treasury::default();
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    treasury.past.lost_plans = 1;
+    for leave in [Leave::default(), BOTH] {
+        assert_eq!(treasury.run("bonus", &[(2, 20)], leave, 9), Err(Objection::LostPlans));
+    }
+    assert_eq!(treasury.pay("march", &[(1, 10)]), 1);
+}
+
+#[test]
+fn the_first_killed_payout_since_0_2_0_is_finished_beside_an_unread_place() {
+    let mut treasury = Treasury::default();
+    treasury.pay_as_0_2_0("rent", &[(1, 10)], 1);
+    treasury.run("bonus", &[(1, 5)], Leave::default(), 0).unwrap();
+    treasury.add_gap();
+    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
 }
 
 #[test]
@@ -705,146 +533,38 @@ fn a_killed_payout_is_finished_beside_an_unread_place_and_what_0_2_0_paid() {
         treasury.pay("2027-03", &[(1, 10 + raise)]);
         let april = [(1, 10 + 2 * raise)];
         treasury.run("2027-04", &april, Leave::default(), 0).unwrap();
-        treasury.hide_next_place();
+        treasury.add_gap();
         assert_eq!(treasury.pay("2027-04", &april), 1);
     }
-}
-
-#[test]
-fn only_a_shared_address_and_an_undisputed_order_of_payment_date_a_hidden_booking() {
-    for (payee, paid_at, is_dated) in
-        [(1, (9, 9), true), (2, (9, 9), false), (1, (0, 9), false), (1, (9, 0), false)]
-    {
-        let mut treasury = Treasury::default();
-        treasury.pay("rent", &[(payee, 5)]);
-        treasury.past.paid_at.insert(treasury.past.bookings[0].id.clone(), paid_at);
-        treasury.pay("bonus", &[(1, 10)]);
-        treasury.hide_last_booking();
-        assert_eq!(treasury.past.is_before(0, 1), is_dated);
-    }
-}
-
-#[test]
-fn a_correction_whose_booking_is_hidden_is_not_paid_once_more() {
-    for (fix, second_fix) in [((1, 10), (1, 11)), ((2, 100), (3, 100))] {
-        let mut treasury = Treasury::default();
-        treasury.run("march", &[(1, 100)], Leave::default(), 0).unwrap();
-        treasury.run("fix", &[fix], IGNORE, 9).unwrap();
-        treasury.hide_last_booking();
-        assert!(treasury.try_refusal("fix-2", &[second_fix], IGNORE).contains("a second time"));
-    }
-}
-
-#[test]
-fn a_row_that_0_3_0_took_over_is_not_paid_beside_a_hidden_correction() {
-    let mut treasury = Treasury::default();
-    treasury.run("march", &[(1, 100)], Leave::default(), 0).unwrap();
-    treasury.run("fix", &[(1, 10)], IGNORE, 9).unwrap();
-    treasury.past.closed.clear();
-    treasury.hide_last_booking();
-    treasury.refuses("march", &[(1, 100)], "perhaps in a takeover");
-}
-
-#[test]
-fn a_takeover_before_an_unread_place_may_have_booked_its_rows_there() {
-    let pages = register::takeover_pages(&[("a".to_owned(), false)]).unwrap();
-    let ended = |before_gap| Past::of(&pages, before_gap, &[], None).unwrap().just_ended.len();
-    assert_eq!([None, Some(0), Some(1)].map(ended), [1, 1, 0]);
-}
-
-#[test]
-#[should_panic(expected = "perhaps in a takeover")] // Known bug: first-killed-payout-needs-again
-fn the_first_killed_payout_since_0_2_0_is_finished_beside_an_unread_place() {
-    let mut treasury = Treasury::default();
-    treasury.pay_as_0_2_0("rent", &[(1, 10)], 1);
-    treasury.run("bonus", &[(1, 5)], Leave::default(), 0).unwrap();
-    treasury.hide_next_place();
-    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
-}
-
-#[test]
-fn a_hidden_month_that_was_begun_before_the_last_one_pays_no_row_twice() {
-    let (mut treasury, first) = (Treasury::default(), [(1, 10); 501]);
-    treasury.run("2027-04", &first, Leave::default(), 1).unwrap();
-    treasury.past.bookings.pop();
-    treasury.hide_last_booking();
-    treasury.run("2027-03", &[(3, 30)], IGNORE, 9).unwrap();
-    treasury.past.end.may_be_hidden = false;
-    treasury.refuses("2027-04", &[&first[..], &[(2, 20)]].concat(), "stalled cell");
-}
-
-#[test]
-fn a_hidden_payout_may_have_paid_for_this_month_although_it_is_older_than_the_last() {
-    let mut treasury = Treasury::default();
-    treasury.pay("2027-04-early", &[(1, 10)]);
-    treasury.hide_last_booking();
-    treasury.run("2027-03", &[(2, 20)], IGNORE, 9).unwrap();
-    treasury.past.end.may_be_hidden = false;
-    treasury.refuses("2027-04", &[(1, 10), (2, 20)], "1 of its rows would be paid a second time");
-    assert_eq!(treasury.pay("2027-04", &[(2, 20)]), 1);
 }
 
 #[test]
 fn an_old_month_does_not_pass_for_paid_while_a_later_one_may_be_hidden() {
     let mut treasury = Treasury::default();
     ["january", "february"].iter().for_each(|month| _ = treasury.pay(month, &[(1, 10)]));
-    treasury.hide_next_place();
+    treasury.add_gap();
     assert_eq!(treasury.pay("february", &[(1, 10)]), 0);
     treasury.refuses("january", &[(1, 10)], "a stalled cell hides whether");
 }
 
-impl Treasury {
-    /// A restored copy can read neither the first booking nor the record of its payment.
-    fn hide_first_booking_and_its_record(&mut self) {
-        let booking = self.past.bookings.remove(0);
-        self.past.paid.remove(&booking.id);
-        self.past.paid_at.remove(&booking.id);
-        self.past.after_gaps = Some(0);
-        let is_last = self.past.bookings.is_empty();
-        (self.past.end.may_be_hidden, self.past.end.unread_places) = (is_last, 2);
-    }
-
-    /// The run may be refused, or pay what is new.
-    fn pays_nobody_twice(&mut self, id: &str, payments: &[(u8, u64)], leave: Leave) {
-        _ = self.run(id, payments, leave, usize::MAX);
-        let times = |it: &(u8, u64)| self.paid.iter().filter(|to| to.0 == address(it.0)).count();
-        let twice: Vec<_> = payments.iter().filter(|it| times(it) > 1).collect();
-        assert!(twice.is_empty(), "paid twice: {twice:?}");
-    }
-}
-
-/// Like release 0.3.0, a `Treasury` claims no names.
 #[test]
-#[should_panic(expected = "paid twice: [(1, 10)]")] // Known bug: again-repays-hidden-rows
-fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
+fn a_takeover_counts_a_silent_batch_as_paid_and_closes_it() {
     let mut treasury = Treasury::default();
-    treasury.run("run-17", &[(1, 10)], AGAIN, 9).unwrap();
-    treasury.hide_first_booking_and_its_record();
-    treasury.past.untold.insert(thistle_money::TxId(Hash([1; 32])), vec![Amount(10)]);
-    treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20)], Leave { again: true, ..IGNORE });
+    treasury.run("march", &[(1, 10), (2, 20)], Leave::default(), 0).unwrap();
+    treasury.past.add_silent(treasury.past.bookings[0].id.clone());
+    for fix in [(1, 10), (1, 11), (3, 10)] {
+        let error = treasury.try_refusal("fix", &[fix], IGNORE);
+        assert!(error.contains("whose end a stalled cell hides"), "{error}");
+    }
+    assert!(treasury.try_refusal("fix", &[(1, 11)], AGAIN).contains("is unfinished"));
+    assert_eq!(treasury.run("fix", &[(1, 11)], BOTH, 9), Ok(1));
+    treasury.refuses("march", &[(1, 10), (2, 20)], "was taken over");
 }
 
 #[test]
-#[should_panic(expected = "paid twice: [(1, 10), (2, 20)]")] // Known bug: again-repays-hidden-rows
-fn again_does_not_take_a_hidden_late_row_for_another_payout() {
+fn the_rows_of_a_burnt_batch_are_paid_from_another_file() {
     let mut treasury = Treasury::default();
-    treasury.run("run-17", &[(1, 10)], AGAIN, 9).unwrap();
-    treasury.run("run-17", &[(1, 10), (2, 20)], AGAIN, 9).unwrap();
-    treasury.hide_last_booking();
-    treasury.past.bookings.swap(0, 1);
-    treasury.hide_first_booking_and_its_record();
-    treasury.hide_next_place();
-    let all = [(1, 10), (2, 20), (3, 30)];
-    treasury.pays_nobody_twice("run-17", &all, Leave { again: true, ..IGNORE });
-}
-
-#[test]
-fn a_readable_late_row_does_not_make_the_hidden_first_rows_new() {
-    let mut treasury = Treasury::default();
-    treasury.pay("run-17", &[(1, 10)]);
-    treasury.pay("run-17", &[(1, 10), (2, 20)]);
-    treasury.hide_first_booking_and_its_record();
-    for leave in [Leave::default(), Leave { again: true, ..IGNORE }] {
-        treasury.pays_nobody_twice("run-17", &[(1, 10), (2, 20), (3, 30)], leave);
-    }
+    treasury.run("march", &[(1, 10)], Leave::default(), 0).unwrap();
+    treasury.past.burnt.insert(treasury.past.bookings[0].id.clone());
+    assert_eq!(treasury.pay("rest", &[(1, 10)]), 1);
 }

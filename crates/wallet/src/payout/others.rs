@@ -3,8 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use super::months::Month;
+use super::past::Past;
 use super::plan::{File, Plan};
-use super::register::{Booking, Digest, Mark, Name, Past};
+use super::rows::{Booking, Mark, Name};
 
 fn month_of(name: &Name) -> Option<Month<'_>> {
     let Name::Given(id) = name else { return None };
@@ -27,9 +28,8 @@ impl Other<'_> {
         })
     }
 
-    /// Whether its batches are numbered from the first to a last one, as all those of one file are.
-    pub fn is_whole_file(&self, digest: Digest) -> bool {
-        digest.is_whole_file(self.bookings.iter().map(|it| (&it.id, it.rows.len())))
+    pub fn is_unfinished(&self, past: &Past) -> bool {
+        self.bookings.iter().any(|it| past.is_open(&it.id))
     }
 
     /// The rows of the batches whose ids are `wanted`.
@@ -42,9 +42,6 @@ impl Other<'_> {
 pub struct Others<'a> {
     /// Oldest first.
     pub all: Vec<Other<'a>>,
-    past: &'a Past,
-    /// Whether the plan has rows that are not booked yet.
-    is_booking: bool,
 }
 
 impl<'a> Others<'a> {
@@ -66,15 +63,11 @@ impl<'a> Others<'a> {
                 all[at].bookings.push(booking);
             }
         }
-        Others { all, past, is_booking: plan.has_new_rows() }
+        Others { all }
     }
 
-    /// The latest payout with such a row, and those that may be later, since they have no date.
-    pub fn latest_with(&self, is_wanted: impl Fn(Mark) -> bool) -> HashSet<&'a Name> {
-        let found = self.all.iter().rev().filter(|it| it.rows(|_| true).any(&is_wanted));
-        let mut found = found.peekable();
-        let Some(last) = found.peek().map(|it| it.began) else { return HashSet::new() };
-        found.filter(|it| !self.past.is_before(it.began, last)).map(|it| it.name).collect()
+    pub fn latest_with(&self, is_wanted: impl Fn(Mark) -> bool) -> Option<&'a Name> {
+        self.all.iter().rfind(|it| it.rows(|_| true).any(&is_wanted)).map(|it| it.name)
     }
 
     /// The payouts whose rows one of this name pays again: last month's, and those before it. If the
@@ -85,15 +78,8 @@ impl<'a> Others<'a> {
         let Some(last) = self.all.iter().find(|it| names.contains(it.name)) else {
             return HashSet::new();
         };
-        let older = self.all.iter().filter(|it| self.past.is_before(it.began, last.began));
-        // A hidden name may have any month. Two unread places need `--again` anyway, so the last will do.
-        let may_hide_names =
-            self.is_booking && self.past.after_gaps.is_some_and(|at| at <= last.began);
-        let older = older.filter(|it| match it.name {
-            Name::Forgotten(_) => !may_hide_names,
-            _ => !self.may_be_for(it, &month),
-        });
-        older.chain([last]).map(|it| it.name).collect()
+        let older = self.all.iter().filter(|it| it.began < last.began);
+        older.filter(|it| !self.may_be_for(it, &month)).chain([last]).map(|it| it.name).collect()
     }
 
     /// Whether its name says that it has paid for this month, or a later one.
@@ -107,23 +93,11 @@ impl<'a> Others<'a> {
         theirs.number == month.number && months.collect::<HashSet<_>>().len() < 12
     }
 
-    /// Whether the name has no year, and the payouts since `began` have gone on by two months. `None`
-    /// if that depends on what a stalled cell hides, and the payments do not tell.
-    pub fn have_passed(&self, name: &Name, began: usize) -> Option<bool> {
-        let cycle = month_of(name).map_or(Vec::new(), |month| month.rest_of_cycle());
+    /// How many other months of the name have begun since `began`, if it has no year. `None` if it has.
+    pub fn months_since(&self, name: &Name, began: usize) -> Option<usize> {
+        let cycle = Some(month_of(name)?.rest_of_cycle()).filter(|it| !it.is_empty())?;
         let is_in_cycle =
             |it: &&Other| matches!(it.name, Name::Given(name) if cycle.contains(name));
-        // Each unread place may have booked a month of which there is no other trace.
-        let may_hide_months =
-            !cycle.is_empty() && self.past.after_gaps.is_some_and(|at| began < at);
-        let (mut later, mut doubtful) =
-            (0, if may_hide_months { self.past.end.unread_places } else { 0 });
-        for other in self.all.iter().filter(is_in_cycle).map(|it| it.began) {
-            match self.past.order_of(other, began) {
-                Some(order) => later += usize::from(order.is_gt()),
-                None => doubtful += 1,
-            }
-        }
-        (later >= 2 || later + doubtful < 2).then_some(later >= 2)
+        Some(self.all.iter().filter(|it| it.began > began).filter(is_in_cycle).count())
     }
 }

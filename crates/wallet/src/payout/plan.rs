@@ -3,8 +3,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::register::{Booking, Digest, Mark, Name, Past, ROWS_PER_BATCH};
-use super::sheet::Row;
+use thistle_money::Amount;
+
+use super::past::Past;
+use super::rows::{Booking, Digest, Mark, Name, ROWS_PER_BATCH, Row};
+use crate::Payment;
 
 /// A file's rows, in an order of their own: sorting or saving the file again changes nothing.
 pub struct File<'a> {
@@ -40,12 +43,10 @@ impl<'a> File<'a> {
     }
 
     /// If this file was begun before: how many bookings release 0.2.0 had made by then. To that
-    /// release each file was a payout of its own, whatever its `--id`. `None` also if a page is
-    /// hidden, since its bookings look just like those.
+    /// release each file was a payout of its own, whatever its `--id`.
     pub fn old_start(&self, past: &Past) -> Option<usize> {
         let first = past.bookings.iter().position(|it| self.brought(it));
-        let first = first.or((past.marked == Some(self.digest)).then_some(past.undated));
-        first.filter(|_| past.after_gaps.is_none()).map(|it| it.min(past.undated))
+        first.map(|it| it.min(past.undated))
     }
 
     /// Whether this very file, under this very `--id`, made the booking.
@@ -70,6 +71,12 @@ impl<'a> Batch<'a> {
             .iter()
             .zip(&self.rows)
             .filter_map(|((mark, _), row)| Some((*mark, (*row)?)))
+    }
+
+    /// What pays it, if it is whole.
+    pub fn payment(&self) -> Payment {
+        let recipients = self.present().map(|(_, row)| row.recipient()).collect();
+        Payment { id: Some(self.booking.id.clone()), recipients }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -98,7 +105,7 @@ impl<'a> Plan<'a> {
         let bookings = past.bookings.iter().enumerate();
         let is_begun = file.old_start(past).is_some();
         let continues =
-            |it: &Booking| it.payout == payout && !(is_begun && past.unregistered.contains(&it.id));
+            |it: &Booking| it.payout == payout && !(is_begun && past.unbooked.contains(&it.id));
         let mut ours: Vec<_> =
             bookings.filter(|(_, it)| file.brought(it) || continues(it)).collect();
         // Of equal rows, those that the file still has are the paid ones.
@@ -110,7 +117,7 @@ impl<'a> Plan<'a> {
                 booking: Booking { payout: payout.clone(), ..(*booking).clone() },
                 place: Some(*place),
                 rows: booking.rows.iter().map(|(mark, _)| take(mark)).collect(),
-                is_paid: past.paid.contains(&booking.id),
+                is_paid: past.paid.contains(&booking.id) && !past.silent.contains(&booking.id),
             });
         }
         let mut left: Vec<usize> = free.into_values().flatten().collect();
@@ -139,18 +146,22 @@ impl<'a> Plan<'a> {
         self.batches.iter().any(|batch| batch.place.is_none())
     }
 
-    /// Whether some of its batches were booked by another file.
-    pub fn extends_another(&self, file: &File) -> bool {
-        self.batches.iter().any(|batch| !file.brought(&batch.booking))
+    pub fn unpaid(&self) -> impl Iterator<Item = &Batch<'a>> {
+        self.batches.iter().filter(|batch| !batch.is_paid)
     }
 
-    /// What must be in the register before anything is paid.
-    pub fn to_register(&self, past: &Past) -> Vec<Booking> {
-        if self.batches.iter().all(|batch| batch.is_paid) {
+    /// What must be in the log before anything is paid.
+    pub fn to_book(&self, past: &Past) -> Vec<Booking> {
+        if self.unpaid().next().is_none() {
             return Vec::new();
         }
-        let is_missing =
-            |it: &&Batch| it.place.is_none() || past.unregistered.contains(&it.booking.id);
+        let is_missing = |it: &&Batch| it.place.is_none() || past.unbooked.contains(&it.booking.id);
         self.batches.iter().filter(is_missing).map(|batch| batch.booking.clone()).collect()
     }
+}
+
+/// What the file's rows in these batches add up to.
+pub fn total<'a>(batches: impl Iterator<Item = &'a Batch<'a>>) -> Amount {
+    let rows = batches.flat_map(Batch::present);
+    Amount(rows.fold(0, |sum, (_, row)| row.amount.0.saturating_add(sum)))
 }

@@ -1,0 +1,314 @@
+//! All that comes before a run's first payment.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+
+use super::objection::Objection;
+use super::past::Past;
+use super::plan::{File, Plan, total};
+use super::register::{Book, Knowledge, Record};
+use super::rows::{Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, Row};
+use super::rules::{self, Leave};
+use crate::log::{self, Interest};
+use crate::{Wallet, WalletError};
+
+pub(super) const READS_IN_FLIGHT: usize = 512;
+/// A longer file is booked in several entries.
+const BATCHES_PER_ENTRY: usize = 800;
+const _: () = assert!(
+    BATCHES_PER_ENTRY * (ROWS_PER_BATCH * size_of::<(Mark, u32)>() + MAX_NAME_BYTES + 128)
+        <= thistle_log::MAX_ENTRY_BYTES - (2 << 20),
+    "the rest is for the ids that a takeover closes"
+);
+
+/// Why a run began no payment.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PayoutError {
+    /// The rules refuse it.
+    #[error(transparent)]
+    Refused(#[from] Objection),
+    /// It could not be checked or booked.
+    #[error(transparent)]
+    Wallet(#[from] WalletError),
+}
+
+/// One run of a payout: [`vet`](Payout::vet), a sync, [`book`](Payout::book) and [`pay`](Payout::pay).
+pub struct Payout<'a> {
+    pub(super) wallet: Wallet,
+    pub(super) file: File<'a>,
+    id: Option<&'a str>,
+    pub(super) leave: Leave,
+    began_unix_ms: u64,
+    /// The batches of any payout that this copy had under way when the run began.
+    pub(super) waiting: BTreeSet<String>,
+    /// For each id that this run has stopped, the refusal that it follows.
+    own_refusals: HashMap<String, Option<String>>,
+    /// The ids whose old slots it has asked, each with whether they gave no answer.
+    consulted: HashMap<String, bool>,
+}
+
+/// A plan that is in the log.
+pub struct Booked<'a> {
+    pub(super) plan: Plan<'a>,
+    /// The payouts that it has ended.
+    pub taken_over: Vec<TakenOver>,
+}
+
+/// A payout that pays no more.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TakenOver {
+    /// Its name.
+    pub payout: Name,
+    /// How many rows it has left unpaid.
+    pub rows: usize,
+}
+
+impl Booked<'_> {
+    /// The payout that the file is, or continues.
+    pub fn payout(&self) -> &Name {
+        &self.plan.payout
+    }
+
+    /// The ids of its batches.
+    pub fn ids(&self) -> impl Iterator<Item = &String> {
+        self.plan.batches.iter().map(|it| &it.booking.id)
+    }
+
+    /// How many rows it has paid that are not in the file.
+    pub fn cut_rows(&self) -> usize {
+        self.plan.batches.iter().map(|it| it.missing().count()).sum()
+    }
+
+    /// How many rows [`Payout::pay`] goes through.
+    pub fn rows(&self) -> usize {
+        self.plan.batches.iter().filter(|it| it.is_whole()).map(|it| it.rows.len()).sum()
+    }
+}
+
+impl<'a> Payout<'a> {
+    /// The run heeds every cancel and refusal but those that this copy knew of at `began_unix_ms`. An `id`
+    /// is at most [`MAX_NAME_BYTES`] long.
+    pub fn new(
+        wallet: &Wallet,
+        rows: &'a [Row],
+        id: Option<&'a str>,
+        leave: Leave,
+        began_unix_ms: u64,
+    ) -> Result<Self, PayoutError> {
+        if id.is_some_and(|id| id.len() > MAX_NAME_BYTES) {
+            return Err(Objection::LongName.into());
+        }
+        let ids = wallet.orders()?.into_iter().map(|order| order.id);
+        Ok(Payout {
+            wallet: wallet.clone(),
+            file: File::new(rows, id),
+            id,
+            leave,
+            began_unix_ms,
+            waiting: ids.filter(|id| Digest::in_id(id).is_some()).collect(),
+            own_refusals: HashMap::new(),
+            consulted: HashMap::new(),
+        })
+    }
+
+    /// Whether this very file, under this very id, gives a batch this id.
+    pub fn brings(&self, id: &str) -> bool {
+        Digest::in_id(id) == Some(self.file.digest)
+    }
+
+    /// Belongs before a sync, which finishes this copy's orders. It checks the file while they stand
+    /// still, and stops the batches that must not go on.
+    pub async fn vet(&mut self) -> Result<(), PayoutError> {
+        self.wallet.0.keys.spending()?;
+        self.learn().await?;
+        if self.wallet.orders()?.is_empty() {
+            return Ok(());
+        }
+        let plan = Plan::new(&self.file, &self.past()?);
+        let ours: HashSet<_> = plan.batches.iter().map(|it| it.booking.id.clone()).collect();
+        let (ours, others): (Vec<_>, Vec<_>) =
+            self.waiting.iter().cloned().partition(|id| ours.contains(id));
+        // Even if the file is refused: its user corrects it by which rows these leave unpaid.
+        if self.leave.ignore_unfinished {
+            self.stop(others).await?;
+        }
+        let past = self.past()?;
+        let plan = Plan::new(&self.file, &past);
+        self.check(&plan, &past)?;
+        if total(plan.unpaid()) > self.wallet.funds() {
+            self.stop(ours).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a plan that is safe and affordable, and has it in the log. It waits while the network is
+    /// unavailable. If it is dropped, the plan may be booked all the same.
+    pub async fn book(&mut self) -> Result<Booked<'a>, PayoutError> {
+        let wallet = self.wallet.clone();
+        wallet.0.keys.spending()?;
+        wallet.await_import().await?;
+        let mut taken_over = Vec::new();
+        loop {
+            self.consult().await?;
+            let past = self.past()?;
+            let plan = Plan::new(&self.file, &past);
+            let rivals = self.check(&plan, &past)?;
+            let (needed, funds) = (total(plan.unpaid()), wallet.funds());
+            if needed > funds {
+                return Err(Objection::Insufficient { needed, funds }.into());
+            }
+            let seen = wallet.read(|books| books.seen_by(&plan.payout))?;
+            let at_hand = wallet.await_change(needed).await?;
+            if needed > at_hand {
+                // Another copy may have paid some of these very rows meanwhile.
+                if total(Plan::new(&self.file, &self.past()?).unpaid()) < needed {
+                    continue;
+                }
+                return Err(Objection::ChangeIsOut { needed, at_hand }.into());
+            }
+            let mut bookings = plan.to_book(&past);
+            let resumes = needed.0 > 0 && past.is_cancelled(&plan.payout);
+            if bookings.is_empty() && rivals.is_empty() && !resumes {
+                return Ok(Booked { plan, taken_over });
+            }
+            bookings.truncate(BATCHES_PER_ENTRY);
+            let (payout, closes) = (plan.payout, Vec::from_iter(rivals.iter().cloned()));
+            let book = Book { seen, payout, closes, bookings };
+            wallet.record(&log::Record::Payout(Record::Book(book))).await?;
+            taken_over.extend(self.ended(&past, &rivals)?);
+        }
+    }
+
+    /// Those of the `rivals` that are now closed, by payout.
+    fn ended(&self, past: &Past, rivals: &BTreeSet<String>) -> Result<Vec<TakenOver>, WalletError> {
+        let mut ended: Vec<TakenOver> = Vec::new();
+        for booking in past.bookings.iter().filter(|it| rivals.contains(&it.id)) {
+            if self.wallet.read(|books| books.is_taken_over(&booking.id))? {
+                match ended.iter_mut().find(|it| it.payout == booking.payout) {
+                    Some(known) => known.rows += booking.rows.len(),
+                    None => ended.push(TakenOver {
+                        payout: booking.payout.clone(),
+                        rows: booking.rows.len(),
+                    }),
+                }
+            }
+        }
+        Ok(ended)
+    }
+
+    fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>, PayoutError> {
+        let rivals = rules::check(&self.file, plan, past, self.leave)?;
+        let heard_unix_ms = self.wallet.read(|books| books.standing(&plan.payout))?.heard_unix_ms;
+        if heard_unix_ms > Some(self.began_unix_ms) && plan.unpaid().next().is_some() {
+            // A clock that has been set back must not refuse the next run too.
+            let heard_unix_ms = heard_unix_ms.min(Some(self.wallet.unix_ms()));
+            self.wallet.write(|books| {
+                books.change_standing(&plan.payout, |it| it.heard_unix_ms = heard_unix_ms)
+            })?;
+            return Err(Objection::Cancelled(plan.payout.clone()).into());
+        }
+        Ok(rivals)
+    }
+
+    /// What this copy knows now.
+    pub(super) fn past(&self) -> Result<Past, WalletError> {
+        let network = self.wallet.0.keys.network;
+        self.wallet.read(|books| {
+            let mut past = Past::load(books, network, self.id)?;
+            for (id, is_silent) in &self.consulted {
+                if *is_silent && !past.paid.contains(id) && books.payout_of(id)?.is_some() {
+                    past.add_silent(id.clone());
+                }
+            }
+            // Any copy's sync archived a payment, so that does not show that this folder's run has ended.
+            for id in &self.waiting {
+                if books.knowledge_of(id)? == Some(Knowledge::Archived) {
+                    past.add_unreported(id.clone());
+                }
+            }
+            if past.has_doubts {
+                // An earlier release may have paid this very file, and left nothing but its ids.
+                let known: HashSet<_> = past.bookings.iter().map(|it| it.id.clone()).collect();
+                for booking in self.file.first_bookings() {
+                    if !known.contains(&booking.id) && books.has_batch_paid(&booking.id)? {
+                        past.add_unreported(booking.id.clone());
+                        past.add_unbooked(booking);
+                    }
+                }
+            }
+            Ok(past)
+        })
+    }
+
+    /// Folds all that any copy has booked and paid, under any release. It wakes no order.
+    pub(super) async fn learn(&mut self) -> Result<(), WalletError> {
+        let wallet = self.wallet.clone();
+        let read = wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await;
+        if let Some(name) = self.id {
+            wallet.log_cancel_of(name).await?;
+        }
+        self.consult().await.and(read)
+    }
+
+    /// Asks the old slots of the batches that an earlier release may have paid, each once.
+    async fn consult(&mut self) -> Result<(), WalletError> {
+        loop {
+            let mut ids = self.wallet.read(|books| books.old_unpaid_batches())?;
+            let doubts = self.wallet.read(|books| books.old_doubts())?;
+            if doubts.unread + doubts.lost_plans > 0 {
+                ids.extend(self.file.first_bookings().into_iter().map(|it| it.id));
+            }
+            ids.retain(|id| !self.consulted.contains_key(id));
+            if ids.is_empty() {
+                return Ok(());
+            }
+            let silent = self.wallet.consult_all(&ids).await?;
+            self.consulted.extend(ids.into_iter().map(|id| (id.clone(), silent.contains(&id))));
+        }
+    }
+
+    /// Stops the ids until they are asked for again, but for those that have an intent, or may have one.
+    async fn stop(&mut self, ids: Vec<String>) -> Result<(), WalletError> {
+        let (wallet, mut stops) = (&self.wallet, Vec::new());
+        for id in ids {
+            if self.consulted.get(&id) == Some(&true) {
+                wallet.begin_refusal(id)?;
+            } else if !wallet.read(|books| books.is_taken(&id))? {
+                stops.push((self.followed_refusal(&id)?, id));
+            }
+        }
+        try_join_all(stops.iter_mut().map(|(refusal, id)| wallet.is_paid_after(id, refusal)))
+            .await?;
+        self.own_refusals.extend(stops.into_iter().map(|(refusal, id)| (id, refusal)));
+        Ok(())
+    }
+
+    /// The refusal that this run may ask past: one from before it began, or its own.
+    pub(super) fn followed_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
+        match self.own_refusals.get(id) {
+            Some(refusal) => Ok(refusal.clone()),
+            None => self.wallet.last_refusal_before(id, self.began_unix_ms),
+        }
+    }
+}
+
+impl Wallet {
+    /// Has the fold learn what the ids' old slots say, and returns those that do not answer.
+    pub(super) async fn consult_all(&self, ids: &[String]) -> Result<HashSet<String>, WalletError> {
+        let consult = async |id: &String| {
+            let answer = self.unless_id_stalled(id, self.consult_old_id(id)).await;
+            (id.clone(), answer.unwrap_or(Err(WalletError::Unavailable)))
+        };
+        let mut answers = stream::iter(ids).map(consult).buffer_unordered(READS_IN_FLIGHT);
+        let mut silent = HashSet::new();
+        while let Some((id, answer)) = answers.next().await {
+            match answer {
+                Err(WalletError::Unavailable) => drop(silent.insert(id)),
+                answer => answer?,
+            }
+        }
+        Ok(silent)
+    }
+}

@@ -1,0 +1,345 @@
+//! The payouts' part of the fold: which rows are bound to which ids, and which of those may pay.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::rows::{Booking, Digest, Name};
+use crate::WalletError;
+use crate::books::{Books, IdState};
+use crate::order::{Life, Refusal, Stop};
+use crate::payment::{Line, Order};
+
+/// One value: how many changes a booking must have seen.
+const VERSION: Table = Table(80);
+/// [`Date`] to [`Booking`].
+const BOOKINGS: Table = Table(81);
+/// A booked id to its payout's [`Name`], and the place of its booking.
+const BATCHES: Table = Table(82);
+/// An `--id`, or any id that was cancelled by name, to its [`Standing`].
+const NAMES: Table = Table(83);
+/// The ids that a takeover has closed.
+const CLOSED: Table = Table(84);
+/// A batch's id to [`Unbooked`], if it paid with no booking.
+const UNBOOKED: Table = Table(85);
+/// A paid id to [`Knowledge`]. This copy writes it ahead of the log, so no entry's count depends on it.
+const KNOWLEDGE: Table = Table(86);
+/// The nonces of the cancels that have counted.
+const CANCELS_DONE: Table = Table(87);
+
+/// The place of what the log itself has booked: after every page of an earlier release.
+pub(super) const IN_THE_LOG: u64 = u64::MAX;
+
+/// An entry of the log. Add variants at the end, and change nothing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    Book(Book),
+    /// Closes the name as an id, and stops the batches of its payout until that is booked again.
+    Cancel(Cancel),
+    /// A run has shown its user that these batches are paid.
+    Reported(Vec<String>),
+}
+
+/// It counts whole or not at all.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Book {
+    /// The register's version, and the payout's count of cancels, as its writer saw them.
+    pub seen: (u64, u64),
+    pub payout: Name,
+    /// The batches that it takes over. None may have paid.
+    pub closes: Vec<String>,
+    pub bookings: Vec<Booking>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Cancel {
+    pub name: String,
+    /// An old backup may still hold the cancel, and must not stop a payout that has been run again.
+    pub nonce: [u8; 16],
+    /// False if the id must stay open, or if what an earlier release did with it is not known yet.
+    pub closes_id: bool,
+}
+
+/// A page of the register that releases 0.3.0 and 0.4.0 kept.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum OldPage {
+    Bookings(Vec<Booking>),
+    /// Ids that a takeover has closed for good, each with whether it had paid first.
+    TakenOver(Vec<(String, bool)>),
+}
+
+/// The place of an earlier release's page, or [`IN_THE_LOG`], and then the order of folding.
+pub(super) type Date = (u64, u64);
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Standing {
+    /// Each with the place of its booking.
+    pub batches: Vec<(String, u64)>,
+    pub cancels: u64,
+    /// No booking has followed the last cancel.
+    pub is_stopped: bool,
+    /// When this copy folded that cancel. It is this copy's own, so no entry's count depends on it.
+    pub heard_unix_ms: Option<u64>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Unbooked {
+    pub date: Date,
+    pub lines: Vec<Line>,
+}
+
+/// Whether a batch's user knows that it is paid. A later variant overrides an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Knowledge {
+    /// An earlier release archived the payment, which is all that it recorded of a run's end.
+    Archived,
+    /// One of its takeovers found it paid.
+    Found,
+    Reported,
+}
+
+impl Books {
+    pub fn fold_payout(&mut self, record: Record, unix_ms: u64) -> Result<(), StoreError> {
+        match record {
+            Record::Book(book) => self.fold_book(book),
+            Record::Cancel(cancel) => self.fold_cancel(&cancel, unix_ms),
+            Record::Reported(ids) => {
+                ids.iter().try_for_each(|id| self.raise_knowledge(id, Knowledge::Reported))
+            }
+        }
+    }
+
+    /// A batch that pays meanwhile voids only its own takeover. To any other booking it was open, and so
+    /// free to pay at any time.
+    fn fold_book(&mut self, book: Book) -> Result<(), StoreError> {
+        if book.seen != self.seen_by(&book.payout)? {
+            return Ok(());
+        }
+        for id in &book.closes {
+            if self.is_taken(id)? {
+                return Ok(());
+            }
+        }
+        self.count_change()?;
+        book.closes.iter().for_each(|id| self.store.save(CLOSED, id.as_bytes(), &()));
+        self.add_bookings(IN_THE_LOG, book.bookings)?;
+        self.change_standing(&book.payout, |it| it.is_stopped = false)
+    }
+
+    fn fold_cancel(&mut self, cancel: &Cancel, unix_ms: u64) -> Result<(), StoreError> {
+        if self.has_counted(&cancel.nonce)? {
+            return Ok(());
+        }
+        self.store.save(CANCELS_DONE, &cancel.nonce, &());
+        if cancel.closes_id {
+            self.log_stop(&cancel.name, Life::FIRST, Stop::Close)?;
+        }
+        self.change_standing(&Name::Given(cancel.name.clone()), |it| {
+            (it.cancels, it.is_stopped, it.heard_unix_ms) = (it.cancels + 1, true, Some(unix_ms));
+        })
+    }
+
+    /// Takes in a page of the register that an earlier release wrote at this place of its archive.
+    pub fn fold_old_register(&mut self, place: u64, page: &[u8]) -> Result<(), WalletError> {
+        self.count_change()?;
+        match borsh::from_slice(page).map_err(|_| WalletError::NewerFormat)? {
+            OldPage::Bookings(bookings) => self.add_bookings(place, bookings)?,
+            OldPage::TakenOver(fates) => {
+                for (id, is_paid) in fates {
+                    match is_paid {
+                        true => self.raise_knowledge(&id, Knowledge::Found)?,
+                        false => self.store.save(CLOSED, id.as_bytes(), &()),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in whom an earlier release has paid under an id: all its lines, or one more.
+    pub fn fold_old_rows(
+        &mut self,
+        place: u64,
+        id: &str,
+        lines: &[Line],
+        is_whole: bool,
+    ) -> Result<(), StoreError> {
+        if Digest::in_id(id).is_some() {
+            self.raise_knowledge(id, Knowledge::Archived)?;
+        }
+        self.fold_paid_rows(place, id, lines, is_whole)
+    }
+
+    /// Takes in an order of an intent that counts.
+    pub fn fold_paid_order(&mut self, order: &Order) -> Result<(), StoreError> {
+        order.id.iter().try_for_each(|id| self.fold_paid_rows(IN_THE_LOG, id, &order.lines, true))
+    }
+
+    /// Release 0.2.0 booked nothing, so its batches are known only as they pay.
+    fn fold_paid_rows(
+        &mut self,
+        place: u64,
+        id: &str,
+        lines: &[Line],
+        is_whole: bool,
+    ) -> Result<(), StoreError> {
+        if Digest::in_id(id).is_none() || self.payout_of(id)?.is_some() {
+            return Ok(());
+        }
+        let date = (place, self.count_change()?);
+        let known = self.store.load(UNBOOKED, id.as_bytes())?;
+        let (mut unbooked, was_whole) =
+            known.unwrap_or((Unbooked { date, lines: Vec::new() }, false));
+        if is_whole {
+            unbooked.lines.clear();
+        }
+        if is_whole || !was_whole {
+            unbooked.lines.extend_from_slice(lines);
+            self.store.save(UNBOOKED, id.as_bytes(), &(unbooked, is_whole));
+        }
+        Ok(())
+    }
+
+    /// An id's first booking holds.
+    fn add_bookings(&mut self, place: u64, bookings: Vec<Booking>) -> Result<(), StoreError> {
+        for booking in bookings {
+            if self.payout_of(&booking.id)?.is_some() {
+                continue;
+            }
+            let date = (place, self.count_change()?);
+            self.store.save(BOOKINGS, &[date.0, date.1].map(u64::to_be_bytes).concat(), &booking);
+            self.store.save(BATCHES, booking.id.as_bytes(), &(&booking.payout, place));
+            self.change_standing(&booking.payout, |it| {
+                it.batches.push((booking.id.clone(), place))
+            })?;
+        }
+        Ok(())
+    }
+
+    /// What keeps an intent that pays this id from counting.
+    pub fn payout_bar(&self, id: &str) -> Result<Option<Refusal>, StoreError> {
+        if Digest::in_id(id).is_none() {
+            return Ok(None);
+        }
+        if self.is_taken_over(id)? {
+            return Ok(Some(Refusal::Closed));
+        }
+        let Some(payout) = self.payout_of(id)? else { return Ok(None) };
+        Ok(self.standing(&payout)?.is_stopped.then_some(Refusal::Withdrawn))
+    }
+
+    fn version(&self) -> Result<u64, StoreError> {
+        Ok(self.store.load(VERSION, &[])?.unwrap_or(0))
+    }
+
+    fn count_change(&mut self) -> Result<u64, StoreError> {
+        let version = self.version()? + 1;
+        self.store.save(VERSION, &[], &version);
+        Ok(version)
+    }
+
+    pub(super) fn seen_by(&self, payout: &Name) -> Result<(u64, u64), StoreError> {
+        Ok((self.version()?, self.standing(payout)?.cancels))
+    }
+
+    pub(super) fn standing(&self, payout: &Name) -> Result<Standing, StoreError> {
+        let Some(name) = payout.given() else { return Ok(Standing::default()) };
+        Ok(self.store.load(NAMES, name.as_bytes())?.unwrap_or_default())
+    }
+
+    pub(super) fn change_standing(
+        &mut self,
+        payout: &Name,
+        change: impl FnOnce(&mut Standing),
+    ) -> Result<(), StoreError> {
+        let Some(name) = payout.given() else { return Ok(()) };
+        let mut standing = self.standing(payout)?;
+        change(&mut standing);
+        self.store.save(NAMES, name.as_bytes(), &standing);
+        Ok(())
+    }
+
+    pub(super) fn has_counted(&self, nonce: &[u8; 16]) -> Result<bool, StoreError> {
+        Ok(self.store.get(CANCELS_DONE, nonce)?.is_some())
+    }
+
+    pub(super) fn is_taken_over(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.store.get(CLOSED, id.as_bytes())?.is_some())
+    }
+
+    pub(super) fn payout_of(&self, id: &str) -> Result<Option<Name>, StoreError> {
+        Ok(self.store.load::<(Name, u64)>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
+    }
+
+    /// The payout that has booked some batch of this file.
+    pub(super) fn payout_of_file(&self, digest: Digest) -> Result<Option<Name>, StoreError> {
+        let first = self.range::<(Name, u64)>(BATCHES, digest.batch_id(0).as_bytes(), 1)?.pop();
+        let is_its = |id: &[u8]| str::from_utf8(id).ok().and_then(Digest::in_id) == Some(digest);
+        Ok(first.filter(|(id, _)| is_its(id)).map(|(_, (payout, _))| payout))
+    }
+
+    /// Each with its payout, and the place of its booking.
+    pub(super) fn booked_ids(&self) -> Result<Vec<(String, (Name, u64))>, StoreError> {
+        Ok(self.range(BATCHES, &[], usize::MAX)?.into_iter().map(with_text_key).collect())
+    }
+
+    /// Oldest first.
+    pub(super) fn bookings(&self) -> Result<Vec<(Date, Booking)>, StoreError> {
+        let half = |bytes: Option<&[u8; 8]>| bytes.map_or(0, |it| u64::from_be_bytes(*it));
+        let dated =
+            |(key, it): (Vec<u8>, _)| ((half(key.first_chunk()), half(key.last_chunk())), it);
+        Ok(self.range(BOOKINGS, &[], usize::MAX)?.into_iter().map(dated).collect())
+    }
+
+    /// Also those that were booked after they had paid.
+    pub(super) fn unbooked(&self) -> Result<Vec<(String, Unbooked)>, StoreError> {
+        let found = self.range::<(Unbooked, bool)>(UNBOOKED, &[], usize::MAX)?.into_iter();
+        Ok(found.map(|(id, (unbooked, _))| with_text_key((id, unbooked))).collect())
+    }
+
+    /// The batches that an earlier release booked, and that their old slots may show to have paid.
+    pub(super) fn old_unpaid_batches(&self) -> Result<Vec<String>, StoreError> {
+        let mut ids = Vec::new();
+        for (id, (_, place)) in self.booked_ids()? {
+            if place != IN_THE_LOG && self.may_have_paid_unseen(&id)? {
+                ids.push(id);
+            }
+        }
+        Ok(ids)
+    }
+
+    pub(super) fn may_have_paid_unseen(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(!self.is_taken(id)? && self.knowledge_of(id)?.is_none())
+    }
+
+    /// Whether an intent has the id.
+    pub(super) fn is_taken(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(matches!(self.id_state(id)?, IdState::Taken { .. }))
+    }
+
+    /// An intent counts as paid even while it waits, unless it has ended burnt.
+    pub(super) fn has_batch_paid(&self, id: &str) -> Result<bool, StoreError> {
+        match self.id_state(id)? {
+            IdState::Taken { transaction, .. } => Ok(!self.is_burn_logged(&transaction)?),
+            IdState::Open(_) => Ok(self.knowledge_of(id)?.is_some()),
+        }
+    }
+
+    pub(super) fn knowledge_of(&self, id: &str) -> Result<Option<Knowledge>, StoreError> {
+        self.store.load(KNOWLEDGE, id.as_bytes())
+    }
+
+    pub(super) fn raise_knowledge(
+        &mut self,
+        id: &str,
+        knowledge: Knowledge,
+    ) -> Result<(), StoreError> {
+        if self.knowledge_of(id)? < Some(knowledge) {
+            self.store.save(KNOWLEDGE, id.as_bytes(), &knowledge);
+        }
+        Ok(())
+    }
+}
+
+fn with_text_key<T>((key, value): (Vec<u8>, T)) -> (String, T) {
+    (String::from_utf8_lossy(&key).into_owned(), value)
+}

@@ -1,0 +1,131 @@
+//! Refusing a plan that may pay somebody a second time for the same thing.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use super::edits;
+use super::objection::{Objection, Problems};
+use super::others::{Other, Others};
+use super::past::Past;
+use super::plan::{Batch, File, Plan};
+use super::repeats::Due;
+use super::rows::Mark;
+
+/// What the user has said is meant.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leave {
+    /// Pay rows that another payout has paid too.
+    pub again: bool,
+    /// End any unfinished payout whose unpaid rows share an address, an amount or a memo with these.
+    pub ignore_unfinished: bool,
+}
+
+/// Checks every row that the plan would pay, in every run. Returns the open ids of the payouts that it
+/// has leave to take over: the entry that books the plan must close them.
+pub fn check(
+    file: &File,
+    plan: &Plan,
+    past: &Past,
+    leave: Leave,
+) -> Result<BTreeSet<String>, Objection> {
+    if plan.is_taken_over(past) {
+        return Err(Objection::TakenOver(plan.payout.clone()));
+    }
+    let others = Others::new(file, plan, past);
+    ensure_month_has_not_passed(plan, past, &others)?;
+    edits::check(file, plan, past)?;
+    let is_begun = plan.batches.iter().any(|it| it.place.is_some() && file.brought(&it.booking));
+    if !is_begun {
+        ensure_no_old_payout_continues(plan, past)?;
+    }
+    let due = Due::new(plan, past);
+    let is_takeover = leave.ignore_unfinished && !is_begun;
+    let rivals = rivals(&due, &others, past, is_takeover);
+    if !leave.again {
+        let is_cancelled = |it: &Other| past.is_cancelled(it.name) && it.is_unfinished(past);
+        let may_be_cancelled = others.all.iter().any(is_cancelled);
+        Problems::of(due.repeats(&others, &rivals, leave, is_takeover))
+            .refuse(|rows| Objection::Repeats { rows, is_begun, may_be_cancelled })?;
+    }
+    if !leave.ignore_unfinished {
+        ensure_no_payee_is_awaited(&due, &others, past)?;
+    } else if is_takeover && !leave.again {
+        ensure_takeover_spares_no_target(&due, &others, past, &rivals)?;
+    }
+    match plan.has_new_rows() {
+        true if past.gaps > 0 => Err(Objection::UnreadPages),
+        true if past.lost_plans > 0 => Err(Objection::LostPlans),
+        _ => Ok(rivals),
+    }
+}
+
+/// The open ids of the payouts that have yet to pay one of the addresses. A takeover may correct an
+/// address too, so for it an amount or a memo is enough.
+fn rivals(due: &Due, others: &Others, past: &Past, is_takeover: bool) -> BTreeSet<String> {
+    let amounts: HashSet<_> = due.rows().map(|(mark, _)| mark.units).collect();
+    let memos: HashSet<_> = due.rows().map(|(mark, _)| mark.memo).collect();
+    let is_alike =
+        |it: Mark| amounts.contains(&it.units) || (it.has_memo() && memos.contains(&it.memo));
+    let is_met = |it: Mark| due.to(&it.payee).next().is_some() || (is_takeover && is_alike(it));
+    let met = others.all.iter().filter(|other| other.rows(|id| past.is_open(id)).any(is_met));
+    let ids = met.flat_map(|other| &other.bookings).map(|it| &it.id);
+    ids.filter(|id| past.is_open(id)).cloned().collect()
+}
+
+fn ensure_no_payee_is_awaited(due: &Due, others: &Others, past: &Past) -> Result<(), Objection> {
+    let (mut problems, mut is_cancelled) = (BTreeMap::new(), false);
+    for other in &others.all {
+        let awaited: HashSet<_> = other.rows(|id| past.is_open(id)).map(|it| it.payee).collect();
+        let problem = match past.is_cancelled(other.name) {
+            true => format!("its address is in {}, which was cancelled", other.name),
+            false => format!("its address is still to be paid by {}", other.name),
+        };
+        for (_, row) in awaited.iter().flat_map(|payee| due.to(payee)) {
+            is_cancelled |= past.is_cancelled(other.name);
+            problems.insert(row.line, problem.clone());
+        }
+    }
+    Problems::of(problems).refuse(|rows| Objection::Unfinished { rows, is_cancelled })
+}
+
+/// The batches of a month with no year may be last year's, which would pass for ours.
+fn ensure_month_has_not_passed(plan: &Plan, past: &Past, others: &Others) -> Result<(), Objection> {
+    let booked = plan.batches.iter().filter(|batch| batch.place.is_some());
+    if let Some(began) = booked.clone().filter_map(|batch| batch.place).min()
+        && booked.clone().all(|it| it.is_paid)
+        && let Some(later) = others.months_since(&plan.payout, began)
+        // Each gap may hold a month, but none that follows a booking of the log.
+        && later + if began < past.imported { past.gaps } else { 0 } >= 2
+    {
+        return Err(Objection::MonthHasPassed {
+            payout: plan.payout.clone(),
+            is_certain: later >= 2,
+        });
+    }
+    Ok(())
+}
+
+/// To release 0.2.0 each file was a payout of its own, and one that it began may have left no trace.
+fn ensure_no_old_payout_continues(plan: &Plan, past: &Past) -> Result<(), Objection> {
+    let old = plan.batches.iter().filter(|it| it.place.is_some_and(|place| place < past.undated));
+    let lines = old.flat_map(Batch::present).map(|(_, row)| row.line);
+    Problems::of(lines.map(|line| (line, format!("it was paid by {}", plan.payout))))
+        .refuse(|rows| Objection::OfAnOldFile { rows })
+}
+
+/// A row that corrects every cell of another shares nothing with it, and would be paid beside it. So
+/// while a payout is spared, each row must stand for one that the takeover ends.
+fn ensure_takeover_spares_no_target(
+    due: &Due,
+    others: &Others,
+    past: &Past,
+    rivals: &BTreeSet<String>,
+) -> Result<(), Objection> {
+    let is_spared = |id: &String| past.is_open(id) && !rivals.contains(id);
+    let Some(spared) = others.all.iter().rfind(|it| it.rows(is_spared).next().is_some()) else {
+        return Ok(());
+    };
+    let ended = others.all.iter().flat_map(|it| it.rows(|id| rivals.contains(id)));
+    let problem = |line| (line, "it stands for no row that would be ended".to_owned());
+    Problems::of(due.strangers_to(ended.collect()).into_iter().map(problem))
+        .refuse(|rows| Objection::SparesAnother { spared: spared.name.clone(), rows })
+}

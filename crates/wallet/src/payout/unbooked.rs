@@ -1,0 +1,74 @@
+//! The payouts of releases up to 0.2.0, which booked nothing.
+//!
+//! Their batches' ids hold a digest of the `--id` and all the rows. So a guess at the name can be checked
+//! once every batch has paid, and not otherwise.
+
+use std::collections::HashMap;
+
+use thistle_money::NetworkId;
+use thistle_store::StoreError;
+
+use super::register::{Date, Unbooked};
+use super::rows::{Booking, Contents, Digest, Mark, Name};
+use crate::books::Books;
+use crate::payment::{Destination, Line};
+
+/// The batches of one file that paid with no booking.
+pub struct OldFile {
+    pub digest: Digest,
+    pub payout: Name,
+    pub batches: Vec<(Date, Booking)>,
+}
+
+impl OldFile {
+    /// Whether it may have any name, since it may lack batches.
+    pub fn is_nameless(&self) -> bool {
+        let sizes = self.batches.iter().map(|(_, it)| (&it.id, it.rows.len()));
+        matches!(self.payout, Name::Forgotten(_)) && !self.digest.is_whole_file(sizes)
+    }
+}
+
+fn contents(lines: &[Line], network: NetworkId) -> impl Iterator<Item = Contents<'_>> {
+    lines.iter().filter_map(move |line| match line.to {
+        Destination::Wallet(keys) => Some((keys.address(network), line.amount, &line.memo[..])),
+        Destination::Key(_) => None,
+    })
+}
+
+impl Books {
+    /// Each has its name if that is one of the `guesses`, or if a later release has booked a part of it.
+    pub(super) fn old_files(
+        &self,
+        network: NetworkId,
+        guesses: &[String],
+    ) -> Result<Vec<OldFile>, StoreError> {
+        let mut files: HashMap<Digest, Vec<(String, Unbooked)>> = HashMap::new();
+        for (id, unbooked) in self.unbooked()? {
+            if let Some(digest) = Digest::in_id(&id) {
+                files.entry(digest).or_default().push((id, unbooked));
+            }
+        }
+        let file = |(digest, batches): (Digest, Vec<(String, Unbooked)>)| {
+            let payout = self.payout_of_file(digest)?.unwrap_or_else(|| {
+                let rows = batches.iter().flat_map(|(_, it)| contents(&it.lines, network));
+                guess_name(digest, rows.collect(), guesses)
+            });
+            let booking = |(id, Unbooked { date, lines })| {
+                let mut rows: Vec<_> = contents(&lines, network).collect();
+                rows.sort();
+                let rows = rows.into_iter().map(|row| (Mark::of(row), 0)).collect();
+                (date, Booking { payout: payout.clone(), id, rows })
+            };
+            let batches = batches.into_iter().map(booking).collect();
+            Ok(OldFile { digest, payout, batches })
+        };
+        files.into_iter().map(file).collect()
+    }
+}
+
+fn guess_name(digest: Digest, mut rows: Vec<Contents>, guesses: &[String]) -> Name {
+    rows.sort();
+    let mut guesses = guesses.iter().map(|it| Some(&it[..])).chain([None]);
+    let found = guesses.find(|guess| Digest::of(*guess, &rows) == digest);
+    found.map_or(Name::Forgotten(digest), |id| Name::new(id, digest))
+}
