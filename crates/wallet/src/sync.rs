@@ -1,9 +1,11 @@
 //! A sync: a search, then the housekeeping that an online wallet does as it goes.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::search::Search;
 use crate::tending::MAX_MERGES;
+use crate::transfer::Transfer;
 use crate::{Kind, Wallet, WalletError};
 
 /// How long a sync waits for background work that shows no progress.
@@ -54,12 +56,18 @@ impl Wallet {
             search = Search::new(self);
             result = search.run().await;
         }
+        let tried = self.0.transfers.all();
         if result.is_ok() {
             self.merge_some_dust().await?;
             result = self.archive().await;
         }
         if result.is_ok() && search.has_left_notes() {
             result = Search::new(self).run().await.and(self.archive().await);
+        }
+        if result.is_ok() && !self.is_online() && !self.is_watch_only() {
+            // Taking the turn may have brought what another copy has just begun.
+            self.finish_transfers();
+            self.wait_while_progressing(|| Ok(self.untried_transfers(&tried))).await?;
         }
         self.durable().await?;
         result?;
@@ -103,6 +111,11 @@ impl Wallet {
             sequence = last.sequence;
         }
         Ok(received as u64)
+    }
+
+    fn untried_transfers(&self, tried: &[Rc<Transfer>]) -> u64 {
+        let is_tried = |it: &Rc<Transfer>| tried.iter().any(|tried| Rc::ptr_eq(tried, it));
+        self.0.transfers.all().iter().filter(|it| !is_tried(it)).count() as u64
     }
 
     /// One round only, so that a sync takes no longer however many coins there are.
