@@ -29,6 +29,7 @@ use crate::loss_scripts::{
     busy_and_deaf, crashed_out, flapper, forced_out, late_starter, lone_loss, long_copy, no_roster,
     short_outage,
 };
+use crate::owners::scripts::{lost_collector, lost_teller, rival_copies};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
     burnt_draw, forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw,
@@ -124,6 +125,9 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "unaware-holder", cast: 6, liar: 1, play: unaware_holder },
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },
     Script { name: "forgotten-dealers", cast: 7, liar: 1, play: forgotten_dealers },
+    Script { name: "wallet-rivals", cast: 4, liar: 3, play: rival_copies },
+    Script { name: "wallet-lost-teller", cast: 4, liar: 3, play: lost_teller },
+    Script { name: "wallet-lost-collector", cast: 4, liar: 3, play: lost_collector },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },

@@ -142,6 +142,7 @@ impl Shape {
             is_aged: script.cast == crate::age_scripts::CROWD,
             liars: 1,
             duels: 1,
+            owners: if script.name.starts_with(crate::owners::scripts::PREFIX) { 2 } else { 0 },
             ..Self::draw(1)
         }
     }

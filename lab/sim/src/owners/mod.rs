@@ -1,5 +1,7 @@
 //! People with real wallets, who pay each other, crash, restore backups and run second copies.
 
+pub mod scripts;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -13,6 +15,7 @@ use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, Wa
 use thistle_store::MemoryStore;
 use thistle_wallet::{
     Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport, Wallet,
+    WalletError,
 };
 use thistle_world::{Id, World};
 
@@ -50,6 +53,16 @@ struct Order {
     /// The copies that were told to pay it since they last started.
     attempts: Vec<(usize, Task<Result<Receipt, SendError>>)>,
     is_sent: bool,
+    /// It says whether the order had paid.
+    cancel: Option<Task<Result<bool, WalletError>>>,
+    is_stopped: bool,
+}
+
+impl Order {
+    fn new(from: usize, to: usize, amount: Amount, has_id: bool) -> Self {
+        let (attempts, cancel) = Default::default();
+        Self { from, to, amount, has_id, attempts, is_sent: false, cancel, is_stopped: false }
+    }
 }
 
 /// What any copy ever showed as received: to whom, how much, and with which memo.
@@ -187,14 +200,7 @@ impl Trial {
         let to = (from + self.random.random_range(1..count)) % count;
         let amount = Amount(self.random.random_range(1..=10 * Amount::TOKEN.0));
         let (number, has_id) = (self.owners.orders.len(), self.random.random());
-        self.owners.orders.push(Order {
-            from,
-            to,
-            amount,
-            has_id,
-            attempts: Vec::new(),
-            is_sent: false,
-        });
+        self.owners.orders.push(Order::new(from, to, amount, has_id));
         self.attempt(number, copy);
         // An impatient owner tries the same payment on another machine too.
         let twin = self
@@ -266,8 +272,10 @@ impl Trial {
     /// seed alone.
     pub fn finish_payments(&mut self) -> Checked {
         self.wait_until("unpaid", REPAIR_LIMIT, |trial| {
-            let is_open =
-                |order: &Order| order.attempts.iter().any(|(_, task)| !task.is_finished());
+            let is_open = |order: &Order| {
+                order.attempts.iter().any(|(_, task)| !task.is_finished())
+                    || order.cancel.as_ref().is_some_and(|task| !task.is_finished())
+            };
             trial
                 .owners
                 .orders
@@ -276,9 +284,16 @@ impl Trial {
                 .map(|number| format!("order {number} is still being sent"))
         })?;
         for (number, order) in self.owners.orders.iter_mut().enumerate() {
+            if let Some(had_paid) = order.cancel.take().and_then(|mut task| task.try_take()) {
+                require!("unpaid", had_paid.is_ok(), "cancel {number} failed: {had_paid:?}");
+                order.is_stopped = had_paid == Ok(false);
+                order.is_sent |= had_paid == Ok(true);
+            }
             for result in order.attempts.drain(..).filter_map(|(_, mut task)| task.try_take()) {
-                require!("unpaid", result.is_ok(), "order {number} failed: {result:?}");
-                order.is_sent = true;
+                let is_right =
+                    result.is_ok() || (order.is_stopped && result == Err(SendError::IdClosed));
+                require!("unpaid", is_right, "order {number} failed: {result:?}");
+                order.is_sent |= result.is_ok();
             }
         }
         self.balance_all()?;
@@ -287,9 +302,16 @@ impl Trial {
             self.balance_all()?;
         }
         let mut paid = 0;
-        for (number, Order { to, amount, is_sent, .. }) in self.owners.orders.iter().enumerate() {
+        for (number, Order { to, amount, is_sent, is_stopped, .. }) in
+            self.owners.orders.iter().enumerate()
+        {
             let times = self.owners.times_paid(number);
             require!("paid_twice", times <= 1, "order {number} was paid {times} times");
+            require!(
+                "false_cancel",
+                times == 0 || !is_stopped,
+                "order {number} paid after its cancel"
+            );
             let is_right = self
                 .owners
                 .credits
