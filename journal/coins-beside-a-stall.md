@@ -1,0 +1,26 @@
+# Coins beside a stall
+
+## The problem
+
+A tester killed 3 neighbours under a served wallet that paid 100 tiny amounts a second. That stalled 3% of the space, and 21, 80 and 95% of the balance stayed pending or frozen.
+A cell is listed only after 30 s. Meanwhile each payment moved the wallet's largest coin to a new key, and so rolled the same dice for most of its money some hundred times. Change was also spent before it was saved,
+so one stuck transaction took all its descendants along.
+
+## The choice
+
+The loss is about the stalled share times the value that moves, so move little.
+
+| Rule | Why |
+|---|---|
+| Pay from the smallest coin that suffices | The large ones stay at rest |
+| Cut change of over 256 times the payment into 16 | A wallet with one coin has small ones after a few payments. In a model of the tester's load the loss fell from 98% to 0.15%, or to 6% if the stall came before the first payment |
+| Spend change only once it is saved | No descendants. It costs a chain of change 3 round trips a link, where it took 1 |
+| Read each input's key and parents before a transaction of several | See below |
+
+The design had no last rule, and without it the log would have made a new bug of the same kind. A Prepare at each coin used to show which were silent, and the log has none.
+A merge of 16 coins, each with a key and a parent, meets a stall of 3% with a chance of 62%, and would tie up all 16 in an intent that cannot be taken back.
+A command asks for its single coin too, since that goes beside its Prepare. A running wallet does not: it would cost each payment the round trip that the log saves, to protect one small coin.
+
+## What was not done
+
+Merging only dust. A shop's equal coins would then never be merged, and its first large payment would wait for all the merges.
