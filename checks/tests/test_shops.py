@@ -23,12 +23,17 @@ class Trade(Story):
         self.order(MEMO, 10, 0, "k2")
         self.proof = {"amount": 10, "final": True}
         self.add("proof", {"owner": "ann", "order": f"{MEMO}+10"}, self.proof)
-        self.event = {"sequence": 1, "id": "e1", "type": "received", "memo": MEMO, "amount": 10, "key": "k2"}
-        self.event |= {"completes_invoice": True, "invoice": {"reference": "17", "status": "paid"}}
-        self.post = self.add(
-            "webhook", self.till(webhook_id="e1", signed=True, taken=True), {"events": [self.event]}
+        self.event: dict[str, Any] = {"sequence": 1, "id": "e1", "type": "received"}
+        self.event |= {"memo": MEMO, "amount": 10, "key": "k2"}
+        paid = {"reference": "17", "received": 10, "status": "paid"}
+        self.event |= {"completes_invoice": False, "invoice": paid}
+        self.completion = self.event | {"sequence": 2, "id": "paid", "type": "matched", "amount": 0}
+        self.completion |= {"completes_invoice": True}
+        self.post, _ = (
+            self.add("webhook", self.till(webhook_id=it["id"], signed=True, taken=True), {"events": [it]})
+            for it in (self.event, self.completion)
         )
-        self.listed = [dict(self.event)]
+        self.listed = [dict(self.event), dict(self.completion)]
         self.add("events", self.till(last=True), {"events": self.listed})
         self.cut = self.add("fault", {"no_quorum": False}, None)
         self.order("big", 25, 504)
@@ -98,9 +103,13 @@ class Trade(Story):
         )
         dead["end_s"] += 3 if is_collected else 1
 
-    def standby_posts(self, **changes: object) -> None:
-        about = self.till(folder="bob-copy", webhook_id=changes.get("id", "e1"), signed=True, taken=True)
-        self.add("webhook", about, {"events": [self.event | changes]})
+    def standby_posts(self, event: dict[str, Any], **changes: object) -> None:
+        event = event | changes
+        about = self.till(folder="bob-copy", webhook_id=event["id"], signed=True, taken=True)
+        self.add("webhook", about, {"events": [event]})
+
+    def terms_are_never_told(self) -> None:
+        self.listed.append(self.event | {"sequence": 3, "id": "e3", "key": "k9", "invoice": None})
 
     def deposit_names_no_account(self) -> None:
         self.add("account", self.till(reference="17"), {})
@@ -127,7 +136,7 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("balance_above", lambda t: t.served_balance("ann", 30)),
     ("balance_below", lambda t: t.served.update(spendable=0)),
     ("paid_twice", lambda t: t.order(MEMO, 10, 0, "k9")),
-    ("paid_twice", lambda t: t.listed.append(t.event | {"sequence": 2, "id": "e2", "key": "k9"})),
+    ("paid_twice", lambda t: t.listed.append(t.event | {"sequence": 3, "id": "e2", "key": "k9"})),
     ("paid_twice", Trade.id_is_minted_twice),
     ("paid_twice", lambda t: t.clash(0, 0)),
     ("paid_twice", lambda t: t.clash(409, 409)),
@@ -135,7 +144,7 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("event_id", lambda t: t.listed[0].update(id="e2")),
     ("event_id", lambda t: t.listed[0].update(type="sent")),
     ("event_list", lambda t: t.listed[0].update(sequence=2)),
-    ("event_list", lambda t: t.listed.append(t.event | {"sequence": 2})),
+    ("event_list", lambda t: t.listed.append(t.event | {"sequence": 3})),
     ("webhook", lambda t: t.post["about"].update(taken=False)),
     ("webhook", lambda t: t.post["about"].update(signed=False)),
     ("finality", lambda t: t.bobs.clear()),
@@ -149,19 +158,26 @@ BREAKS: list[tuple[str, Callable[[Trade], object]]] = [
     ("cancel_pays", Trade.timely_cancel_is_forgotten),
     ("untold", lambda t: t.order("big", 25, 1).update({"error": NOTHING_TO_SEND})),
     ("swallowed", lambda t: t.pay_beside_listed_cell(is_collected=False)),
-    ("delivery", lambda t: t.event.update(completes_invoice=False)),
-    ("delivery", lambda t: t.listed[0].update(completes_invoice=False, invoice=None)),
-    ("delivery", lambda t: t.standby_posts(id="e2")),
+    ("delivery", lambda t: t.completion.update(completes_invoice=False)),
+    ("delivery", lambda t: t.listed.pop()),
+    ("delivery", lambda t: t.listed[0].update(completes_invoice=True)),
+    ("delivery", lambda t: t.standby_posts(t.completion, id="paid-again")),
     ("delivery", Trade.deposit_names_no_account),
-    ("event_meaning", lambda t: t.standby_posts(completes_invoice=False)),
-    ("event_meaning", lambda t: t.listed.append({"sequence": 2, "id": "e2", "type": "sent", "key": "k9"})),
+    ("event_id", lambda t: t.standby_posts(t.completion, id="paid-again")),
+    ("event_meaning", lambda t: t.standby_posts(t.completion, completes_invoice=False)),
+    ("event_meaning", lambda t: t.standby_posts(t.event, completes_invoice=True)),
+    ("event_meaning", lambda t: t.standby_posts(t.event, invoice={"reference": "18"})),
+    ("event_meaning", lambda t: t.standby_posts(t.completion, invoice={"reference": "17", "status": "open"})),
+    ("event_meaning", lambda t: t.event["invoice"].update(received=20)),
+    ("event_meaning", Trade.terms_are_never_told),
+    ("event_meaning", lambda t: t.listed.append({"sequence": 3, "id": "e2", "type": "sent", "key": "k9"})),
     ("paid_twice", lambda t: t.add("wages", {"owed": [["", 1]]}, [{"memo": "", "amount": 1}] * 2)),
     ("row_unpaid", lambda t: t.add("wages", {"owed": [["", 1]] * 2}, [{"memo": "", "amount": 1}])),
     ("invoice", lambda t: t.invoice(0, "open")),
     ("invoice", lambda t: t.invoice(0, "unknown")["answer"].update(amount=11)),
     ("invoice", lambda t: t.made["answer"].update(received=10, status="paid")),
     ("invoice", lambda t: t.add("invoice", t.till(reference="17"), None, 404)),
-    ("invoice", lambda t: t.listed[0].update(completes_invoice=False)),
+    ("invoice", lambda t: t.listed[1].update(completes_invoice=False)),
     ("money_made", lambda t: t.event.update(amount=11)),
     ("honest_burn", lambda t: t.event.update(type="lost")),
     ("key_reuse", Trade.fresh_address_repeats),
@@ -193,7 +209,8 @@ def test_answers_that_admit_what_they_do_not_know_break_nothing() -> None:
 
 def test_a_standby_may_post_an_event_again() -> None:
     trade = Trade()
-    trade.standby_posts(sequence=7)
+    trade.standby_posts(trade.event, sequence=7, invoice=None)
+    trade.standby_posts(trade.completion, sequence=8, key="k9")
     trade.add("account", trade.till(reference="17"), {})
     assert trade.rules() == set()
 

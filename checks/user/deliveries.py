@@ -5,13 +5,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import Any
 
-from user.answers import CALM_S
 from user.books import INVOICE, Books, name_of
 from verdict import Violation, Violations
 
 Event = dict[str, Any]
-SENT_PATIENCE_S = 120
-"""How long a server waits to learn whom another copy paid."""
 
 
 def paid_invoices(books: Books, owner: str) -> set[str]:
@@ -47,26 +44,41 @@ def deliveries(books: Books) -> Violations:
 
 
 def meanings(books: Books) -> Violations:
-    """An id says the same of its invoice in every copy, rebuild and restore."""
-    said: defaultdict[str, set[tuple[object, ...]]] = defaultdict(set)
-    for _, event in books.events():
-        invoice = event.get("invoice") or {}
-        said[event["id"]].add((invoice.get("reference"), event.get("completes_invoice")))
+    """An id completes an invoice in every copy, rebuild and restore, or in none. It names no other."""
+    said: defaultdict[str, set[object]] = defaultdict(set)
+    for entry, event in books.events():
+        said[event["id"]].add(event.get("completes_invoice"))
+        invoice = event.get("invoice")
+        if invoice and INVOICE + invoice["reference"] != event["memo"]:
+            yield Violation("event_meaning", f"{name_of(entry)} shows {event} with another's invoice")
+        if event.get("completes_invoice") and (invoice or {}).get("status") != "paid":
+            yield Violation("event_meaning", f"{name_of(entry)} completes what is not paid: {event}")
     for name in (name for name in said if len(said[name]) > 1):
-        yield Violation("event_meaning", f"{name} came with the invoices and completions {said[name]}")
+        yield Violation("event_meaning", f"{name} came with the completions {said[name]}")
+
+
+def totals(books: Books) -> Violations:
+    """An event's total is that of its list so far, and in the end one shows a paid invoice's whole sum."""
+    for entry in books.answers("events"):
+        received: Counter[str] = Counter()
+        told: dict[str, int] = {}
+        for event in (it for it in entry["answer"]["events"] if it["type"] in ("received", "matched")):
+            received[event["memo"]] += event["amount"]
+            if not (invoice := event.get("invoice")):
+                continue
+            told[event["memo"]] = invoice["received"]
+            # An earlier release's completion keeps its id, though rebuilt books may meet it before a part.
+            is_old = event["type"] == "received" and event["completes_invoice"]
+            if invoice["received"] != received[event["memo"]] and not is_old:
+                yield Violation("event_meaning", f"{name_of(entry)} shows {event} with a wrong total")
+        for memo in paid_invoices(books, entry["about"]["owner"]) if entry["about"].get("last") else ():
+            if told.get(memo, 0) < received[memo]:
+                yield Violation("event_meaning", f"{name_of(entry)} never shows all that {memo} has received")
 
 
 def withdrawals(books: Books) -> Violations:
-    """A `sent` event names its payment, unless its owner lost a folder, or a copy was away for too long."""
-    if any(fault["end_s"] - fault["start_s"] > SENT_PATIENCE_S - CALM_S for fault in books.faults):
-        return
-    losses = [e for e in books.record if e["kind"] == "restore" or "-backup" in e["about"].get("from", "")]
-    for entry in (entry for entry in books.answers("events") if entry["about"].get("last")):
-        owner = entry["about"]["owner"]
-        if owner in _hindered(books) or any(
-            loss["about"]["owner"] == owner and loss["start_s"] < entry["end_s"] for loss in losses
-        ):
-            continue
+    """A `sent` event names its payment, whichever copy paid and whatever became of that one."""
+    for entry in books.answers("events"):
         for event in entry["answer"]["events"]:
             if event["type"] == "sent" and not event.get("payment_id"):
                 yield Violation("event_meaning", f"{name_of(entry)} does not say what {event['id']} paid")
@@ -85,10 +97,4 @@ def _feeds(books: Books) -> dict[tuple[str, str], list[Event]]:
     return feeds
 
 
-def _hindered(books: Books) -> set[str]:
-    """The owners from whom a stalled cell may have hidden a page, and with it a payee."""
-    balances = books.answers("served_balance")
-    return {entry["about"]["owner"] for entry in balances if entry["answer"].get("has_stalled_records")}
-
-
-RULES = [deliveries, meanings, withdrawals]
+RULES = [deliveries, meanings, totals, withdrawals]

@@ -8,7 +8,9 @@ from verdict import Violation, Violations
 
 
 def _subject(event: dict[str, Any]) -> tuple[str, str]:
-    return event["type"], event["memo"] if event["type"] == "matched" else event["key"]
+    if event["type"] == "matched":
+        return "completion" if event["completes_invoice"] else "late terms", event["memo"]
+    return event["type"], event["key"]
 
 
 def ids(books: Books) -> Violations:

@@ -281,7 +281,7 @@ class Market:
         wait_for(f"{till.holder.folder} to have a complete balance with nothing pending", is_complete)
 
     def _allow_completions(self, till: Till, due: set[str]) -> None:
-        """They wait for the archive. The rules name any that has not come by then."""
+        """A copy may have to read the log for their terms. The rules name any that has not come by then."""
         end_s = time.monotonic() + CALM_S
         while not due <= completed(till.events() or []).keys() and time.monotonic() < end_s:
             time.sleep(0.5)

@@ -72,7 +72,7 @@ def lost_books(stage: Stage) -> None:
 
 
 def withdrawals(stage: Stage) -> None:
-    """Each copy meets the other's spends before it has read whom they paid."""
+    """Both copies pay at once, and each tells whom the other paid."""
     tills, payee = list(map(stage.market.serve, stage.open("withdrawer"))), stage.open_empty("withdrawn")
 
     def pay(number: int) -> None:

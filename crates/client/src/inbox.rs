@@ -1,15 +1,18 @@
 //! Leaving notes in an inbox, and reading and clearing one's own.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::try_join_all;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 use thistle_money::{Address, Note};
-use thistle_protocol::Request;
 use thistle_protocol::inbox::{
     Clearance, Countersignature, Inbox, Keeper, NoteId, Pass, toll_subject,
 };
-use thistle_protocol::limits::{BASE_WORK, MAX_NOTE_IDS};
+use thistle_protocol::limits::{BASE_WORK, MAX_NOTE_IDS, MAX_NOTES_TAKEN};
+use thistle_protocol::{Reply, Request};
 
-use crate::tally::Progress;
+use crate::exchange::{Answer, Exchange};
+use crate::tally::{Progress, Tally};
 use crate::toll::Tolled;
 use crate::{Client, Error, listing};
 
@@ -75,6 +78,38 @@ impl Client {
         let mut unknown = listing::Unknown { notes: std::collections::BTreeMap::new(), is_known };
         listing::run(self, self.pass(inbox), &mut unknown).await?;
         Ok(unknown.notes.into_values().collect())
+    }
+
+    /// Those of `ids` that an honest member holds. They include each that was acknowledged and is not
+    /// cleared, unless a member lies or has lost it. The cost does not depend on what else the inbox has.
+    pub async fn held_notes(
+        &self,
+        inbox: Access<'_>,
+        ids: &[NoteId],
+    ) -> Result<BTreeSet<NoteId>, Error> {
+        let (pass, quorum) = (self.pass(inbox), self.quorum());
+        let ask = async |ids: &[NoteId]| {
+            let mut exchange =
+                Exchange::start(self, Request::Take { pass, ids: ids.to_vec() }).await?;
+            let mut shown: Tally<BTreeSet<NoteId>> = Tally::new();
+            while shown.count(exchange.group()) < quorum.majority() {
+                match exchange.next().await? {
+                    Some(Answer { from, group, reply: Reply::Notes(notes) }) => {
+                        shown.insert(from.key, group, notes.iter().map(NoteId::of).collect())
+                    }
+                    Some(Answer { from, .. }) => exchange.reject(&from.key),
+                    None => {}
+                }
+            }
+            let holders = |id| shown.of(exchange.group()).filter(|it| it.contains(id)).count();
+            let held = ids.iter().filter(|id| holders(*id) >= quorum.witnesses());
+            Ok::<_, Error>(Vec::from_iter(held.copied()))
+        };
+        Ok(try_join_all(ids.chunks(MAX_NOTES_TAKEN).map(ask))
+            .await?
+            .into_iter()
+            .flatten()
+            .collect())
     }
 
     /// Drops any number of notes from the plain inbox.

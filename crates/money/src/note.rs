@@ -6,7 +6,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 
-use crate::{Amount, Origin, SpendError};
+use crate::{Amount, Origin, SpendError, Trail};
 
 /// The size of every note, so that size tells nothing.
 pub const NOTE_BYTES: usize = 1148;
@@ -109,6 +109,29 @@ impl Note {
         Ok(note)
     }
 
+    /// The same contents under another id, which `entropy` keeps the payer from foreseeing.
+    pub(crate) fn reseal(&self, scan: &SecretKey, entropy: [u8; 8]) -> Result<Note, NoteError> {
+        let (shared, mut contents) = self.decrypt(scan)?;
+        let mut plaintext = vec![0; NOTE_BYTES - HEADER_BYTES - sealed::OVERHEAD_BYTES];
+        let length = borsh::object_length(&contents).expect("the contents are small");
+        if length + entropy.len() > plaintext.len() {
+            // The trail is only a hint, and its depth is all the room that the largest origin leaves.
+            let depth = u32::from_le_bytes(std::array::from_fn(|position| entropy[position]));
+            contents.origin.trail = Trail { depth, landmarks: Vec::new() };
+        }
+        let mut padding = &mut plaintext[..];
+        contents.serialize(&mut padding).map_err(|_| NoteError::Malformed)?;
+        padding.iter_mut().zip(entropy).for_each(|(byte, random)| *byte = random);
+        let mut note = self.clone();
+        let key = note_key(&shared, &self.ephemeral());
+        note.0[HEADER_BYTES..].copy_from_slice(&sealed::seal(&key, &plaintext));
+        Ok(note)
+    }
+
+    fn ephemeral(&self) -> PublicKey {
+        PublicKey(std::array::from_fn(|position| self.0[1 + position]))
+    }
+
     pub(crate) fn version(&self) -> Result<NoteVersion, NoteError> {
         match self.0[0] {
             0 => Err(NoteError::NotOurs),
@@ -120,7 +143,7 @@ impl Note {
 
     /// The secret shared with the payer, and the unchecked contents.
     pub(crate) fn decrypt(&self, scan: &SecretKey) -> Result<(Hash, Contents), NoteError> {
-        let ephemeral = PublicKey(std::array::from_fn(|position| self.0[1 + position]));
+        let ephemeral = self.ephemeral();
         let shared = scan.shared(&ephemeral).ok_or(NoteError::NotOurs)?;
         let plaintext =
             sealed::open(&note_key(&shared, &ephemeral), &self.trimmed()[HEADER_BYTES..])

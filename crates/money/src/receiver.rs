@@ -59,6 +59,11 @@ impl Receiver {
         Ok(Received { coin, parents, memo: contents.memo, version })
     }
 
+    /// Another note of the same payment. An inbox takes it although it has cleared `note`.
+    pub fn reseal(&self, note: &Note, entropy: [u8; 8]) -> Result<Note, NoteError> {
+        note.reseal(&self.scan, entropy)
+    }
+
     /// The one-time key that `tweak` makes of this address.
     pub fn key(&self, tweak: &Hash) -> OneTimeKey {
         OneTimeKey(self.spend.tweaked(tweak).expect("the spend key is a curve point"))

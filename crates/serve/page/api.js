@@ -5,7 +5,7 @@
  * @typedef {{ access: "full" | "receive", address: string, watch_only: boolean, run: string, last_event: number, complete: boolean }} Status
  * @typedef {{ spendable: bigint, pending: bigint, frozen: bigint, complete: boolean, has_stalled_records: boolean }} Balance
  * @typedef {{ unix_ms: number, memo: string, amount: bigint, to?: string | null }} Transfer
- * @typedef {Transfer & { type: "received" | "matched" | "sent" | "named" | "lost", key: string, payment_id?: string | null }} WalletEvent
+ * @typedef {Transfer & { type: "received" | "matched" | "sent" | "named" | "lost", key: string, payment_id?: string | null, completes_invoice?: boolean }} WalletEvent
  * @typedef {Transfer & { id: string, recipients: number, reason: string }} Terms
  * @typedef {Terms & { waiting: string }} Order
  * @typedef {Terms & { refusal: string | null }} RefusedOrder

@@ -48,7 +48,8 @@ export function row(style, name, amount, { unix_ms, memo, to }, facts) {
 function eventRow(event) {
   const { type, amount, key, payment_id, to } = event;
   const facts = { ...(type === "sent" && !to && { To: "Not known to this copy of the wallet" }), Id: payment_id, Key: key };
-  return row(type, NAMES[type], amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
+  const name = type === "matched" && event.completes_invoice ? "Invoice paid" : NAMES[type];
+  return row(type, name, amount ? `${SIGNS[type]}${toTokens(amount)}` : "", event, facts);
 }
 
 /**

@@ -5,6 +5,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
+use thistle_wallet::Wallet;
 
 use crate::access::{Access, Owner};
 use crate::failure::{Code, Failure};
@@ -12,6 +13,8 @@ use crate::shop::{NETWORK_PATIENCE, Shop};
 use crate::{events, invoices, page, payments, proofs, requests};
 
 const MAX_BODY_BYTES: usize = 16 * 1024;
+/// Half the notes that an inbox takes at the base toll.
+const SYNC_DUE_PAYMENTS: u64 = 2048;
 
 pub(crate) fn router(shop: Shop) -> Router {
     page::routes()
@@ -52,6 +55,7 @@ pub(crate) fn router(shop: Shop) -> Router {
 
 async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
     let complete = shop.has_all_payments().await? && !shop.copied.borrow().holds_back;
+    let unlogged = shop.wallet.ask(Wallet::unlogged_payments).await??;
     let cursors = *shop.clerk.cursors.borrow();
     let webhook = shop
         .webhook_error
@@ -64,6 +68,8 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
         "run": hex::encode(shop.nonce),
         "last_event": cursors.last_event,
         "complete": complete,
+        "unlogged_payments": unlogged,
+        "needs_sync": unlogged >= SYNC_DUE_PAYMENTS,
         "webhook": webhook,
     })))
 }

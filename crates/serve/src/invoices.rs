@@ -156,7 +156,7 @@ async fn look_up(
     Ok(invoice.map(|invoice| Found { invoice, attachment }))
 }
 
-/// `Ok` if the wallet now has every invoice that any copy of it has archived.
+/// `Ok` if the wallet now has every invoice that any copy of it has logged.
 async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
     let read = shop
         .wallet
@@ -164,7 +164,7 @@ async fn read_archive(shop: &Shop) -> Result<Result<(), WalletError>, Failure> {
     Ok(read.await?.unwrap_or(Err(WalletError::Unavailable)))
 }
 
-/// Has the archive decide the terms of a reference that this server has no invoice for. No answer may
+/// Has the log decide the terms of a reference that this server has no invoice for. No answer may
 /// name them sooner, since another copy may be offering others.
 async fn agree_on(
     wallet: &Wallet,
@@ -172,10 +172,10 @@ async fn agree_on(
     offer: Vec<u8>,
     unanswered: &Mutex<HashSet<String>>,
 ) -> Result<(), WalletError> {
-    // A watch-only wallet has no say in the archive, and can only give way.
+    // A watch-only wallet has no say in the log, and can only give way.
     if wallet.is_watch_only() {
         match wallet.read_archive().await {
-            Ok(()) | Err(WalletError::UnreadPages) => {}
+            Ok(()) | Err(WalletError::UnreadPages | WalletError::Undecided) => {}
             Err(error) => return Err(error),
         }
     }
@@ -187,12 +187,12 @@ async fn agree_on(
     if wallet.is_watch_only() { Ok(()) } else { wallet.await_archived(&name).await }
 }
 
-/// The answer for a reference that is still unknown after this reading of the archive.
+/// The answer for a reference that is still unknown after this reading of the log.
 fn missing(archive: &Result<(), WalletError>) -> Failure {
     match archive {
         Ok(()) => Code::NotFound.because("no invoice has this reference"),
         Err(error) => Code::Unavailable.because(format!(
-            "this server has no such invoice, but could not read all of the archive: {error}"
+            "this server has no such invoice, but could not read all of the wallet's log: {error}"
         )),
     }
 }
@@ -230,7 +230,7 @@ pub(crate) async fn create(
             ))
         })
     };
-    // Writing the page is no look: another copy may have settled an early payment, and not archived it yet.
+    // Writing to the log is no look: another copy may have settled an early payment, and not logged it yet.
     let ((), has_all_payments) = try_join(agreement, shop.has_payments(Some(&reference))).await?;
     let found = look_up(&shop, &reference, left().max(NETWORK_PATIENCE)).await?;
     let found = found.ok_or_else(Failure::busy)?;

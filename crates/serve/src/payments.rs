@@ -6,7 +6,6 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
-use futures_util::future::join;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use thistle_client::Client;
@@ -131,32 +130,21 @@ pub(crate) async fn send(
     Ok(describe(&id, &receipt))
 }
 
-/// This copy's word on an id is certain only if it is paid or under way here. The rest is for its slot.
+/// This copy's word on an id is certain only if it is paid or under way here. The rest is for the log.
 async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Value>, Failure> {
-    let ask_network = async {
-        let slot = wallet.peek_id(id).await?;
-        if slot != IdPeek::MayBePaid {
-            return Ok((slot, None));
-        }
-        // The archive may bring the payee too, for a proof. The answer does not need it.
-        let archive = client.timeout(NETWORK_PATIENCE / 2, wallet.read_archive());
-        let (found, _) = join(wallet.find_receipt(id), archive).await;
-        Ok::<_, WalletError>((slot, found.ok().flatten()))
-    };
-    let (slot, found) = match wallet.order(id)? {
+    let logged = match wallet.order(id)? {
         OrderState::Paid(_)
         | OrderState::UnderWay(_)
         | OrderState::Refused(SendError::IdClosed) => None,
-        _ => client.timeout(NETWORK_PATIENCE, ask_network).await.and_then(Result::ok),
-    }
-    .unzip();
-    if let Some(receipt) = found.flatten() {
-        return Ok(describe(id, &receipt));
+        _ => client.timeout(NETWORK_PATIENCE, wallet.peek_id(id)).await.and_then(Result::ok),
+    };
+    if logged == Some(IdPeek::MayBePaid) {
+        client.timeout(NETWORK_PATIENCE, wallet.finish_payment(id)).await.transpose()?;
     }
     let unknown = |why: &str| {
         Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))
     };
-    match (wallet.order(id)?, slot) {
+    match (wallet.order(id)?, logged) {
         (OrderState::Paid(receipt), _) => Ok(describe(id, &receipt)),
         (OrderState::UnderWay(order), _) => {
             Err(unknown(&format!("the payment is under way, and {}", order.waiting)))
@@ -210,8 +198,8 @@ pub(crate) async fn cancel(
     let is_paid = match shop.wallet.with_patience(PATIENCE).cancel(&id).await {
         Err(Error::Send(SendError::Wallet(WalletError::UnreadPages))) => {
             return Err(Code::OutcomeUnknown.because(
-                "a payment with this id is stopped, as GET shows. But a stalled cell holds part of \
-                 the archive, where a payout of this name may be booked, and that is not",
+                "a payment with this id is stopped, as GET shows. But a stalled cell holds a page \
+                 of an earlier release, where a payout of this name may be booked, and that is not",
             ));
         }
         answer => answer.map_err(failure)?,

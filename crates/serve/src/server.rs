@@ -145,21 +145,20 @@ impl Server {
         let Self { folder, wallet, client, mut desk, clerk, copied, clerk_thread, runtime, .. } =
             self;
         let copier = Copier::new(&wallet, &client, &clerk, &copied);
-        let attached = copier.attach_awaited_invoices().await;
         wallet.go_online();
-        wallet.lease_next_place();
         let ended = tokio::select! {
             () = stop => Ok(()),
             () = clerk.stopped() => Ok(()),
             served = desk.serve(&wallet, &client) => {
                 Err(served.map_or_else(Into::into, |()| anyhow!("the HTTP server has stopped")))
             }
-            Err(error) = async { attached?; copier.run().await } => Err(error),
+            Err(error) = copier.run() => Err(error),
         };
         drop(desk);
         runtime.shutdown_timeout(STOP_PATIENCE);
-        // What is left goes to the archive at the next start.
-        wallet.while_archive_moves(wallet.await_archive()).await;
+        wallet.go_offline();
+        // What is left goes to the log at the next start.
+        let _ = wallet.archive().await;
         drop(clerk);
         let kept = clerk_thread
             .join()

@@ -60,11 +60,12 @@ impl Shop {
         self.has_copied(last_entry, NETWORK_PATIENCE).await
     }
 
-    /// Waits until the books have the wallet's chronicle as it is now, and its payments up to `last_entry`.
+    /// Waits until the books have the wallet's terms as it is now, and its payments up to `last_entry`.
     pub async fn has_copied(&self, last_entry: u64, patience: Duration) -> Result<bool, Failure> {
-        let last_fact = self.wallet.ask(Wallet::chronicle_length).await??;
+        let last_attachment = self.wallet.ask(Wallet::attachments_made).await?;
         let mut copied = self.copied.clone();
-        let level = copied.wait_for(|it| it.last_entry >= last_entry && it.last_fact >= last_fact);
+        let level = copied
+            .wait_for(|it| it.last_entry >= last_entry && it.last_attachment >= last_attachment);
         Ok(matches!(tokio::time::timeout(patience, level).await, Ok(Ok(_))))
     }
 }

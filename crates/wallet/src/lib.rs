@@ -67,6 +67,6 @@ pub use payment::{MAX_ID_BYTES, MAX_RECIPIENTS, Payee, Payment, Receipt, Recipie
 pub use payout::Cancelled;
 pub use proof::{PaymentProof, ProofError};
 pub use sync::SyncReport;
-pub use terms::{INVOICE_PREFIX, Past, Terms};
+pub use terms::{COMPLETED_PREFIX, Completion, INVOICE_PREFIX, Past, Terms};
 pub use uri::{PaymentUri, UriError};
 pub use wallet::{Config, Wallet};

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::future::{try_join, try_join_all, try_join4};
 use thistle_client::Watch;
 use thistle_money::Note;
 use thistle_protocol::Time;
@@ -58,9 +58,8 @@ impl Wallet {
         }
         self.wake();
         self.0.online.rounds.set(Some(self.spawn(async |wallet| {
-            try_join3(wallet.stay_up_to_date(), wallet.follow_holes(), wallet.learn_zones())
-                .await
-                .map(drop)
+            let (holes, notes) = (wallet.follow_holes(), wallet.keep_notes_posted());
+            try_join4(wallet.stay_up_to_date(), holes, wallet.learn_zones(), notes).await.map(drop)
         })));
         // A failure has stopped the wallet, which every later call reports.
         let _ = self.begin_online();

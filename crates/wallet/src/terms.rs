@@ -1,16 +1,23 @@
-//! An invoice's terms, as an attachment holds them.
+//! An invoice's terms, as an attachment holds them, and how releases before 0.5.0 completed it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::Amount;
+use thistle_money::{Amount, OneTimeKey};
 use thistle_store::StoreError;
 
-use crate::Attachment;
+use crate::migrate::OldLine;
+use crate::{Attachment, Wallet, WalletError};
 
 /// A payment belongs to an invoice if its memo is this and then the invoice's reference. That memo is also
 /// the name of the attachment that holds the invoice's terms.
 pub const INVOICE_PREFIX: &str = "invoice:";
 
-/// What an invoice asks for. The archive keeps these for ever, so their encoding must not change.
+/// With an invoice's memo, the name of an attachment that holds a [`Completion`] which the old pages do not show.
+pub const COMPLETED_PREFIX: &str = "completed:";
+
+/// Follows terms of the first format that do not count as made before all their payments.
+const COUNTS_FROM_ITS_PLACE: u8 = 0;
+
+/// What an invoice asks for. The log keeps these for ever, so their encoding must not change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     /// `None` takes deposits of any amount, for good.
@@ -27,7 +34,13 @@ impl Terms {
         borsh::to_vec(&self).expect("memory takes any encoding")
     }
 
-    /// Their maker's nonce, or a [`Past`], may follow them.
+    /// The attachment's value, for an invoice that only a server's books have.
+    pub fn to_late_value(self) -> Vec<u8> {
+        let past = self.is_of_first_format().then_some(COUNTS_FROM_ITS_PLACE);
+        self.to_bytes().into_iter().chain(past).collect()
+    }
+
+    /// Their maker's nonce, or a byte about their past, may follow them.
     pub fn of(attachment: &Attachment) -> Result<Self, StoreError> {
         BorshDeserialize::deserialize(&mut &attachment.value[..]).map_err(|error| {
             StoreError::Damaged(format!(
@@ -37,8 +50,8 @@ impl Terms {
         })
     }
 
-    /// Such terms reach the archive only at an upgrade, maybe long after their payments. See [`Past`].
-    pub fn is_of_first_format(self) -> bool {
+    /// Such terms left a server's books only at an upgrade, maybe long after their payments.
+    fn is_of_first_format(self) -> bool {
         self.created_unix_ms == 0
     }
 
@@ -48,20 +61,132 @@ impl Terms {
     }
 }
 
-/// What a server's books had told of an invoice that they archive long after it was made. It follows the
-/// terms, so that all books agree on which event completes the invoice. Release 0.3.0 wrote none.
+/// The event by which a release before 0.5.0 completed an invoice. The log keeps this encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Past {
-    /// Of the first format: no payment's event had completed it. It counts as made where the archive has
-    /// it, like any other.
-    Open,
-    /// Of the first format: one had. It counts as made before its payments, and no other event completes it.
-    Completed,
+pub enum Completion {
+    /// The `received` event of the payment to this key.
+    Payment(OneTimeKey),
+    /// The `matched` event of terms that came after their payments.
+    Terms,
 }
 
-impl Past {
-    /// What follows the terms in this attachment, unless that is a nonce or nothing.
-    pub fn of(attachment: &Attachment) -> Option<Self> {
-        borsh::from_slice::<(Terms, Self)>(&attachment.value).ok().map(|(_, past)| past)
+/// What releases before 0.5.0 made of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Past {
+    /// They did not complete it, or never knew it.
+    Open,
+    /// They completed it, and its event must keep that id.
+    Completed(Completion),
+    /// An old page that may tell has yet to be read.
+    Unknown,
+}
+
+/// What the old pages' lines under an invoice's name come to.
+fn completion_by(attachment: &Attachment, lines: &[OldLine]) -> Result<Past, StoreError> {
+    let terms = Terms::of(attachment)?;
+    let Some(Amount(due)) = terms.amount else { return Ok(Past::Open) };
+    let mut is_made = terms.is_of_first_format() && attachment.value != terms.to_late_value();
+    let mut received = 0_u64;
+    for line in lines {
+        let completion = match line {
+            OldLine::Terms => {
+                is_made = true;
+                Completion::Terms
+            }
+            OldLine::Payment { key, amount } => {
+                received = received.saturating_add(amount.0);
+                Completion::Payment(*key)
+            }
+        };
+        if is_made && received >= due {
+            return Ok(Past::Completed(completion));
+        }
+    }
+    Ok(Past::Open)
+}
+
+impl Wallet {
+    /// The past of the invoice with this memo. It is the same at every copy that has read the log.
+    pub fn past_of_invoice(&self, memo: &str) -> Result<Past, WalletError> {
+        if let Some(mark) = self.attachment(&format!("{COMPLETED_PREFIX}{memo}"))? {
+            return Ok(borsh::from_slice(&mark.value).map_or(Past::Unknown, Past::Completed));
+        }
+        let attachment = self.attachment(memo)?;
+        // A customer's account may have any number of lines, and nothing completes it.
+        let is_account = match &attachment {
+            Some(attachment) => Terms::of(attachment)?.amount.is_none(),
+            None => self.is_imported()? && self.old_gaps()? == 0,
+        };
+        if is_account {
+            return Ok(Past::Open);
+        }
+        Ok(match (self.old_lines(memo)?, attachment) {
+            (None, _) => Past::Unknown,
+            (Some(_), None) => Past::Open,
+            (Some(lines), Some(attachment)) => completion_by(&attachment, &lines)?,
+        })
+    }
+
+    /// Tells every copy how a server's books completed this invoice before 0.5.0, unless the old pages name a
+    /// payment. A shop knows every payment's id, so that event cannot have it deliver again.
+    pub fn share_completion(&self, memo: &str, completion: Completion) -> Result<(), WalletError> {
+        match self.past_of_invoice(memo)? {
+            Past::Completed(Completion::Payment(_)) => Ok(()),
+            Past::Completed(known) if known == completion => Ok(()),
+            _ => {
+                let value = borsh::to_vec(&completion).expect("memory takes any encoding");
+                self.attach(format!("{COMPLETED_PREFIX}{memo}"), value).map(drop)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use thistle_crypto::PublicKey;
+
+    use super::*;
+
+    fn key(number: u8) -> OneTimeKey {
+        OneTimeKey(PublicKey([number; 32]))
+    }
+
+    /// Three payments of 5, with the terms after `made_after` of them, if a page has those.
+    fn past(value: Vec<u8>, made_after: Option<usize>) -> Past {
+        let payment = |number| OldLine::Payment { key: key(number), amount: Amount(5) };
+        let mut lines = Vec::from_iter((0..3).map(payment));
+        made_after.into_iter().for_each(|place| lines.insert(place, OldLine::Terms));
+        let attachment = Attachment { name: String::new(), value, is_archived: true };
+        completion_by(&attachment, &lines).unwrap()
+    }
+
+    #[test]
+    fn the_old_pages_complete_an_invoice_by_the_first_line_that_leaves_it_made_and_covered() {
+        let terms = |amount, created_unix_ms| Terms { amount, lifetime_s: None, created_unix_ms };
+        let (dated, undated) = (terms(Some(Amount(10)), 1), terms(Some(Amount(10)), 0));
+        let [by_second, by_terms] =
+            [Completion::Payment(key(1)), Completion::Terms].map(Past::Completed);
+        for (value, made_after, expected) in [
+            (dated.to_bytes(), Some(0), by_second),
+            (dated.to_bytes(), Some(1), by_second),
+            (dated.to_bytes(), Some(2), by_terms),
+            (dated.to_bytes(), None, Past::Open),
+            (terms(Some(Amount(16)), 1).to_bytes(), Some(0), Past::Open),
+            (terms(None, 1).to_bytes(), Some(0), Past::Open),
+            // As 0.3.0 archived the first format, and 0.4.0 a completed and an open invoice of it.
+            (undated.to_bytes(), Some(3), by_second),
+            ([undated.to_bytes(), vec![1]].concat(), Some(3), by_second),
+            ([undated.to_bytes(), vec![0]].concat(), Some(3), by_terms),
+            (undated.to_late_value(), None, Past::Open),
+        ] {
+            assert_eq!(past(value.clone(), made_after), expected, "{value:?} {made_after:?}");
+        }
+    }
+
+    #[test]
+    fn a_logged_completion_is_pinned() {
+        let encode = |completion: Completion| borsh::to_vec(&completion).unwrap();
+        assert_eq!(encode(Completion::Payment(key(7))), [&[0][..], &[7; 32]].concat());
+        assert_eq!(encode(Completion::Terms), [1]);
     }
 }

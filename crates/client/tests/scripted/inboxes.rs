@@ -69,6 +69,18 @@ fn a_note_that_one_honest_member_of_the_majority_holds_is_listed() {
 }
 
 #[test]
+fn a_note_counts_as_held_only_if_more_members_show_it_than_can_lie() {
+    let (mut stage, ..) = warm();
+    let mut members = holders(&mut stage);
+    members[5..].iter_mut().for_each(|member| member.is_down = true);
+    members[..2].iter_mut().for_each(|member| give(member, 0..40));
+    give(members[2], 20..40);
+    let asked = Vec::from_iter(ids(0..50));
+    let held = stage.run(async move |client| client.held_notes((&inbox()).into(), &asked).await);
+    assert_eq!(held.unwrap(), ids(20..40));
+}
+
+#[test]
 fn liars_with_endless_pages_or_notes_they_never_give_do_not_stall_a_listing() {
     let (mut stage, ..) = warm();
     let mut members = holders(&mut stage);

@@ -53,6 +53,24 @@ fn the_largest_transaction_and_the_longest_memo_fit_in_a_note() {
 }
 
 #[test]
+fn a_resealed_note_is_new_and_brings_the_same_coin_however_full_it_is() {
+    for (inputs, outputs, memo_bytes) in [(1, 1, 0), (MAX_INPUTS, MAX_OUTPUTS, MAX_MEMO_BYTES)] {
+        let world = World::new(&vec![(outputs / inputs) as u64; inputs]);
+        let rows = vec![world.to_bob(1, &"m".repeat(memo_bytes)); outputs];
+        let payment = world.alice.view().pay(world.network, &world.coins, &rows, &entropy(2));
+        let (first, bob) = (note(&payment.unwrap().paid[0]).clone(), world.bob.view());
+        let [second, third] = [1, 2].map(|it| bob.receiver(0).reseal(&first, [it; 8]).unwrap());
+        assert_eq!(BTreeSet::from([first.id(), second.id(), third.id()]).len(), 3);
+        let told = |note| {
+            let received = bob.open(note, &world.genesis).unwrap();
+            let settle = bob.settle(world.network, &received.coin, received.version).unwrap();
+            (received.coin.input, received.memo, settle.assembled.id())
+        };
+        assert_eq!(told(&second), told(&first));
+    }
+}
+
+#[test]
 fn the_deepest_genesis_proof_fits_in_a_note() {
     let world = World::new(&[1]);
     let delivery =

@@ -6,14 +6,15 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use thistle_money::{Amount, OneTimeKey, TxId, WalletAddress};
 use thistle_store::{Store, StoreError, StoreExt};
-use thistle_wallet::{Entry, Kind, Terms};
+use thistle_wallet::{Completion, Entry, Kind, Past};
 
-use super::invoices::Credit;
 use super::{Books, EVENT_IDS, EVENTS, MOST_SEARCHED};
-use crate::invoice::{Status, memo_of, reference_in};
+use crate::invoice::{Invoice, Status, memo_of, reference_in};
 
 /// What [`EVENT_IDS`] has for a `sent` event that does not say whom it paid.
 const UNNAMED: &[u8] = &[1];
+/// And for a payment that its invoice has counted, and whose event waits for an old page.
+const HELD: &[u8] = &[2];
 
 #[derive(Serialize)]
 struct Event {
@@ -35,7 +36,7 @@ enum EventKind {
         invoice: Option<Progress>,
         completes_invoice: bool,
     },
-    /// An invoice was made after payments with its memo. It moves no money.
+    /// An invoice is covered, or its terms came after payments with its memo. It moves no money.
     Matched {
         invoice: Progress,
         completes_invoice: bool,
@@ -45,7 +46,7 @@ enum EventKind {
         to: Option<WalletAddress>,
         transaction: TxId,
     },
-    /// A `sent` event lacked its payee, which the archive has since given. It moves no money.
+    /// A `sent` event lacked its payee, which an old page has since given. It moves no money.
     Named {
         payment_id: Option<String>,
         to: Option<WalletAddress>,
@@ -62,8 +63,8 @@ struct Progress {
     status: Status,
 }
 
-impl From<Credit> for Progress {
-    fn from(Credit { invoice, .. }: Credit) -> Self {
+impl From<Invoice> for Progress {
+    fn from(invoice: Invoice) -> Self {
         let status = invoice.progress();
         let (amount, received) = (invoice.terms.amount, invoice.received);
         Self { reference: invoice.reference, amount, received, status }
@@ -150,36 +151,59 @@ pub(crate) struct History {
     next: Option<u64>,
 }
 
+fn received_id(key: OneTimeKey) -> String {
+    format!("received-{key}")
+}
+
+fn hashed_id(prefix: &str, name: &impl BorshSerialize) -> String {
+    let name = borsh::to_vec(name).expect("memory takes it");
+    format!("{prefix}-{}", hex::encode(Sha256::digest(name)))
+}
+
 impl Books {
-    /// Makes an event of `entry` and credits its invoice, unless that was done before.
-    pub fn record(&mut self, entry: Entry) -> Result<(), StoreError> {
+    /// Makes an event of `entry` and credits its invoice, unless that was done before. `past` is that
+    /// invoice's. Returns false if the event has to wait until that is known.
+    pub fn record(&mut self, entry: Entry, past: Past) -> Result<bool, StoreError> {
         let key = entry.key;
         let id = match entry.kind {
-            Kind::Received { .. } => format!("received-{key}"),
+            Kind::Received { .. } => received_id(key),
             Kind::Sent { .. } => format!("sent-{key}"),
             Kind::Lost => format!("lost-{key}"),
         };
-        match self.store.get(EVENT_IDS, id.as_bytes())? {
-            Some(mark) if mark == UNNAMED => return self.record_name(entry),
-            Some(_) => return Ok(()),
-            None => {}
-        }
-        let Entry { unix_ms, amount, key, memo, .. } = entry;
-        let kind = match entry.kind {
-            Kind::Received { .. } => {
-                let credit = reference_in(&memo).map(|it| self.credit(it, amount, key));
-                let credit = credit.transpose()?.flatten();
-                let completes_invoice = credit.as_ref().is_some_and(|credit| credit.completes);
-                EventKind::Received { invoice: credit.map(Progress::from), completes_invoice }
+        let is_counted = match self.store.get(EVENT_IDS, id.as_bytes())? {
+            Some(mark) if mark == UNNAMED => return self.record_name(entry).map(|()| true),
+            Some(mark) if mark == HELD => true,
+            Some(_) => return Ok(true),
+            None => false,
+        };
+        let Entry { unix_ms, amount, memo, kind, .. } = entry;
+        let is_received = matches!(kind, Kind::Received { .. });
+        let reference = reference_in(&memo).filter(|_| is_received).map(str::to_owned);
+        let kind = match (kind, &reference) {
+            (_, Some(reference)) => {
+                if !is_counted {
+                    self.credit(reference, amount, key)?;
+                }
+                if past == Past::Unknown && self.may_complete(reference)? {
+                    self.store.put(EVENT_IDS, id.as_bytes(), HELD.to_vec());
+                    return Ok(false);
+                }
+                let is_old_completion = past == Past::Completed(Completion::Payment(key));
+                let (invoice, completes_invoice) = self.tell(reference, is_old_completion)?;
+                EventKind::Received { invoice: invoice.map(Progress::from), completes_invoice }
             }
-            Kind::Sent { transaction, to, id } => {
+            (Kind::Received { .. }, None) => {
+                EventKind::Received { invoice: None, completes_invoice: false }
+            }
+            (Kind::Sent { transaction, to, id }, None) => {
                 EventKind::Sent { payment_id: id, to, transaction }
             }
-            Kind::Lost => EventKind::Lost,
+            (Kind::Lost, None) => EventKind::Lost,
         };
         let sequence = self.cursors.last_event + 1;
         self.append(&Event { sequence, id, unix_ms, kind, amount, key, memo });
-        Ok(())
+        reference.map(|reference| self.complete_if_paid(&reference, past, unix_ms)).transpose()?;
+        Ok(true)
     }
 
     /// Tells the payee of a payment whose `sent` event, here or at another copy, lacked it.
@@ -198,29 +222,58 @@ impl Books {
         Ok(())
     }
 
-    pub(super) fn record_match(
+    /// The id of the event that completes an invoice with this past, if it is to be made now.
+    pub(super) fn completing_id(
+        &self,
+        invoice: &Invoice,
+        past: Past,
+    ) -> Result<Option<String>, StoreError> {
+        Ok(match past {
+            Past::Open => Some(hashed_id("paid", &(&self.owner, &invoice.reference))),
+            Past::Completed(Completion::Terms) => Some(self.match_id(invoice)),
+            // The payment's own event completes it, unless these books made that before they knew. A
+            // second event under that id is then the only one that no shop can deliver twice on.
+            Past::Completed(Completion::Payment(key)) => {
+                let id = received_id(key);
+                self.has_event(&id)?.then_some(id)
+            }
+            Past::Unknown => None,
+        })
+    }
+
+    /// Tells of terms that came after payments, and that those do not cover.
+    pub(super) fn record_late_terms(
         &mut self,
-        credit: Credit,
+        invoice: Invoice,
         key: OneTimeKey,
     ) -> Result<(), StoreError> {
-        let (terms, memo) = (credit.invoice.terms, memo_of(&credit.invoice.reference));
-        let id = self.match_id(&credit.invoice.reference, terms);
+        let (id, unix_ms) = (self.match_id(&invoice), invoice.terms.created_unix_ms);
         if !self.has_event(&id)? {
-            let kind =
-                EventKind::Matched { completes_invoice: credit.completes, invoice: credit.into() };
-            let (sequence, unix_ms) = (self.cursors.last_event + 1, terms.created_unix_ms);
-            self.append(&Event { sequence, id, unix_ms, kind, amount: Amount::ZERO, key, memo });
+            self.record_match(id, invoice, key, unix_ms);
         }
         Ok(())
     }
 
-    fn match_id(&self, reference: &str, terms: Terms) -> String {
-        let name = borsh::to_vec(&(&self.owner, memo_of(reference), terms.amount));
-        format!("matched-{}", hex::encode(Sha256::digest(name.expect("memory takes it"))))
+    /// It completes the invoice if that is paid.
+    pub(super) fn record_match(
+        &mut self,
+        id: String,
+        invoice: Invoice,
+        key: OneTimeKey,
+        unix_ms: u64,
+    ) {
+        let (sequence, memo) = (self.cursors.last_event + 1, memo_of(&invoice.reference));
+        let completes_invoice = invoice.progress() == Status::Paid;
+        let kind = EventKind::Matched { completes_invoice, invoice: invoice.into() };
+        self.append(&Event { sequence, id, unix_ms, kind, amount: Amount::ZERO, key, memo });
+    }
+
+    fn match_id(&self, invoice: &Invoice) -> String {
+        hashed_id("matched", &(&self.owner, memo_of(&invoice.reference), invoice.terms.amount))
     }
 
     fn has_event(&self, id: &str) -> Result<bool, StoreError> {
-        Ok(self.store.get(EVENT_IDS, id.as_bytes())?.is_some())
+        Ok(self.store.get(EVENT_IDS, id.as_bytes())?.is_some_and(|mark| mark != HELD))
     }
 
     fn append(&mut self, event: &Event) {

@@ -1,6 +1,6 @@
 //! The shop's own records: invoices with what they have received, and the event list.
 //!
-//! Both can be rebuilt from the wallet, which archives the history and each invoice's terms. They are
+//! Both can be rebuilt from the wallet, which logs the history and each invoice's terms. They are
 //! copied rather than served from it, since the wallet's store is a cache, and numbers its entries anew
 //! when it is rebuilt, while a shop relies on its cursor.
 
@@ -29,13 +29,12 @@ const TERMS: Table = Table(4);
 const TAKINGS: Table = Table(5);
 /// References, newest invoice first.
 const LISTED: Table = Table(6);
-/// References that no event names until the chronicle has their terms: those that the wallet holds back, and
-/// those of the first format that no payment's event had completed.
-const AWAITED: Table = Table(7);
-/// Reference to what it has received, with the payments whose events wait for an unread page.
-const FORESEEN: Table = Table(8);
+/// Only 0.4.0 wrote these, of invoices whose events waited for its archive.
+const RETIRED: [Table; 2] = [Table(7), Table(8)];
+/// Reference to the event by which these books completed it before 0.5.0.
+const OLD_COMPLETIONS: Table = Table(9);
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 
 /// The most records that one request looks at, so that no search holds up the events.
 const MOST_SEARCHED: usize = 2000;
@@ -70,12 +69,8 @@ impl Books {
             anyhow::ensure!(owner == books.owner, "they belong to another wallet; move them away");
         }
         // The first format had no head until its first event.
-        if version == 1 {
-            books.upgrade_first_format()?;
-        }
         if version < FORMAT_VERSION {
-            books.complete_paid_invoices(version == 1)?;
-            books.mark_unnamed_events()?;
+            books.upgrade(version)?;
             books.move_cursors(|_| {});
             books.sync()?;
         }

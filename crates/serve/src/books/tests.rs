@@ -2,7 +2,7 @@ use serde_json::{Value, json};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::{Amount, NetworkId, OneTimeKey};
 use thistle_store::DiskStore;
-use thistle_wallet::{Entry, Kind, Past, Seed, Terms, address_of};
+use thistle_wallet::{Completion, Entry, Kind, Past, Seed, Terms, address_of};
 
 use super::*;
 use crate::invoice::Invoice;
@@ -38,95 +38,222 @@ fn first_event() -> String {
     )
 }
 
-#[test]
-fn exactly_one_payment_completes_an_invoice_however_often_the_history_is_copied() {
-    let folder = tempfile::tempdir().unwrap();
-    let history = [(4, "invoice:a"), (9, "a"), (6, "invoice:a"), (1, "invoice:a"), (3, "invoice:")];
+/// The type and the id of each event that completes an invoice.
+fn completions(books: &Books) -> Vec<[String; 2]> {
+    let page = serde_json::to_value(books.page(0, 1000, true).unwrap()).unwrap();
+    let events = page["events"].as_array().unwrap().iter();
+    let told = |event: &Value| ["type", "id"].map(|it| event[it].as_str().unwrap().to_owned());
+    events.filter(|event| event["completes_invoice"] == true).map(told).collect()
+}
+
+/// Payments 0 to 2 of 5 each in this order, with the terms of 10 after `made_after` of them. It is all
+/// copied twice, as after a restart.
+fn sell(books: &mut Books, order: [u16; 3], made_after: usize, past: Past) {
     for _ in 0..2 {
-        let mut books = open(&folder, 1).unwrap();
-        books.adopt("a", terms(10)).unwrap();
-        for (key, (amount, memo)) in (0..).zip(history) {
-            books.record(received(key, amount, memo)).unwrap();
-        }
-        books.sync().unwrap();
-        let completes = field(&books.page(0, 100, false).unwrap(), "completes_invoice");
-        assert_eq!(completes, json!([false, false, true, false, false]));
-        assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(11));
-    }
-    assert!(open(&folder, 2).is_err_and(|error| error.to_string().contains("another wallet")));
-}
-
-#[test]
-fn one_event_completes_an_invoice_and_no_money_counts_twice_whenever_it_is_made() {
-    for made_after in 0..=3 {
-        let folder = tempfile::tempdir().unwrap();
-        let mut books = open(&folder, 1).unwrap();
-        for key in 0..4 {
-            if key == made_after {
-                books.adopt("a", terms(10)).unwrap();
+        for place in 0..=order.len() {
+            if place == made_after {
+                books.adopt("a", terms(10), past, 9).unwrap();
             }
-            books.record(received(key, 5, "invoice:a")).unwrap();
+            if let Some(number) = order.get(place) {
+                books.record(received(*number, 5, "invoice:a"), past).unwrap();
+            }
         }
-        let page = books.page(0, 100, true).unwrap();
-        let column = |name| field(&page, name).as_array().unwrap().clone();
-        assert_eq!(column("completes_invoice").iter().filter(|it| **it == true).count(), 1);
-        assert_eq!(column("amount").iter().filter_map(Value::as_u64).sum::<u64>(), 20);
-        assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(20));
     }
 }
 
+fn by_payment(number: u16) -> Past {
+    Past::Completed(Completion::Payment(received(number, 0, "").key))
+}
+
+fn id_of(number: u16) -> String {
+    format!("received-{}", received(number, 0, "").key)
+}
+
+/// Makes the books those of a release with this format, and opens them.
+fn upgraded(mut books: Books, folder: &tempfile::TempDir, version: u8) -> Books {
+    books.store.save(HEAD, b"head", &(version, &books.owner, books.cursors));
+    books.sync().unwrap();
+    drop(books);
+    open(folder, 1).unwrap()
+}
+
 #[test]
-fn terms_of_the_first_format_that_come_late_complete_the_invoice_unless_their_books_have() {
-    for (adopt, expected) in [
-        (Books::adopt as fn(&mut Books, &str, Terms) -> _, json!([false, true, false])),
-        (Books::adopt_completed, json!([false, false])),
-    ] {
+fn one_event_with_one_id_completes_an_invoice_in_whatever_order_a_copy_learns_of_it() {
+    let name = borsh::to_vec(&(address(1).to_string(), "a")).unwrap();
+    let paid = format!("paid-{}", hex::encode(<sha2::Sha256 as sha2::Digest>::digest(name)));
+    for (order, made_after) in
+        [[0, 1, 2], [2, 0, 1]].into_iter().flat_map(|it| (0..=3).map(move |at| (it, at)))
+    {
         let folder = tempfile::tempdir().unwrap();
         let mut books = open(&folder, 1).unwrap();
-        books.record(received(0, 10, "invoice:a")).unwrap();
-        adopt(&mut books, "a", terms(10)).unwrap();
-        books.record(received(1, 1, "invoice:a")).unwrap();
-        assert_eq!(field(&books.page(0, 9, true).unwrap(), "completes_invoice"), expected);
+        books.record(received(8, 10, "a"), Past::Open).unwrap();
+        books.record(received(9, 10, "invoice:"), Past::Open).unwrap();
+        sell(&mut books, order, made_after, Past::Open);
+        assert_eq!(completions(&books), [["matched", &paid]]);
+        let amounts = field(&books.page(2, 9, true).unwrap(), "amount");
+        assert_eq!(amounts.as_array().unwrap().iter().flat_map(Value::as_u64).sum::<u64>(), 15);
+        assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(15));
+        books.sync().unwrap();
+        drop(books);
+        assert!(open(&folder, 2).is_err_and(|error| error.to_string().contains("another wallet")));
     }
 }
 
 #[test]
-#[should_panic(expected = "no event completes it")] // Known bug: old-books-never-complete
-fn books_that_have_an_old_payment_get_an_event_that_completes_its_invoice() {
+fn terms_that_follow_a_part_are_told_and_complete_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let mut books = open(&folder, 1).unwrap();
-    books.record(received(0, 10, "invoice:a")).unwrap();
-    books.adopt_completed("a", terms(10)).unwrap();
-    let completes = field(&books.page(0, 9, true).unwrap(), "completes_invoice");
-    assert!(completes.as_array().unwrap().contains(&json!(true)), "no event completes it");
+    sell(&mut books, [0, 1, 2], 1, Past::Open);
+    let page = books.page(0, 9, true).unwrap();
+    let types = json!(["received", "matched", "received", "matched", "received"]);
+    assert_eq!(field(&page, "type"), types);
+    assert_eq!(field(&page, "completes_invoice"), json!([false, false, false, true, false]));
+    assert_eq!(field(&page, "invoice")[1]["status"], "underpaid");
 }
 
 #[test]
-fn a_foreseen_invoice_shows_its_money_at_once_and_gets_the_same_events_later() {
-    let made = Terms { created_unix_ms: 1, ..terms(10) };
-    for made_after in 0..=2 {
-        let lists = [true, false].map(|is_foreseen| {
+fn an_invoice_whose_terms_give_way_is_not_completed_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut books = open(&folder, 1).unwrap();
+    sell(&mut books, [0, 1, 2], 0, Past::Open);
+    books.adopt("a", terms(20), Past::Open, 9).unwrap();
+    books.record(received(3, 5, "invoice:a"), Past::Open).unwrap();
+    assert_eq!(completions(&books).len(), 1);
+}
+
+#[test]
+fn rebuilt_books_complete_an_old_invoice_under_its_old_id_in_any_order() {
+    let name = borsh::to_vec(&(address(1).to_string(), "invoice:a", Some(10_u64))).unwrap();
+    let matched = format!("matched-{}", hex::encode(<sha2::Sha256 as sha2::Digest>::digest(name)));
+    for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1]] {
+        for (past, expected) in [
+            (by_payment(1), ["received", &id_of(1)]),
+            (Past::Completed(Completion::Terms), ["matched", &matched]),
+        ] {
             let folder = tempfile::tempdir().unwrap();
             let mut books = open(&folder, 1).unwrap();
-            // The second round is a restart.
-            for round in 0..2 {
-                if is_foreseen {
-                    books.foresee("a", made, Amount(5)).unwrap();
-                    let received = books.invoice("a").unwrap().unwrap().received;
-                    assert_eq!(received, Amount([5, 15][round]));
-                }
-                for key in 0..3 {
-                    if key == made_after {
-                        books.adopt("a", made).unwrap();
-                    }
-                    books.record(received(key, 5, "invoice:a")).unwrap();
-                }
-            }
-            assert_eq!(past(&books), None);
-            serde_json::to_value(books.page(0, 9, true).unwrap()).unwrap()
-        });
-        assert_eq!(lists[0], lists[1]);
+            sell(&mut books, order, 0, past);
+            assert_eq!(completions(&books), [expected]);
+            let page = books.page(0, 9, true).unwrap();
+            let completes = field(&page, "completes_invoice");
+            let place = completes.as_array().unwrap().iter().position(|it| it == true).unwrap();
+            assert_eq!(field(&page, "invoice")[place]["status"], "paid");
+        }
     }
+}
+
+#[test]
+fn an_unknown_past_holds_back_events_but_no_sum_and_no_deposit() {
+    for (past, prefix) in [(by_payment(1), &*id_of(1)), (Past::Open, "paid-")] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        sell(&mut books, [0, 1, 2], 0, Past::Unknown);
+        books.adopt("b", Terms { amount: None, ..terms(0) }, Past::Unknown, 9).unwrap();
+        assert!(books.record(received(7, 1, "invoice:b"), Past::Unknown).unwrap());
+        assert!(!books.record(received(0, 5, "invoice:a"), Past::Unknown).unwrap());
+        assert_eq!(books.cursors.last_event, 1);
+        assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(15));
+
+        sell(&mut books, [0, 1, 2], 0, past);
+        let [[_, id]] = &completions(&books)[..] else { panic!("it is not completed once") };
+        assert!(id.starts_with(prefix), "{id}");
+        let amounts = field(&books.page(1, 9, true).unwrap(), "amount");
+        assert_eq!(amounts.as_array().unwrap().iter().flat_map(Value::as_u64).sum::<u64>(), 15);
+        assert_eq!(books.invoice("a").unwrap().unwrap().received, Amount(15));
+    }
+}
+
+#[test]
+fn books_that_have_an_old_payment_get_an_event_that_completes_its_invoice() {
+    // 0.4.0 took the terms, and the invoice for completed. Earlier releases lacked them.
+    for version in 1..=3 {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        books.record(received(0, 10, "invoice:a"), Past::Open).unwrap();
+        match version {
+            1 => books.store.delete(TAKINGS, b"a"),
+            2 => {}
+            _ => {
+                books.put_terms("a", terms(10));
+                books.store.save(TAKINGS, b"a", &(Amount(10), received(0, 0, "").key, true));
+            }
+        }
+        let mut books = upgraded(books, &folder, version);
+        for _ in 0..2 {
+            books.adopt("a", terms(10), by_payment(0), 9).unwrap();
+            books.record(received(0, 10, "invoice:a"), by_payment(0)).unwrap();
+        }
+        // Under another id, a shop that had heard the first server would deliver again.
+        assert_eq!(completions(&books), [["matched", &id_of(0)]], "no event completes it");
+        assert_eq!(field(&books.page(0, 9, true).unwrap(), "amount"), json!([10, 0]));
+    }
+}
+
+#[test]
+fn an_invoice_that_earlier_books_completed_is_not_completed_again_whatever_the_log_says() {
+    let pasts = [Past::Open, Past::Unknown, by_payment(0), Past::Completed(Completion::Terms)];
+    for (then, now) in pasts[2..].iter().flat_map(|then| pasts.map(|now| (*then, now))) {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        sell(&mut books, [0, 1, 2], 0, then);
+        books.move_cursors(|cursors| cursors.delivered = 2);
+        let (before, last_event) = (completions(&books), books.cursors.last_event);
+        let mut books = upgraded(books, &folder, 3);
+        assert_eq!(books.old_completion("a").unwrap().map(Past::Completed), Some(then));
+        sell(&mut books, [0, 1, 2], 0, now);
+        assert_eq!((books.cursors.last_event, books.cursors.delivered), (last_event, 2));
+        assert!(books.record(received(3, 5, "invoice:a"), now).unwrap());
+        assert_eq!(completions(&books), before);
+    }
+}
+
+#[test]
+fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
+    for has_completed in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = DiskStore::open(folder.path()).unwrap();
+        let event = first_event().replace("false", &has_completed.to_string());
+        store.save(FIRST_INVOICES, b"a", &(Amount(4), Amount(0)));
+        store.save(HEAD, b"head", &(1_u8, address(1).to_string(), [1_u64; 3]));
+        store.save(EVENTS, &1_u64.to_be_bytes(), &(1_u64, true, event));
+        store.sync().unwrap();
+        drop(store);
+        for _ in 0..2 {
+            let books = open(&folder, 1).unwrap();
+            let page = books.page(0, 9, false).unwrap();
+            let expected = if has_completed { json!([true]) } else { json!([false, true]) };
+            assert_eq!(field(&page, "completes_invoice"), expected, "no event completes it");
+            // Other books complete it under the same id, once they are told.
+            let past = Past::Completed(books.old_completion("a").unwrap().unwrap());
+            let other = tempfile::tempdir().unwrap();
+            let mut restored = open(&other, 1).unwrap();
+            restored.adopt("a", terms(4), past, 9).unwrap();
+            restored.record(received(0, 4, "invoice:a"), past).unwrap();
+            assert_eq!(completions(&restored), completions(&books));
+        }
+    }
+}
+
+/// Release 0.3.0 has counted an early payment of 0.2.0, and its archive has the invoice as made before that.
+#[test]
+fn a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_restored_books() {
+    let lists = [true, false].map(|is_upgraded| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = open(&folder, 1).unwrap();
+        if is_upgraded {
+            books.record(received(0, 10, "invoice:a"), Past::Open).unwrap();
+            books.put_terms("a", terms(10));
+            books = upgraded(books, &folder, 2);
+        }
+        books.adopt("a", terms(10), by_payment(0), 9).unwrap();
+        books.record(received(0, 10, "invoice:a"), by_payment(0)).unwrap();
+        assert_eq!(completions(&books).len(), 1);
+        books.events(0, 9).unwrap()
+    });
+    let mut known = std::collections::BTreeSet::new();
+    let facts = lists.iter().flatten().map(|event| event.facts().unwrap());
+    let new = facts.filter(|event| known.insert(event.id.clone()));
+    assert_eq!(new.filter(|event| event.completes_invoice).count(), 1);
 }
 
 #[test]
@@ -134,11 +261,11 @@ fn terms_that_were_made_twice_with_one_amount_make_no_event() {
     let folder = tempfile::tempdir().unwrap();
     let mut books = open(&folder, 1).unwrap();
     let made = |created_unix_ms| Terms { created_unix_ms, ..terms(10) };
-    books.adopt("a", made(2)).unwrap();
-    books.record(received(0, 10, "invoice:a")).unwrap();
-    books.adopt("a", made(1)).unwrap();
+    books.adopt("a", made(2), Past::Open, 9).unwrap();
+    books.record(received(0, 10, "invoice:a"), Past::Open).unwrap();
+    books.adopt("a", made(1), Past::Open, 9).unwrap();
     let all = books.invoices(None, 9, |_| true).unwrap().0;
-    assert_eq!((books.cursors.last_event, all.len(), all[0].terms), (1, 1, made(1)));
+    assert_eq!((books.cursors.last_event, all.len(), all[0].terms), (2, 1, made(1)));
 }
 
 #[test]
@@ -148,7 +275,7 @@ fn a_sent_event_that_lacked_its_payee_is_followed_by_one_that_names_it() {
     let (transaction, w) = (thistle_money::TxId(Hash([2; 32])), Some("w"));
     for (key, id) in [(0, None), (0, None), (1, w), (0, w), (0, w), (1, w), (0, None)] {
         let kind = Kind::Sent { transaction, to: None, id: id.map(str::to_owned) };
-        books.record(Entry { kind, ..received(key, 7, "") }).unwrap();
+        books.record(Entry { kind, ..received(key, 7, "") }, Past::Open).unwrap();
     }
     let page = books.page(0, 9, false).unwrap();
     assert_eq!(field(&page, "type"), json!(["sent", "sent", "named"]));
@@ -168,46 +295,16 @@ fn a_nameless_sent_event_of_an_earlier_release_is_named_after_the_upgrade() {
     };
     for entry in [sent(0, None), sent(1, Some("v"))] {
         let id = format!("sent-{}", entry.key);
-        books.record(entry).unwrap();
+        books.record(entry, Past::Open).unwrap();
         books.store.put(EVENT_IDS, id.as_bytes(), Vec::new());
     }
     books.store.save(HEAD, b"head", &(2_u8, &books.owner, books.cursors));
     books.sync().unwrap();
     drop(books);
     let mut books = open(&folder, 1).unwrap();
-    books.record(sent(0, Some("w"))).unwrap();
-    books.record(sent(1, Some("v"))).unwrap();
+    books.record(sent(0, Some("w")), Past::Open).unwrap();
+    books.record(sent(1, Some("v")), Past::Open).unwrap();
     assert_eq!(field(&books.page(0, 9, false).unwrap(), "payment_id"), json!([null, "v", "w"]));
-}
-
-/// What the books would archive of invoice `a`, beside its terms.
-fn past(books: &Books) -> Option<Past> {
-    let value = books.to_archive(&books.invoice("a").unwrap().unwrap()).unwrap();
-    Past::of(&thistle_wallet::Attachment { name: String::new(), value, is_archived: true })
-}
-
-#[test]
-fn upgraded_books_and_others_give_an_open_invoice_the_same_events_whenever_it_is_archived() {
-    for archived_after in 0..=3 {
-        let lists = [true, false].map(|is_upgraded| {
-            let folder = tempfile::tempdir().unwrap();
-            if is_upgraded {
-                let mut store = DiskStore::open(folder.path()).unwrap();
-                store.save(FIRST_INVOICES, b"a", &(Amount(10), Amount(0)));
-                store.sync().unwrap();
-            }
-            let mut books = open(&folder, 1).unwrap();
-            for key in 0..4 {
-                if key == archived_after {
-                    assert!(!is_upgraded || past(&books) == Some(Past::Open));
-                    books.adopt("a", terms(10)).unwrap();
-                }
-                books.record(received(key, 5, "invoice:a")).unwrap();
-            }
-            serde_json::to_value(books.page(0, 9, true).unwrap()).unwrap()
-        });
-        assert_eq!(lists[0], lists[1]);
-    }
 }
 
 #[test]
@@ -216,9 +313,11 @@ fn paging_reaches_every_event_and_every_invoice_once() {
     let mut books = open(&folder, 1).unwrap();
     for number in 1..=4500 {
         let created_unix_ms = u64::from(number / 3);
-        books.adopt(&number.to_string(), Terms { created_unix_ms, ..terms(2) }).unwrap();
+        books
+            .adopt(&number.to_string(), Terms { created_unix_ms, ..terms(2) }, Past::Open, 9)
+            .unwrap();
         let memo = if number % 4400 == 1 { "Rare Tea" } else { "coffee" };
-        books.record(received(number, number.into(), memo)).unwrap();
+        books.record(received(number, number.into(), memo), Past::Open).unwrap();
     }
     let search = |text: &str| {
         let (mut found, mut before) = (Vec::new(), Some(u64::MAX));
@@ -262,7 +361,7 @@ fn books_of_the_first_format_open_whole() {
     drop(store);
     for _ in 0..2 {
         let mut books = open(&folder, 1).unwrap();
-        books.record(received(0, 4, "invoice:a")).unwrap();
+        books.record(received(0, 4, "invoice:a"), Past::Open).unwrap();
         let all = books.invoices(None, 10, |_| true).unwrap().0;
         let all = Vec::from_iter(all.iter().map(|it| (&*it.reference, it.terms, it.received.0)));
         assert_eq!(all, [("a", terms(10), 4), ("b", terms(7), 0)]);
@@ -272,57 +371,11 @@ fn books_of_the_first_format_open_whole() {
 }
 
 #[test]
-fn an_upgrade_that_finds_an_invoice_paid_completes_it_unless_an_event_has() {
-    for has_completed in [false, true] {
-        let folder = tempfile::tempdir().unwrap();
-        let mut store = DiskStore::open(folder.path()).unwrap();
-        let event = first_event().replace("false", &has_completed.to_string());
-        store.save(FIRST_INVOICES, b"a", &(Amount(4), Amount(0)));
-        store.save(HEAD, b"head", &(1_u8, address(1).to_string(), [1_u64; 3]));
-        store.save(EVENTS, &1_u64.to_be_bytes(), &(1_u64, true, event));
-        store.sync().unwrap();
-        drop(store);
-        for _ in 0..2 {
-            let books = open(&folder, 1).unwrap();
-            assert_eq!(
-                past(&books),
-                Some(if has_completed { Past::Completed } else { Past::Open })
-            );
-            let page = books.page(0, 9, false).unwrap();
-            let expected = if has_completed { json!([true]) } else { json!([false, true]) };
-            assert_eq!(field(&page, "completes_invoice"), expected, "no event completes it");
-        }
-    }
-}
-
-/// Release 0.3.0 has counted an early payment of 0.2.0, and has archived the terms with no [`Past`].
-#[test]
-#[should_panic(expected = "another event completes it")] // Known bug: old-books-never-complete
-fn books_that_went_through_each_release_complete_an_invoice_as_restored_ones_do() {
-    let [upgraded, restored] = [true, false].map(|is_upgraded| {
-        let folder = tempfile::tempdir().unwrap();
-        let mut books = open(&folder, 1).unwrap();
-        if is_upgraded {
-            books.record(received(0, 10, "invoice:a")).unwrap();
-            books.put_terms("a", terms(10));
-            books.store.save(HEAD, b"head", &(2_u8, &books.owner, books.cursors));
-            books.sync().unwrap();
-            drop(books);
-            books = open(&folder, 1).unwrap();
-        }
-        books.adopt("a", terms(10)).unwrap();
-        books.record(received(0, 10, "invoice:a")).unwrap();
-        field(&books.page(0, 9, true).unwrap(), "completes_invoice")
-    });
-    assert_eq!(upgraded, restored, "another event completes it");
-}
-
-#[test]
 fn the_stored_format_is_pinned() {
     let folder = tempfile::tempdir().unwrap();
     let mut books = open(&folder, 1).unwrap();
-    books.adopt("a", terms(10)).unwrap();
-    books.record(received(0, 4, "invoice:a")).unwrap();
+    books.adopt("a", terms(10), Past::Open, 9).unwrap();
+    books.record(received(0, 4, "invoice:a"), Past::Open).unwrap();
     let stored = |table, key: &[u8]| books.store.get(table, key).unwrap().unwrap();
     assert_eq!(hex::encode(stored(TERMS, b"a")), "010a00000000000000000000000000000000");
     assert_eq!(hex::encode(stored(TAKINGS, b"a")), format!("04{}", "0".repeat(80)));
@@ -330,7 +383,7 @@ fn the_stored_format_is_pinned() {
     let head = stored(HEAD, b"head");
     assert_eq!(
         (head[0], hex::encode(&head[head.len() - 24..])),
-        (3, format!("01{}", "0".repeat(46)))
+        (4, format!("01{}", "0".repeat(46)))
     );
     assert_eq!(
         stored(EVENTS, &1_u64.to_be_bytes()),

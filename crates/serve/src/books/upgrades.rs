@@ -1,18 +1,39 @@
 //! Books of earlier releases.
 
-use std::collections::BTreeSet;
-
 use thistle_money::Amount;
 use thistle_store::{Store, StoreError, StoreExt};
-use thistle_wallet::Terms;
+use thistle_wallet::{Completion, Past, Terms};
 
 use super::events::Facts;
-use super::{AWAITED, Books, FIRST_INVOICES, MOST_SEARCHED, TERMS};
+use super::invoices::Takings;
+use super::{Books, FIRST_INVOICES, MOST_SEARCHED, OLD_COMPLETIONS, RETIRED, TAKINGS};
 use crate::invoice::reference_in;
+use crate::shop::unix_ms;
+
+/// The format of 0.4.0.
+const THIRD_FORMAT: u8 = 3;
 
 impl Books {
+    pub(super) fn upgrade(&mut self, version: u8) -> Result<(), StoreError> {
+        if version == 1 {
+            self.upgrade_first_format()?;
+        }
+        if version < THIRD_FORMAT {
+            self.mark_unnamed_events()?;
+        }
+        for table in RETIRED {
+            let mut keys = Vec::new();
+            self.store.scan(table, &[], &mut |key, _| {
+                keys.push(key.to_vec());
+                std::ops::ControlFlow::Continue(())
+            })?;
+            keys.iter().for_each(|key| self.store.delete(table, key));
+        }
+        self.note_completions(version)
+    }
+
     /// 0.1.0 and 0.2.0 kept an invoice as two amounts, and counted only later payments.
-    pub(super) fn upgrade_first_format(&mut self) -> Result<(), StoreError> {
+    fn upgrade_first_format(&mut self) -> Result<(), StoreError> {
         for (name, (amount, _)) in
             self.store.range::<(Amount, Amount)>(FIRST_INVOICES, &[], usize::MAX)?
         {
@@ -23,26 +44,33 @@ impl Books {
             self.store.delete(FIRST_INVOICES, &name);
         }
         self.visit_invoice_events(|books, reference, facts| {
-            books.credit(reference, facts.amount, facts.key).map(drop)
+            books.credit(reference, facts.amount, facts.key)
         })
     }
 
-    /// An invoice that is paid only with those earlier payments has had no event that completes it.
-    pub(super) fn complete_paid_invoices(
-        &mut self,
-        is_first_format: bool,
-    ) -> Result<(), StoreError> {
-        let mut completed = BTreeSet::new();
-        self.visit_invoice_events(|_, reference, facts| {
-            completed.extend(facts.completes_invoice.then(|| reference.to_owned()));
+    /// Earlier books took some invoices for completed that no event of theirs had.
+    fn note_completions(&mut self, version: u8) -> Result<(), StoreError> {
+        self.visit_invoice_events(|books, reference, facts| {
+            if facts.completes_invoice && books.old_completion(reference)?.is_none() {
+                let is_match = facts.id.starts_with("matched-");
+                let event =
+                    if is_match { Completion::Terms } else { Completion::Payment(facts.key) };
+                books.store.save(OLD_COMPLETIONS, reference.as_bytes(), &event);
+            }
             Ok(())
         })?;
-        for (name, _) in self.store.range::<Terms>(TERMS, &[], usize::MAX)? {
+        for (name, takings) in self.store.range::<Takings>(TAKINGS, &[], usize::MAX)? {
             let reference = String::from_utf8_lossy(&name);
-            if !completed.contains(&*reference) {
-                self.complete_if_paid(&reference)?;
-                if is_first_format {
-                    self.store.put(AWAITED, &name, Vec::new());
+            let is_completed = self.old_completion(&reference)?.is_some();
+            if is_completed != takings.is_completed {
+                self.store.save(TAKINGS, &name, &Takings { is_completed, ..takings });
+            }
+            // Payments that came before it may cover it. An upgrade to 0.4.0 gave that event this id.
+            if version < THIRD_FORMAT && !is_completed {
+                let (before, past) = (self.cursors.last_event, Past::Completed(Completion::Terms));
+                self.complete_if_paid(&reference, past, unix_ms())?;
+                if self.cursors.last_event > before {
+                    self.store.save(OLD_COMPLETIONS, &name, &Completion::Terms);
                 }
             }
         }

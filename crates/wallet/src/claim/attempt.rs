@@ -125,6 +125,7 @@ pub(super) async fn attempt(
     let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited && !has_loose_memo(received) {
         let unix_ms = wallet.unix_ms();
+        wallet.keep_note(paid.input.key, claim)?;
         wallet.write(|books| books.credit(received, coin, unix_ms, wallet.view_keys()))?;
         wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
         wallet.coins_changed();

@@ -8,6 +8,7 @@ mod dormant;
 mod handover;
 mod ledger;
 mod memos;
+mod repost;
 mod state;
 mod waiting;
 
@@ -26,6 +27,7 @@ use thistle_protocol::Time;
 use dormant::Dormant;
 pub use handover::treasury_delivery;
 use memos::Memos;
+use repost::Checks;
 pub(crate) use state::Claim;
 use state::Finding;
 use waiting::Waiting;
@@ -79,6 +81,7 @@ pub(crate) struct Claims {
     /// Of the open claims whose notes this run has opened.
     memos: RefCell<Memos>,
     dormant: Dormant,
+    checks: Checks,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
     /// The latest notes that have had an attempt, and those before them.
@@ -100,6 +103,7 @@ impl Claims {
             answered: RefCell::default(),
             memos: RefCell::default(),
             dormant: Dormant::default(),
+            checks: Checks::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
             log_readings: Cell::new(0),

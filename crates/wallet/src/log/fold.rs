@@ -96,6 +96,7 @@ impl Wallet {
 
     pub(crate) fn fold_income(&self, income: &Income) -> Result<(), WalletError> {
         let key = self.credit_income(income)?;
+        self.write(|books| books.forget_kept_note(&key))?;
         self.change(|books| books.log_income(&key))
     }
 

@@ -10,6 +10,12 @@ use crate::{Wallet, WalletError};
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record;
 
+#[allow(dead_code)]
+pub(crate) enum OldLine {
+    Terms,
+    Payment { key: thistle_money::OneTimeKey, amount: thistle_money::Amount },
+}
+
 impl Totals {
     /// The totals of a store of format 1 or 2.
     pub(crate) fn of_old_store(_store: &dyn thistle_store::Store) -> Result<Self, WalletError> {
@@ -61,8 +67,18 @@ impl Wallet {
     }
 
     /// Until then this copy appends nothing but what the importer does, and no balance is complete.
-    pub(crate) fn is_imported(&self) -> Result<bool, WalletError> {
+    pub fn is_imported(&self) -> Result<bool, WalletError> {
         Ok(true)
+    }
+
+    /// How many places that may hold an old page have yet to be read.
+    pub fn old_gaps(&self) -> Result<usize, WalletError> {
+        self.read(|books| Ok(books.old_doubts()?.unread))
+    }
+
+    /// What the old pages have under an invoice's name, in their order. `None` while that is not known.
+    pub(crate) fn old_lines(&self, _name: &str) -> Result<Option<Vec<OldLine>>, WalletError> {
+        Ok(Some(Vec::new()))
     }
 
     /// One attempt at the import, and at its gaps. It follows every reading of the log, and is called

@@ -133,8 +133,8 @@ impl Wallet {
         .await
     }
 
-    /// Gives the payment that a cancel came too late for some time to end.
-    pub(crate) async fn finish_payment(&self, id: &str) -> Result<(), WalletError> {
+    /// Gives a payment that the log has under this id, from any copy, some time to end.
+    pub async fn finish_payment(&self, id: &str) -> Result<(), WalletError> {
         if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
             let finished = async {
                 self.await_id(&transaction, id).await;

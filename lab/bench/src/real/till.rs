@@ -68,9 +68,9 @@ impl Till {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let (events, seen) = (self.next_events(10)?, Instant::now());
-            if let [event, rest @ ..] = &events[..] {
+            if let [payment, event, rest @ ..] = &events[..] {
                 let is_right = event["completes_invoice"] == true
-                    && event["amount"] == bill.amount
+                    && payment["amount"] == bill.amount
                     && event["invoice"]["reference"] == bill.reference;
                 let name = &bill.reference;
                 ensure!(is_right && rest.is_empty(), "for bill {name} the shop showed {events:?}");

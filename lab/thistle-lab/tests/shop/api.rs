@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::thread;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use thistle_bench::Api;
 use thistle_history::FaultKind;
 
@@ -73,21 +73,24 @@ fn an_invoice_is_paid_in_two_parts_and_the_receive_token_sees_nothing_go_out() {
     market.events(till, 1);
     assert_eq!(till.get(path).unwrap()["status"], "underpaid");
     let receipt = market.pay("whole", &invoice["uri"], 1000, "");
-    let events = market.events(till, 2);
+    let events = market.events(till, 3);
+    let told = |it: &Value| json!([it["type"], it["amount"], it["completes_invoice"]]);
     assert_eq!(
-        (&events[0]["completes_invoice"], &events[1]["completes_invoice"]),
-        (&json!(false), &json!(true))
+        Value::from_iter(events.iter().map(told)),
+        json!([["received", 400, false], ["received", 1000, false], ["matched", 0, true]])
     );
-    assert_eq!(
-        events[1]["invoice"],
-        json!({ "reference": "a/b &é?", "amount": 1000, "received": 1400, "status": "paid" })
-    );
-    assert_eq!(events[1]["key"], receipt["keys"][0]);
+    for event in &events[1..] {
+        assert_eq!(
+            event["invoice"],
+            json!({ "reference": "a/b &é?", "amount": 1000, "received": 1400, "status": "paid" })
+        );
+        assert_eq!(event["key"], receipt["keys"][0]);
+    }
 
     let refund = json!({ "id": "refund", "to": address(&market.customer), "amount": 400 });
     market.shop.full.post("/v1/payments", &refund).unwrap();
-    assert_eq!(market.events(&market.shop.full, 3)[2]["payment_id"], "refund");
-    assert_eq!(till.get("/v1/events").unwrap(), json!({ "events": events, "next": 3 }));
+    assert_eq!(market.events(&market.shop.full, 4)[3]["payment_id"], "refund");
+    assert_eq!(till.get("/v1/events").unwrap(), json!({ "events": events, "next": 4 }));
     assert_eq!(
         till.get("/v1/events?after=1&limit=1").unwrap(),
         json!({ "events": [events[1]], "next": 2 })
@@ -159,10 +162,10 @@ fn events_and_ids_outlive_a_restart_and_the_loss_of_the_wallets_store() {
     });
     market.await_balance(&market.shop, 95);
     assert_eq!(market.shop.full.post("/v1/payments", &refund).unwrap()["repeated"], true);
-    let after = market.events(&market.shop.full, 4);
+    let after = market.events(&market.shop.full, 5);
     assert_eq!(
-        (after.len(), &after[..2], &after[3]["completes_invoice"]),
-        (4, &before[..], &json!(true))
+        (after.len(), &after[..2], &after[4]["completes_invoice"]),
+        (5, &before[..], &json!(true))
     );
     assert_eq!(market.shop.full.get("/v1/invoices/a").unwrap()["received"], 100);
     assert_eq!(market.shop.full.token, token);

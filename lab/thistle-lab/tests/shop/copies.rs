@@ -8,13 +8,18 @@ use thistle_bench::{Api, Served};
 
 use crate::market::{Market, address};
 
-/// The events by id, without their numbers, once there are `count`.
+/// The events by id, once there are `count`, with what every copy says alike. Each has its own numbers, dates
+/// and running totals, and may have met another part of an invoice last.
 fn by_id(market: &Market, api: &Api, count: u64) -> BTreeMap<String, Value> {
-    let unnumbered = |mut event: Value| {
-        event["sequence"].take();
+    let shared = |mut event: Value| {
+        let is_match = event["type"] == "matched";
+        let fields = event.as_object_mut().unwrap();
+        for own in ["sequence", "unix_ms", if is_match { "key" } else { "invoice" }] {
+            fields.remove(own).unwrap();
+        }
         (event["id"].to_string(), event)
     };
-    market.events(api, count).into_iter().map(unnumbered).collect()
+    market.events(api, count).into_iter().map(shared).collect()
 }
 
 fn completions(events: &BTreeMap<String, Value>) -> usize {
@@ -55,14 +60,15 @@ fn rebuilt_books_and_a_restore_give_the_events_that_were_given_before() {
     bill(till, "a", 7);
     bill(till, "b", 7);
     market.pay("in time", &to, 7, "invoice:b");
-    let events = by_id(&market, till, 3);
+    let events = by_id(&market, till, 4);
+    assert_eq!(completions(&events), 2);
     let books = market.shop_folder().join("shop/books");
     market.reopen_shop(None, |_| std::fs::remove_dir_all(&books).unwrap());
     for copy in [&market.shop, &market.restore_shop("from the words")] {
         market.await_balance(copy, 14);
         market
             .wait_until("it has all", || copy.full.get("/v1/status").unwrap()["complete"] == true);
-        assert_eq!(by_id(&market, &copy.full, 2), events, "rebuilt events differ");
+        assert_eq!(by_id(&market, &copy.full, 4), events, "rebuilt events differ");
     }
 }
 
@@ -81,9 +87,49 @@ fn a_copy_that_takes_over_between_two_halves_changes_no_event() {
     let before = by_id(&market, &market.shop.full, INVOICES);
     market.shop.stop().unwrap();
     pay_halves(&market, 2);
-    let after = by_id(&market, &market.restore_shop("second").full, 2 * INVOICES);
+    let after = by_id(&market, &market.restore_shop("second").full, 3 * INVOICES);
     assert!(before.iter().all(|(id, event)| after[id] == *event), "one id has two bodies");
     assert_eq!(completions(&after) as u64, INVOICES);
+}
+
+#[test]
+fn every_copy_completes_an_invoice_that_another_has_just_made_and_its_payments_name_it() {
+    const INVOICES: u64 = 10;
+    let market = Market::open(None);
+    let (to, second) = (address(&market.shop), market.restore_shop("second"));
+    let watcher = Served::watch(&market.fleet, 1, &market.shop_folder().join("watcher")).unwrap();
+    let copies = [&market.shop.full, &second.full, &watcher.full];
+    for number in 0..INVOICES {
+        bill(copies[number as usize % 2], &number.to_string(), 10);
+        market.pay(&number.to_string(), &to, 10, &format!("invoice:{number}"));
+    }
+    for api in copies {
+        // Unlike the status, this does not make the server look.
+        market.wait_until("the events are there", || {
+            api.get("/v1/events").unwrap()["next"] == 2 * INVOICES
+        });
+        let events = by_id(&market, api, 2 * INVOICES);
+        assert_eq!(completions(&events) as u64, INVOICES);
+        assert_eq!(events, by_id(&market, copies[0], 2 * INVOICES));
+    }
+    for event in market.events(copies[1], 2 * INVOICES) {
+        assert_eq!(event["invoice"]["status"], "paid", "it names no invoice: {event}");
+    }
+}
+
+#[test]
+fn a_watch_only_server_completes_its_own_invoice_under_the_id_that_a_copy_with_the_seed_gives() {
+    let market = Market::open(None);
+    let to = address(&market.shop);
+    let watcher = Served::watch(&market.fleet, 1, &market.shop_folder().join("watcher")).unwrap();
+    let unlogged = || watcher.full.get("/v1/status").unwrap()["unlogged_payments"].take();
+    bill(&watcher.full, "a", 7);
+    market.pay("paid", &to, 7, "invoice:a");
+    let told = by_id(&market, &watcher.full, 2);
+    assert_eq!(completions(&told), 1);
+    bill(&market.shop.full, "a", 7);
+    assert_eq!(by_id(&market, &market.shop.full, 2), told);
+    market.wait_until("the payment is logged", || unlogged() == 0);
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn a_request_asks_for_what_is_owed_and_the_list_finds_the_overpaid_and_the_expir
     let rest = known(&market, till, "parts")["uri"].take();
     assert!(rest.as_str().unwrap().contains("amount=0.0006&"), "{rest}");
     market.pay("rest", &rest, 600, "");
-    market.events(till, 2);
+    market.events(till, 3);
     let paid = known(&market, till, "parts");
     assert_eq!((&paid["status"], &paid["uri"]), (&json!("paid"), &Value::Null));
     market.pay("again", &first["uri"], 1000, "");
@@ -94,8 +94,9 @@ fn invoices_outlive_old_books_lost_books_and_the_whole_folder() {
         assert_eq!(known(market, api, "open"), open);
         assert_eq!(known(market, api, "paid")["status"], "paid");
         assert_eq!(listed(api, ""), json!(["open", "paid"]));
-        let events = market.events(api, 1);
-        assert_eq!((events.len(), &events[0]["completes_invoice"]), (1, &json!(true)));
+        let events = market.events(api, 2);
+        let completes = Value::from_iter(events.iter().map(|it| it["completes_invoice"].clone()));
+        assert_eq!(completes, json!([false, true]));
     };
     market.reopen_shop(None, |market| {
         market.pay("paid", &paid["uri"], 10, "");
@@ -216,7 +217,7 @@ fn deposits_that_come_during_an_upgrade_name_their_invoices_of_the_first_format(
         let books = market.shop_folder().join("shop/books");
         std::fs::remove_dir_all(&books).unwrap();
         let mut store = DiskStore::open(&books).unwrap();
-        // So many that archiving them takes longer than collecting.
+        // So many that logging them takes longer than collecting.
         for reference in (0..5000).map(|it| it.to_string()).chain(accounts.map(str::to_owned)) {
             store.save(Table(1), reference.as_bytes(), &(1000_u64, 0_u64));
         }

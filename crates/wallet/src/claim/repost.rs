@@ -1,0 +1,165 @@
+//! A watch-only wallet cannot log a payment, and its payer need not have left the note in an inbox. So it keeps
+//! each note that it has credited, and sees that an inbox has it, until a copy with the seed has logged it.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::join_all;
+use thistle_client::{Inbox, NoteId};
+use thistle_money::{Note, OneTimeKey};
+use thistle_protocol::Time;
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::Claim;
+use crate::books::{Books, HEAD};
+use crate::{Wallet, WalletError};
+
+/// A paid key to its note.
+const KEPT: Table = Table(100);
+const KEPT_COUNT: &[u8] = b"kept-notes";
+
+/// A note is asked after at once, and then at gaps that double between these bounds.
+const FIRST_GAP: Duration = Duration::from_secs(60);
+const LONGEST_GAP: Duration = Duration::from_secs(24 * 3600);
+const NOTES_PER_ROUND: usize = 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Kept {
+    key: OneTimeKey,
+    address_number: u32,
+    note: Box<Note>,
+}
+
+/// When each kept note is next asked after, and the gap that follows.
+#[derive(Default)]
+pub(super) struct Checks(RefCell<BTreeMap<(Time, OneTimeKey), Duration>>);
+
+impl Books {
+    fn kept_count(&self) -> Result<u64, StoreError> {
+        Ok(self.store.load(HEAD, KEPT_COUNT)?.unwrap_or(0))
+    }
+
+    fn kept(&self, key: &OneTimeKey) -> Result<Option<Kept>, StoreError> {
+        self.store.load(KEPT, &key.0.0)
+    }
+
+    /// The log has the payment to this key.
+    pub(crate) fn forget_kept_note(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+        if self.store.get(KEPT, &key.0.0)?.is_some() {
+            self.store.delete(KEPT, &key.0.0);
+            let count = self.kept_count()?.saturating_sub(1);
+            self.store.save(HEAD, KEPT_COUNT, &count);
+        }
+        Ok(())
+    }
+}
+
+impl Wallet {
+    /// How many payments this watch-only wallet has credited that no copy with the seed has logged. Their notes
+    /// stay in the inboxes until one syncs.
+    pub fn unlogged_payments(&self) -> Result<u64, WalletError> {
+        self.read(Books::kept_count)
+    }
+
+    /// Keeps the note of a payment that is about to be credited, so that one write to the disk has both.
+    pub(super) fn keep_note(&self, key: OneTimeKey, claim: &Claim) -> Result<(), WalletError> {
+        if !self.is_watch_only() || self.read(|books| books.is_credited(&key))? {
+            return Ok(());
+        }
+        let kept = Kept { key, address_number: claim.address_number, note: claim.note.clone() };
+        self.write(|books| {
+            books.store.save(KEPT, &key.0.0, &kept);
+            let count = books.kept_count()? + 1;
+            books.store.save(HEAD, KEPT_COUNT, &count);
+            Ok(())
+        })?;
+        self.0.claims.checks.0.borrow_mut().insert((self.now(), key), FIRST_GAP);
+        self.0.progress.notify_all();
+        Ok(())
+    }
+
+    /// Runs while the wallet is online.
+    pub(crate) async fn keep_notes_posted(&self) -> Result<(), WalletError> {
+        if !self.is_watch_only() {
+            return Ok(());
+        }
+        let checks = &self.0.claims.checks.0;
+        let (mut all, now) = (BTreeMap::new(), self.now());
+        self.read(|books| {
+            books.store.scan(KEPT, &[], &mut |key, _| {
+                all.extend(borsh::from_slice(key).map(|key| ((now, key), FIRST_GAP)));
+                std::ops::ControlFlow::Continue(())
+            })
+        })?;
+        checks.replace(all);
+        let first_due = || checks.borrow().first_key_value().map(|((time, _), _)| *time);
+        let is_due = || first_due().is_some_and(|time| time <= self.now());
+        loop {
+            self.until(|| Ok(first_due().is_some())).await?;
+            let rest = first_due().map_or(Duration::ZERO, |time| time - self.now());
+            self.client().timeout(rest, self.until(|| Ok(is_due()))).await.transpose()?;
+            let mut round = BTreeMap::<u32, Vec<(Kept, Duration)>>::new();
+            for _ in (0..NOTES_PER_ROUND).take_while(|_| is_due()) {
+                let Some(((_, key), gap)) = checks.borrow_mut().pop_first() else { break };
+                if let Some(kept) = self.read(|books| books.kept(&key))? {
+                    round.entry(kept.address_number).or_default().push((kept, gap));
+                }
+            }
+            let checked = round.into_iter().map(|(number, notes)| self.check_notes(number, notes));
+            join_all(checked).await.into_iter().collect::<Result<(), _>>()?;
+        }
+    }
+
+    /// Posts again those of an address's notes that neither its inboxes nor the log show.
+    async fn check_notes(
+        &self,
+        address_number: u32,
+        notes: Vec<(Kept, Duration)>,
+    ) -> Result<(), WalletError> {
+        let (client, inboxes) = (self.client(), self.inboxes(address_number));
+        let mut lacking = Vec::from_iter(notes.iter().map(|(kept, _)| NoteId::of(&kept.note)));
+        let mut has_answered = true;
+        for (inbox, place) in [inboxes.first(), inboxes.spare()].into_iter().zip(inboxes.places) {
+            match self.unless_stalled(|| place, client.held_notes(inbox, &lacking)).await {
+                Some(Ok(held)) => lacking.retain(|id| !held.contains(id)),
+                Some(Err(_)) => has_answered = false,
+                None => {}
+            }
+        }
+        if has_answered && !lacking.is_empty() {
+            // A note is cleared once the log has it. Without an answer, a second note does no harm.
+            let _ = self.read_archive().await;
+        }
+        let check = async |(kept, gap): (Kept, Duration)| {
+            let key = kept.key;
+            let is_safe = has_answered
+                && (!lacking.contains(&NoteId::of(&kept.note)) || self.repost(kept).await?);
+            let (rest, next) = if is_safe { (gap, gap * 2) } else { (FIRST_GAP, gap) };
+            let checks = &self.0.claims.checks.0;
+            checks.borrow_mut().insert((self.now() + rest, key), next.min(LONGEST_GAP));
+            Ok(())
+        };
+        join_all(notes.into_iter().map(check)).await.into_iter().collect()
+    }
+
+    /// Returns whether an inbox or the log now has the payment. The same bytes would not do, since a member
+    /// that has cleared a note says that it has it.
+    async fn repost(&self, kept: Kept) -> Result<bool, WalletError> {
+        let is_logged = || self.read(|books| Ok(books.kept(&kept.key)?.is_none()));
+        if is_logged()? {
+            return Ok(true);
+        }
+        let (client, receiver) = (self.client(), self.0.keys.view.receiver(kept.address_number));
+        let note = receiver.reseal(&kept.note, client.random_bytes());
+        let note = note.map_err(|error| StoreError::Damaged(format!("a kept note: {error}")))?;
+        let inbox = Inbox::of(&receiver.address(self.0.keys.network));
+        let is_posted = client.post(inbox, &note).await.is_ok();
+        if is_posted && !is_logged()? {
+            let kept = Kept { note: Box::new(note), ..kept };
+            self.change(|books| books.store.save(KEPT, &kept.key.0.0, &kept))?;
+        }
+        Ok(is_posted)
+    }
+}
