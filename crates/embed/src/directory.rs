@@ -13,7 +13,6 @@ use thistle_program::files::{
 use thistle_program::home;
 use thistle_protocol::Network;
 use thistle_store::{DiskStore, damaged};
-use zeroize::Zeroizing;
 
 use crate::Error;
 use crate::secret::Secret;
@@ -236,14 +235,12 @@ impl Directory {
     pub fn unlock(&self, passphrase: impl FnOnce() -> Result<Passphrase>) -> Result<Secret> {
         self.ensure_wallet()?;
         let bytes = vault::read(&self.keys(), passphrase)?;
-        borsh::from_slice(&bytes)
-            .ok()
-            .context("the key file is from a newer release; upgrade Thistle")
+        Secret::from_stored(&bytes).context("the key file is from a newer release; upgrade Thistle")
     }
 
     /// Replaces the key file.
     pub fn save_secret(&self, secret: &Secret, passphrase: &str) -> Result<()> {
-        vault::write(&self.keys(), &Zeroizing::new(borsh::to_vec(secret)?), passphrase)
+        vault::write(&self.keys(), &secret.to_stored()?, passphrase)
     }
 
     /// Moves a damaged store out of the way, so that the next session rebuilds it.

@@ -6,11 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_money::{ViewKeys, WalletKeys};
 use thistle_wallet::Seed;
+use zeroize::Zeroizing;
 
 const WORDS: usize = 24;
 /// No two words of the list begin with the same four letters, and metal backups keep no more.
 const TELLING_LETTERS: usize = 4;
 const VIEW_KEY_PREFIX: &str = "thistleview1:";
+const NEW_VIEW_KEY_PREFIX: &str = "thistleview2:";
+/// Follows a new seed in a key file. Earlier releases take nothing after a secret.
+const NEW_SEED_MARK: &[u8] = &[1];
 
 /// What a key file holds.
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +23,8 @@ pub enum Secret {
     Seed([u8; 32]),
     /// The scan secret and the public spend key of a watch-only one.
     View(Hash, PublicKey),
+    /// The same, if its seed [is new](Seed::is_new).
+    NewView(Hash, PublicKey),
 }
 
 /// A seed from the operating system's randomness.
@@ -26,14 +32,19 @@ pub enum Secret {
 /// # Panics
 /// If the operating system has none to give.
 pub fn new_seed() -> Seed {
-    Seed(thistle_runtime::random_seed().expect("the operating system gives randomness"))
+    Seed::generate(thistle_runtime::random_seed().expect("the operating system gives randomness"))
 }
 
-/// The seed as 24 BIP-39 words.
+/// The seed as 24 BIP-39 words. A new seed's checksum is inverted, so that no earlier release takes them:
+/// it would keep its records where this one does not look.
 pub fn seed_words(seed: &Seed) -> String {
-    Mnemonic::from_entropy_in(Language::English, &seed.0)
-        .expect("32 bytes are 24 words")
-        .to_string()
+    let mnemonic = Mnemonic::from_entropy_in(Language::English, &seed.0);
+    let mut numbers = Vec::from_iter(mnemonic.expect("32 bytes are 24 words").word_indices());
+    if seed.is_new() {
+        // The checksum is the last word's low byte.
+        numbers[WORDS - 1] ^= 0xff;
+    }
+    Vec::from_iter(numbers.into_iter().map(|it| Language::English.word_list()[it])).join(" ")
 }
 
 /// The word that `typed` is short for, or else `typed`.
@@ -54,33 +65,67 @@ impl Secret {
             "a wallet has {WORDS} seed words, but {} were given",
             words.len()
         );
-        let mnemonic = Mnemonic::parse_in_normalized(Language::English, &words.join(" "));
+        let words = words.join(" ");
+        let mnemonic =
+            Mnemonic::parse_in_normalized_without_checksum_check(Language::English, &words);
         let mnemonic = mnemonic.map_err(|error| match error {
             bip39::Error::UnknownWord(index) => {
                 anyhow!("seed word {} is not in the word list; check its spelling", index + 1)
             }
-            _ => anyhow!("the seed words fail their checksum: one is wrong, or out of order"),
+            error => anyhow!("the seed words cannot be read: {error}"),
         })?;
-        Ok(Secret::Seed(mnemonic.to_entropy()[..].try_into()?))
+        let seed = Seed(mnemonic.to_entropy()[..].try_into()?);
+        // Each seed has one checksum, so a slip passes once in 256 times, as in BIP-39.
+        ensure!(
+            seed_words(&seed) == words,
+            "the seed words fail their checksum: one is wrong, or out of order"
+        );
+        Ok(Secret::Seed(seed.0))
     }
 
     /// Reads what [`Secret::view_key`] wrote.
     pub fn from_view_key(text: &str) -> Result<Secret> {
-        let bytes = text.trim().strip_prefix(VIEW_KEY_PREFIX).and_then(|it| hex::decode(it).ok());
+        let text = text.trim();
+        let bytes = text.split_once(':').and_then(|(_, digits)| hex::decode(digits).ok());
         let parts = bytes.and_then(|it| borsh::from_slice::<(Hash, PublicKey, [u8; 4])>(&it).ok());
-        let secret = parts.map(|(scan, spend, _)| Secret::View(scan, spend));
+        let secret = parts.map(|(scan, spend, _)| match text.starts_with(NEW_VIEW_KEY_PREFIX) {
+            true => Secret::NewView(scan, spend),
+            false => Secret::View(scan, spend),
+        });
         secret
-            .filter(|secret| {
-                secret.view_key().is_ok_and(|again| again.eq_ignore_ascii_case(text.trim()))
-            })
+            .filter(|secret| secret.view_key().is_ok_and(|again| again.eq_ignore_ascii_case(text)))
             .context("this is not a whole view key; copy it again from `thistle wallet view-key`")
+    }
+
+    /// Whether the wallet's seed [is new](Seed::is_new).
+    pub fn is_new(&self) -> bool {
+        match self {
+            Secret::Seed(seed) => Seed(*seed).is_new(),
+            Secret::View(..) => false,
+            Secret::NewView(..) => true,
+        }
+    }
+
+    /// What a key file seals.
+    pub(crate) fn to_stored(&self) -> Result<Zeroizing<Vec<u8>>> {
+        let mut bytes = Zeroizing::new(borsh::to_vec(self)?);
+        bytes.extend(self.mark());
+        Ok(bytes)
+    }
+
+    pub(crate) fn from_stored(mut bytes: &[u8]) -> Option<Secret> {
+        Self::deserialize(&mut bytes).ok().filter(|secret| bytes == secret.mark())
+    }
+
+    fn mark(&self) -> &'static [u8] {
+        if self.is_new() { NEW_SEED_MARK } else { &[] }
     }
 
     /// The keys that see payments.
     pub fn view(&self) -> Result<ViewKeys> {
         match self {
             Secret::Seed(seed) => Ok(WalletKeys::from_seed(seed).view().clone()),
-            Secret::View(scan, spend) => {
+            Secret::View(scan, spend) | Secret::NewView(scan, spend) => {
                 ViewKeys::import(*scan, *spend).context("the view key is unusable")
             }
         }
@@ -89,8 +134,12 @@ impl Secret {
     /// Those keys as text, with a checksum.
     pub fn view_key(&self) -> Result<String> {
         let keys = self.view()?.export();
-        let checksum = &hash("thistle/view-key", &keys).0[..4];
-        Ok(format!("{VIEW_KEY_PREFIX}{}{}{}", keys.0, keys.1, hex::encode(checksum)))
+        // The checksum covers the kind, since an old wallet that passed for new would lack its past.
+        let (prefix, checksum) = match self.is_new() {
+            true => (NEW_VIEW_KEY_PREFIX, hash("thistle/new-view-key", &keys)),
+            false => (VIEW_KEY_PREFIX, hash("thistle/view-key", &keys)),
+        };
+        Ok(format!("{prefix}{}{}{}", keys.0, keys.1, hex::encode(&checksum.0[..4])))
     }
 }
 
@@ -101,7 +150,7 @@ mod tests {
     fn seed_of(text: &str) -> Result<[u8; 32]> {
         match Secret::from_words(text)? {
             Secret::Seed(seed) => Ok(seed),
-            Secret::View(..) => panic!("words give a seed"),
+            _ => panic!("words give a seed"),
         }
     }
 
@@ -122,6 +171,54 @@ mod tests {
         assert_eq!(seed_of(&format!("{}ART", "ABAN ".repeat(23))).unwrap(), [0; 32]);
         let error = seed_of(&format!("{}art", "aba ".repeat(23))).unwrap_err();
         assert!(error.to_string().contains("word 1 "));
+    }
+
+    #[test]
+    fn a_new_seed_is_pinned_and_its_words_are_no_bip39() {
+        let seed = Seed::generate([0; 32]);
+        assert_eq!(hex::encode(&seed.0[24..]), "6e34e3e3dd272c98");
+        assert!(seed.is_new() && new_seed().is_new() && !Seed([0; 32]).is_new());
+        let words = seed_words(&seed);
+        assert_eq!(seed_of(&words).unwrap(), seed.0);
+        let as_before = Mnemonic::parse_in_normalized(Language::English, &words);
+        assert_eq!(as_before, Err(bip39::Error::InvalidChecksum));
+    }
+
+    #[test]
+    fn one_wrong_word_passes_once_in_256_times_for_either_kind_of_seed() {
+        for seed in [Seed([7; 32]), Seed::generate([7; 32])] {
+            let right = seed_words(&seed);
+            let passes = |place: usize| {
+                let mut words = Vec::from_iter(right.split(' '));
+                let mut passes = |word| {
+                    words[place] = word;
+                    seed_of(&words.join(" ")).is_ok()
+                };
+                Language::English.word_list().iter().filter(|word| passes(word)).count()
+            };
+            // The last word has three bits of the seed, and each of their values has one checksum.
+            assert_eq!(passes(WORDS - 1), 8);
+            assert!([0, 9, 18, 22].map(passes).iter().sum::<usize>() < 4 * 12);
+        }
+    }
+
+    #[test]
+    fn key_files_and_view_keys_say_whether_the_seed_is_new() {
+        for (seed, is_new) in [(Seed([7; 32]), false), (Seed::generate([7; 32]), true)] {
+            let text = Secret::Seed(seed.0).view_key().unwrap();
+            assert_eq!(text.starts_with(VIEW_KEY_PREFIX), !is_new);
+            for prefix in [VIEW_KEY_PREFIX, NEW_VIEW_KEY_PREFIX] {
+                let changed = format!("{prefix}{}", &text[prefix.len()..]);
+                assert_eq!(Secret::from_view_key(&changed).is_ok(), changed == text);
+            }
+            for secret in [Secret::Seed(seed.0), Secret::from_view_key(&text).unwrap()] {
+                let stored = secret.to_stored().unwrap();
+                assert!(secret.is_new() == is_new && secret.view_key().unwrap() == text);
+                assert!(Secret::from_stored(&stored) == Some(secret));
+                // As earlier releases read it.
+                assert_eq!(borsh::from_slice::<Secret>(&stored).is_ok(), !is_new);
+            }
+        }
     }
 
     #[test]

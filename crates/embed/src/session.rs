@@ -165,9 +165,13 @@ impl Session {
             let config = Config { clock: Clock::Wall(unix_ms), restoring, ..Config::default() };
             match secret {
                 Secret::Seed(seed) => Wallet::open(host.client(), store, &Seed(*seed), config),
-                Secret::View(..) => {
-                    Wallet::open_watch_only(host.client(), store, view.clone(), config)
-                }
+                Secret::View(..) | Secret::NewView(..) => Wallet::open_watch_only(
+                    host.client(),
+                    store,
+                    view.clone(),
+                    secret.is_new(),
+                    config,
+                ),
             }
         };
         let wallet = match open() {

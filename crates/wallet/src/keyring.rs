@@ -1,5 +1,6 @@
 //! The wallet's keys, and those of its log.
 
+use thistle_crypto::hash;
 use thistle_money::{NetworkId, ViewKeys, WalletAddress, WalletKeys};
 
 use crate::WalletError;
@@ -7,6 +8,23 @@ use crate::WalletError;
 /// The secret from which a whole wallet follows: the entropy of its 24 seed words.
 #[derive(Clone)]
 pub struct Seed(pub [u8; 32]);
+
+impl Seed {
+    /// The rest is their hash, which a seed of an earlier release matches once in 2^64.
+    const RANDOM_BYTES: usize = 24;
+
+    /// A new seed, from the first 192 of these random bits.
+    pub fn generate(mut random: [u8; 32]) -> Self {
+        let (kept, mark) = random.split_at_mut(Self::RANDOM_BYTES);
+        mark.copy_from_slice(&hash("thistle/new-seed", &&*kept).0[Self::RANDOM_BYTES..]);
+        Self(random)
+    }
+
+    /// Whether [`Seed::generate`] made it. If so, no release before 0.5.0 has kept anything under it.
+    pub fn is_new(&self) -> bool {
+        Self::generate(self.0).0 == self.0
+    }
+}
 
 /// The main address of the wallet with this seed.
 pub fn address_of(seed: &Seed, network: NetworkId) -> WalletAddress {
@@ -18,6 +36,9 @@ pub(crate) struct Keyring {
     pub view: ViewKeys,
     /// `None` in a watch-only wallet.
     pub spending: Option<WalletKeys>,
+    /// See [`Seed::is_new`]. A watch-only wallet has it from its view key.
+    #[allow(dead_code, reason = "the import of old records will read it")]
+    pub is_new_seed: bool,
 }
 
 impl Keyring {

@@ -81,7 +81,8 @@ impl Wallet {
     pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Telling {
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
         for (position, order) in built.plan.orders.iter().enumerate() {
-            let lines = (0..order.lines.len()).filter(|at| matches!(order.lines[*at].to, Destination::Wallet(_)));
+            let lines = (0..order.lines.len())
+                .filter(|at| matches!(order.lines[*at].to, Destination::Wallet(_)));
             if told.get(position) != Some(&true) {
                 orders[position].lines.replace(lines.collect());
             }

@@ -92,17 +92,26 @@ impl Wallet {
         config: Config,
     ) -> Result<Wallet, WalletError> {
         let spending = WalletKeys::from_seed(&seed.0);
-        Self::with_keys(client, store, spending.view().clone(), Some(spending), config)
+        Self::with_keys(
+            client,
+            store,
+            spending.view().clone(),
+            Some(spending),
+            seed.is_new(),
+            config,
+        )
     }
 
     /// Opens a wallet that follows the balance and the history, and writes nothing to the network.
+    /// `is_new_seed` is [`Seed::is_new`] of the seed behind `view`.
     pub fn open_watch_only(
         client: Client,
         store: Box<dyn Store>,
         view: ViewKeys,
+        is_new_seed: bool,
         config: Config,
     ) -> Result<Wallet, WalletError> {
-        Self::with_keys(client, store, view, None, config)
+        Self::with_keys(client, store, view, None, is_new_seed, config)
     }
 
     fn with_keys(
@@ -110,9 +119,10 @@ impl Wallet {
         store: Box<dyn Store>,
         view: ViewKeys,
         spending: Option<WalletKeys>,
+        is_new_seed: bool,
         config: Config,
     ) -> Result<Wallet, WalletError> {
-        let keys = Keyring { network: client.network().id(), view, spending };
+        let keys = Keyring { network: client.network().id(), view, spending, is_new_seed };
         let books = Books::open(store, &keys, config.restoring)?;
         let wallet = Wallet(Rc::new(Shared {
             log: Log::new(keys.log_keys(), books.cursor.clone()),

@@ -29,19 +29,20 @@ pub struct Served {
     running: Option<(oneshot::Sender<()>, JoinHandle<Result<()>>)>,
 }
 
-fn seed(wallet: u8) -> Seed {
-    Seed([wallet; 32])
-}
-
 fn on_loopback() -> Args {
     Args { listen: ([127, 0, 0, 1], 0).into(), webhook: None, webhook_events: 1 }
 }
 
 impl Served {
+    /// The seed of the wallet with this number.
+    pub fn seed(wallet: u8) -> Seed {
+        Seed::generate([wallet; 32])
+    }
+
     /// A genesis that gives wallet `n` the `n`th of `balances`.
     pub fn genesis_outputs(balances: &[Amount]) -> Vec<Output> {
         let output = |(wallet, amount): (u8, &Amount)| {
-            WalletKeys::from_seed(&seed(wallet).0).view().own_output(
+            WalletKeys::from_seed(&Self::seed(wallet).0).view().own_output(
                 Source::Genesis,
                 wallet.into(),
                 *amount,
@@ -77,12 +78,13 @@ impl Served {
     /// Serves a watch-only copy of one.
     pub fn watch(fleet: &Fleet, wallet: u8, folder: &Path) -> Result<Self> {
         Self::serve(fleet, folder, on_loopback(), move |_, client, folder| {
-            let view = WalletKeys::from_seed(&seed(wallet).0).view().clone();
+            let view = WalletKeys::from_seed(&Self::seed(wallet).0).view().clone();
             let store = Box::new(DiskStore::open(folder.join("store"))?);
             Ok(Wallet::open_watch_only(
                 client,
                 store,
                 view,
+                Self::seed(wallet).is_new(),
                 Config { restoring: true, ..Config::default() },
             )?)
         })
@@ -153,7 +155,7 @@ fn open(
         ..Config::default()
     };
     let (is_new, store) = (!config.restoring, Box::new(DiskStore::open(folder.join("store"))?));
-    let wallet = Wallet::open(client, store, &seed(number), config)?;
+    let wallet = Wallet::open(client, store, &Served::seed(number), config)?;
     if is_new && let Some((input, origin)) = fleet.genesis().output(number.into()) {
         wallet.import_coin(
             wallet

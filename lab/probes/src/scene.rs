@@ -44,7 +44,7 @@ pub struct Scene {
 impl Scene {
     /// The seed of a wallet.
     pub fn seed(wallet: u8) -> Seed {
-        Seed(thistle_crypto::hash("probe", &wallet).0)
+        Seed::generate(thistle_crypto::hash("probe", &wallet).0)
     }
 
     /// The keys of a wallet.

@@ -98,7 +98,8 @@ fn main() -> anyhow::Result<()> {
 /// For 12 s, 200 wallets pay each other. A payment ends when its recipient shows it.
 fn pay(seed: u64, load: Load) {
     const WALLETS: u32 = 200;
-    let seeds = Vec::from_iter((0..WALLETS).map(|number| Seed(hash("wallet", &number).0)));
+    let seeds =
+        Vec::from_iter((0..WALLETS).map(|number| Seed::generate(hash("wallet", &number).0)));
     let grant = |(seed, index): (&Seed, u32)| {
         WalletKeys::from_seed(&seed.0).view().own_output(Source::Genesis, index, Amount(1 << 30))
     };

@@ -26,8 +26,13 @@ pub fn watch_only_on(town: &mut Town, name: u32, disk: MemoryStore) -> Holder {
     let id = town.world.add_client();
     let view = WalletKeys::from_seed(&seed(name).0).view().clone();
     let config = Config { restoring: true, ..Config::default() };
-    let wallet =
-        Wallet::open_watch_only(town.world.client(id), Box::new(disk.clone()), view, config);
+    let wallet = Wallet::open_watch_only(
+        town.world.client(id),
+        Box::new(disk.clone()),
+        view,
+        seed(name).is_new(),
+        config,
+    );
     Holder { id, name, wallet: wallet.unwrap(), disk }
 }
 

@@ -10,7 +10,6 @@ use thistle_wallet::{Config, Payee, Payment, Recipient, Seed, Wallet};
 
 use super::PATIENCE;
 
-const SEED: Seed = Seed([0xba; 32]);
 const FUNDS: Amount = Amount(1_000_000 * Amount::TOKEN.0);
 
 pub struct Bank {
@@ -21,14 +20,14 @@ pub struct Bank {
 
 /// The output that genesis must have at `index`, to fund the real wallets.
 pub fn genesis_output(index: u32) -> Output {
-    WalletKeys::from_seed(&SEED.0).view().own_output(Source::Genesis, index, FUNDS)
+    WalletKeys::from_seed(&seed().0).view().own_output(Source::Genesis, index, FUNDS)
 }
 
 impl Bank {
     pub fn open(fleet: &Fleet, index: u32) -> Result<Self> {
         let (driver, host) = fleet.connect(Side::Main)?;
         let store = Box::new(MemoryStore::new());
-        let wallet = Wallet::open(host.client(), store, &SEED, Config::default())?;
+        let wallet = Wallet::open(host.client(), store, &seed(), Config::default())?;
         let coin = fleet.genesis().output(index);
         let coin = coin.and_then(|(input, origin)| wallet.view_keys().own_coin(input, origin));
         wallet.import_coin(coin.context("genesis does not fund the real wallets")?)?;
@@ -54,4 +53,8 @@ impl Bank {
         let done = self.driver.block_on(&mut self.host, client.timeout(PATIENCE, work))?;
         done.context("the real wallets could not be funded in time")?
     }
+}
+
+fn seed() -> Seed {
+    Seed::generate([0xba; 32])
 }

@@ -78,8 +78,9 @@ pub struct Owners {
 impl Owners {
     /// Makes `count` owners, and adds their grants to the genesis outputs.
     pub fn new(count: usize, random: &mut ChaCha8Rng, outputs: &mut Vec<Output>) -> Self {
-        let owner = |_| {
-            let seed = Seed(random.random());
+        let owner = |number| {
+            // Some have seeds of earlier releases, whose wallets must look for old records.
+            let seed = if number % 4 == 1 { Seed } else { Seed::generate }(random.random());
             let keys = WalletKeys::from_seed(&seed.0);
             let grant = Delivery::new(
                 &keys.view().public(),

@@ -121,7 +121,7 @@ impl Run {
     fn found(nodes: u32, seed: u64, threads: Option<NonZeroUsize>, purses: u32) -> Result<Self> {
         let (started, mut random) = (Instant::now(), ChaCha8Rng::seed_from_u64(!seed));
         let wallets = nodes / NODES_PER_WALLET;
-        let seeds: Arc<[Seed]> = (0..wallets).map(|_| Seed(random.random())).collect();
+        let seeds: Arc<[Seed]> = (0..wallets).map(|_| Seed::generate(random.random())).collect();
         let grant = |(seed, index): (&Seed, u32)| {
             WalletKeys::from_seed(&seed.0).view().own_output(Source::Genesis, index, GRANT)
         };

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use thistle_crypto::{Hash, PublicKey, hash};
 use thistle_fleet::Fleet;
 use thistle_money::{Amount, Delivery, OneTimeKey, Output, PublicKeys, Source, WalletKeys};
+use thistle_wallet::Seed;
 
 use crate::wallets::{Cue, Encoded};
 use thistle_lab::trace::Trace;
@@ -47,7 +48,7 @@ pub fn cast(trace: &Trace, seed: u64, threads: usize) -> Result<(Cast, Vec<Outpu
     };
     let mut outputs: Vec<Output> = funded.par_iter().map(unowned).collect();
     let part = |(wallet, thread): (u32, usize)| {
-        let secret = hash("thistle-lab/wallet", &(seed, wallet));
+        let secret = Hash(Seed::generate(hash("thistle-lab/wallet", &(seed, wallet)).0).0);
         let keys = WalletKeys::from_seed(&secret.0).view().public();
         let deliver = |index: usize| {
             Delivery::new(

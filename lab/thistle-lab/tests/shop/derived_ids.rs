@@ -16,7 +16,7 @@ pub fn request_id(payee: &Served, memo: &str) -> String {
 /// The name that the customer's wallet gives the id's refusal with this number. The API tells none for an
 /// id that only looks derived, but a caller may have it from 0.3.0, or from the request with that id.
 fn refusal_name(market: &Market, id: &str, number: u32) -> String {
-    let keys = WalletKeys::from_seed(&[0; 32]);
+    let keys = WalletKeys::from_seed(&thistle_bench::Served::seed(0).0);
     let check =
         keys.view().derive("thistle/refusal-name", &(market.fleet.network().id(), id, number));
     format!("{number}-{}", hex::encode(&check.0[..12]))

@@ -17,7 +17,10 @@ const FIRST_PAGE: usize = 2;
 
 /// The addresses of a wallet's inbox, and then of its archive's places.
 fn records_of(market: &Market, wallet: u8) -> Vec<Address> {
-    let (keys, network) = (WalletKeys::from_seed(&[wallet; 32]), market.fleet.network().id());
+    let (keys, network) = (
+        WalletKeys::from_seed(&thistle_bench::Served::seed(wallet).0),
+        market.fleet.network().id(),
+    );
     let page = |number: u64| {
         let tweak = keys.view().derive("thistle/lasting-slot", &(network, (1u8, number)));
         keys.secret_of(0, &tweak).public()

@@ -7,7 +7,7 @@ use thistle_embed::local::unix_ms;
 use thistle_fleet::Side;
 use thistle_money::Amount;
 use thistle_store::MemoryStore;
-use thistle_wallet::{Clock, Config, Payment, Receipt, Seed, Wallet};
+use thistle_wallet::{Clock, Config, Payment, Receipt, Wallet};
 
 use crate::market::{LIMIT, Market, address};
 
@@ -15,7 +15,12 @@ use crate::market::{LIMIT, Market, address};
 fn run_copy<T>(market: &Market, disk: &MemoryStore, work: impl AsyncFnOnce(&Wallet) -> T) -> T {
     let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
     let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
-    let wallet = Wallet::open(host.client(), Box::new(disk.clone()), &Seed([1; 32]), config);
+    let wallet = Wallet::open(
+        host.client(),
+        Box::new(disk.clone()),
+        &thistle_bench::Served::seed(1),
+        config,
+    );
     let wallet = wallet.unwrap();
     let result = driver.block_on(&mut host, work(&wallet)).unwrap();
     wallet.flush().unwrap();
