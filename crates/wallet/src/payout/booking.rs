@@ -8,20 +8,13 @@ use futures_util::{StreamExt, stream};
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan, total};
-use super::register::{Book, Knowledge, Record};
-use super::rows::{Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, Row};
+use super::register::{Knowledge, Record};
+use super::rows::{Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
 use crate::log::{self, Interest};
 use crate::{Wallet, WalletError};
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
-/// A longer file is booked in several entries.
-const BATCHES_PER_ENTRY: usize = 800;
-const _: () = assert!(
-    BATCHES_PER_ENTRY * (ROWS_PER_BATCH * size_of::<(Mark, u32)>() + MAX_NAME_BYTES + 128)
-        <= thistle_log::MAX_ENTRY_BYTES - (2 << 20),
-    "the rest is for the ids that a takeover closes"
-);
 
 /// Why a run began no payment.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -168,14 +161,9 @@ impl<'a> Payout<'a> {
                 }
                 return Err(Objection::ChangeIsOut { needed, at_hand }.into());
             }
-            let mut bookings = plan.to_book(&past);
-            let resumes = needed.0 > 0 && past.is_cancelled(&plan.payout);
-            if bookings.is_empty() && rivals.is_empty() && !resumes {
+            let Some(book) = plan.entry(&past, &rivals, seen) else {
                 return Ok(Booked { plan, taken_over });
-            }
-            bookings.truncate(BATCHES_PER_ENTRY);
-            let (payout, closes) = (plan.payout, Vec::from_iter(rivals.iter().cloned()));
-            let book = Book { seen, payout, closes, bookings };
+            };
             wallet.record(&log::Record::Payout(Record::Book(book))).await?;
             taken_over.extend(self.ended(&past, &rivals)?);
         }

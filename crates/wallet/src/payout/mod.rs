@@ -19,12 +19,16 @@
 mod booking;
 mod cancel;
 mod edits;
+#[cfg(test)]
+mod fold_tests;
 mod months;
 mod objection;
 mod others;
 mod past;
 mod paying;
 mod plan;
+#[cfg(test)]
+mod races;
 mod register;
 mod repeats;
 mod results;

@@ -1,13 +1,22 @@
 //! Which id pays each row of a file. A row that the payout has booked keeps its id, wherever it
 //! now stands and whatever became of the other rows. Only the rest get new ids.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use thistle_money::Amount;
 
 use super::past::Past;
-use super::rows::{Booking, Digest, Mark, Name, ROWS_PER_BATCH, Row};
+use super::register::Book;
+use super::rows::{Booking, Digest, MAX_NAME_BYTES, Mark, Name, ROWS_PER_BATCH, Row};
 use crate::Payment;
+
+/// A longer file is booked in several entries.
+const BATCHES_PER_ENTRY: usize = 800;
+const _: () = assert!(
+    BATCHES_PER_ENTRY * (ROWS_PER_BATCH * size_of::<(Mark, u32)>() + MAX_NAME_BYTES + 128)
+        <= thistle_log::MAX_ENTRY_BYTES - (2 << 20),
+    "the rest is for the ids that a takeover closes"
+);
 
 /// A file's rows, in an order of their own: sorting or saving the file again changes nothing.
 pub struct File<'a> {
@@ -150,13 +159,15 @@ impl<'a> Plan<'a> {
         self.batches.iter().filter(|batch| !batch.is_paid)
     }
 
-    /// What must be in the log before anything is paid.
-    pub fn to_book(&self, past: &Past) -> Vec<Booking> {
-        if self.unpaid().next().is_none() {
-            return Vec::new();
-        }
+    /// What must count in the log before anything is paid, if anything must.
+    pub fn entry(&self, past: &Past, rivals: &BTreeSet<String>, seen: (u64, u64)) -> Option<Book> {
+        self.unpaid().next()?;
         let is_missing = |it: &&Batch| it.place.is_none() || past.unbooked.contains(&it.booking.id);
-        self.batches.iter().filter(is_missing).map(|batch| batch.booking.clone()).collect()
+        let missing = self.batches.iter().filter(is_missing).take(BATCHES_PER_ENTRY);
+        let bookings: Vec<_> = missing.map(|batch| batch.booking.clone()).collect();
+        let is_due = !bookings.is_empty() || !rivals.is_empty() || past.is_cancelled(&self.payout);
+        let (payout, closes) = (self.payout.clone(), rivals.iter().cloned().collect());
+        is_due.then_some(Book { seen, payout, closes, bookings })
     }
 }
 

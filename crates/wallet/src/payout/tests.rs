@@ -9,13 +9,13 @@ use thistle_money::{Amount, NetworkId, WalletAddress};
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan};
-use super::rows::{Digest, Name, Row};
+use super::rows::{Booking, Digest, Name, Row};
 use super::rules::{self, Leave};
 use crate::{Seed, address_of};
 
 pub const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
 const AGAIN: Leave = Leave { again: true, ignore_unfinished: false };
-const IGNORE: Leave = Leave { again: false, ignore_unfinished: true };
+pub const IGNORE: Leave = Leave { again: false, ignore_unfinished: true };
 const BOTH: Leave = Leave { again: true, ignore_unfinished: true };
 
 pub fn address(person: u8) -> WalletAddress {
@@ -56,11 +56,11 @@ impl Treasury {
         let file = File::new(&rows, Some(id).filter(|id| !id.is_empty()));
         let plan = Plan::new(&file, &self.past);
         let rivals = rules::check(&file, &plan, &self.past, leave)?;
-        self.past.closed.extend(rivals);
-        let bookings = plan.to_book(&self.past);
-        self.past
-            .bookings
-            .extend(bookings.into_iter().filter(|it| !self.past.unbooked.remove(&it.id)));
+        if let Some(book) = plan.entry(&self.past, &rivals, (0, 0)) {
+            self.past.closed.extend(book.closes);
+            let is_new = |it: &Booking| !self.past.unbooked.remove(&it.id);
+            self.past.bookings.extend(book.bookings.into_iter().filter(is_new));
+        }
         let before = self.paid.len();
         for batch in plan.batches.iter().filter(|it| !it.is_paid && it.is_whole()).take(batches) {
             self.record_payment(&batch.booking.id);
@@ -434,7 +434,8 @@ fn a_takeover_refuses_a_paid_row_that_has_moved_to_another_of_the_payouts_addres
         let mut sheet = rows(&[(1, 5), (2, 6)]);
         (sheet[0].memo, sheet[1].memo) = ("Ann".to_owned(), "Bob".to_owned());
         let file = File::new(&sheet, Some("march"));
-        let added = Plan::new(&file, &treasury.past).to_book(&treasury.past);
+        let plan = Plan::new(&file, &treasury.past);
+        let added = plan.entry(&treasury.past, &Default::default(), (0, 0)).unwrap().bookings;
         treasury.past.paid.extend(added.iter().take(batches).map(|it| it.id.clone()));
         treasury.past.bookings.extend(added);
         let error = treasury.run("fix", &[(2, 5)], IGNORE, 9).expect_err("it would pay");
