@@ -18,7 +18,8 @@ use crate::payment::Order;
 
 pub fn books() -> Books {
     thread_local!(static KEYS: WalletKeys = WalletKeys::from_seed(&[0; 32]));
-    let keys = Keyring { network: NETWORK, view: KEYS.with(|it| it.view().clone()), spending: None };
+    let keys =
+        Keyring { network: NETWORK, view: KEYS.with(|it| it.view().clone()), spending: None };
     Books::open(Box::new(MemoryStore::new()), &keys, false).unwrap()
 }
 
@@ -81,7 +82,8 @@ fn import_paid(books: &mut Books, place: u64, order: &Order) {
 #[test]
 fn of_two_bookings_that_saw_the_same_past_only_the_first_counts() {
     let books = &mut books();
-    let drafts = ["march", "slip"].map(|id| draft(books, id, &[(1, 10)], Leave::default()).unwrap());
+    let drafts =
+        ["march", "slip"].map(|id| draft(books, id, &[(1, 10)], Leave::default()).unwrap());
     drafts.iter().for_each(|it| fold(books, it));
     assert_eq!(names(books, None), [given("march")]);
 }
@@ -170,7 +172,11 @@ fn an_old_takeover_keeps_its_closed_batches_and_those_that_it_found_paid() {
     let books = &mut books();
     let [(closed, _), (found, order)] = [1, 2].map(|person| first_batch("march", &[(person, 10)]));
     import(books, 0, &OldPage::Bookings(vec![closed.clone(), found.clone()]));
-    import(books, 1, &OldPage::TakenOver(vec![(closed.id.clone(), false), (found.id.clone(), true)]));
+    import(
+        books,
+        1,
+        &OldPage::TakenOver(vec![(closed.id.clone(), false), (found.id.clone(), true)]),
+    );
     import_paid(books, 2, &order);
     let past = Past::load(books, NETWORK, None).unwrap();
     assert_eq!((past.closed, past.unreported), ([closed.id.clone()].into(), [found.id].into()));
@@ -210,7 +216,10 @@ fn entries_and_old_pages_keep_their_encodings() {
         "3035353339353933346238352d3001000000fc1d6f511c6337684e1e224f0a000000000000001a7ff0f5",
         "02000000"
     );
-    assert_eq!(encode(&|| borsh::to_vec(&OldPage::Bookings(bookings.clone()))), format!("00{booked}"));
+    assert_eq!(
+        encode(&|| borsh::to_vec(&OldPage::Bookings(bookings.clone()))),
+        format!("00{booked}")
+    );
     let fates = OldPage::TakenOver(vec![("a".to_owned(), false), ("b".to_owned(), true)]);
     assert_eq!(encode(&|| borsh::to_vec(&fates)), "0102000000010000006100010000006201");
     let (payout, closes) = (given("m"), vec!["a".to_owned()]);

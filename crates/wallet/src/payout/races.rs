@@ -129,7 +129,10 @@ impl World {
             }
             Some(Step::Exit(ids)) => {
                 // Nobody knows which of several equal rows a cut file has kept.
-                assert!(ids.iter().all(|id| self.books.is_taken(id).unwrap()), "exit 0, unfinished");
+                assert!(
+                    ids.iter().all(|id| self.books.is_taken(id).unwrap()),
+                    "exit 0, unfinished"
+                );
                 for person in 0..=LATE {
                     let got = self.got.get(&(month, person)).copied().unwrap_or(0);
                     assert!(got >= count(&run.command.lines, person), "exit 0, with rows unpaid");

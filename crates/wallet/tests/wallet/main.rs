@@ -16,6 +16,7 @@ mod junk;
 mod memos;
 mod orders;
 mod paying;
+mod payouts;
 mod recovery;
 mod restoring;
 mod storm;

@@ -1,0 +1,388 @@
+//! Payouts and their cancels, at several copies.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use thistle_client::spare_inbox;
+use thistle_crypto::hash;
+use thistle_money::{Address, Amount, WalletAddress};
+use thistle_store::MemoryStore;
+use thistle_wallet::payout::{
+    Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
+};
+use thistle_wallet::{Cancelled, Clock, Config, Kind, Payment, Wallet, address_of};
+use thistle_world::Links;
+
+use crate::orders::{ask_and_give_up, assert_shop_has};
+use crate::town::{Holder, ROUND_TRIP, Town, named, recipient, seed, seeds, silence};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(60);
+const TAKE_OVER: Leave = Leave { again: false, ignore_unfinished: true };
+
+type Outcome = Result<(Results, Option<Failure>), PayoutError>;
+
+fn now_ms(town: &Town) -> u64 {
+    town.world.now().as_millis() as u64
+}
+
+/// A command's process, whose clock goes on from the one before.
+fn open(town: &mut Town, disk: MemoryStore) -> Holder {
+    let clock = Clock::Simulated { unix_ms_at_open: now_ms(town) };
+    town.open_with(1, disk, Config { clock, ..Config::default() })
+}
+
+fn kill(town: &mut Town, holder: &Holder) -> Holder {
+    town.crash(holder);
+    town.world.run_for(Duration::from_millis(2));
+    open(town, holder.disk.clone())
+}
+
+/// Two copies of a wallet, and a shop.
+fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
+    let mut town = Town::new(world_seed, nodes, &[(1, 2000), (1, 2000)]);
+    let copies = [town.create(1), town.restore(1)].map(|copy| kill(&mut town, &copy));
+    let ([first, second], shop) = (copies, town.create(2));
+    (town, [first, second, shop])
+}
+
+fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) -> Vec<Row> {
+    let row = |(line, (address, units, memo))| Row { line, address, amount: Amount(units), memo };
+    (2..).zip(payments).map(row).collect()
+}
+
+fn wages(shop: &Holder) -> Vec<Row> {
+    rows([(shop.wallet.address(), 30, "wages".to_owned())])
+}
+
+async fn run(wallet: Wallet, rows: Vec<Row>, id: String, leave: Leave, began: u64) -> Outcome {
+    let mut payout = Payout::new(&wallet, &rows, Some(&id), leave, began)?;
+    payout.vet().await?;
+    wallet.sync().await?;
+    let booked = payout.book().await?;
+    let (results, failure) = payout.pay(&booked, || PATIENCE, |_| ()).await?;
+    payout.note_reported(&results)?;
+    Ok((results, failure))
+}
+
+fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
+    town.world.run_for(Duration::from_millis(2));
+    let run =
+        run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), Leave::default(), now_ms(town));
+    town.world.block_on(copy.id, run)
+}
+
+fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled {
+    town.ask(holder, async move |wallet| wallet.cancel_by_name(name).await).unwrap()
+}
+
+/// Books the payout "wages", and leaves its batch waiting in a copy that is down.
+fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
+    let rows = wages(shop);
+    let id = town.ask(copy, async move |wallet| {
+        let mut payout = Payout::new(&wallet, &rows, Some("wages"), Leave::default(), 0).unwrap();
+        payout.book().await.unwrap().ids().next().unwrap().clone()
+    });
+    town.world.isolate(copy.id);
+    let recipients = vec![recipient(shop.wallet.address(), 30, "wages")];
+    ask_and_give_up(town, copy, Payment { id: Some(id), recipients });
+    town.crash(copy);
+}
+
+fn time_out_a_cancel_of_wages(town: &mut Town, copy: &Holder) {
+    town.world.isolate(copy.id);
+    let (wallet, client) = (copy.wallet.clone(), town.world.client(copy.id));
+    let asked = async move { client.timeout(SECOND, wallet.cancel_by_name("wages")).await };
+    assert_eq!(town.world.block_on(copy.id, asked), None);
+}
+
+#[test]
+fn a_cancel_of_a_payouts_name_goes_on_without_its_caller() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    leave_wages_waiting(&mut town, &first, &shop);
+    time_out_a_cancel_of_wages(&mut town, &second);
+    town.world.reconnect(second.id);
+    town.world.run_for(60 * SECOND);
+    let first = open(&mut town, first.disk);
+    assert_shop_has(&mut town, &[&first], &shop, 0);
+    // The other folder's end of its batch is no news to the copy that cancelled.
+    assert_eq!(pay(&mut town, &second, &wages(&shop), "wages").unwrap().1, None);
+    assert_shop_has(&mut town, &[&first, &second], &shop, 30);
+}
+
+#[test]
+fn a_sync_finishes_a_cancel_of_a_payouts_name_after_a_kill_at_any_step() {
+    for (step, is_own_folder) in (0..24).flat_map(|step| [(step, false), (step, true)]) {
+        let (mut town, [first, second, shop]) = scene(1, 7);
+        leave_wages_waiting(&mut town, &first, &shop);
+        let canceller = if is_own_folder { open(&mut town, first.disk.clone()) } else { second };
+        time_out_a_cancel_of_wages(&mut town, &canceller);
+        let canceller = kill(&mut town, &canceller);
+        let (wallet, client) = (canceller.wallet.clone(), town.world.client(canceller.id));
+        let sync = async move { client.timeout(ROUND_TRIP * step / 2, wallet.sync()).await };
+        town.world.block_on(canceller.id, sync);
+        let canceller = kill(&mut town, &canceller);
+        town.sync(&canceller);
+        town.crash(&canceller);
+        let first = open(&mut town, first.disk);
+        assert_shop_has(&mut town, &[&first], &shop, 0);
+        town.crash(&first);
+
+        // The cancel is over, and spares a later run.
+        let canceller = open(&mut town, canceller.disk);
+        assert_eq!(pay(&mut town, &canceller, &wages(&shop), "wages").unwrap().1, None);
+    }
+}
+
+#[test]
+fn a_backup_that_holds_a_logged_cancel_does_not_stop_the_next_run() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    time_out_a_cancel_of_wages(&mut town, &second);
+    let backup = second.disk.snapshot();
+    let second = kill(&mut town, &second);
+    town.sync(&second);
+    town.sync(&first);
+    let (rows, began) = (wages(&shop), now_ms(&town) + 1);
+    let (wallet, backup) = (first.wallet.clone(), open(&mut town, backup));
+    let client = town.world.client(first.id);
+    let slow = town.world.spawn(first.id, async move {
+        let mut payout =
+            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began).unwrap();
+        let booked = payout.book().await.unwrap();
+        client.sleep(30 * SECOND).await;
+        payout.pay(&booked, || PATIENCE, |_| ()).await.unwrap().1
+    });
+    town.world.run_for(5 * SECOND);
+    town.sync(&backup);
+    assert_eq!(town.world.finish(slow), None);
+}
+
+#[test]
+fn a_run_that_had_not_heard_of_a_cancel_pays_nothing_and_the_next_one_pays() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 0 });
+    let refusal = pay(&mut town, &first, &wages(&shop), "wages").unwrap_err();
+    assert!(matches!(refusal, PayoutError::Refused(Objection::Cancelled(_))), "{refusal}");
+    assert_shop_has(&mut town, &[&first], &shop, 0);
+    assert_eq!(pay(&mut town, &first, &wages(&shop), "wages").unwrap().1, None);
+    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::PayoutPaid { paid: 1, batches: 1 });
+}
+
+#[test]
+fn an_inbox_that_is_out_of_reach_hides_no_other_rows_result() {
+    let (mut town, [payer, other, shop]) = scene(1, 7);
+    let absent = town.create(3);
+    let to = |holder: &Holder, memo: &str| (holder.wallet.address(), 1, memo.to_owned());
+    let rows = rows([to(&shop, "a"), to(&absent, "b"), to(&shop, "c")]);
+    let inbox = absent.wallet.address().inbox_key();
+    silence(&mut town, &payer, [inbox, spare_inbox(&inbox).1].iter().map(Address::of).collect());
+    let (results, failure) = pay(&mut town, &payer, &rows, "wages").unwrap();
+    let told: Vec<_> = results.rows.iter().map(|it| (it.status, it.key.is_some())).collect();
+    assert_eq!(told, [(Status::Paid, true), (Status::Unknown, false), (Status::Paid, true)]);
+    assert_eq!(failure, Some(Failure::Untold(1)));
+    town.crash(&payer);
+    town.sync(&shop);
+    assert_eq!(shop.received(), ["a", "c"]);
+
+    let (results, failure) = pay(&mut town, &other, &rows, "wages").unwrap();
+    assert!(failure.is_none() && results.rows.iter().all(|it| it.status == Status::AlreadyPaid));
+    town.sync(&absent);
+    assert_eq!(absent.received(), ["b"]);
+}
+
+#[test]
+fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid() {
+    let (mut town, [first, _, shop]) = scene(1, 16);
+    assert_eq!(pay(&mut town, &first, &wages(&shop), "run-17").unwrap().1, None);
+    town.sync(&first);
+    let home = town.homes(1)[0];
+    let (_, holes) = town.make_hole(home);
+    let restored = town.seed_only(1);
+    let _ = town.try_sync(&restored);
+    assert_eq!(
+        cancel(&mut town, &restored, "run-17"),
+        Cancelled::PayoutPaid { paid: 1, batches: 1 }
+    );
+    let restored = kill(&mut town, &restored);
+    let payees = (3..).map(|name| address_of(&seed(name), town.world.network().id()));
+    let mut payees = payees.filter(|it| !holes.contains(&Address::of(&it.inbox_key())));
+    let late = (payees.next().unwrap(), 5, "late".to_owned());
+    let longer = rows([(shop.wallet.address(), 30, "wages".to_owned()), late]);
+    let (results, _) = pay(&mut town, &restored, &longer, "run-17").unwrap();
+    let statuses: Vec<_> = results.rows.iter().map(|it| it.status).collect();
+    assert_eq!(statuses, [Status::AlreadyPaid, Status::Paid]);
+}
+
+/// The batches that release 0.2.0 made of a file that pays the shop one unit in each row.
+fn unbooked_batches(name: &str, rows: usize, shop: &Holder) -> Vec<Payment> {
+    let to = shop.wallet.address();
+    let digest = Digest::of(Some(name), &vec![(to, Amount(1), ""); rows]);
+    let batch = |(number, rows): (usize, &[_])| Payment {
+        id: Some(digest.batch_id(number)),
+        recipients: rows.to_vec(),
+    };
+    vec![recipient(to, 1, ""); rows].chunks(ROWS_PER_BATCH).enumerate().map(batch).collect()
+}
+
+#[test]
+fn a_finished_payout_with_no_booking_is_known_by_its_name_at_every_copy() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    for batch in unbooked_batches("march", ROWS_PER_BATCH + 1, &shop) {
+        town.send(&first, batch).unwrap();
+    }
+    for copy in [&first, &second] {
+        assert_eq!(cancel(&mut town, copy, "march"), Cancelled::PayoutPaid { paid: 2, batches: 2 });
+        assert_eq!(cancel(&mut town, copy, "april"), Cancelled::Unpaid { batches: 0 });
+    }
+}
+
+#[test]
+fn a_payout_with_no_booking_that_is_paid_in_part_is_never_said_to_be_unpaid() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    town.send(&first, unbooked_batches("march", ROWS_PER_BATCH + 1, &shop).remove(0)).unwrap();
+    for copy in [&first, &second] {
+        assert_eq!(cancel(&mut town, copy, "march"), Cancelled::MayBeOldPayout);
+    }
+    town.world.isolate(second.id);
+    ask_and_give_up(&mut town, &second, named("rent", &shop, 30));
+    let second = kill(&mut town, &second);
+    for _ in 0..2 {
+        assert_eq!(cancel(&mut town, &second, "rent"), Cancelled::Unpaid { batches: 0 });
+    }
+    assert_shop_has(&mut town, &[&first, &second], &shop, ROWS_PER_BATCH as u64);
+}
+
+/// What the copies' users were told.
+#[derive(Default)]
+struct Told {
+    /// The memos of the rows that some run showed as paid.
+    paid: BTreeSet<String>,
+    /// For each answered cancel: the name, when it was asked, and how many batches had paid.
+    cancels: Vec<(String, u64, usize)>,
+}
+
+struct Storm {
+    town: Town,
+    copies: Vec<Holder>,
+    backups: Vec<MemoryStore>,
+    payees: Vec<Holder>,
+    told: Rc<RefCell<Told>>,
+    /// Each run's name, and when it began.
+    runs: Vec<(String, u64)>,
+    draws: (u64, u64),
+}
+
+impl Storm {
+    fn draw(&mut self, below: usize) -> usize {
+        self.draws.1 += 1;
+        usize::from(hash("payout-storm", &self.draws).0[0]) % below
+    }
+
+    /// Each command has a process of its own, which ends the one before.
+    fn command(&mut self, month: usize) {
+        let (copy, from_backup) = (self.draw(3), self.draw(4) == 0);
+        self.town.crash(&self.copies[copy]);
+        self.backups.push(self.copies[copy].disk.snapshot());
+        let backup = self.draw(self.backups.len());
+        let disk = if from_backup {
+            self.backups[backup].snapshot()
+        } else {
+            self.copies[copy].disk.clone()
+        };
+        self.copies[copy] = open(&mut self.town, disk);
+        let (id, wallet) = (self.copies[copy].id, self.copies[copy].wallet.clone());
+        let (suffix, now, told) =
+            (["", "", "-fix"][self.draw(3)], now_ms(&self.town), self.told.clone());
+        let name = format!("m{month}{suffix}");
+        match self.draw(6) {
+            0 => drop(self.town.world.spawn(id, async move { wallet.sync().await })),
+            1 => drop(self.town.world.spawn(id, async move {
+                let paid = match wallet.cancel_by_name(&name).await {
+                    Ok(Cancelled::Unpaid { .. }) => 0,
+                    Ok(Cancelled::PayoutPaid { paid, .. }) => paid,
+                    answer => return assert!(answer.is_err(), "{answer:?}"),
+                };
+                told.borrow_mut().cancels.push((name, now, paid));
+            })),
+            _ => {
+                let (first, last) = (self.draw(2), self.draw(3) + 1);
+                let row = |at: usize| {
+                    let units = (10 * month + at + 1) as u64;
+                    (self.payees[at].wallet.address(), units, format!("month {month}, row {at}"))
+                };
+                let rows = rows((first..=last).map(row));
+                let leave = if self.draw(2) == 0 { TAKE_OVER } else { Leave::default() };
+                self.runs.push((name.clone(), now));
+                drop(self.town.world.spawn(id, async move {
+                    let Ok((results, _)) = run(wallet, rows.clone(), name, leave, now).await else {
+                        return;
+                    };
+                    let paid =
+                        rows.into_iter().zip(results.rows).filter(|it| it.1.status.is_paid());
+                    told.borrow_mut().paid.extend(paid.map(|(row, _)| row.memo));
+                }));
+            }
+        }
+        let wait = ROUND_TRIP * [1, 3, 10][self.draw(3)] * self.draw(8) as u32 / 2;
+        self.town.world.run_for(wait + Duration::from_millis(2));
+    }
+
+    fn received(&mut self) -> Vec<String> {
+        self.payees.iter().for_each(|payee| drop(self.town.try_sync(payee)));
+        self.payees.iter().flat_map(Holder::received).collect()
+    }
+}
+
+#[test]
+fn three_copies_that_are_killed_and_restored_pay_no_row_twice_and_no_cancel_lies() {
+    let (mut rows_paid, mut cancels_held) = (0, 0);
+    for world_seed in seeds("PAYOUT_SEEDS", 0..8) {
+        let (mut town, [first, second, _]) = scene(world_seed, 7);
+        let copies = vec![first, second, town.restore(1)];
+        let payees = (3..7).map(|name| town.create(name)).collect();
+        let links = Links { delay: ROUND_TRIP / 4, jitter: ROUND_TRIP / 2, ..Links::default() };
+        town.world.set_links(Links { loss: 0.03, ..links });
+        let (backups, told, runs) = Default::default();
+        let mut storm = Storm { town, copies, backups, payees, told, runs, draws: (world_seed, 0) };
+        (0..60).for_each(|step| storm.command(step / 10));
+        storm.town.world.set_links(links);
+        storm.copies.iter().for_each(|copy| storm.town.crash(copy));
+        let received = BTreeSet::from_iter(storm.received());
+        assert!(
+            storm.told.borrow().paid.is_subset(&received),
+            "{world_seed}: a paid row is missing"
+        );
+
+        // Whatever any folder ever had under way goes on.
+        let disks = storm.copies.iter().map(|it| it.disk.clone()).chain(storm.backups.clone());
+        let mut last = None;
+        for disk in disks.collect::<Vec<_>>() {
+            let copy = open(&mut storm.town, disk);
+            storm.town.sync(&copy);
+            last.replace(copy).inspect(|earlier| storm.town.crash(earlier));
+        }
+        let (received, last) = (storm.received(), last.unwrap());
+        assert_eq!(
+            BTreeSet::from_iter(&received).len(),
+            received.len(),
+            "{world_seed}: {received:?}"
+        );
+        rows_paid += received.len();
+        let id = |entry: thistle_wallet::Entry| match entry.kind {
+            Kind::Sent { id, .. } => id,
+            _ => None,
+        };
+        let ids: BTreeSet<_> = last.history().into_iter().filter_map(id).collect();
+        let names = last.wallet.payout_names().unwrap();
+        for (name, asked, paid) in &storm.told.borrow().cancels {
+            if !storm.runs.iter().any(|(run, began)| run == name && began > asked) {
+                let has_paid = ids.iter().filter(|id| names[*id] == *name).count();
+                assert_eq!(has_paid, *paid, "{world_seed}: the cancel of {name} lied");
+                cancels_held += 1;
+            }
+        }
+    }
+    assert!(rows_paid > 20 && cancels_held > 5, "{rows_paid} rows, {cancels_held} cancels");
+}
