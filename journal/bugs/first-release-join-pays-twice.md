@@ -1,14 +1,16 @@
-# A join of 0.1.0 that is resumed with another wallet can pay twice (open)
+# A join of 0.1.0 that was resumed with another wallet could pay twice
 
 **Found by** an independent tester (a model) of upgrades.
 
-**How it shows.** A join of that release is killed while it pays, and is resumed after the upgrade with another wallet. Both wallets pay the price, and one seat is bought.
+**How it showed.** A join of that release was killed while it paid, and was resumed after the upgrade with another wallet. Both wallets paid the price, and one seat was bought.
 
 **Cause.** Later releases name the paying wallet in a slot of the node key before any money moves. That release did not, and stored nothing for the join until the price was paid.
+A payment to a key leaves no record at that key, so the second wallet saw an unused node key and no progress.
 
-**Why it is not refused.** A payment to a key leaves no record at that key, and its id is in a slot that only the payer's keys can derive. So the second wallet sees an unused node key and no progress,
-just as after a join of any release that was stopped before it began to pay. A refusal would need a new mark on all later joins. It would also turn away the right wallet whenever that had yet to store its payment. It was not tried.
+**Fix.** Every release has made the folder `ticket/` before it paid. A join now marks the node's directory before it makes that folder. With the folder and no mark, it pays only if the slot
+names a wallet, or if this wallet's id for the ticket is in use. Otherwise it refuses, until the operator finds the right wallet or says with `--same-wallet` that there was no other.
 
-**Test.** `a_join_that_the_first_release_left_while_paying_takes_no_price_from_another_wallet`, in `crates/join/tests/join/wallets.rs`, is marked as expected to fail.
+**Cost.** A join that an earlier release left before any money moved needs that option once. Nothing in the network tells it from one that another wallet has paid.
 
-**How to avoid it.** Resume the join with the wallet that began it.
+**Tests.** `a_join_that_the_first_release_left_while_paying_takes_no_price_from_another_wallet`, in `crates/join/tests/join/wallets.rs`, and
+`a_join_of_an_earlier_release_pays_only_when_told_and_its_seat_can_be_kept` on real processes.

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thistle_membership::Listing;
+use thistle_node::Node;
 
 use crate::files::Version;
 use crate::listener::{Listener, PATIENCE, read_request};
@@ -38,6 +39,7 @@ struct Request {
 enum Command {
     Status,
     Retire,
+    Leave,
     Members,
     Probe,
     GiveUpStore,
@@ -62,6 +64,20 @@ pub fn probe(directory: &Path) -> Result<(), DaemonError> {
 /// [may retire](thistle_node::Node::may_retire) nothing changes, as the phase in the answer shows.
 pub fn retire(directory: &Path) -> Result<Status, DaemonError> {
     ask(directory, Command::Retire)
+}
+
+/// The same, but the seat stays for another node. A node that is retiring goes on with that.
+pub fn leave(directory: &Path) -> Result<Status, DaemonError> {
+    match ask(directory, Command::Leave) {
+        // A node that still runs a release before 0.5.0 hangs up on this command.
+        Err(DaemonError::NoAnswer(error))
+            if error.kind() == ErrorKind::UnexpectedEof
+                && status(directory).is_ok_and(|it| it.release != env!("CARGO_PKG_VERSION")) =>
+        {
+            Err(DaemonError::OtherRelease)
+        }
+        answer => answer,
+    }
 }
 
 /// Tells a node on an empty or old store that the one before it will not come back.
@@ -116,8 +132,10 @@ fn answer(socket: &UnixStream, reporter: &Reporter) -> io::Result<()> {
     })?;
     match request.command {
         Command::Status => send(socket, &reporter.status()?),
-        Command::Retire => {
-            reporter.remote.call(|node, _| node.may_retire().then(|| node.retire()))?;
+        Command::Retire | Command::Leave => {
+            let go =
+                if matches!(request.command, Command::Leave) { Node::leave } else { Node::retire };
+            reporter.remote.call(move |node, _| node.may_retire().then(|| go(node)))?;
             // This waits for the next turn, whose commit makes the decision durable.
             send(socket, &reporter.status()?)
         }

@@ -9,9 +9,12 @@
 //! | `network-id` | the only network that it will ever take a file of |
 //! | `admission` | the proof of a ticket and its draw; founders have none |
 //! | `ticket/` | how far a join has come |
+//! | `marked` | that no join of release 0.1.0, which named no payer, came before those in `ticket/` |
+//! | `keyring.toml` | the keyring that has the seat |
 //! | `control/` | the control socket |
 //! | `contacts.toml` | its last neighbours |
 //! | `retired` | the public key, once the node has given up its seat; the secret one is then deleted |
+//! | `left` | the same, once it has handed over and left its seat to the keyring |
 //! | `store/` | records and the roster, which the node can get again from its neighbours |
 
 use std::fs;
@@ -28,12 +31,14 @@ use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_ticket::Admission;
 
 use crate::files::{self, Version};
-use crate::{Config, DaemonError};
+use crate::{Config, DaemonError, KeptSeat};
 
 const STORE_FOLDER: &str = "store";
 const TICKET_FOLDER: &str = "ticket";
 const CONFIG_FILE: &str = "node.toml";
 const RETIRED_FILE: &str = "retired";
+const LEFT_FILE: &str = "left";
+const MARK_FILE: &str = "marked";
 const ADMISSION_FILE: &str = "admission";
 const ADMISSION_MAGIC: &[u8] = b"thistle admission 1\n";
 
@@ -45,7 +50,7 @@ const MOST_DAMAGED_STORES: usize = 3;
 pub(crate) struct KeyFile {
     version: Version,
     pub public: PublicKey,
-    seed: Hash,
+    pub seed: Hash,
 }
 
 impl KeyFile {
@@ -70,11 +75,21 @@ pub struct NodeDirectory {
     config: Config,
 }
 
-fn refuse_retired(path: &Path) -> Result<(), DaemonError> {
+fn refuse_gone(path: &Path) -> Result<(), DaemonError> {
     if files::exists(&path.join(RETIRED_FILE))? {
         Err(DaemonError::Retired(path.into()))
+    } else if files::exists(&path.join(LEFT_FILE))? {
+        Err(DaemonError::Left(path.into()))
     } else {
         Ok(())
+    }
+}
+
+/// Whether the node in `path` has retired or left, so that others hold all its records.
+pub(crate) fn has_gone(path: &Path) -> Result<bool, DaemonError> {
+    match refuse_gone(path) {
+        Err(DaemonError::Retired(_) | DaemonError::Left(_)) => Ok(true),
+        result => result.map(|()| false),
     }
 }
 
@@ -95,8 +110,18 @@ impl NodeDirectory {
         seed: &[u8; 32],
     ) -> Result<Self, DaemonError> {
         let path = path.as_ref();
+        Self::check_vacant(path, config)?;
+        let key = KeyFile::new(seed);
+        make_folder(path, Readers::Anyone)?;
+        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
+        files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
+        Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
+    }
+
+    /// Says why no node can be made in `path`.
+    pub fn check_vacant(path: &Path, config: &Config) -> Result<(), DaemonError> {
         config.check()?;
-        refuse_retired(path)?;
+        refuse_gone(path)?;
         if files::exists(&path.join(NODE_KEY_FILE))? {
             return Err(DaemonError::Occupied(path.into()));
         }
@@ -108,17 +133,13 @@ impl NodeDirectory {
         if DiskStore::exists(&store)? {
             return Err(DaemonError::Leftover(store));
         }
-        let key = KeyFile::new(seed);
-        make_folder(path, Readers::Anyone)?;
-        files::write_toml(&path.join(CONFIG_FILE), config, Readers::Anyone)?;
-        files::write_toml(&path.join(NODE_KEY_FILE), &key, Readers::Owner)?;
-        Ok(Self { path: path.into(), secret: key.secret(), config: config.clone() })
+        Ok(())
     }
 
     /// Reads the key and the settings. The node may be running.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, DaemonError> {
         let path = path.as_ref();
-        refuse_retired(path)?;
+        refuse_gone(path)?;
         let key_path = path.join(NODE_KEY_FILE);
         if !files::exists(&key_path)? {
             return Err(DaemonError::NoNode(path.into()));
@@ -190,6 +211,16 @@ impl NodeDirectory {
         self.path.join(TICKET_FOLDER)
     }
 
+    /// Marks the directory before a join first uses it, and returns whether it has that mark. Every
+    /// release has made [`Self::ticket_path`] before it paid, so one without that has had no payer.
+    pub fn mark_join(&self) -> Result<bool, DaemonError> {
+        let mark = self.path.join(MARK_FILE);
+        if !files::exists(&self.ticket_path())? {
+            replace(&mark, &[], Readers::Anyone)?;
+        }
+        files::exists(&mark)
+    }
+
     /// Whether a join has begun here and has left no sound admission, whatever else has been put here.
     pub fn is_joining(&self) -> Result<bool, DaemonError> {
         let is_unsound = |network| !matches!(self.sound_admission(&network), Ok(Some(_)));
@@ -201,6 +232,17 @@ impl NodeDirectory {
     /// Whether the node gave up its seat, and others hold all its records.
     pub fn has_retired(&self) -> Result<bool, DaemonError> {
         files::exists(&self.path.join(RETIRED_FILE))
+    }
+
+    /// The same, or that it has left its seat to another node.
+    pub fn has_gone(&self) -> Result<bool, DaemonError> {
+        has_gone(&self.path)
+    }
+
+    /// The key stays, since the keyring may be out of sight, and this may be the last copy.
+    pub(crate) fn mark_left(&self) -> Result<(), DaemonError> {
+        let key = self.secret.public().to_string();
+        Ok(replace(&self.path.join(LEFT_FILE), key.as_bytes(), Readers::Anyone)?)
     }
 
     /// Also deletes the key.
@@ -285,17 +327,22 @@ impl NodeDirectory {
         self.write_network(network)
     }
 
+    /// Takes a seat from a keyring.
+    pub fn inherit(&self, network: &Network, seat: &KeptSeat) -> Result<(), DaemonError> {
+        match &seat.admission {
+            Some(admission) => self.admit(network, admission),
+            None => self.renew_seeds(network),
+        }
+    }
+
     /// Takes the seeds of a newer file of the node's own network.
     pub fn renew_seeds(&self, newer: &Network) -> Result<(), DaemonError> {
         self.bind(newer)?;
         self.write_network(newer)
     }
 
-    /// A damaged one can decode, and then counts as none, so that the join is resumed.
-    pub(crate) fn sound_admission(
-        &self,
-        network: &Network,
-    ) -> Result<Option<Admission>, DaemonError> {
+    /// Its admission. A damaged one can decode, and then counts as none, so that the join is resumed.
+    pub fn sound_admission(&self, network: &Network) -> Result<Option<Admission>, DaemonError> {
         Ok(self.admission()?.filter(|it| it.node == self.secret.public() && is_valid(it, network)))
     }
 

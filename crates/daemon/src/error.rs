@@ -45,6 +45,11 @@ pub enum DaemonError {
     /// The directory's node gave up its seat.
     #[error("the node in {0} has retired; delete that directory and every backup of it")]
     Retired(PathBuf),
+    /// The directory's node handed over, and left its seat to another.
+    #[error(
+        "the node in {0} has left; delete that directory, and the next `thistle node join` takes its seat from the keyring"
+    )]
+    Left(PathBuf),
     /// The node belongs to no network.
     #[error("the node in {0} has no seat yet; run `thistle node join` or `thistle node found`")]
     NoSeat(PathBuf),

@@ -1,7 +1,7 @@
 //! A node as a process: its directory, its run loop and its control socket.
 //!
 //! [`Founding`] makes a network, a [`NodeDirectory`] holds one node, [`run`] runs it, and
-//! [`control`] talks to it while it runs.
+//! [`control`] talks to it while it runs. A [`Keyring`] lets its seat outlive it.
 
 mod agreement;
 mod config;
@@ -11,6 +11,7 @@ mod doorbell;
 mod error;
 mod files;
 mod founding;
+mod keyring;
 mod listener;
 mod metrics;
 mod named_seed;
@@ -26,6 +27,7 @@ pub use directory::NodeDirectory;
 pub use doorbell::test_address;
 pub use error::DaemonError;
 pub use founding::{FOUNDERS_FILE, Founders, Founding};
+pub use keyring::{KeptSeat, Keyring, Lease};
 pub use run::{Exit, Hooks, run, stop_signal};
 pub use status::{OtherVersion, Status, Traffic};
 

@@ -30,6 +30,8 @@ pub enum Exit {
     Stopped,
     /// It gave up its seat, and others hold its records.
     Retired,
+    /// Others hold its records, and its seat waits for another node.
+    Left,
 }
 
 /// Lets a test bench get between a node and its socket. The product uses `()`, which does nothing.
@@ -88,7 +90,7 @@ fn flag_for(signals: &[i32]) -> Result<Arc<AtomicBool>, DaemonError> {
     Ok(flag)
 }
 
-/// Runs the node until it retires, fails or gets SIGINT or SIGTERM.
+/// Runs the node until it retires, leaves, fails or gets SIGINT or SIGTERM.
 ///
 /// A damaged store is set aside, and the node returns as one that was wiped. Any other failure of
 /// the disk ends the run: the store is good, and is worth more than a quick return.
@@ -98,7 +100,7 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
     let stop = stop_signal()?;
     // Handled, a limit on file size is an error that names itself and not a silent death.
     flag_for(&[SIGXFSZ])?;
-    while !directory.has_retired()? {
+    while !directory.has_gone()? {
         match serve(directory, &network, &mut hooks, &stop) {
             Err(DaemonError::Store(StoreError::Damaged(reason))) => {
                 let place = directory.set_store_aside()?;
@@ -108,7 +110,7 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
             outcome => return outcome,
         }
     }
-    Ok(Exit::Retired)
+    Ok(if directory.has_retired()? { Exit::Retired } else { Exit::Left })
 }
 
 fn serve<H: Hooks>(
@@ -174,7 +176,11 @@ fn serve<H: Hooks>(
         upkeep.advance(node);
         seeds.advance(node);
         agreement.advance(&mut driver, node.roster(), node.counters().acknowledged);
-        if node.has_retired() {
+        if node.has_retired() && node.keeps_seat() {
+            directory.mark_left()?;
+            tracing::info!("left");
+            return Ok(Exit::Left);
+        } else if node.has_retired() {
             directory.mark_retired()?;
             tracing::info!("retired");
             return Ok(Exit::Retired);

@@ -17,6 +17,12 @@ pub enum JoinError {
          again with that wallet, or one restored from its seed words"
     )]
     OtherWallet,
+    /// Release 0.1.0 may have begun the join with another wallet, and left no sign of that.
+    #[error(
+        "an earlier release began this join, and this wallet has not paid for it. Another one may \
+         have, so nothing was paid now: join again with the wallet that began it"
+    )]
+    UnknownWallet,
     /// An address that follows from the node key is in a cell that is listed as stalled.
     #[error(
         "this node key needs a cell of the network that is stalled, so the join has stopped, and \

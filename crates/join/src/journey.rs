@@ -62,6 +62,29 @@ pub async fn join(
     wallet: &Wallet,
     secret: &SecretKey,
     store: &mut dyn Store,
+    report: impl FnMut(Step),
+) -> Result<Admission, JoinError> {
+    pay_and_draw(client, wallet, secret, store, true, report).await
+}
+
+/// [`join`], for a node key that release 0.1.0 may have begun to pay for. That release named no payer,
+/// so `wallet` pays only if it has begun to, or if a later release has named it.
+pub async fn join_unmarked(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+    store: &mut dyn Store,
+    report: impl FnMut(Step),
+) -> Result<Admission, JoinError> {
+    pay_and_draw(client, wallet, secret, store, false, report).await
+}
+
+async fn pay_and_draw(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+    store: &mut dyn Store,
+    is_marked: bool,
     mut report: impl FnMut(Step),
 ) -> Result<Admission, JoinError> {
     let journey = Journey::new(client, secret, store, &mut report);
@@ -69,7 +92,7 @@ pub async fn join(
         return Ok(admission);
     }
     let may_pay = || avoids_stalls(client, wallet, secret);
-    let fund = async || while_clear(client, may_pay, pay(client, wallet, secret)).await;
+    let fund = async || while_clear(client, may_pay, pay(client, wallet, secret, is_marked)).await;
     let may_draw = || can_draw(client, secret);
     match while_clear(client, may_draw, journey.run(fund)).await {
         Err(JoinError::Stalled | JoinError::Payment(SendError::IdStalled)) => {

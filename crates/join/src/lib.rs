@@ -3,6 +3,8 @@
 //! [`join`] may be dropped or killed at any point and called again. The payment happens once
 //! (`paying`). The draw is decided in the overlay before it is signed (`orders`). From then
 //! on the drawing group needs no help, and keeps the result for as long as it takes.
+//!
+//! A seat outlives its node, so an operator first looks for [`vacancies`] among those that it has.
 
 mod disputes;
 mod error;
@@ -12,7 +14,10 @@ mod paying;
 mod progress;
 mod rounds;
 mod stalls;
+mod tenancy;
+pub mod vacancies;
 
 pub use error::JoinError;
-pub use journey::{Step, join, redeem};
+pub use journey::{Step, join, join_unmarked, redeem};
 pub use stalls::avoids_stalls;
+pub use tenancy::{Home, register, release};

@@ -10,7 +10,7 @@ use thistle_client::{Client, Decision, Peeked};
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, OneTimeKey};
 use thistle_protocol::{Reply, Request};
-use thistle_wallet::{Payee, Payment, Recipient, SendError, Wallet};
+use thistle_wallet::{IdUse, Payee, Payment, Recipient, SendError, Wallet};
 
 use crate::{JoinError, error::unless_final, progress::Funds};
 
@@ -31,11 +31,15 @@ pub(crate) async fn pay(
     client: &Client,
     wallet: &Wallet,
     secret: &SecretKey,
+    is_marked: bool,
 ) -> Result<Funds, JoinError> {
     if has_seat(client, secret.public()).await? {
         return Err(JoinError::Seated);
     }
     let owner = owner(client, secret);
+    if !is_marked && !has_payer(client, wallet, secret).await? {
+        return Err(JoinError::UnknownWallet);
+    }
     // Keyed, so that the slot's group cannot tell whose wallet it is.
     let name = secret.derive("thistle/ticket-payer-name", &wallet.address().to_string());
     let generation = appoint(client, &owner, &name.0).await?;
@@ -47,6 +51,24 @@ pub(crate) async fn pay(
             Err(error.into())
         }
         result => Ok(result?),
+    }
+}
+
+/// Whether the slot names a wallet, or this one has begun to pay.
+async fn has_payer(
+    client: &Client,
+    wallet: &Wallet,
+    secret: &SecretKey,
+) -> Result<bool, JoinError> {
+    loop {
+        match unless_final(client.peek(owner(client, secret).public()).await)? {
+            None => {}
+            Some(Peeked::Value { .. } | Peeked::Spent(_)) => return Ok(true),
+            Some(Peeked::Empty { .. }) => {
+                let used = wallet.id_use(&id(secret)).await.map_err(SendError::from)?;
+                return Ok(matches!(used, IdUse::Proposed(_) | IdUse::Paid(_)));
+            }
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use thistle_money::Address;
 use thistle_ticket::draw_secret;
 use thistle_wallet::Wallet;
 
-use crate::{JoinError, orders, paying};
+use crate::{JoinError, orders, paying, tenancy};
 
 /// Whether a new join of the node key `secret` would need no cell that `client` knows to be stalled.
 pub fn avoids_stalls(client: &Client, wallet: &Wallet, secret: &SecretKey) -> bool {
@@ -17,6 +17,7 @@ pub fn avoids_stalls(client: &Client, wallet: &Wallet, secret: &SecretKey) -> bo
     let slots = [paying::owner(client, secret), orders::owner(client, secret, 2)];
     can_draw(client, secret)
         && are_clear(client, &slots)
+        && tenancy::is_clear(client, secret)
         && !wallet.is_id_stalled(&paying::id(secret))
 }
 

@@ -25,6 +25,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// Liars can have a member [outlive](Life::outlive) a false departure, but only this often.
 const OUTLIVES_EVERY: Duration = Duration::from_secs(3600);
 
+/// The row of [`Life::keeps_seat`], beside the record's.
+const KEEPS_SEAT: &[u8] = b"keeps-seat";
+
 /// A life is a run of incarnations over which the disk has kept everything.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
@@ -64,6 +67,9 @@ struct Petition {
 pub struct Life {
     pub record: Record,
     saved: Option<Record>,
+    /// Its departure leaves the seat unretired, for another disk to take.
+    pub keeps_seat: bool,
+    saved_keeps_seat: bool,
     /// A valid ticket, and the position that it drew.
     ticket: Option<(Position, Admission)>,
     wants_incarnation: bool,
@@ -82,12 +88,16 @@ impl Life {
         saved: Option<Record>,
         ticket: Option<(Position, Admission)>,
         context: &mut Context,
-    ) -> Self {
+        store: &dyn Store,
+    ) -> Result<Self, StoreError> {
+        let keeps_seat = store.load(tables::LIFE, KEEPS_SEAT)?.unwrap_or(false);
         let record =
             saved.unwrap_or_else(|| Record { id: context.random.random(), ..Record::default() });
-        Self {
+        Ok(Self {
             record: Record { has_run: true, ..record },
             saved,
+            keeps_seat,
+            saved_keeps_seat: keeps_seat,
             ticket,
             wants_incarnation: record.claim.is_some(),
             may_outlive_at: context.now,
@@ -95,7 +105,7 @@ impl Life {
             is_filling_in: false,
             petition: None,
             stranded: None,
-        }
+        })
     }
 
     pub fn standing(&self, position: Position) -> Standing {
@@ -107,6 +117,13 @@ impl Life {
     /// first, or the node could exit and then become a member.
     fn is_leaving(&self) -> bool {
         self.record.retiring && self.record.claim.is_none()
+    }
+
+    /// Whether the roster shows the departure that this disk wants, or a retirement.
+    pub fn has_departed(&self, context: &Context) -> bool {
+        context.book.get(&context.key).is_some_and(|own| {
+            own.is_retired() || self.keeps_seat && self.is_leaving() && !own.seat.stage.is_live()
+        })
     }
 
     /// The position that its ticket drew, if it has a valid one.
@@ -206,7 +223,7 @@ impl Life {
             // A move must not wait behind a departure that the jury will refuse.
             let has_no_spare = context.book.roster().live().len() <= context.quorum().size();
             if !(self.is_filling_in || has_no_spare && fact != held) {
-                fact = fact.retired();
+                fact = if self.keeps_seat { fact.left() } else { fact.retired() };
             }
         } else if may_change_stage && (self.wants_incarnation || self.record.retiring) {
             if self.record.claim.is_none() {
@@ -271,9 +288,8 @@ impl Life {
     /// Returns whether the node now wants something else. Leavers that all came back and all left
     /// again at once would repeat their race.
     pub fn tick(&mut self, context: &mut Context) -> bool {
-        let is_retired = context.book.get(&context.key).is_some_and(|own| own.is_retired());
         let stranded = self.stranded.take().unwrap_or((context.now, BTreeSet::new()));
-        self.stranded = is_retired.then_some(stranded);
+        self.stranded = self.has_departed(context).then_some(stranded);
         let is_over = self.is_filling_in && self.is_leaving() && context.random.random_ratio(1, 3);
         self.is_filling_in &= !is_over;
         is_over
@@ -305,6 +321,9 @@ impl Life {
         if self.saved != Some(self.record) {
             self.record.save(store);
             self.saved = Some(self.record);
+        }
+        if std::mem::replace(&mut self.saved_keeps_seat, self.keeps_seat) != self.keeps_seat {
+            store.save(tables::LIFE, KEEPS_SEAT, &self.keeps_seat);
         }
     }
 }

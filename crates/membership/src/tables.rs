@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use borsh::BorshDeserialize;
 use thistle_store::{Store, StoreError, Table, decode};
 
-/// This node's own [`crate::life::Record`], under the empty key.
+/// This node's own [`crate::life::Record`], under the empty key, and whether it keeps its seat.
 pub const LIFE: Table = Table(32);
 /// Each seat's fact, by position, unless the [`crate::Departed`] have taken it.
 pub const FACTS: Table = Table(33);

@@ -199,8 +199,25 @@ impl Node {
 
     /// Starts to leave for good. The node must keep running until [`Self::has_retired`].
     pub fn retire(&mut self) {
+        self.depart(false);
+    }
+
+    /// The same, but the seat stays for another disk to take. It does not undo [`Self::retire`].
+    pub fn leave(&mut self) {
+        if !self.shared.records.is_retiring() {
+            self.depart(true);
+        }
+    }
+
+    fn depart(&mut self, keeps_seat: bool) {
+        self.shared.membership.set_keeps_seat(keeps_seat);
         self.shared.records.note_retiring();
-        self.tick_at = Time(0);
+        (self.tick_at, self.released_at) = (Time(0), None);
+    }
+
+    /// Whether it is going by [`Self::leave`], on a seat that no other disk has retired.
+    pub fn keeps_seat(&self) -> bool {
+        self.shared.membership.keeps_seat() && !self.shared.membership.is_retired()
     }
 
     /// Lets this disk take the seat over although a cell waits for the one before it, which is of no
@@ -337,7 +354,7 @@ impl Node {
         }
         self.carry_out_membership()?;
         let is_released = self.shared.handover.as_ref().is_some_and(Handover::has_retired)
-            && self.shared.membership.is_retired()
+            && self.shared.membership.has_departed()
             && !self.duties.awaits_old_disk(&self.shared);
         self.released_at = self.released_at.or(Some(self.shared.now)).filter(|_| is_released);
         Ok(())

@@ -331,6 +331,7 @@ fn serve_sealed(
         (Request::Accept { owner, proposal, nonce }, _) => {
             slots::offer(shared, Slot { owner, promised: None, accepted: Some(*proposal) }, nonce)?
         }
+        (Request::SeatAt(position), _) => Reply::SeatAt(shared.membership.seat_at(position)),
         (Request::Peek(owner), _) => slots::peek(shared, owner)?,
         (Request::Post { note, nonce, .. }, _) => inboxes::post(shared, &address, note, nonce)?,
         (Request::List { pass, after, watch }, _) => {

@@ -28,6 +28,10 @@ pub enum Phase {
     Retiring,
     /// It may exit.
     Retired,
+    /// It is handing its cells over, and keeps its seat for another node.
+    Leaving,
+    /// It has done so, and may exit.
+    Left,
 }
 
 /// A cell that has too few members to seal.
@@ -159,10 +163,13 @@ impl Status {
         let stall =
             |cell: &CellStatus| Stall { cell: cell.name.clone(), silent: cell.unheard.clone() };
         let count = |state| cells.iter().filter(|cell| cell.state == state).count();
+        let keeps_seat = shared.membership.keeps_seat();
         Self {
             phase: match duties.me() {
                 None => Phase::Starting,
+                Some(_) if has_retired && keeps_seat => Phase::Left,
                 Some(_) if has_retired => Phase::Retired,
+                Some(_) if keeps_seat => Phase::Leaving,
                 Some(_) if shared.records.is_retiring() => Phase::Retiring,
                 Some(_) if duties.is_live(shared) => Phase::Member,
                 Some(_) if !gives_way_to.is_empty() => Phase::Aside,

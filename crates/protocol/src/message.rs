@@ -181,6 +181,8 @@ pub enum Request {
     /// The seats in the zone of a position that may be standing aside, however long they have. A
     /// member of that position's group answers with [`Reply::Seats`].
     StandingAside(Position),
+    /// The seat at a position, which its group never forgets. Gets [`Reply::SeatAt`].
+    SeatAt(Position),
 }
 
 impl Request {
@@ -201,6 +203,11 @@ impl Request {
             Self::Burn(proof) => proof.key.address(),
             Self::Show { key, .. } => key.address(),
             Self::HasSeat(key) => Address::of(key),
+            Self::SeatAt(position) => {
+                let mut bytes = [0; 32];
+                bytes[..8].copy_from_slice(&position.0.to_be_bytes());
+                Address(Hash(bytes))
+            }
             Self::Prepare { owner, .. } | Self::Accept { owner, .. } | Self::Peek(owner) => {
                 Address::of(owner)
             }
@@ -281,6 +288,8 @@ pub enum Reply {
     Seats(Vec<Seat>),
     /// A [`Reply::Record`] that is no denial: the sender lacks a mark that an earlier group may have had.
     Doubted(Box<Record>),
+    /// The seat, if there is one, and whether it was retired.
+    SeatAt(Option<(Seat, bool)>),
 }
 
 /// Why bytes are not a message.

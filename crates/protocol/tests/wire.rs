@@ -311,6 +311,8 @@ impl Samples {
         let doubted = Reply::Doubted(Box::new(self.record.clone()));
         messages.push(Message::Reply { id: 1, group, body: doubted });
         messages.extend(self.hearsay().into_iter().map(Message::Replication));
+        messages.push(Message::request(1, group, Request::SeatAt(Position(2))));
+        messages.push(Message::Reply { id: 1, group, body: Reply::SeatAt(None) });
         messages
     }
 }

@@ -50,7 +50,7 @@ pub struct Terms {
     /// All the money that there will ever be, in tokens
     #[arg(long, value_name = "TOKENS", value_parser = positive, default_value_t = Terms::DEFAULT.supply)]
     pub supply: Amount,
-    /// What a new node destroys to get a seat, in tokens
+    /// What is destroyed for each new seat, in tokens
     #[arg(long, value_name = "TOKENS", value_parser = positive, default_value_t = Terms::DEFAULT.ticket_price)]
     pub ticket_price: Amount,
     /// How many members of a group may fail or lie; groups have 3f+1

@@ -81,6 +81,10 @@ impl Scene<'_> {
                 Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
             }
             Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
+            Request::SeatAt(position) => {
+                let seat = self.roster.live().iter().find(|seat| seat.position == *position);
+                Reply::SeatAt(seat.map(|seat| (*seat, true)))
+            }
             Request::StandingAside(_) => Reply::Seats(self.roster.idle().to_vec()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
             Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {

@@ -281,6 +281,13 @@ impl World {
         self.wake_soon(id);
     }
 
+    /// The same, but it keeps its seat.
+    pub fn leave(&mut self, id: Id) {
+        self.trace(format_args!("leave {id:?}"));
+        self.processes[id.0].node_mut().expect("only a running node can leave").node_mut().leave();
+        self.wake_soon(id);
+    }
+
     /// Tells a running node that the disk before its present one is lost for good.
     pub fn give_up_old_disk(&mut self, id: Id) {
         self.processes[id.0].node_mut().expect("the node runs").node_mut().give_up_old_disk();

@@ -443,14 +443,18 @@ fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires()
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: first-release-ticket-expires
-fn a_saved_ticket_of_the_first_release_outlives_its_holders() {
+fn a_saved_ticket_of_the_first_release_whose_holders_have_gone_gets_no_second_draw() {
     let mut operator = operator(5);
     let (ticket, _) = begin_as_first_release(&mut operator);
     let client = operator.world.client(operator.machine);
     operator.world.block_on(operator.machine, async move { client.write(&ticket).await }).unwrap();
     operator.replace(operator.world.group(operator.node_key().address()), Exit::Retire);
-    operator.assert_keeps_ticket();
+    let task = operator.start();
+    operator.world.run_for(Duration::from_secs(200));
+    assert!(!task.is_finished() && operator.step.get() == Some(Step::Opening));
+    let (client, key) = (operator.world.client(operator.machine), operator.draw_key());
+    let read = async move { client.read(key).await };
+    assert_eq!(operator.world.block_on(operator.machine, read), Ok(Reading::Absent));
 }
 
 /// So no rule can give the joiner above another draw, and not give a free one to a joiner that has

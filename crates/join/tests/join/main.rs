@@ -3,6 +3,7 @@
 mod churn;
 mod operator;
 mod stalls;
+mod vacancies;
 mod wallets;
 
 use std::{sync::mpsc, time::Duration};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use thistle_join::{JoinError, Step, join};
+use thistle_join::{JoinError, Step, join, join_unmarked};
 use thistle_money::{Amount, OneTimeKey, WalletKeys};
 use thistle_store::MemoryStore;
 use thistle_wallet::{Config, Payee, Payment, Recipient, Seed, SendError, Wallet};
@@ -11,6 +11,14 @@ use crate::operator::{FUNDS, OTHER_SEED, Operator, PRICE};
 
 /// Gives how the join ended, and what is left in the wallet of `seed`.
 fn join_with(operator: &mut Operator, seed: Seed) -> (Result<(), JoinError>, Amount) {
+    run_join(operator, seed, true)
+}
+
+fn run_join(
+    operator: &mut Operator,
+    seed: Seed,
+    is_marked: bool,
+) -> (Result<(), JoinError>, Amount) {
     let client = operator.world.client(operator.machine);
     let wallet =
         Wallet::open(client.clone(), Box::new(MemoryStore::new()), &seed, Config::default())
@@ -21,7 +29,10 @@ fn join_with(operator: &mut Operator, seed: Seed) -> (Result<(), JoinError>, Amo
     }
     let (secret, mut disk) = (operator.secret.clone(), operator.node_disk.clone());
     operator.world.block_on(operator.machine, async move {
-        let result = join(&client, &wallet, &secret, &mut disk, |_| {}).await.map(drop);
+        let result = match is_marked {
+            true => join(&client, &wallet, &secret, &mut disk, |_| {}).await.map(drop),
+            false => join_unmarked(&client, &wallet, &secret, &mut disk, |_| {}).await.map(drop),
+        };
         wallet.sync().await.unwrap();
         wallet.close();
         (result, wallet.balance().spendable)
@@ -62,7 +73,6 @@ fn a_wallet_that_cannot_pay_makes_way_for_another() {
 
 /// Release 0.1.0 named no payer, and recorded nothing until the price was paid.
 #[test]
-#[should_panic(expected = "it paid a second price")] // Known bug: first-release-join-pays-twice
 fn a_join_that_the_first_release_left_while_paying_takes_no_price_from_another_wallet() {
     let mut operator = Operator::seeded(1);
     let (wallet, node) = (operator.wallet(), operator.secret.public());
@@ -71,5 +81,16 @@ fn a_join_that_the_first_release_left_while_paying_takes_no_price_from_another_w
     let price = Payment { id: Some(format!("ticket:{node}")), recipients };
     operator.world.block_on(operator.machine, async move { wallet.send(price).await }).unwrap();
     operator.crash();
-    assert_eq!(join_with(&mut operator, OTHER_SEED).1, FUNDS, "it paid a second price");
+    let (result, left) = run_join(&mut operator, OTHER_SEED, false);
+    assert_eq!(left, FUNDS, "it paid a second price");
+    assert!(matches!(result, Err(JoinError::UnknownWallet)));
+
+    let (client, wallet) = (operator.world.client(operator.machine), operator.wallet());
+    let (secret, mut disk) = (operator.secret.clone(), operator.node_disk.clone());
+    let task = operator.world.spawn(operator.machine, async move {
+        let admission = join_unmarked(&client, &wallet, &secret, &mut disk, |_| {}).await?;
+        wallet.sync().await.unwrap();
+        Ok((admission, wallet.balance().spendable))
+    });
+    operator.finish(task);
 }

@@ -167,7 +167,7 @@ impl Membership {
             backfill: Backfill::default(),
             departed: config.departed,
             seats_per_date: config.seats_per_date,
-            life: Life::new(record, ticket, &mut context),
+            life: Life::new(record, ticket, &mut context, store)?,
             has_admission,
             stamper: Stamper::load(&context, record, store)?,
             keeper: Keeper::load(store)?,
@@ -279,6 +279,26 @@ impl Membership {
     /// Whether the roster says that this node's seat was given up.
     pub fn is_retired(&self) -> bool {
         self.context.book.get(&self.context.key).is_some_and(|fact| fact.is_retired())
+    }
+
+    /// The same, or that it has left as [`Self::set_keeps_seat`] asks.
+    pub fn has_departed(&self) -> bool {
+        self.life.has_departed(&self.context)
+    }
+
+    /// Whether [`Self::retire`] leaves the seat for another disk to take.
+    pub fn keeps_seat(&self) -> bool {
+        self.life.keeps_seat
+    }
+
+    /// Sets that, durably with this turn.
+    pub fn set_keeps_seat(&mut self, keeps_seat: bool) {
+        self.is_unsettled |= std::mem::replace(&mut self.life.keeps_seat, keeps_seat) != keeps_seat;
+    }
+
+    /// The seat at `position`, however long ago it left, and whether it was retired.
+    pub fn seat_at(&self, position: Position) -> Option<(Seat, bool)> {
+        self.context.book.at(position).map(|fact| (fact.seat, fact.is_retired()))
     }
 
     /// The members, and the seats that may become members without a ticket.

@@ -16,7 +16,7 @@ pub fn summary(node: &Status) -> String {
 
 pub fn advice(node: &Status, quorum: Quorum) -> Vec<String> {
     let mut advice = Vec::new();
-    if !node.gives_way_to.is_empty() && node.phase != Phase::Retiring {
+    if !node.gives_way_to.is_empty() && !matches!(node.phase, Phase::Retiring | Phase::Leaving) {
         let others = Vec::from_iter(node.gives_way_to.iter().map(|peer| peer.address.to_string()));
         advice.push(format!(
             "Keep the node running, or move it to another machine. It stands aside because a group \

@@ -8,11 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::select_ok;
 use serde_json::json;
 use thistle_client::Client;
-use thistle_crypto::SecretKey;
-use thistle_daemon::{Config, DaemonError, Hooks, NodeDirectory, control};
+use thistle_crypto::{PublicKey, SecretKey};
+use thistle_daemon::{
+    Config, DaemonError, Hooks, KeptSeat, Keyring, Lease, NodeDirectory, control,
+};
+use thistle_join::{JoinError, join, join_unmarked};
 use thistle_money::OneTimeKey;
 use thistle_node::{Node, Status};
-use thistle_overlay::Peer;
+use thistle_overlay::{Peer, Position};
 use thistle_program::files::{NETWORK_FILE, read_network};
 use thistle_program::output::{Format, notice};
 use thistle_runtime::{Driver, names, random_seed};
@@ -20,6 +23,7 @@ use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_wallet::Wallet;
 use thistle_wallet_cli::Session;
 
+use super::seats::{home_of, take_idle, take_named};
 use super::setup::Settings;
 
 /// The groups that are asked at once, of which one must answer. Some may be stalled.
@@ -34,14 +38,24 @@ const MOST_SEATING: Duration = Duration::from_secs(60);
 Example:
   thistle node join --dir node --wallet wallet --listen 192.0.2.1:7400
 
+It takes an idle seat from the wallet's keyring, and buys a ticket only if there is none.
 If it is interrupted, run it again, however much later: it does not pay twice.")]
 pub struct Args {
-    /// The wallet that pays for the ticket
+    /// The wallet that keeps the seat, and pays for its ticket
     #[arg(long, value_name = "DIR")]
     wallet: PathBuf,
     /// The network file, for newer seeds than the wallet has [default: the wallet's]
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
+    /// Take this seat of the keyring, whose node is gone although the network cannot tell
+    #[arg(long, value_name = "KEY")]
+    seat: Option<PublicKey>,
+    /// Buy a ticket even if the keyring has an idle seat
+    #[arg(long, conflicts_with = "seat")]
+    new_seat: bool,
+    /// Confirm that no other wallet was used for this join, which an earlier release began
+    #[arg(long)]
+    same_wallet: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -52,7 +66,10 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
         Err(DaemonError::NoNode(_)) => None,
         opened => Some(opened?),
     };
-    let node = match node {
+    let (node, inherited) = match node {
+        Some(node) if args.seat.is_some_and(|key| key != node.peer().key) => {
+            bail!("{} holds another seat; choose an empty directory", directory.display())
+        }
         Some(node) if *node.config() != config => {
             bail!("{} has other settings; repeat them, or edit its node.toml", directory.display())
         }
@@ -61,37 +78,43 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
             if let Some(file) = &args.network {
                 node.renew_seeds(&read_network(file)?)?;
             }
-            node
+            (node, None)
         }
-        node => buy_ticket(directory, node, &config, args)?,
+        node => get_seat(directory, node, &config, args)?,
     };
+    let position = inherited.map_or_else(|| seated_position(&node), Ok)?;
+    format.print(
+        &json!({"key": node.peer().key, "position": position, "reused": inherited.is_some()}),
+        format_args!(
+            "The node has its seat. Back up the wallet's keyring, and start the node:\n\n  thistle node run --dir {}",
+            directory.display()
+        ),
+    )
+}
+
+fn seated_position(node: &NodeDirectory) -> Result<Position> {
+    let directory = node.path();
     let status = match control::status(directory) {
         Ok(running) => running.node,
-        Err(_) => present_ticket(&node)?,
+        Err(_) => present_ticket(node)?,
     };
-    let position = status.position.with_context(|| {
+    status.position.with_context(|| {
         let reason = status.waiting_for.unwrap_or_default();
         format!(
             "the node has no seat yet ({reason}). Run this again, or start the node. If it is no \
              founder and has never joined, first remove {} and its store",
             directory.join(NETWORK_FILE).display()
         )
-    })?;
-    format.print(
-        &json!({"key": node.peer().key, "position": position}),
-        format_args!(
-            "The node has its seat, for good. Back up {0} without its store, and start it:\n\n  thistle node run --dir {0}",
-            directory.display()
-        ),
-    )
+    })
 }
 
-fn buy_ticket(
+/// Gives the node, and its position if its seat was idle until now.
+fn get_seat(
     directory: &Path,
     node: Option<NodeDirectory>,
     config: &Config,
     args: &Args,
-) -> Result<NodeDirectory> {
+) -> Result<(NodeDirectory, Option<Position>)> {
     let mut session = Session::open(&args.wallet)?;
     session.ensure_can_pay()?;
     let (wallet, client) = (session.wallet.clone(), session.client());
@@ -112,30 +135,66 @@ fn buy_ticket(
     config.check_payout(network.id())?;
     let group = session.block_on(working_group(&client))??;
     thistle_daemon::test_address(config, &network, &group)?;
-    let create = || -> Result<_> {
-        Ok(NodeDirectory::create_with_seed(directory, config, &clear_seed(&client, &wallet)?)?)
+    let (keyring, home) = (Keyring::beside(&args.wallet)?, home_of(directory, config.address())?);
+    let mut inherited = None;
+    let node = match node {
+        Some(node) => node,
+        None => {
+            NodeDirectory::check_vacant(directory, config)?;
+            let idle = match &args.seat {
+                Some(key) => Some(session.block_on(take_named(&client, &keyring, &home, key))??),
+                None if args.new_seat => None,
+                None => session.block_on(take_idle(&client, &keyring, &home))??,
+            };
+            inherited = idle.as_ref().map(|seat| seat.position);
+            let seed = idle.map_or_else(|| clear_seed(&client, &wallet), |seat| Ok(seat.seed))?;
+            NodeDirectory::create_with_seed(directory, config, &seed)?
+        }
     };
-    let node = node.map_or_else(create, Ok)?;
     node.bind(&network)?;
+    let seat = match keyring.get(&node.peer().key)? {
+        Some(seat) => {
+            notice!("taking seat {} from the keyring, for free", node.peer().key);
+            seat
+        }
+        None => buy_ticket(&mut session, &node, args)?,
+    };
+    let tenancy = session.block_on(thistle_join::register(&client, node.secret(), &home))??;
+    keyring.add(&seat)?;
+    Lease::write(&node, &keyring, tenancy)?;
+    // The wallet may have come this far on its routes alone, and the node has none.
+    let renewed = match session.block_on(client.would_do_as_seeds(&network.seeds))? {
+        true => None,
+        false => session.block_on(client.renew_seeds(&network))?.ok(),
+    };
+    node.inherit(&renewed.unwrap_or(network), &seat)?;
+    Ok((node, inherited))
+}
+
+fn buy_ticket(session: &mut Session, node: &NodeDirectory, args: &Args) -> Result<KeptSeat> {
+    let (wallet, client) = (session.wallet.clone(), session.client());
+    let is_marked = node.mark_join()? || args.same_wallet;
     let mut progress = open_progress(&node.ticket_path())?;
     session.sync(None)?;
 
-    notice!("a ticket costs {} tokens", network.rules().ticket_price);
+    notice!("a ticket costs {} tokens", client.network().rules().ticket_price);
     let mut shown = None;
     let report = |step| {
         if shown.replace(step) != Some(step) {
             notice!("{step}");
         }
     };
-    let join = thistle_join::join(&client, &wallet, node.secret(), &mut progress, report);
-    let admission = session.block_on(join)??;
-    // The wallet may have come this far on its routes alone, and the node has none.
-    let renewed = match session.block_on(client.would_do_as_seeds(&network.seeds))? {
-        true => None,
-        false => session.block_on(client.renew_seeds(&network))?.ok(),
+    let secret = node.secret();
+    let joined = if is_marked {
+        session.block_on(join(&client, &wallet, secret, &mut progress, report))?
+    } else {
+        session.block_on(join_unmarked(&client, &wallet, secret, &mut progress, report))?
     };
-    node.admit(&renewed.unwrap_or(network), &admission)?;
-    Ok(node)
+    let admission = match joined {
+        Err(error @ JoinError::UnknownWallet) => bail!("{error}. If this is it, add --same-wallet"),
+        joined => joined?,
+    };
+    Ok(KeptSeat::of(node, client.network().id(), admission.position(), Some(admission))?)
 }
 
 /// The network has all that a join has done, so a damaged record of that gives way to an empty one.

@@ -1,11 +1,12 @@
 //! `thistle node`: an operator's commands.
 
 mod crowding;
+mod depart;
 mod give_up;
 mod join;
 mod members;
 mod reach;
-mod retire;
+mod seats;
 mod seed;
 mod serve;
 mod service;
@@ -23,7 +24,8 @@ Examples:
   thistle node run --dir node
   thistle node status --dir node
   thistle node members --dir node --amount 2.5 > payout.csv
-  thistle node retire --dir node";
+  thistle node leave --dir node
+  thistle node seats --wallet wallet";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -39,7 +41,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Make a node, and buy it a seat with money from a wallet
+    /// Make a node, and give it an idle seat from a wallet's keyring, or buy it one
     Join(join::Args),
     /// Run the node, until SIGINT or SIGTERM
     Run(serve::Args),
@@ -47,8 +49,16 @@ enum Command {
     ///
     /// Exits with 1 if the node does not answer.
     Status,
+    /// End the node once other nodes hold its records, and keep its seat for a later `join`
+    Leave,
+    /// Put the seat of a founder, or one that an earlier release bought, into a wallet's keyring
+    ///
+    /// Run it again after moving a node's directory, so that `join` knows where the node is.
+    Keep(seats::Args),
+    /// List the seats in a wallet's keyring, and delete the keys of those that were retired
+    Seats(seats::Args),
     /// Give up the seat for good, once other nodes hold its records
-    Retire(retire::Args),
+    Retire(depart::RetireArgs),
     /// Say that the store which this node had before is lost for good
     ///
     /// A node on an empty or old store stays out while a stalled cell needs its real one. This lets
@@ -71,7 +81,10 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Join(args) => join::run(&dir, &args, format),
         Command::Run(args) => serve::run(&dir, &args, format),
         Command::Status => status::run(&dir, format),
-        Command::Retire(args) => retire::run(&dir, &args, format),
+        Command::Retire(args) => depart::retire(&dir, &args, format),
+        Command::Leave => depart::leave(&dir, format),
+        Command::Keep(args) => seats::keep(&dir, &args, format),
+        Command::Seats(args) => seats::list(&args, format),
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
         Command::Seed(args) => seed::run(&dir, &args, format),

@@ -30,6 +30,7 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
                 tracing::error!("{error}");
             }
         }
+        Err(left @ DaemonError::Left(_)) => tracing::info!("{left}"),
         node => drop(thistle_daemon::run(&node?, ())?),
     }
     Ok(())

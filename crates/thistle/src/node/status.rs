@@ -31,6 +31,9 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
         Err(retired @ DaemonError::Retired(_)) => {
             return format.print(&json!({"running": false, "phase": Phase::Retired}), retired);
         }
+        Err(left @ DaemonError::Left(_)) => {
+            return format.print(&json!({"running": false, "phase": Phase::Left}), left);
+        }
         node => node?,
     };
     let quorum = node.network()?.quorum();
@@ -66,18 +69,18 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
                 .into(),
         ),
         Phase::Joining => advice.push("Wait: the node is copying its share of the records.".into()),
-        Phase::Retiring if status.node.members <= quorum.size() && is_in_groups => advice.push(
+        Phase::Retiring | Phase::Leaving if status.node.members <= quorum.size() && is_in_groups => advice.push(
             "Keep the node running: it cannot leave a network this small until another joins."
                 .into(),
         ),
-        Phase::Retiring if !status.node.stalled.is_empty() => {
-            advice.push(super::retire::HELD_BY_A_STALL.into());
+        Phase::Retiring | Phase::Leaving if !status.node.stalled.is_empty() => {
+            advice.push(super::depart::HELD_BY_A_STALL.into());
         }
-        Phase::Retiring => advice.push("Keep the node running: it exits when it is done.".into()),
+        Phase::Retiring | Phase::Leaving => advice.push("Keep the node running: it exits when it is done.".into()),
         Phase::Member if status.node.unsealed > 0 && status.node.stalled.is_empty() => {
             advice.push("Wait: the node is catching up with its neighbours.".into());
         }
-        Phase::Member | Phase::Aside | Phase::Retired => {}
+        Phase::Member | Phase::Aside | Phase::Retired | Phase::Left => {}
     }
     advice.extend(super::crowding::advice(&status.node, quorum));
     for stall in &status.node.stalled {

@@ -20,6 +20,7 @@ mod holder;
 #[cfg(target_os = "linux")]
 mod interrupted_payouts;
 mod joining;
+mod keyring;
 mod late_sends;
 #[cfg(target_os = "linux")]
 mod machines;

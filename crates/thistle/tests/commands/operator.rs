@@ -192,13 +192,19 @@ fn genesis_shows_how_long_the_supply_lasts_and_what_a_capture_costs() {
     let entry = |n| folder.run(&format!("node init --dir n{n} --listen 127.0.0.{n}:7400"));
     folder.write("all.toml", &(1..=7).map(entry).collect::<String>());
     let terms = "--supply 21000000 --ticket-price 500 --expect-nodes 2007 --expect-churn 1";
-    let genesis = format!("genesis --founders all.toml {terms} --dir launch --json");
+    let genesis =
+        format!("genesis --founders all.toml {terms} --expect-abandoned 10 --dir launch --json");
     let output = folder.command(&genesis).output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     // 42,000 tickets, less 2,000 to grow, at 20.07 an hour.
-    assert!(said.contains("With 2007 nodes, the supply lasts 83 days"), "{said}");
-    assert!(said.contains("With 7 nodes, the supply lasts 68 years, and about 3 tickets (1500 "));
+    assert!(
+        said.contains("With 2007 nodes, the supply lasts 2 years (83 days if all do)"),
+        "{said}"
+    );
+    let founders = "the supply lasts 685 years (68 years if all do), and about 3 tickets (1500 ";
+    assert!(said.contains(&format!("With 7 nodes, {founders}")), "{said}");
     let json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(json["outlook"][1]["supply_lasts_days"].as_f64().unwrap().round(), 830.0);
     let tickets = json["outlook"][1]["capture_tickets"].as_u64().unwrap();
     assert!((10..60).contains(&tickets), "{tickets}");
     assert!(said.contains(&format!("about {tickets} tickets ({} tokens)", tickets * 500)));

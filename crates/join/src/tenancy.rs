@@ -1,0 +1,129 @@
+//! Which node a seat was last given to.
+//!
+//! That is kept in a slot of the node key's, and not in a keyring, which may be one of several copies
+//! or a backup. Each generation of the slot is one tenancy, so of two joins only one gets the next.
+
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_client::{Client, Decision, Peeked};
+use thistle_crypto::{Hash, SecretKey, sealed};
+use thistle_money::Address;
+use thistle_overlay::Stage;
+
+use crate::{JoinError, error::unless_final, stalls::while_clear};
+
+/// Where a node is set up.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Home {
+    /// The whole path of its directory, on a machine that is not named.
+    pub directory: String,
+    /// Where others reach it.
+    pub address: SocketAddr,
+}
+
+/// The variant number serves as the format's version: add variants, and change none.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Tenancy {
+    /// The last node has handed over and ended.
+    Vacant,
+    /// A node has the seat. Every stage of its own is later than `after`.
+    Taken { home: Home, after: Stage },
+}
+
+/// What the slot shows.
+pub(crate) struct Register {
+    /// `None` if it was never written, or if a run that began a generation has not finished it.
+    pub tenancy: Option<Tenancy>,
+    /// The generation of the next tenancy.
+    pub next: u32,
+}
+
+pub(crate) fn owner(client: &Client, secret: &SecretKey) -> SecretKey {
+    SecretKey::from_seed(&secret.derive("thistle/seat-tenancy", &client.network().id()).0)
+}
+
+pub(crate) fn is_clear(client: &Client, secret: &SecretKey) -> bool {
+    !client.holes().contains(&Address::of(&owner(client, secret).public()))
+}
+
+/// The salt also tells two runs' equal tenancies apart.
+fn sealing_key(secret: &SecretKey, salt: &[u8; 16]) -> Hash {
+    secret.derive("thistle/seat-tenancy-seal", salt)
+}
+
+fn unseal(secret: &SecretKey, value: &[u8]) -> Option<Tenancy> {
+    let (salt, rest) = value.split_first_chunk()?;
+    borsh::from_slice(&sealed::open(&sealing_key(secret, salt), rest)?).ok()
+}
+
+/// A tenancy that is only proposed counts too, since it may be decided.
+pub(crate) async fn read(client: &Client, secret: &SecretKey) -> Result<Register, JoinError> {
+    let (owner, mut backoff) = (owner(client, secret).public(), client.backoff());
+    loop {
+        match unless_final(client.peek(owner).await)? {
+            None => backoff.wait().await,
+            Some(Peeked::Empty { generation }) => {
+                return Ok(Register { tenancy: None, next: generation });
+            }
+            Some(Peeked::Value { generation, value, .. }) => {
+                let tenancy = unseal(secret, &value).ok_or(JoinError::NewerFormat)?;
+                return Ok(Register { tenancy: Some(tenancy), next: generation.saturating_add(1) });
+            }
+            Some(Peeked::Spent(_)) => return Err(JoinError::KeyUsed),
+        }
+    }
+}
+
+/// Returns whether `generation` went to this very call.
+pub(crate) async fn write(
+    client: &Client,
+    secret: &SecretKey,
+    generation: u32,
+    tenancy: &Tenancy,
+) -> Result<bool, JoinError> {
+    let (salt, bytes) =
+        (client.random_bytes(), borsh::to_vec(tenancy).expect("encoding into memory cannot fail"));
+    let value = [&salt[..], &sealed::seal(&sealing_key(secret, &salt), &bytes)].concat();
+    let (owner, mut backoff) = (owner(client, secret), client.backoff());
+    loop {
+        match unless_final(client.decide(&owner, generation, None, &value).await)? {
+            None => backoff.wait().await,
+            Some(Decision::Decided(decided)) => return Ok(decided == value),
+            Some(Decision::Moved { .. }) => return Ok(false),
+            Some(Decision::Spent(_)) => return Err(JoinError::KeyUsed),
+        }
+    }
+}
+
+/// Records that the node at `home` has the seat of `secret`, whoever had it. Gives the number of its
+/// tenancy, unless the record lies in a stalled cell, where no join can take the seat either.
+pub async fn register(
+    client: &Client,
+    secret: &SecretKey,
+    home: &Home,
+) -> Result<Option<u32>, JoinError> {
+    let work = async {
+        loop {
+            let Register { tenancy, next } = read(client, secret).await?;
+            let after = match tenancy {
+                Some(Tenancy::Taken { home: own, .. }) if own == *home => return Ok(next - 1),
+                Some(Tenancy::Taken { after, .. }) => after,
+                Some(Tenancy::Vacant) | None => Stage::SEATED,
+            };
+            if write(client, secret, next, &Tenancy::Taken { home: home.clone(), after }).await? {
+                return Ok(next);
+            }
+        }
+    };
+    match while_clear(client, || is_clear(client, secret), work).await {
+        Err(JoinError::Stalled) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Ends the tenancy with this `number`, whose node has left. A later one is not touched.
+pub async fn release(client: &Client, secret: &SecretKey, number: u32) -> Result<(), JoinError> {
+    let work = write(client, secret, number.saturating_add(1), &Tenancy::Vacant);
+    while_clear(client, || is_clear(client, secret), work).await.map(drop)
+}

@@ -1,0 +1,190 @@
+//! Whether a seat that an operator owns is free for a new node.
+//!
+//! Nothing tells a dead node from one that is paused on a machine that cannot be reached. So a seat
+//! is idle once every sign of its node is gone. If that node wakes after all, it and its successor are
+//! two copies, of which the roster lets one run.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use thistle_client::Client;
+use thistle_crypto::SecretKey;
+use thistle_overlay::{Position, Seat, Stage};
+use thistle_protocol::{Reply, Request};
+
+use crate::error::unless_final;
+use crate::stalls::while_clear;
+use crate::tenancy::{self, Register, Tenancy};
+use crate::{Home, JoinError};
+
+/// How long a seat's node gets to answer, and its group to agree before it is asked again.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a silent member is watched. Its neighbours' grace period and turn are over by then.
+const EVICTION: Duration = Duration::from_secs(90);
+/// Seats that are looked at side by side.
+const WINDOW: usize = 256;
+
+/// A seat in a keyring.
+pub struct Owned<'a> {
+    /// Its node key.
+    pub secret: SecretKey,
+    /// Its place.
+    pub position: Position,
+    /// Whether a directory on this machine holds a node with that key, which has not left.
+    pub is_in: Box<dyn Fn(&str) -> bool + 'a>,
+}
+
+/// What has become of a seat's last node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It has left, or was evicted and is nowhere to be found.
+    Idle,
+    /// It is in this directory, whether or not it runs.
+    Here(String),
+    /// It answers at this address.
+    Running(SocketAddr),
+    /// It is a member at this address, and does not answer.
+    Silent(SocketAddr),
+    /// It was set up here, and has yet to be a member.
+    Unstarted(Home),
+    /// It gave the seat up for good.
+    Retired,
+    /// A stalled cell hides the answer, or may need that node's disk.
+    Stalled,
+}
+
+/// A seat at one moment.
+pub struct Sighting {
+    /// What was seen.
+    pub state: State,
+    next_tenancy: u32,
+    stage: Stage,
+}
+
+impl Owned<'_> {
+    /// Looks at the seat, for a new node whose address has been tested, if there is one.
+    pub async fn look(&self, client: &Client, new: Option<&Home>) -> Result<Sighting, JoinError> {
+        match while_clear(client, || self.is_clear(client), self.sight(client, new)).await {
+            Err(JoinError::Stalled) => {
+                Ok(Sighting { state: State::Stalled, next_tenancy: 0, stage: Stage::ABSENT })
+            }
+            result => result,
+        }
+    }
+
+    /// Gives the seat to the node at `home`. Returns false if any other has had it since `sighting`.
+    pub async fn take(
+        &self,
+        client: &Client,
+        sighting: &Sighting,
+        home: &Home,
+    ) -> Result<bool, JoinError> {
+        let taken = Tenancy::Taken { home: home.clone(), after: sighting.stage.left() };
+        let write = tenancy::write(client, &self.secret, sighting.next_tenancy, &taken);
+        match while_clear(client, || self.is_clear(client), write).await {
+            Err(JoinError::Stalled) => Ok(false),
+            result => result,
+        }
+    }
+
+    fn is_clear(&self, client: &Client) -> bool {
+        tenancy::is_clear(client, &self.secret)
+            && !client.holes().contains(&Request::SeatAt(self.position).address())
+    }
+
+    /// The tenancy is read first. One that begins later then spoils [`Self::take`].
+    async fn sight(&self, client: &Client, new: Option<&Home>) -> Result<Sighting, JoinError> {
+        let Register { tenancy, next } = tenancy::read(client, &self.secret).await?;
+        let seen = |state, stage| Ok(Sighting { state, next_tenancy: next, stage });
+        let fact = seat_at(client, self.position).await?;
+        let fact = fact.filter(|(seat, _)| seat.key == self.secret.public());
+        let stage = fact.map_or(Stage::SEATED, |(seat, _)| seat.stage);
+        if fact.is_some_and(|(_, is_retired)| is_retired) {
+            return seen(State::Retired, stage);
+        }
+        if let Some(Tenancy::Taken { home, .. }) = &tenancy
+            && (self.is_in)(&home.directory)
+        {
+            return seen(State::Here(home.directory.clone()), stage);
+        }
+        // No other node can be at an address that the new one has.
+        if let Some((seat, _)) =
+            fact.filter(|(it, _)| new.is_none_or(|new| new.address != it.address))
+        {
+            if client.with_patience(PATIENCE).call(seat.peer(), Request::Payout).await.is_ok() {
+                return seen(State::Running(seat.address), stage);
+            } else if stage.is_live() {
+                return seen(State::Silent(seat.address), stage);
+            }
+        }
+        match tenancy {
+            Some(Tenancy::Taken { home, after }) if stage.left() <= after && new != Some(&home) => {
+                seen(State::Unstarted(home), stage)
+            }
+            _ => seen(State::Idle, stage),
+        }
+    }
+}
+
+/// What a majority of the group at `position` says of the seat there.
+async fn seat_at(client: &Client, position: Position) -> Result<Option<(Seat, bool)>, JoinError> {
+    let (majority, mut backoff) = (client.network().quorum().majority(), client.backoff());
+    for tries in 1.. {
+        let (hasty, mut words) = (client.with_patience(PATIENCE * tries.min(8)), BTreeMap::new());
+        let asked = hasty.ask_group(Request::SeatAt(position), |from, reply| {
+            let Reply::SeatAt(word) = reply else { return None };
+            words.insert(from.key, word);
+            (words.values().filter(|it| **it == word).count() >= majority).then_some(word)
+        });
+        if let Some(word) = unless_final(asked.await)? {
+            return Ok(word);
+        }
+        backoff.wait().await;
+    }
+    unreachable!("no run lasts for that many tries")
+}
+
+/// Gives an idle seat among `seats` to the node at `home`, and returns its index.
+///
+/// A member that has just died is not yet idle, so it waits for the eviction before it gives up.
+/// `report` hears each change in the state of a seat that is passed over.
+pub async fn take_any(
+    client: &Client,
+    seats: &[Owned<'_>],
+    home: &Home,
+    report: impl Fn(usize, &State),
+) -> Result<Option<usize>, JoinError> {
+    let end = client.now() + EVICTION;
+    let watch = async |index: usize| {
+        let (mut reported, mut backoff) = (None, client.backoff());
+        loop {
+            let sighting = seats[index].look(client, Some(home)).await?;
+            if sighting.state == State::Idle {
+                return Ok(Some((index, sighting)));
+            } else if reported.replace(sighting.state.clone()).as_ref() != Some(&sighting.state) {
+                report(index, &sighting.state);
+            }
+            if !matches!(sighting.state, State::Silent(_)) || client.now() >= end {
+                return Ok::<_, JoinError>(None);
+            }
+            backoff.wait().await;
+        }
+    };
+    let mut found = stream::iter(0..seats.len()).map(watch).buffer_unordered(WINDOW);
+    while let Some(idle) = found.next().await {
+        if let Some((index, sighting)) = idle?
+            && seats[index].take(client, &sighting, home).await?
+        {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
+}
+
+/// The state of each of `seats`, in order.
+pub async fn survey(client: &Client, seats: &[Owned<'_>]) -> Result<Vec<State>, JoinError> {
+    let looks = stream::iter(seats).map(async |seat| Ok(seat.look(client, None).await?.state));
+    looks.buffered(WINDOW).collect::<Vec<_>>().await.into_iter().collect()
+}

@@ -1,0 +1,136 @@
+//! Seats that pass from one node to the next.
+
+use std::time::Duration;
+
+use thistle_client::Task;
+use thistle_join::vacancies::{Owned, State, take_any};
+use thistle_join::{Home, register, release};
+use thistle_liar::Plot;
+use thistle_world::{Id, Plan, World};
+
+const LONG: Duration = Duration::from_secs(600);
+
+fn home(number: u8) -> Home {
+    Home { directory: format!("/{number}"), address: ([192, 0, 2, number], 1).into() }
+}
+
+/// A founder's seat, whose node is on another machine.
+struct Scene {
+    world: World,
+    node: Id,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let mut world = World::found(Plan { seed, nodes: 15, ..Plan::default() });
+        world.settle();
+        let (node, machine) = (world.nodes()[14], world.add_client());
+        let (client, secret) = (world.client(machine), world.secret(node).clone());
+        let registered = async move { register(&client, &secret, &home(0)).await };
+        assert_eq!(world.block_on(machine, registered).unwrap(), Some(0));
+        Self { world, node }
+    }
+
+    fn seat(&self) -> Owned<'static> {
+        let secret = self.world.secret(self.node).clone();
+        let position = self.world.roster().get(&secret.public()).unwrap().position;
+        Owned { secret, position, is_in: Box::new(|_| false) }
+    }
+
+    fn state(&mut self) -> State {
+        let (machine, seat) = (self.world.add_client(), self.seat());
+        let client = self.world.client(machine);
+        self.world.block_on(machine, async move { seat.look(&client, None).await }).unwrap().state
+    }
+
+    fn start_taking(&mut self, number: u8) -> Task<bool> {
+        let (machine, seat) = (self.world.add_client(), self.seat());
+        let client = self.world.client(machine);
+        self.world.spawn(machine, async move {
+            take_any(&client, &[seat], &home(number), |_, _| {}).await.unwrap().is_some()
+        })
+    }
+
+    fn take(&mut self, number: u8) -> bool {
+        let task = self.start_taking(number);
+        self.world.finish(task)
+    }
+
+    fn await_exit(&mut self) {
+        assert!(self.world.run_until(LONG, |world| world.has_retired(self.node)));
+    }
+}
+
+#[test]
+fn of_joins_that_race_for_a_dead_nodes_seat_one_gets_it() {
+    for seed in 0..8 {
+        let mut scene = Scene::new(seed);
+        scene.world.crash(scene.node);
+        let tasks = [1, 2, 3].map(|number| scene.start_taking(number));
+        let results = tasks.map(|task| scene.world.finish(task));
+        assert_eq!(results.iter().filter(|it| **it).count(), 1);
+        let winner = results.iter().position(|it| *it).unwrap() as u8 + 1;
+        assert_eq!(scene.state(), State::Unstarted(home(winner)));
+        assert!(!scene.take(4));
+        assert!(scene.take(winner), "a join that was cut short gets the seat again");
+    }
+}
+
+#[test]
+fn a_member_that_only_the_joiner_cannot_reach_keeps_its_seat() {
+    let mut scene = Scene::new(1);
+    let (machine, seat) = (scene.world.add_client(), scene.seat());
+    scene.world.cut(&[machine], &[scene.node]);
+    let client = scene.world.client(machine);
+    let taken = async move { take_any(&client, &[seat], &home(1), |_, _| {}).await };
+    assert_eq!(scene.world.block_on(machine, taken).unwrap(), None);
+}
+
+#[test]
+fn two_liars_cannot_pass_a_seat_off_as_retired() {
+    for seed in 0..4 {
+        let mut scene = Scene::new(seed);
+        let near = scene.world.roster().nearest(scene.seat().position, 3);
+        let liars = Vec::from_iter(near[1..].iter().map(|it| scene.world.id_of(&it.key).unwrap()));
+        let plot =
+            Plot::new(seed, liars.iter().map(|it| scene.world.secret(*it).clone()).collect());
+        liars.iter().for_each(|liar| scene.world.corrupt(*liar, plot.clone()));
+        assert!(matches!(scene.state(), State::Running(_)));
+    }
+}
+
+#[test]
+fn a_leaver_keeps_its_seat_across_a_restart_unless_it_is_told_to_retire() {
+    for (first, second, state) in [
+        (World::leave as fn(&mut World, Id), World::leave as fn(&mut World, Id), State::Idle),
+        (World::leave, World::retire, State::Retired),
+        (World::retire, World::leave, State::Retired),
+    ] {
+        let mut scene = Scene::new(2);
+        first(&mut scene.world, scene.node);
+        scene.world.run_for(Duration::from_millis(20));
+        second(&mut scene.world, scene.node);
+        scene.world.run_for(Duration::from_millis(20));
+        assert!(scene.world.is_running(scene.node));
+        scene.world.crash(scene.node);
+        scene.world.restart(scene.node);
+        scene.await_exit();
+        scene.world.settle();
+        assert_eq!(scene.state(), state);
+    }
+}
+
+#[test]
+fn a_release_frees_only_its_own_tenancy() {
+    let mut scene = Scene::new(3);
+    scene.world.leave(scene.node);
+    scene.await_exit();
+    assert!(scene.take(1));
+    for (number, state) in [(0, State::Unstarted(home(1))), (1, State::Idle)] {
+        let (machine, secret) = (scene.world.add_client(), scene.seat().secret);
+        let client = scene.world.client(machine);
+        let released = async move { release(&client, &secret, number).await };
+        scene.world.block_on(machine, released).unwrap();
+        assert_eq!(scene.state(), state);
+    }
+}

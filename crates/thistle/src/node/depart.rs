@@ -1,0 +1,200 @@
+//! `thistle node retire` and `thistle node leave`: both hand over, and only the second keeps the seat.
+
+use std::io::{IsTerminal, stdin};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use thistle_daemon::{DaemonError, Lease, NodeDirectory, Status, control};
+use thistle_node::{Phase, Wait};
+use thistle_program::output::{Format, notice};
+
+use super::seats::online;
+
+const POLL: Duration = Duration::from_millis(200);
+/// No node can tell whether a missing disk will return, so only the operator can end the wait.
+pub const HELD_BY_A_STALL: &str = "It cannot finish retiring while a cell is stalled, since that \
+    cell may need this node to reopen. Keep the node running. If the missing disks are lost for \
+    good, it never finishes: stop it once every cell that is left is stalled, and keep its \
+    directory in case they turn up.";
+
+#[derive(clap::Args)]
+pub struct RetireArgs {
+    /// Do not ask; needed when standard input is not a terminal
+    #[arg(long)]
+    yes: bool,
+}
+
+/// One of the two ways to go.
+struct Way {
+    ask: fn(&Path) -> Result<Status, DaemonError>,
+    /// The phases of a node that has taken the order, before and after it has handed over.
+    phases: [Phase; 2],
+    verb: &'static str,
+    doing: &'static str,
+    done: &'static str,
+}
+
+const RETIRE: Way = Way {
+    ask: control::retire,
+    phases: [Phase::Retiring, Phase::Retired],
+    verb: "retire",
+    doing: "retiring",
+    done: "retired",
+};
+const LEAVE: Way = Way {
+    ask: control::leave,
+    phases: [Phase::Leaving, Phase::Left],
+    verb: "leave",
+    doing: "leaving",
+    done: "left",
+};
+
+pub fn retire(directory: &Path, args: &RetireArgs, format: Format) -> Result<()> {
+    match NodeDirectory::open(directory) {
+        Err(DaemonError::Retired(_)) => {}
+        node => {
+            let node = node?;
+            check(&node, &control::status(node.path())?, &RETIRE)?;
+            if !args.yes {
+                confirm()?;
+            }
+            follow(&node, &RETIRE)?;
+            ensure!(node.has_retired()?, "the node had finished leaving, so its seat is kept");
+        }
+    }
+    NodeDirectory::delete_retired_key(directory).context("the node has retired")?;
+    if let Err(error) = forget_seat(directory) {
+        notice!(
+            "the key may still be in its keyring ({error}). Run `thistle node seats` there, which \
+             deletes it"
+        );
+    }
+    format.print(
+        &json!({"retired": true}),
+        "The node has retired. Others hold all its records.\n\
+         Delete its directory and every backup of it: a thief could mislead wallets with the key.",
+    )
+}
+
+fn forget_seat(directory: &Path) -> Result<(), DaemonError> {
+    Lease::read(directory)?.map_or(Ok(()), |lease| lease.keyring().remove(&lease.key))
+}
+
+pub fn leave(directory: &Path, format: Format) -> Result<()> {
+    let node = match NodeDirectory::open(directory) {
+        Err(DaemonError::Left(_)) => None,
+        node => Some(node?),
+    };
+    let lease = Lease::read(directory)?.context(NOT_KEPT)?;
+    let keyring = lease.keyring();
+    if let Some(node) = node {
+        // One that cannot be read belongs to another user, and one that is missing to another machine.
+        let is_lost = keyring.path().is_dir() && matches!(keyring.get(&lease.key), Ok(None));
+        ensure!(lease.key == node.peer().key && !is_lost, NOT_KEPT);
+        check(&node, &control::status(node.path())?, &LEAVE)?;
+        follow(&node, &LEAVE)?;
+        ensure!(!node.has_retired()?, "the seat was retired meanwhile, and is gone for good");
+        let release = async |client| match lease.tenancy {
+            Some(number) => thistle_join::release(&client, node.secret(), number).await,
+            None => Ok(()),
+        };
+        if let Err(error) = online(&node.network()?, release) {
+            notice!(
+                "the network was not told that the seat is free ({error:#}). If the node was never \
+                 a member, take its seat with `thistle node join --seat {}`",
+                lease.key
+            );
+        }
+    }
+    format.print(
+        &json!({"left": true, "key": lease.key}),
+        format_args!(
+            "The node has left. Others hold all its records.\n\
+             Its seat waits for your next `thistle node join`, in the keyring {}.\n\
+             Keep that keyring, and delete the node's directory.",
+            keyring.path().display()
+        ),
+    )
+}
+
+const NOT_KEPT: &str = "nothing was changed, since no keyring has this node's seat. First run \
+    `thistle node keep --wallet DIR`, or give the seat up with `thistle node retire`";
+
+/// Says why a node will not go. One that is starting cannot tell yet, and is asked again.
+fn check(node: &NodeDirectory, status: &Status, way: &Way) -> Result<()> {
+    let Status { node: status, .. } = status;
+    if way.phases.contains(&status.phase) {
+        return Ok(());
+    } else if RETIRE.phases.contains(&status.phase) {
+        bail!("the node is retiring, which cannot be taken back");
+    }
+    ensure!(
+        !status.awaits_old_disk,
+        "nothing was changed. This store is empty or old, and a stalled cell needs the one before \
+         it: stop the node and put the real store back. If that is lost for good, run `thistle \
+         node give-up-store` first"
+    );
+    ensure!(
+        status.waiting_for != Some(Wait::Retired.to_string()),
+        "the seat was retired from another store than this one. If that one has not finished \
+         handing over, stop the node and put it back. Otherwise delete this directory"
+    );
+    let needed = node.network()?.quorum().size();
+    let others = status.members.saturating_sub(usize::from(status.phase == Phase::Member));
+    ensure!(
+        status.phase == Phase::Starting || others >= needed,
+        "the network needs {needed} members and has {}; {} after another has joined",
+        status.members,
+        way.verb
+    );
+    Ok(())
+}
+
+fn confirm() -> Result<()> {
+    let warning = "The seat is lost for good, and its ticket is not refunded.";
+    ensure!(stdin().is_terminal(), "nothing was changed. {warning} Add --yes to go on");
+    eprint!("{warning} Type `retire` to go on: ");
+    let mut answer = String::new();
+    stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == "retire", "nothing was changed");
+    Ok(())
+}
+
+/// Starts the departure, and reports on it until the node has ended.
+fn follow(node: &NodeDirectory, way: &Way) -> Result<()> {
+    let (mut answer, mut shown) = ((way.ask)(node.path()), String::new());
+    let mut has_advised = false;
+    while !node.has_gone()? {
+        let status = answer.with_context(|| {
+            format!("the node has not {}; run this again once it answers", way.done)
+        })?;
+        check(node, &status, way)?;
+        let line = progress(&status, way);
+        if line != shown {
+            notice!("{line}");
+            shown = line;
+        }
+        let is_held = status.node.phase == way.phases[0] && !status.node.stalled.is_empty();
+        if is_held && !std::mem::replace(&mut has_advised, true) {
+            notice!("{HELD_BY_A_STALL}");
+        }
+        std::thread::sleep(POLL);
+        // Repeating it is harmless, and reaches a node that was still starting.
+        answer = (way.ask)(node.path());
+    }
+    Ok(())
+}
+
+fn progress(status: &Status, Way { phases, doing, .. }: &Way) -> String {
+    let node = &status.node;
+    if let Some(why) = &node.waiting_for {
+        return format!("the node has not started yet: {why}");
+    }
+    if !phases.contains(&node.phase) {
+        return format!("the node is not {doing} yet: it is finding out whether it can be spared");
+    }
+    let left = node.sealed + node.unsealed + node.unreleased;
+    format!("{doing}: {left} cells left to hand over, {} stalled", node.stalled.len())
+}

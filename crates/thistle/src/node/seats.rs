@@ -1,0 +1,162 @@
+//! The keyring: `thistle node keep`, `thistle node seats`, and a join's search for an idle seat.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use thistle_client::Client;
+use thistle_crypto::PublicKey;
+use thistle_daemon::{KeptSeat, Keyring, Lease, NodeDirectory, control};
+use thistle_join::vacancies::{self, Owned, State};
+use thistle_join::{Home, JoinError};
+use thistle_program::home;
+use thistle_program::output::{Format, notice};
+use thistle_protocol::Network;
+use thistle_runtime::Driver;
+
+/// How long a command other than `join` waits for the network.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The wallet beside which the keyring lies
+    #[arg(long, value_name = "DIR")]
+    wallet: PathBuf,
+}
+
+/// Runs `work` with a client that needs no wallet.
+pub fn online<T>(
+    network: &Network,
+    work: impl AsyncFnOnce(Client) -> Result<T, JoinError>,
+) -> Result<T> {
+    let (mut driver, mut host) = Driver::host(network)?;
+    let client = host.client();
+    let result = driver.block_on(&mut host, client.timeout(PATIENCE, work(client.clone())))?;
+    Ok(result.context("the network does not answer")??)
+}
+
+pub fn home_of(directory: &Path, address: SocketAddr) -> Result<Home> {
+    Ok(Home { directory: std::path::absolute(directory)?.to_string_lossy().into(), address })
+}
+
+fn owned(seat: &KeptSeat) -> Owned<'static> {
+    let secret = seat.secret();
+    let key = secret.public();
+    let is_in = Box::new(move |directory: &str| Lease::may_be_in(directory.as_ref(), &key));
+    Owned { secret, position: seat.position, is_in }
+}
+
+/// A name for programs, and a sentence for people.
+fn describe(state: &State) -> (&'static str, String) {
+    match state {
+        State::Idle => ("idle", "is idle".into()),
+        State::Here(directory) => ("here", format!("belongs to the node in {directory}")),
+        State::Running(address) => {
+            ("running", format!("belongs to the node that runs at {address}"))
+        }
+        State::Silent(address) => {
+            ("silent", format!("belongs to a member at {address}, which does not answer"))
+        }
+        State::Unstarted(Home { directory, address }) => (
+            "unstarted",
+            format!("belongs to a node in {directory}, at {address}, that has yet to be a member"),
+        ),
+        State::Retired => ("retired", "was retired, so its key is deleted".into()),
+        State::Stalled => ("stalled", "needs a cell that is stalled".into()),
+    }
+}
+
+pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
+    let (node, keyring) = (NodeDirectory::open(directory)?, Keyring::beside(&args.wallet)?);
+    let (network, key) = (node.network()?, node.peer().key);
+    ensure!(home::network(&args.wallet)?.id() == network.id(), "the wallet is for another network");
+    let admission = node.sound_admission(&network)?;
+    let kept = keyring.get(&key).ok().flatten().map(|seat| seat.position);
+    let position = match admission.as_ref().map(|it| it.position()).or(kept) {
+        Some(position) => position,
+        None => {
+            let status = control::status(directory).context("a founder must run to be kept")?;
+            status
+                .node
+                .position
+                .context("the node has not started yet; run this again once it has")?
+        }
+    };
+    // The network hears first, or a join could take the seat of a node that is only stopped.
+    let home = home_of(directory, node.peer().address)?;
+    let register = async |client| thistle_join::register(&client, node.secret(), &home).await;
+    let tenancy = online(&network, register)?;
+    keyring.add(&KeptSeat::of(&node, network.id(), position, admission)?)?;
+    Lease::write(&node, &keyring, tenancy)?;
+    format.print(
+        &json!({"key": key, "position": position, "keyring": keyring.path()}),
+        format_args!(
+            "The seat is in the keyring {}. Back that up, and keep it private.",
+            keyring.path().display()
+        ),
+    )
+}
+
+pub fn list(args: &Args, format: Format) -> Result<()> {
+    let (keyring, network) = (Keyring::beside(&args.wallet)?, home::network(&args.wallet)?);
+    let seats = Vec::from_iter(keyring.seats(network.id())?.iter().map(owned));
+    let states = online(&network, async |client| vacancies::survey(&client, &seats).await)?;
+    let (mut rows, mut lines) = (Vec::new(), Vec::new());
+    for (seat, state) in seats.iter().zip(&states) {
+        let (key, (name, sentence)) = (seat.secret.public(), describe(state));
+        if *state == State::Retired {
+            keyring.remove(&key)?;
+        }
+        lines.push(format!("{key} {sentence}"));
+        rows.push(json!({"key": key, "position": seat.position, "state": name}));
+    }
+    lines.push(format!("{} seats in {}", rows.len(), keyring.path().display()));
+    format.print(&json!({"seats": rows}), lines.join("\n"))
+}
+
+/// Takes an idle seat of `keyring` for the node at `home`, if there is one.
+pub async fn take_idle(
+    client: &Client,
+    keyring: &Keyring,
+    home: &Home,
+) -> Result<Option<KeptSeat>> {
+    let mut kept = keyring.seats(client.network().id())?;
+    let seats = Vec::from_iter(kept.iter().map(owned));
+    let report = |index: usize, state: &State| {
+        let (key, (_, sentence)) = (seats[index].secret.public(), describe(state));
+        match state {
+            State::Idle | State::Here(_) | State::Running(_) => {}
+            State::Silent(_) => notice!("seat {key} {sentence}; waiting to see if it is evicted"),
+            State::Unstarted(_) | State::Stalled => notice!("seat {key} {sentence}"),
+            State::Retired => match keyring.remove(&key) {
+                Ok(()) => notice!("seat {key} {sentence}"),
+                Err(error) => notice!("seat {key} was retired, but {error}"),
+            },
+        }
+    };
+    let taken = vacancies::take_any(client, &seats, home, report).await?;
+    Ok(taken.map(|index| kept.swap_remove(index)))
+}
+
+/// Takes the seat of `key`, on the operator's word that its node is gone.
+pub async fn take_named(
+    client: &Client,
+    keyring: &Keyring,
+    home: &Home,
+    key: &PublicKey,
+) -> Result<KeptSeat> {
+    let kept = keyring.get(key)?.filter(|seat| seat.network == client.network().id());
+    let kept = kept.with_context(|| format!("{} has no seat {key}", keyring.path().display()))?;
+    let seat = owned(&kept);
+    let sighting = seat.look(client, Some(home)).await?;
+    if sighting.state == State::Retired {
+        keyring.remove(key)?;
+    }
+    if !matches!(sighting.state, State::Idle | State::Silent(_) | State::Unstarted(_)) {
+        bail!("no node was made: seat {key} {}", describe(&sighting.state).1);
+    }
+    ensure!(seat.take(client, &sighting, home).await?, "another join has just taken seat {key}");
+    Ok(kept)
+}
