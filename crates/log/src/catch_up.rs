@@ -1,21 +1,16 @@
 //! From a head to its entries: in order, many pages at a time, and in bounded memory.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::yield_now;
-use thistle_protocol::Time;
-use thistle_protocol::pace::SLOW;
 
 use crate::Error;
-use crate::format::{self, Entry, Head, Item, Mark, Name, Page};
+use crate::format::{self, Entry, Head, Item, MAX_PAGE_BYTES, Mark, Name, Page};
 use crate::run::Run;
 
 /// How far ahead of the fold pages are fetched. With the depth of the links, this bounds the memory.
 const LOOK_AHEAD: usize = 256;
-const FIRST_FETCHES: usize = 16;
-const MOST_FETCHES: usize = 128;
 /// Each fold is a write to the owner's disk, so it gets about this much at a time.
 const FOLD_BYTES: usize = 256 * 1024;
 
@@ -33,7 +28,8 @@ enum Kind {
 
 /// What is left to fold. A fetched page gives way to its parts.
 enum Part {
-    Wanted(Kind, Name),
+    /// With its size at most.
+    Wanted(Kind, Name, usize),
     Asked(u64),
     Piece(Vec<u8>),
     /// Only the first may be in pieces, which are then the parts before this one.
@@ -52,10 +48,11 @@ fn parts(page: Page, from: Mark) -> Result<Vec<Part>, Diverged> {
         return Err(Diverged);
     }
     let links = page.links.iter().filter(|link| link.end > from.entries);
-    let mut parts = Vec::from_iter(links.map(|link| Part::Wanted(Kind::Page, link.name)));
+    let mut parts =
+        Vec::from_iter(links.map(|link| Part::Wanted(Kind::Page, link.name, link.bytes as usize)));
     for item in page.items.into_iter().skip(known.unwrap_or(0)) {
         if let Item::Pieces(names) = &item {
-            parts.extend(names.iter().map(|name| Part::Wanted(Kind::Piece, *name)));
+            parts.extend(names.iter().map(|name| Part::Wanted(Kind::Piece, *name, MAX_PAGE_BYTES)));
         }
         match parts.last_mut() {
             Some(Part::Items(items)) => items.push(item),
@@ -63,24 +60,6 @@ fn parts(page: Page, from: Mark) -> Result<Vec<Part>, Diverged> {
         }
     }
     Ok(parts)
-}
-
-/// How many fetches are under way at once. It halves when they queue up in a narrow link.
-struct Window {
-    size: usize,
-    quickest: Duration,
-    halved_at: Time,
-}
-
-impl Window {
-    fn note(&mut self, asked_at: Time, now: Time) {
-        self.quickest = self.quickest.min(now - asked_at);
-        if now - asked_at <= self.quickest * 2 + SLOW {
-            self.size = MOST_FETCHES.min(self.size + 1);
-        } else if asked_at >= self.halved_at {
-            (self.size, self.halved_at) = (self.size.div_ceil(2), now);
-        }
-    }
 }
 
 /// Entries as they come, on their way to the fold.
@@ -142,8 +121,6 @@ impl Run<'_> {
         };
         let rest = Open { first: from.entries, entries: Vec::new() };
         let mut sink = Sink { decided: head.decided, rest, bytes: 0, pieces: Vec::new() };
-        let mut window =
-            Window { size: FIRST_FETCHES, quickest: Duration::MAX, halved_at: Time(0) };
         let (client, mut fetches, mut asked) = (&self.client(), FuturesUnordered::new(), 0);
         loop {
             while let Some(part) =
@@ -156,23 +133,19 @@ impl Run<'_> {
                 }
             }
             for part in left.iter_mut().take(LOOK_AHEAD) {
-                if let Part::Wanted(kind, name) = *part
-                    && fetches.len() < window.size
-                {
-                    asked += 1;
-                    *part = Part::Asked(asked);
-                    let (fetch, now) =
-                        (self.fetcher.fetch(client, &self.shared.keys, name), client.now());
-                    fetches.push(async move { (asked, kind, now, fetch.await) });
-                }
+                let Part::Wanted(kind, name, bytes) = *part else { continue };
+                let keys = &self.shared.keys;
+                let Some(fetch) = self.fetcher.try_fetch(client, keys, name, bytes) else { break };
+                asked += 1;
+                *part = Part::Asked(asked);
+                fetches.push(async move { (asked, kind, fetch.await) });
             }
-            let Some((number, kind, asked_at, plain)) = fetches.next().await else {
+            let Some((number, kind, plain)) = fetches.next().await else {
                 sink.flush(self)?;
                 return Ok(Ok(sink.rest));
             };
             // What has come in order is kept, so that the next try begins at the missing page.
             let plain = plain.or_else(|error| sink.flush(self).and(Err(error)))?;
-            window.note(asked_at, client.now());
             let fetched = match kind {
                 Kind::Piece => Ok(vec![Part::Piece(format::decode(&plain)?)]),
                 Kind::Page => parts(format::decode(&plain)?, from),

@@ -16,6 +16,7 @@ const MAX_UNCUT_BYTES: usize = FAN_OUT as usize * MAX_PAGE_BYTES;
 struct Cut {
     links: usize,
     end: Mark,
+    bytes: usize,
 }
 
 pub(crate) struct Draft {
@@ -72,17 +73,19 @@ impl Draft {
         let start = self.cuts.back().map_or(self.start, |cut| cut.end);
         let uncut = self.items.range((start.entries - self.start.entries) as usize..);
         let items = Vec::from_iter(within(uncut, MAX_PAGE_BYTES).cloned());
-        self.uncut_bytes -= items.iter().map(Item::encoded_bytes).sum::<usize>();
+        let bytes = items.iter().map(Item::encoded_bytes).sum();
+        self.uncut_bytes -= bytes;
         let links = self.links[self.links.len() - self.links_of_next()..].to_vec();
-        self.cuts.push_back(Cut { links: links.len(), end: start.after(&items) });
+        self.cuts.push_back(Cut { links: links.len(), end: start.after(&items), bytes });
         Page { links, start, items }
     }
 
     /// A quorum has the oldest page that was cut.
     pub fn stored(&mut self, name: Name) {
-        let Cut { links, end } = self.cuts.pop_front().expect("only a page that was cut is stored");
+        let Cut { links, end, bytes } =
+            self.cuts.pop_front().expect("only a page that was cut is stored");
         self.links.truncate(self.links.len() - links);
-        self.links.push(Link { name, end: end.entries });
+        self.links.push(Link { name, end: end.entries, bytes: bytes as u32 });
         self.items.drain(..(end.entries - self.start.entries) as usize);
         (self.pages, self.start) = (self.pages + 1, end);
     }

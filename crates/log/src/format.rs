@@ -74,6 +74,8 @@ pub(crate) struct Link {
     pub name: Name,
     /// The length of the log up to the page's last entry, so that a reader can skip what it has.
     pub end: u64,
+    /// The page's size, so that a reader asks for no more than its link carries.
+    pub bytes: u32,
 }
 
 /// A stretch of the log: all that the linked pages lead to, in order, and then the items.
@@ -123,4 +125,33 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Error> {
     let [VERSION, rest @ ..] = bytes else { return Err(Error::NewerFormat) };
     T::deserialize(&mut &*rest).map_err(|_| Error::NewerFormat)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_encoding_of_a_head_is_pinned() {
+        let items = vec![Item::Inline(vec![0xaa, 0xbb]), Item::Pieces(vec![[0xcc; 16]])];
+        let links = vec![Link { name: [0xdd; 16], end: 2, bytes: 1024 }];
+        let tail = Page { links, start: Mark::default().after(&items), items };
+        let head = Head { stage: Stage::Resting, decided: 3, pages: 1, tail };
+        let expected = concat!(
+            "01 02 0300000000000000 0100000000000000",
+            "01000000 dddddddddddddddddddddddddddddddd 0200000000000000 00040000",
+            "0200000000000000 037f7c3e4c7a2ddd6b8c31d9ea9954df06c60cdab685015018a4e289a5c752c8",
+            "02000000 00 02000000 aabb 01 01000000 cccccccccccccccccccccccccccccccc",
+        );
+        let bytes = encode(&head);
+        assert_eq!(hex::encode(&bytes), format!("{:0<512}", expected.replace(' ', "")));
+        assert_eq!(decode(&bytes), Ok(head));
+    }
+
+    #[test]
+    fn bytes_that_are_cut_short_or_of_another_version_are_an_error() {
+        for bytes in [&[][..], &[VERSION], &[VERSION, 9], &[VERSION + 1; 256]] {
+            assert_eq!(decode::<Head>(bytes), Err(Error::NewerFormat));
+        }
+    }
 }

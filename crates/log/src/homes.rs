@@ -1,6 +1,7 @@
 //! The three slots that keep the head. A quorum is a majority of one group in each of two of them.
 
 use std::cell::Cell;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -93,7 +94,7 @@ impl Homes {
         }
     }
 
-    /// Looks at a quorum. If `is_thorough`, the third home is heard on entries that two leave open.
+    /// Looks at a quorum. If `is_thorough`, the third home is heard when it could settle open entries.
     pub async fn peek(&self, client: &Client, is_thorough: bool) -> Result<Sight, Error> {
         let ask = |home: usize| {
             let read = client.read_register(self.places[home].owner);
@@ -101,10 +102,16 @@ impl Homes {
         };
         let is_clear = |answers: &Answers<Register>| {
             let is_open = |sight: Sight| sight.head.decided < sight.head.tail.end();
-            !is_thorough || !self.sight(answers).is_ok_and(is_open)
+            !is_thorough
+                || choosers(answers) != QUORUM - 1
+                || !self.sight(answers).is_ok_and(is_open)
         };
         let answers = self.gather(client, false, ask, is_clear).await;
-        self.sight(&answers.map_err(|_| Error::Unavailable)?)
+        let mut answers = answers.map_err(|_| Error::Unavailable)?;
+        // The homes that the leader writes to are the ones to ask next time.
+        answers.sort_by_key(|(_, register)| Reverse(proposed(register)));
+        self.prefer(&answers);
+        self.sight(&answers)
     }
 
     fn sight(&self, answers: &Answers<Register>) -> Result<Sight, Error> {
@@ -112,10 +119,7 @@ impl Homes {
             answers.iter().filter_map(|(home, it)| Some((*home, it.proposal.as_ref()?)));
         let (ballot, head) = self.highest_head(proposals)?.unzip();
         let mut head = head.unwrap_or_default();
-        let has_chosen = |register: &Register| {
-            register.is_chosen && register.proposal.as_ref().map(|it| it.ballot) == ballot
-        };
-        if answers.iter().filter(|(_, register)| has_chosen(register)).count() >= QUORUM {
+        if choosers(answers) >= QUORUM {
             head.decided = head.tail.end();
         }
         let highest = answers.iter().filter_map(|(_, register)| register.highest).max();
@@ -173,7 +177,8 @@ impl Homes {
             match select(asked.next(), alarm(client, has_timer.then_some(due))).await {
                 Either::Left((Some((home, Ok(answer), took)), _)) => {
                     answers.push((home, answer.map_err(|Outbid(it)| Stop::Outbid(Bid::of(it)))?));
-                    self.note_answer(&answers, took);
+                    self.time(took);
+                    self.prefer(&answers);
                     if answers.len() < QUORUM {
                         continue;
                     } else if is_clear(&answers) {
@@ -191,12 +196,28 @@ impl Homes {
         if answers.len() >= QUORUM { Ok(answers) } else { Err(Error::Unavailable.into()) }
     }
 
-    fn note_answer<T>(&self, answers: &Answers<T>, took: Duration) {
+    fn time(&self, took: Duration) {
         let mut round_trip = self.round_trip.get();
         round_trip.record(took);
         self.round_trip.set(round_trip);
-        if let [(first, _), (second, _)] = answers[..] {
+    }
+
+    fn prefer<T>(&self, answers: &Answers<T>) {
+        if let [(first, _), (second, _), ..] = answers[..] {
             self.order.set(Some([first, second, PLACES - first - second]));
         }
     }
+}
+
+fn proposed(register: &Register) -> Option<Ballot> {
+    register.proposal.as_ref().map(|proposal| proposal.ballot)
+}
+
+/// In how many homes a majority has voted for the highest head.
+fn choosers(answers: &Answers<Register>) -> usize {
+    let highest = answers.iter().map(|(_, register)| proposed(register)).max().flatten();
+    answers
+        .iter()
+        .filter(|(_, register)| register.is_chosen && proposed(register) == highest)
+        .count()
 }

@@ -81,3 +81,31 @@ impl Keys {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_slots_and_ciphers_are_pinned() {
+        let owner = SecretKey::from_seed(&[1; 32]).public();
+        let keys = Keys { secret: Hash([2; 32]), owner, signer: None };
+        let name = keys.name(b"page");
+        let places = [keys.home_places(), keys.page_places(&name)];
+        let all = places.map(|places| places.map(|place| (place.owner, place.cipher)));
+        assert_eq!(hex::encode(name), "40f31cc71e8174b651e67cbe0c3b826d");
+        assert_eq!(
+            hex::encode(hash("pin", &all).0),
+            "16418a6f45c4ba385cdc15dce04a54f5d21c41215e98dd8c80e1f62c58b1d636"
+        );
+    }
+
+    #[test]
+    fn a_malformed_owner_has_homes_too() {
+        let owner =
+            (0..).map(|byte| PublicKey([byte; 32])).find(|it| it.tweaked(&Hash([1; 32])).is_none());
+        let [first, second, _] =
+            Keys { secret: Hash([2; 32]), owner: owner.unwrap(), signer: None }.homes();
+        assert_ne!(first, second);
+    }
+}

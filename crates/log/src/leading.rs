@@ -8,13 +8,13 @@ use futures_util::future::{join_all, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::sync::Semaphore;
 
+use crate::Error;
 use crate::format::{Item, MAX_PAGE_BYTES};
 use crate::homes::Stop;
 use crate::outbox::Pending;
 use crate::run::Run;
 use crate::term::Term;
 use crate::turns::Bid;
-use crate::{Error, pages};
 
 /// How often a copy that waits looks at its clock.
 const CLOCK_GAP: Duration = Duration::from_millis(25);
@@ -59,8 +59,7 @@ impl Run<'_> {
             if !is_wanted {
                 self.turns.borrow_mut().stop_waiting();
             } else if !is_behind {
-                let unix_ms = self.owner.unix_ms();
-                bid = self.turns.borrow_mut().bid(client.now(), unix_ms, client.random_u64());
+                bid = self.turns.borrow_mut().bid(client.now(), client.random_u64());
             }
             let is_waiting = is_wanted && bid.is_none();
             if self.is_waiting.replace(is_waiting) != is_waiting {
@@ -107,7 +106,7 @@ impl Run<'_> {
         let (bytes, withdrawn) = (pending.large.borrow().clone(), pending.ended.notified());
         let store = async |piece: &[u8]| {
             let _permit = permits.acquire().await;
-            pages::store(self.client(), &self.shared.keys, piece).await
+            self.storer.store(self.client(), &self.shared.keys, piece).await
         };
         let stored = async {
             let names = join_all(bytes.chunks(MAX_PAGE_BYTES).map(&store)).await;

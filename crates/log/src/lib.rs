@@ -3,23 +3,25 @@
 //! The log's one changing part, the *head*, is kept in three slots, its *homes*. Older entries lie
 //! in *pages* that never change. Copies take turns to lead, by Paxos over whole heads.
 //!
-//! From the bottom up: `keys` says where things lie and `format` what they hold. `homes` and `pages`
-//! reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
+//! From the bottom up: `keys` says where things lie and `format` what they hold. `homes`, `storer`
+//! and `fetcher` reach the network. `catch_up` folds what a head leads to. `reading` and `leading` are the two
 //! loops of a `run`, and serve what callers ask through a [`Log`].
 
 mod catch_up;
 mod draft;
+mod fetcher;
 mod format;
 mod homes;
 mod keys;
 mod leading;
 mod log;
 mod outbox;
-mod pages;
 mod reading;
 mod run;
+mod storer;
 mod term;
 mod turns;
+mod window;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Client;

@@ -172,6 +172,8 @@ impl Outbox {
     /// Takes those that were proposed as entry `number`, which turns out to be `item`.
     pub fn matches(&mut self, number: u64, item: &Item) -> Vec<Rc<Pending>> {
         let mut proposed = self.places.remove(&number).unwrap_or_default();
+        // A turn that was already lost may have proposed at places that were folded.
+        self.places.extract_if(..number, |_, _| true).for_each(drop);
         proposed.retain(|pending| pending.item.get() == Some(item));
         proposed
     }

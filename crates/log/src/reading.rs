@@ -47,7 +47,7 @@ impl Run<'_> {
     async fn serve(&self, callers: Callers<Reading>) -> Result<(), Error> {
         let reading = async {
             let asked_at = self.folded();
-            let head = self.peek(true).await?;
+            let head = self.peek(!self.shared.has_turn.get()).await?;
             let Some(open) = self.catch_up(&head, asked_at).await? else {
                 return Ok(Reading::default());
             };

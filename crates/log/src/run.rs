@@ -8,10 +8,11 @@ use thistle_client::Client;
 use thistle_client::sync::Semaphore;
 use thistle_protocol::Time;
 
+use crate::fetcher::Fetcher;
 use crate::format::{Entry, Mark};
 use crate::homes::Homes;
 use crate::log::Shared;
-use crate::pages::Fetcher;
+use crate::storer::Storer;
 use crate::turns::{Bid, Turns};
 use crate::{Error, Halted, Owner};
 
@@ -20,6 +21,7 @@ pub(crate) struct Run<'a> {
     pub owner: &'a dyn Owner,
     pub homes: Homes,
     pub fetcher: Fetcher,
+    pub storer: Storer,
     pub turns: RefCell<Turns>,
     /// The last bid that won. It goes to disk with the next fold.
     pub last_bid: Cell<Option<Bid>>,
@@ -38,8 +40,9 @@ impl<'a> Run<'a> {
             shared,
             owner,
             homes: Homes::new(&shared.keys),
-            fetcher: Fetcher::default(),
-            turns: Turns::new(owner.client().now(), last_bid).into(),
+            fetcher: Fetcher::new(),
+            storer: Storer::new(),
+            turns: Turns::new(owner.client().now(), owner.unix_ms(), last_bid).into(),
             last_bid: last_bid.into(),
             is_waiting: Cell::new(false),
             catching_up: Semaphore::new(1),

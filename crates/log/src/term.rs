@@ -16,7 +16,6 @@ use crate::draft::Draft;
 use crate::format::{self, Head, Name, Stage};
 use crate::homes::Stop;
 use crate::log::Callers;
-use crate::pages;
 use crate::run::{Run, alarm};
 use crate::turns::Bid;
 
@@ -154,7 +153,8 @@ impl<'a> Term<'a> {
             if now < self.page_due && !self.draft.has_full_page() {
                 return Some(self.page_due);
             }
-            let store = pages::store(self.run.client(), &self.run.shared.keys, self.draft.cut());
+            let store =
+                self.run.storer.store(self.run.client(), &self.run.shared.keys, self.draft.cut());
             self.pages.push_back(store.boxed_local());
             self.page_due = now + PAGE_GAP;
         }

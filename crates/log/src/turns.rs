@@ -1,7 +1,5 @@
 //! Ballots, and when a copy may bid. All of this is about fairness: any bid is safe.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Ballot;
 use thistle_protocol::Time;
@@ -62,19 +60,26 @@ struct Holder {
 }
 
 pub(crate) struct Turns {
+    /// The wall clock is read once, so that one that steps or races cannot cut others' turns short.
+    started: (Time, u64),
     holder: Option<Holder>,
     /// The term in which this copy began to wait, until it has written something.
     waits_since: Option<u32>,
 }
 
 impl Turns {
-    pub fn new(now: Time, last_bid: Option<Bid>) -> Self {
+    pub fn new(now: Time, unix_ms: u64, last_bid: Option<Bid>) -> Self {
         let own = |bid| Holder { bid, stage: Stage::Resting, seen_at: now, is_own: true };
-        Self { holder: last_bid.map(own), waits_since: None }
+        Self { started: (now, unix_ms), holder: last_bid.map(own), waits_since: None }
     }
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
         if self.holder.is_none_or(|holder| bid > holder.bid) {
+            // A leap is a difference of clocks, and no time that was waited.
+            let leap = bid.term.saturating_sub(self.term(now));
+            if leap > STARTING_TERMS {
+                self.waits_since = self.waits_since.map(|since| since + leap);
+            }
             let same_term = self.holder.filter(|holder| holder.bid.term == bid.term);
             let seen_at = same_term.map_or(now, |holder| holder.seen_at);
             self.holder = Some(Holder { bid, stage: Stage::Starting, seen_at, is_own: false });
@@ -94,11 +99,12 @@ impl Turns {
     }
 
     /// A bid above all that were seen, if it is this copy's turn.
-    pub fn bid(&mut self, now: Time, unix_ms: u64, random: u64) -> Option<Bid> {
-        let term = self.term(now, unix_ms);
+    pub fn bid(&mut self, now: Time, random: u64) -> Option<Bid> {
+        let term = self.term(now);
         let since = *self.waits_since.get_or_insert(term);
         let rank_in = |term: u32| u8::try_from(term.saturating_sub(since)).unwrap_or(u8::MAX);
-        let mut bid = Bid { term, rank: rank_in(term), tag: (unix_ms % 1000) << RANDOM_BITS };
+        let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
+        let mut bid = Bid { term, rank: rank_in(term), tag };
         if let Some(holder) = self.holder {
             let terms_owed = match holder.stage {
                 Stage::Starting => STARTING_TERMS,
@@ -117,12 +123,50 @@ impl Turns {
         Some(bid)
     }
 
+    fn unix_ms(&self, now: Time) -> u64 {
+        self.started.1.saturating_add((now - self.started.0).as_millis() as u64)
+    }
+
     /// The clock's second, unless counting on from the holder's term gives more.
-    fn term(&self, now: Time, unix_ms: u64) -> u32 {
-        let count_on = |holder: Holder| {
-            u64::from(holder.bid.term) + Duration::as_secs(&(now - holder.seen_at))
-        };
-        let term = (unix_ms / 1000).min(LAST_CLOCK_TERM).max(self.holder.map_or(0, count_on));
+    fn term(&self, now: Time) -> u32 {
+        let count_on =
+            |holder: Holder| u64::from(holder.bid.term) + (now - holder.seen_at).as_secs();
+        let term = (self.unix_ms(now) / 1000).min(LAST_CLOCK_TERM);
+        let term = term.max(self.holder.map_or(0, count_on));
         u32::try_from(term).unwrap_or(u32::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Cursor;
+
+    const BID: Bid = Bid { term: 0x0102_0304, rank: 5, tag: 0x06_0708_090a_0b0c };
+
+    #[test]
+    fn ballots_and_cursors_are_pinned() {
+        let ballot =
+            Ballot { generation: 0x0102_0304, round: 0x0506_0708, nonce: 0x090a_0b0c_0d0e_0f10 };
+        assert_eq!((BID.ballot(0x0d0e_0f10), Bid::of(ballot)), (ballot, BID));
+        let cursor = borsh::to_vec(&Cursor { last_bid: Some(BID), ..Cursor::default() }).unwrap();
+        assert_eq!(hex::encode(cursor), "00".repeat(40) + "0104030201050c0b0a0908070600");
+    }
+
+    #[test]
+    fn a_bid_exceeds_the_last_one_at_every_edge() {
+        let tags = [0, (1 << RANDOM_BITS) - 1, 999 << RANDOM_BITS, (1 << TAG_BITS) - 1];
+        for term in [0, LAST_CLOCK_TERM as u32, u32::MAX - 1] {
+            for (rank, tag) in [0, u8::MAX].into_iter().flat_map(|rank| tags.map(|tag| (rank, tag)))
+            {
+                for (unix_ms, random) in [(0, 0), (u64::MAX, u64::MAX)] {
+                    let last = Bid { term, rank, tag };
+                    let bid =
+                        Turns::new(Time(0), unix_ms, Some(last)).bid(Time(0), random).unwrap();
+                    assert!(bid.ballot(0) > last.ballot(u32::MAX) && Bid::of(bid.ballot(0)) == bid);
+                    assert!(bid.term <= (term + 1).max(LAST_CLOCK_TERM as u32));
+                }
+            }
+        }
     }
 }

@@ -4,6 +4,7 @@
 mod forgery;
 mod neighbours;
 mod plot;
+mod replay;
 mod requests;
 mod roster;
 mod vouches;
@@ -20,6 +21,7 @@ use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Time};
 pub use plot::{Plot, Tactic};
 
 use forgery::Offers;
+use replay::Slots;
 
 /// The longest that a stalled request waits. It is well past every hold and first resend.
 const LONGEST_STALL: Duration = Duration::from_secs(5);
@@ -33,6 +35,7 @@ pub struct Liar {
     secret: SecretKey,
     plot: Option<Plot>,
     offers: Offers,
+    slots: Slots,
     lies: VecDeque<(Peer, Message)>,
     stalled: BTreeMap<(Time, u64), (Peer, Message)>,
 }
@@ -44,6 +47,7 @@ struct Scene<'a> {
     plot: &'a Plot,
     roster: &'a Roster,
     offers: &'a mut Offers,
+    slots: &'a mut Slots,
     lies: &'a mut VecDeque<(Peer, Message)>,
     from: Peer,
     tactic: Tactic,
@@ -62,8 +66,8 @@ impl Scene<'_> {
 impl Liar {
     /// Wraps `node`, whose key is `secret`.
     pub fn new(node: Node, network: &Network, secret: SecretKey) -> Self {
-        let (offers, lies, stalled) = Default::default();
-        Self { node, network: network.id(), secret, plot: None, offers, lies, stalled }
+        let (offers, slots, lies, stalled) = Default::default();
+        Self { node, network: network.id(), secret, plot: None, offers, slots, lies, stalled }
     }
 
     /// Starts, changes or ends the lying.
@@ -90,8 +94,8 @@ impl Machine for Liar {
             _ => plot.tactic(&from.key),
         };
         let (network, secret, roster) = (self.network, &self.secret, self.node.roster());
-        let (offers, lies) = (&mut self.offers, &mut self.lies);
-        let mut scene = Scene { network, secret, plot, roster, offers, lies, from, tactic };
+        let (offers, slots, lies) = (&mut self.offers, &mut self.slots, &mut self.lies);
+        let mut scene = Scene { network, secret, plot, roster, offers, slots, lies, from, tactic };
         let is_answered = match (&message, tactic) {
             (_, Tactic::Honest) | (Message::Reply { .. }, _) => false,
             (Message::Request { id, .. }, Tactic::Stall) => {

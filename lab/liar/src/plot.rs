@@ -24,10 +24,13 @@ pub enum Tactic {
     Stall,
     /// Say nothing but what keeps the seat.
     Silent,
+    /// Show any promise and any value that a slot was ever offered, or another slot's value.
+    /// Agree to all else, and keep none of it.
+    Replay,
 }
 
 impl Tactic {
-    /// Every tactic.
+    /// Every tactic that concerns more than slots.
     pub const ALL: [Self; 8] = [
         Self::Honest,
         Self::Deny,

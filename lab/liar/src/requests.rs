@@ -51,6 +51,11 @@ impl Scene<'_> {
 
     fn false_replies(&mut self, id: u64, group: GroupId, request: &Request) -> Option<Vec<Reply>> {
         let slot = |slot| Reply::Slot { slot: Box::new(slot), spent: None };
+        if self.tactic == Tactic::Replay
+            && let Some(reply) = self.slots.replay(request, self.plot.roll(&id))
+        {
+            return Some(vec![reply]);
+        }
         let reply = match request {
             Request::Write { spend, .. } => return self.write(group, spend),
             Request::Read(address) => {

@@ -1,4 +1,10 @@
 //! The log, on simulated nodes.
 
+mod agreement;
 mod basics;
+mod costs;
+mod pages;
 mod stage;
+mod stalls;
+mod storm;
+mod turns;

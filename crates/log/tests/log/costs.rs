@@ -1,0 +1,99 @@
+//! Round trips and requests, in simulated time.
+
+use thistle_world::{Plan, World};
+
+use crate::stage::{Copy, count, entry, longest, millis, set_round_trip, world};
+
+/// A world with round trips of 100 ms, and a copy that knows its routes.
+fn far_world() -> (World, Copy) {
+    let mut world = world(Plan { nodes: 40, ..Plan::default() });
+    let copy = Copy::new(&mut world);
+    copy.learn_routes(&mut world);
+    set_round_trip(&mut world, millis(100));
+    (world, copy)
+}
+
+#[test]
+fn a_command_takes_two_round_trips_and_a_leader_one_to_two_homes() {
+    let (world, copy) = &mut far_world();
+    assert!(copy.append(world, entry(0, 100)) < millis(220));
+    let requests = count(world, |_| true);
+    assert!(copy.append(world, entry(1, 100)) < millis(110));
+    assert_eq!(requests.take(), 14);
+    assert!(copy.timed(world, async |log| log.read().await.unwrap()).1 < millis(110));
+    assert_eq!(requests.take(), 14);
+}
+
+#[test]
+fn heads_overlap() {
+    let (world, copy) = &mut far_world();
+    copy.confirm(world).unwrap();
+    let times = world.finish(copy.stream(world, 0..100, 100, millis(20)));
+    assert!(longest(&times) < millis(110), "{times:?}");
+}
+
+#[test]
+fn entries_and_readings_of_one_moment_share_their_requests() {
+    let (world, copy) = &mut far_world();
+    copy.confirm(world).unwrap();
+    let requests = count(world, |_| true);
+    let tasks = [0, 1, 2, 3].map(|number| {
+        let log = copy.log.clone();
+        world.spawn(copy.id, async move {
+            let appending = log.append(entry(number, 50)).unwrap();
+            (log.read().await.unwrap(), appending.outcome().await.unwrap())
+        })
+    });
+    tasks.into_iter().for_each(|task| drop(world.finish(task)));
+    assert_eq!(requests.get(), 28);
+}
+
+#[test]
+fn a_run_does_not_wait_for_the_one_before_however_that_ended() {
+    let (world, copy) = &mut far_world();
+    set_round_trip(world, millis(10));
+    copy.clock.set(|_| 5000);
+    copy.restart(world);
+    for number in 0..40 {
+        let (_, took) = copy.timed(world, async move |log| {
+            log.lead().await.unwrap();
+            log.append(entry(number, 100)).unwrap().outcome().await.unwrap()
+        });
+        assert!(took < millis(25), "run {number} took {took:?}");
+        if number % 2 == 0 {
+            assert!(copy.finish(world) < millis(25));
+        }
+        copy.restart(world);
+    }
+}
+
+#[test]
+fn a_copy_does_not_wait_for_one_that_rests() {
+    let (world, first) = &mut far_world();
+    set_round_trip(world, millis(10));
+    let mut copies = [first.clone(), Copy::new(world)];
+    copies[1].learn_routes(world);
+    for number in 0..20 {
+        let copy = &mut copies[number as usize % 2];
+        copy.read(world).unwrap();
+        assert!(copy.append(world, entry(number, 50)) < millis(25));
+        copy.finish(world);
+        copy.restart(world);
+    }
+}
+
+#[test]
+fn a_copy_carries_3000_entries_a_second_for_about_a_request_each() {
+    for (round_trip, most) in [(2, 30), (80, 300), (250, 2000)] {
+        let (round_trip, most) = (millis(round_trip), millis(most));
+        let (world, copy) = &mut far_world();
+        set_round_trip(world, round_trip);
+        copy.confirm(world).unwrap();
+        let (requests, gap) = (count(world, |_| true), millis(1) / 3);
+        let times = world.finish(copy.stream(world, 0..18_000, 150, gap));
+        let worst = longest(&times[15_000..]);
+        println!("{round_trip:?}: {worst:?} {:?}, {} requests", longest(&times), requests.get());
+        assert!(worst < most, "{worst:?} at {round_trip:?}");
+        assert!(requests.get() < 18_000);
+    }
+}

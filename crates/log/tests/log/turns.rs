@@ -1,0 +1,120 @@
+//! Who leads when.
+
+use std::time::Duration;
+
+use thistle_client::Task;
+use thistle_world::{Plan, World};
+
+use crate::stage::{Clock, Copy, EPOCH_MS, entry, longest, millis, set_round_trip, world};
+
+const TRUE: Clock = |ms| EPOCH_MS + ms;
+
+fn copies<const N: usize>(round_trip: u64, clocks: [Clock; N]) -> (World, [Copy; N]) {
+    let mut world = world(Plan { seed: round_trip, ..Plan::default() });
+    let copies = clocks.map(|clock| {
+        let mut copy = Copy::new(&mut world);
+        copy.clock.set(clock);
+        copy.restart(&mut world);
+        copy.learn_routes(&mut world);
+        copy
+    });
+    set_round_trip(&mut world, millis(round_trip));
+    (world, copies)
+}
+
+/// Leads, drafts and appends without a pause, as a busy wallet does. Gives its longest wait.
+fn keep_busy(world: &World, copy: &Copy, first: u64, time: Duration) -> Task<Duration> {
+    let (client, log) = (world.client(copy.id), copy.log.clone());
+    world.spawn(copy.id, async move {
+        let (end, mut waits) = (client.now() + time, Vec::new());
+        while client.now() < end {
+            let started = client.now();
+            log.lead().await.unwrap();
+            log.append(entry(first + waits.len() as u64, 400)).unwrap().outcome().await.unwrap();
+            waits.push(client.now() - started);
+        }
+        longest(&waits)
+    })
+}
+
+fn longest_wait(round_trip: u64, clocks: [Clock; 3]) -> Duration {
+    let (world, copies) = &mut copies(round_trip, clocks);
+    let tasks =
+        [0, 1, 2].map(|it| keep_busy(world, &copies[it], (it as u64) << 32, millis(30_000)));
+    let wait = longest(&tasks.map(|task| world.finish(task)));
+    println!("{round_trip}: {wait:?}");
+    wait
+}
+
+#[test]
+fn none_of_three_busy_copies_waits_5_s() {
+    for round_trip in [20, 120, 250] {
+        assert!(longest_wait(round_trip, [TRUE; 3]) < millis(5000));
+    }
+}
+
+#[test]
+fn none_of_three_copies_with_streams_of_pages_waits_5_s() {
+    let (world, copies) = &mut copies(250, [TRUE; 3]);
+    let numbers = |index: usize| (index as u64) << 32..((index as u64) << 32) + 6000;
+    let tasks = [0, 1, 2].map(|it| copies[it].stream(world, numbers(it), 150, millis(5)));
+    for task in tasks {
+        let times = (0..).zip(world.finish(task));
+        let decided_at = Vec::from_iter(times.map(|(index, took)| millis(5) * index + took));
+        let waits = Vec::from_iter(decided_at.windows(2).map(|pair| pair[1] - pair[0]));
+        println!("gap {:?}", longest(&waits).max(decided_at[0]));
+        assert!(longest(&waits).max(decided_at[0]) < millis(5000));
+    }
+}
+
+#[test]
+fn far_copies_still_get_their_turns() {
+    assert!(longest_wait(600, [TRUE; 3]) < millis(12_000));
+}
+
+#[test]
+fn wrong_clocks_starve_nobody() {
+    let clocks: [[Clock; 3]; 5] = [
+        [TRUE, |ms| EPOCH_MS + ms + 3_600_400, |ms| ms],
+        [|_| EPOCH_MS, |_| EPOCH_MS, |_| 0],
+        [TRUE, |ms| EPOCH_MS + ms + ms / 4000 % 2 * 90_000, |ms| EPOCH_MS - ms],
+        [TRUE, |_| u64::MAX, |ms| (1 << 31) * 1000 - 8000 + ms],
+        [TRUE, TRUE, |ms| EPOCH_MS + ms * 10],
+    ];
+    for (case, clocks) in clocks.into_iter().enumerate() {
+        assert!(longest_wait(100, clocks) < millis(5000), "case {case}");
+    }
+}
+
+#[test]
+fn a_stream_of_commands_does_not_starve_a_server() {
+    let (world, [server, command]) = &mut copies(20, [TRUE; 2]);
+    let mut busy = keep_busy(world, server, 1 << 32, millis(10_000));
+    for number in 0.. {
+        assert!(command.append(world, entry(number, 100)) < millis(2500));
+        command.restart(world);
+        if let Some(wait) = busy.try_take() {
+            return assert!(wait < millis(2500), "{wait:?}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_dies_as_it_wins_costs_the_next_3_s_at_most() {
+    let (world, [dead, next]) = &mut copies(20, [TRUE, |ms| ms]);
+    dead.timed(world, async |log| log.lead().await.unwrap());
+    world.crash(dead.id);
+    assert!(next.append(world, entry(0, 8)) < millis(3200));
+}
+
+#[test]
+fn a_caller_that_gives_up_on_leading_bids_no_more() {
+    let (world, [holder, other]) = &mut copies(20, [TRUE, |ms| ms]);
+    holder.confirm(world).unwrap();
+    let client = world.client(other.id);
+    let (led, _) =
+        other.timed(world, async move |log| client.timeout(millis(200), log.lead()).await);
+    assert_eq!(led, None);
+    world.run_for(millis(5000));
+    assert!(holder.append(world, entry(0, 8)) < millis(30) && !other.log.is_leading());
+}
