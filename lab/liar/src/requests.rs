@@ -51,6 +51,11 @@ impl Scene<'_> {
 
     fn false_replies(&mut self, id: u64, group: GroupId, request: &Request) -> Option<Vec<Reply>> {
         let slot = |slot| Reply::Slot { slot: Box::new(slot), spent: None };
+        if self.tactic == Tactic::Replay
+            && let Some(reply) = self.slots.replay(request, self.plot.roll(&id))
+        {
+            return Some(vec![reply]);
+        }
         let reply = match request {
             Request::Write { spend, .. } => return self.write(group, spend),
             Request::Read(address) => {
@@ -81,6 +86,10 @@ impl Scene<'_> {
                 Reply::Scanned { records: Vec::new(), resume_after: None, sealed_in }
             }
             Request::HasSeat(key) => Reply::HasSeat(self.roster.get(key).is_none()),
+            Request::SeatAt(position) => {
+                let seat = self.roster.live().iter().find(|seat| seat.position == *position);
+                Reply::SeatAt(seat.map(|seat| (*seat, true)))
+            }
             Request::StandingAside(_) => Reply::Seats(self.roster.idle().to_vec()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
             Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
