@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use thistle_client::Client;
 use thistle_money::{Amount, NetworkId};
 use thistle_wallet::{
     Cancelled, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
