@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_client::spare_inbox;
+use thistle_client::Inbox;
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, WalletAddress};
 use thistle_store::MemoryStore;
@@ -176,8 +176,7 @@ fn an_inbox_that_is_out_of_reach_hides_no_other_rows_result() {
     let absent = town.create(3);
     let to = |holder: &Holder, memo: &str| (holder.wallet.address(), 1, memo.to_owned());
     let rows = rows([to(&shop, "a"), to(&absent, "b"), to(&shop, "c")]);
-    let inbox = absent.wallet.address().inbox_key();
-    silence(&mut town, &payer, [inbox, spare_inbox(&inbox).1].iter().map(Address::of).collect());
+    silence(&mut town, &payer, vec![Inbox::of(&absent.wallet.address()).address()]);
     let (results, failure) = pay(&mut town, &payer, &rows, "wages").unwrap();
     let told: Vec<_> = results.rows.iter().map(|it| (it.status, it.key.is_some())).collect();
     assert_eq!(told, [(Status::Paid, true), (Status::Unknown, false), (Status::Paid, true)]);
