@@ -257,7 +257,6 @@ fn a_row_that_only_the_sync_of_another_copy_has_seen_paid_is_not_paid_again_corr
 }
 
 #[test]
-#[should_panic(expected = "would be paid a second time")] // Known bug: finished-payout-taken-for-cut-short
 fn a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short() {
     let scene = scene();
     let folder = &scene.folder;

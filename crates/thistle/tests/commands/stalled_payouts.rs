@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use thistle_client::{Client, Host, Peeked};
+use thistle_client::{Client, Host, Inbox};
 use thistle_crypto::{PublicKey, SecretKey, hash};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
@@ -18,7 +18,7 @@ use thistle_embed::{Cursor, Error, Handle, Pay};
 use thistle_money::{Address, Amount, NetworkId, OneTimeKey, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
-use thistle_wallet::bookings::{Digest, ROWS_PER_BATCH};
+use thistle_wallet::payout::{Digest, ROWS_PER_BATCH};
 use thistle_wallet::{Seed, Wallet, address_of};
 
 use crate::interrupted_payouts::{build_shim, leave_waiting};
@@ -26,10 +26,19 @@ use crate::support::{Folder, Process, TOKEN, wait_until};
 
 const NODES: usize = 16;
 const NETWORK: &str = "net/network.toml";
-/// The place of the archive that a test may have hidden.
-const HIDDEN: u64 = 6;
-/// More places than any test fills.
-const PLACES: u64 = 20;
+/// More places of an earlier release's archive than the import of an empty one looks at.
+const PLACES: u64 = 3;
+
+/// What of a payer's records lies in the cell.
+#[derive(Clone, Copy, PartialEq)]
+enum Hidden {
+    /// A home of its log. Its seed is new, so it has nothing else.
+    Home,
+    /// Its seed is an earlier release's, so a test may choose ids whose old slots are there.
+    OldIds,
+    /// The first place of such a release's archive, which no copy has read before the stall.
+    OldPlace,
+}
 
 struct Stall {
     _devnet: Process,
@@ -45,7 +54,12 @@ struct Stall {
 struct Payer(WalletKeys, NetworkId);
 
 impl Payer {
-    /// In the encoding that the wallet's `formats.rs` pins.
+    fn homes(&self) -> [Address; 3] {
+        let secret = self.0.view().derive("thistle/log", &self.1);
+        thistle_log::Keys { secret, owner: self.0.view().public().spend, signer: None }.homes()
+    }
+
+    /// An earlier release's, in the encoding that the wallet's `migrate/formats.rs` pins.
     fn slot(&self, slot: impl borsh::BorshSerialize) -> PublicKey {
         let tweak = self.0.view().derive("thistle/lasting-slot", &(self.1, slot));
         self.0.view().public().spend.tweaked(&tweak).unwrap()
@@ -82,7 +96,7 @@ impl Stall {
         let (network, link) = (network.id(), RefCell::new(Driver::host(&network).unwrap()));
         let stall = Self { _devnet: devnet, folder, network, link, processes, doomed: Vec::new() };
         let mut shares = BTreeMap::<_, usize>::new();
-        for group in &samples().map(|it| stall.group(&it)).collect::<Vec<_>>() {
+        for group in &samples().map(|it| stall.group(Address::of(&it))).collect::<Vec<_>>() {
             for first in group {
                 for second in group.iter().filter(|it| *it > first) {
                     for third in group.iter().filter(|it| *it > second) {
@@ -101,24 +115,25 @@ impl Stall {
         driver.block_on(host, question(client)).unwrap()
     }
 
-    fn group(&self, key: &PublicKey) -> BTreeSet<PublicKey> {
-        let found = self.ask(async |client| client.locate(Address::of(key)).await);
+    fn group(&self, address: Address) -> BTreeSet<PublicKey> {
+        let found = self.ask(async |client| client.locate(address).await);
         found.unwrap().peers.iter().map(|peer| peer.key).collect()
     }
 
     /// It must be asked before the stall begins.
-    fn hides(&self, key: &PublicKey) -> bool {
-        let group = self.group(key);
+    fn covers(&self, address: Address) -> bool {
+        let group = self.group(address);
         self.doomed.iter().all(|member| group.contains(member))
     }
 
-    fn is_decided(&self, slot: PublicKey) -> bool {
-        let peeked = self.ask(async |client| client.peek(slot).await);
-        matches!(peeked, Ok(Peeked::Value { decided: true, .. }))
+    fn hides(&self, key: &PublicKey) -> bool {
+        self.covers(Address::of(key))
     }
 
-    fn is_empty(&self, slot: PublicKey) -> bool {
-        matches!(self.ask(async |client| client.peek(slot).await).unwrap(), Peeked::Empty { .. })
+    fn hides_inbox(&self, address: &WalletAddress) -> bool {
+        let key = address.inbox_key();
+        self.covers(Inbox::of(address).address())
+            || [key, thistle_client::spare_inbox(&key).1].iter().any(|it| self.hides(it))
     }
 
     fn look<T>(&self, copy: &str, look: impl FnOnce(&Wallet) -> T) -> T {
@@ -129,36 +144,37 @@ impl Stall {
     /// Somebody whose inbox is spared.
     fn payee(&self) -> WalletAddress {
         let address = |number: u32| address_of(&Seed(hash("payee", &number).0), self.network);
-        (0..).map(address).find(|it| !self.hides(&it.inbox_key())).unwrap()
+        (0..).map(address).find(|it| !self.hides_inbox(it)).unwrap()
     }
 
-    /// Makes `alice` and `office`, with the next page at `next_place`, and lets `prepare` act. Neither
-    /// coins nor any page but the `hidden` ones are in the cell.
-    fn payer<T>(
-        &self,
-        hidden: &[u64],
-        next_place: u64,
-        prepare: impl Fn(&Payer) -> T,
-    ) -> (Payer, T) {
-        let folder = &self.folder;
-        let attempt = |number: u32| {
-            let seed = Seed(hash("payer", &number).0);
+    /// A wallet that has nothing in the cell but what is `hidden`.
+    fn seeds(&self, hidden: Hidden) -> impl Iterator<Item = (Seed, Payer)> {
+        (0u32..).filter_map(move |number| {
+            let random = hash("payer", &number).0;
+            let seed = if hidden == Hidden::Home { Seed::generate(random) } else { Seed(random) };
             let payer = Payer(WalletKeys::from_seed(&seed.0), self.network);
+            let homes = payer.homes().into_iter().filter(|it| self.covers(*it)).count();
+            let is_right = |place| {
+                self.hides(&payer.page(place)) == (hidden == Hidden::OldPlace && place == 0)
+            };
+            let mut flags = (0..4u32).map(|flag| payer.slot((2u8, flag)));
+            let is_wanted = homes == usize::from(hidden == Hidden::Home)
+                && !self.hides_inbox(&address_of(&seed, self.network))
+                && (hidden == Hidden::Home
+                    || ((0..PLACES).all(is_right) && !flags.any(|it| self.hides(&it))));
+            is_wanted.then_some((seed, payer))
+        })
+    }
+
+    /// Makes `alice` and `office`, with 100 tokens that are not in the cell, and lets `prepare` act.
+    fn payer<T>(&self, hidden: Hidden, prepare: impl Fn(&Payer) -> T) -> (Payer, T) {
+        let folder = &self.folder;
+        let attempt = |(seed, payer): (Seed, Payer)| {
             let address = address_of(&seed, self.network);
-            let is_right = |place| self.hides(&payer.page(place)) == hidden.contains(&place);
-            let flags = (0..4u32).map(|flag| payer.slot((2u8, flag)));
-            let inboxes =
-                [address.inbox_key(), thistle_client::spare_inbox(&address.inbox_key()).1];
-            if !(0..PLACES).all(is_right) || flags.chain(inboxes).any(|it| self.hides(&it)) {
-                return None;
-            }
             folder.run(&format!("wallet --dir net/treasury send {address} 100"));
-            self.restore("alice", &seed);
-            while self.is_empty(payer.page(next_place - 1)) {
-                folder.run("wallet --dir alice address --fresh");
+            for copy in ["alice", "office"] {
+                assert!(self.restore(copy, &seed));
             }
-            self.restore("office", &seed);
-            assert!(self.is_empty(payer.page(next_place)));
             let prepared = prepare(&payer);
             let coins =
                 ["alice", "office"].map(|it| self.look(it, |wallet| wallet.coins().unwrap()));
@@ -167,21 +183,41 @@ impl Stall {
             let mut keys = coins.iter().flatten().map(|coin| coin.key).chain([paid]);
             keys.all(|key| !self.hides(&key.0)).then_some((payer, prepared))
         };
-        (0..).find_map(attempt).unwrap()
+        self.seeds(hidden).find_map(attempt).unwrap()
     }
 
-    fn restore(&self, copy: &str, seed: &Seed) {
+    /// Begins the stall, and then makes `office`, of a wallet whose first old place it hides.
+    fn begin_with_a_gap(&self) -> WalletAddress {
+        let (seed, _) = self.seeds(Hidden::OldPlace).next().unwrap();
+        let is_spared = |number: &u32| {
+            let seed = Seed::generate(hash("donor", number).0);
+            let address = address_of(&seed, self.network);
+            self.folder.run(&format!("wallet --dir net/treasury send {address} 500"));
+            assert!(self.restore("donor", &seed));
+            let coins = self.look("donor", |wallet| wallet.coins().unwrap());
+            let history = self.folder.json("wallet --dir donor history");
+            let paid: OneTimeKey = history[0]["key"].as_str().unwrap().parse().unwrap();
+            coins.iter().map(|coin| coin.key).chain([paid]).all(|key| !self.hides(&key.0))
+        };
+        (0..100).find(is_spared).unwrap();
+        self.begin();
+        self.restore("office", &seed);
+        address_of(&seed, self.network)
+    }
+
+    /// Says whether it ended complete.
+    fn restore(&self, copy: &str, seed: &Seed) -> bool {
         let folder = &self.folder;
         let _ = std::fs::remove_dir_all(folder.path(copy));
         folder.write("words", &seed_words(seed));
         let mut restore =
             folder.command(&format!("wallet --dir {copy} restore --network {NETWORK}"));
         restore.stdin(File::open(folder.path("words")).unwrap()).env("THISTLE_PASSPHRASE", "");
-        assert!(restore.output().unwrap().status.success());
+        restore.output().unwrap().status.success()
     }
 
-    /// Saves a payout's file under its name, and gives that and its batches' ids. The name is in the cell, or not, and
-    /// so is each batch.
+    /// Saves a payout's file under its name, and gives that and its batches' ids. The name's old slot is in the
+    /// cell, or not, and so is each batch's.
     fn payout(
         &self,
         payer: &Payer,
@@ -208,10 +244,16 @@ impl Stall {
 
     /// Loses the three nodes, and waits until clients hear of it.
     fn begin(&self) {
+        self.begin_with(|| ());
+    }
+
+    /// The same, with something done before clients can have heard.
+    fn begin_with(&self, meanwhile: impl FnOnce()) {
         let (hidden, spared): (Vec<_>, Vec<_>) = samples().partition(|it| self.hides(it));
         for member in &self.doomed {
             kill_process(self.processes[member], Signal::KILL).unwrap();
         }
+        meanwhile();
         let network = read_network(&self.folder.path(NETWORK)).unwrap();
         for key in &spared[..2 * NODES] {
             wait_until("a new client's first answer lists the cell", || {
@@ -237,14 +279,15 @@ impl Stall {
 #[test]
 fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
     let stall = Stall::new();
-    let (payer, ()) = stall.payer(&[], 1, |_| ());
+    let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
     let (cancelled, _) = stall.payout(&payer, 1, false, &[false, true]);
     let (stalled, _) = stall.payout(&payer, 2, true, &[false, true]);
     stall.folder.run(&format!("wallet --dir office cancel {cancelled}"));
     stall.begin();
+    let unaware = format!("wallet --dir alice payout {cancelled} --id {cancelled}");
+    stall.folder.refuses(&unaware, "was cancelled");
     // The first stays unfinished, and has the same payee.
     for (name, options) in [(cancelled, ""), (stalled, " --ignore-unfinished --again")] {
-        assert_eq!(stall.unfinished(&name, options), [0, 1]);
         assert_eq!(stall.unfinished(&name, options), [ROWS_PER_BATCH, 1]);
     }
 }
@@ -253,7 +296,7 @@ fn a_stalled_batch_holds_up_no_other_under_a_name_that_may_be_cancelled() {
 fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, ()) = stall.payer(&[], 1, |_| ());
+    let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
     let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
     let send = format!("wallet --dir alice send {} 1 --id {id}", stall.payee());
     stall.begin();
@@ -265,13 +308,9 @@ fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
 fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verify() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (_, note) = stall.payer(&[HIDDEN], HIDDEN, |_| {
-        let fresh = folder.json("wallet --dir alice address --fresh");
-        let to = fresh["address"].as_str().unwrap();
-        let paid = folder.json(&format!("wallet --dir net/treasury send {to} 5"));
-        folder.run(&format!("wallet --dir net/treasury note {}", paid["key"].as_str().unwrap()))
-    });
-    stall.begin();
+    let office = stall.begin_with_a_gap();
+    let paid = folder.json(&format!("wallet --dir donor send {office} 5"));
+    let note = folder.run(&format!("wallet --dir donor note {}", paid["key"].as_str().unwrap()));
     let imported = folder.output(&format!("wallet --dir office import {} --json", note.trim()));
     let complaint = String::from_utf8(imported.stderr).unwrap();
     let told: Value = serde_json::from_slice(&imported.stdout).expect(&complaint);
@@ -283,7 +322,7 @@ fn a_copy_that_lacks_a_page_takes_a_note_for_its_address_and_does_not_pass_verif
 fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalled_cell() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, ()) = stall.payer(&[], 1, |_| ());
+    stall.payer(Hidden::OldIds, |_| ());
     let alice = stall.look("alice", Wallet::address);
     let is_hidden = |tokens: &u64| {
         folder.run(&format!("wallet --dir net/treasury send {alice} {tokens}"));
@@ -292,14 +331,9 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
         coins.iter().any(|coin| stall.hides(&coin.key.0))
     };
     let largest = (101..).find(is_hidden).unwrap();
-    let mut places = (PLACES..).map(|place| (payer.page(place - 1), payer.page(place)));
-    let (before, _) = places.find(|(_, page)| stall.hides(page) && stall.is_empty(*page)).unwrap();
-    while stall.is_empty(before) {
-        folder.run("wallet --dir alice address --fresh");
-    }
-    // The cell hides this payment's first input and its page, so its second input stays in doubt.
-    folder.run(&format!("wallet --dir alice send {} {}", stall.payee(), largest + 50));
-    stall.begin();
+    // The cell holds one of this payment's coins, so it stays under way for any copy that finds it.
+    let all = format!("wallet --dir alice send {} all --timeout 3", stall.payee());
+    stall.begin_with(|| drop(folder.output(&all)));
     let words = folder.run("wallet --dir alice seed-words");
     let again = Handle::restore(folder.path("again"), folder.path(NETWORK), &words, "").wait();
     let again = again.unwrap();
@@ -312,52 +346,38 @@ fn a_cursor_that_a_copy_cannot_reach_is_refused_although_work_waits_for_a_stalle
 }
 
 #[test]
-fn a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it() {
+fn a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it() {
     let stall = Stall::new();
-    let (payer, ()) = stall.payer(&[], 1, |_| ());
+    let (payer, ()) = stall.payer(Hidden::OldIds, |_| ());
     let (stuck, _) = stall.payout(&payer, 1, false, &[true]);
     let (name, _) = stall.payout(&payer, 2, false, &[false]);
     stall.begin();
     assert_eq!(stall.unfinished(&stuck, ""), [0, 1]);
     let takeover = format!("wallet --dir alice payout {name} --id {name} --ignore-unfinished");
-    stall.folder.refuses(&takeover, "whose end a stalled cell hides");
-    assert_eq!(stall.folder.json(&format!("{takeover} --again"))["paid"], 1);
+    assert_eq!(stall.folder.json(&takeover)["paid"], 1);
+    stall.folder.refuses(&format!("wallet --dir office payout {stuck} --id {stuck}"), "taken over");
 }
 
 #[test]
-fn a_cancel_does_not_claim_to_have_stopped_a_payout_whose_booking_is_hidden() {
+fn beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (_, (name, ids)) = stall.payer(&[HIDDEN], HIDDEN, |payer| {
-        let (name, ids) = stall.payout(payer, 1, false, &[false]);
-        leave_waiting(folder, &format!("{name} --id {name}"));
-        (name, ids)
-    });
-    stall.begin();
-    folder.refuses(&format!("wallet --dir office cancel {name}"), "NOT stopped");
-    folder.run(&format!("wallet --dir office cancel {}", ids[0]));
-    let office = Handle::open(folder.path("office"), "").wait().unwrap();
-    let error = office.cancel(&name).wait().unwrap_err();
-    assert!(error.to_string().contains("stalled cell"), "{error}");
-}
+    let (_, payer) = stall.seeds(Hidden::OldPlace).next().unwrap();
+    let [cancelled, name] = [1, 2].map(|units| stall.payout(&payer, units, false, &[false]));
+    let address = stall.begin_with_a_gap();
+    folder.run(&format!("wallet --dir donor send {address} 5"));
+    let payout = format!("wallet --dir office payout {0} --id {0}", name.0);
+    for options in ["", " --again", " --again --ignore-unfinished"] {
+        folder.refuses(&format!("{payout}{options}"), "may be booked or paid");
+    }
+    assert_eq!(folder.json(&format!("{payout} --waive-old-records"))["paid"], 1);
 
-#[test]
-fn a_cancel_does_not_take_a_hidden_payout_for_the_payment_of_its_name() {
-    let stall = Stall::new();
-    let folder = &stall.folder;
-    let payee = stall.payee();
-    let (_, name) = stall.payer(&[HIDDEN], HIDDEN, |payer| {
-        let (name, _) = stall.payout(payer, 1, false, &[false]);
-        let office = Handle::open(folder.path("office"), "").wait().unwrap();
-        let refused = office.pay(Pay::new(&name, payee, Amount(500 * TOKEN))).wait();
-        assert!(refused.unwrap_err().is_refusal());
-        office.close().wait().unwrap();
-        leave_waiting(folder, &format!("{name} --id {name}"));
-        name
-    });
-    stall.begin();
+    folder.refuses(&format!("wallet --dir office cancel {}", cancelled.0), "NOT stopped");
+    folder.run(&format!("wallet --dir office cancel {}", cancelled.1[0]));
     let office = Handle::open(folder.path("office"), "").wait().unwrap();
-    let error = office.cancel(&name).wait().expect_err("it said that nothing of that name pays");
+    let refused = office.pay(Pay::new(&name.0, address, Amount(500 * TOKEN))).wait();
+    assert!(refused.unwrap_err().is_refusal());
+    let error = office.cancel(&name.0).wait().expect_err("it said that nothing of that name pays");
     assert!(error.to_string().contains("stalled cell"), "{error}");
 }
 
@@ -365,78 +385,78 @@ fn a_cancel_does_not_take_a_hidden_payout_for_the_payment_of_its_name() {
 fn a_cancel_whose_name_gets_no_answer_says_so_and_stops_the_batches() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, (name, ids)) = stall.payer(&[], 1, |payer| {
-        let (name, ids) = stall.payout(payer, 1, true, &[false]);
+    let (_, name) = stall.payer(Hidden::OldIds, |payer| {
+        let (name, _) = stall.payout(payer, 1, true, &[false]);
         leave_waiting(folder, &format!("{name} --id {name}"));
-        (name, ids)
+        name
     });
     stall.begin();
     let cancel = format!("wallet --dir office cancel {name}");
-    let running = folder.start(&cancel, "cancel.log");
-    wait_until("the batch is stopped", || stall.is_decided(payer.id(&ids[0])));
-    drop(running);
-    folder.refuses(&format!("{cancel} --timeout 3"), "may or may not");
+    wait_until("the log has the cancel", || {
+        folder.refuses(&format!("{cancel} --timeout 3"), "may or may not");
+        !stall.look("office", |wallet| wallet.is_cancelling_name(&name).unwrap())
+    });
     let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
     assert!(told.contains("NOT PAID"), "{told}");
 }
 
 #[test]
-fn a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden() {
+fn a_stalled_home_hides_no_booking_from_a_cancel_or_a_takeover() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, _) = stall.payer(&[HIDDEN], HIDDEN - 1, |payer| {
+    let (payer, name) = stall.payer(Hidden::Home, |payer| {
         let (name, _) = stall.payout(payer, 1, false, &[false]);
-        folder.run(&format!("wallet --dir alice payout {name} --id {name}"))
+        leave_waiting(folder, &format!("{name} --id {name}"));
+        name
     });
-    let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
-    let send = format!("wallet --dir office send {} 1 --id {id}", stall.payee());
-    let (name, _) = stall.payout(&payer, 2, false, &[false]);
+    let (fix, _) = stall.payout(&payer, 2, false, &[false]);
     stall.begin();
-    // With an order under way, a payout does not sync before it checks.
-    folder.refuses(&send, "recorded in a stalled cell");
-    let payout = format!("wallet --dir office payout {name} --id {name} --ignore-unfinished");
-    folder.refuses(&payout, "whose end a stalled cell hides");
-    let pages = stall.look("office", |wallet| wallet.register().unwrap().0.len());
-    assert_eq!(pages, 1, "the refusal would outlast the stall");
-    assert_eq!(folder.json(&format!("{payout} --again"))["paid"], 1);
+    let told = folder.run(&format!("wallet --dir office cancel {name}"));
+    assert!(told.contains("The payout with --id"), "{told}");
+    let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
+    assert!(told.contains("NOT PAID"), "{told}");
+    let takeover = format!("wallet --dir office payout {fix} --id {fix} --ignore-unfinished");
+    assert_eq!(folder.json(&takeover)["paid"], 1);
+    folder.refuses(&format!("wallet --dir alice payout {name} --id {name}"), "taken over");
 }
 
 #[test]
-fn no_option_pays_a_row_again_under_its_id_while_its_booking_and_its_record_are_hidden() {
+fn no_option_pays_a_row_again_under_its_id_beside_a_stalled_home() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    let (payer, first) = stall.payer(&[HIDDEN, HIDDEN + 1], HIDDEN, |payer| {
+    let (payer, first) = stall.payer(Hidden::Home, |payer| {
         let (name, _) = stall.payout(payer, 1, false, &[false]);
         folder.run(&format!("wallet --dir alice payout {name} --id {name}"));
+        folder.run("wallet --dir office sync");
         name
     });
-    let [(late, _), (next, _)] = [2, 3].map(|units| stall.payout(&payer, units, false, &[false]));
-    let late_row = folder.read(&late).lines().last().unwrap().to_owned();
-    folder.write("longer", &format!("{}{late_row}", folder.read(&first)));
+    let (next, _) = stall.payout(&payer, 2, false, &[false]);
+    let others = (0u32..).map(|number| address_of(&Seed(hash("late", &number).0), stall.network));
+    let late = others.into_iter().find(|it| !stall.hides_inbox(it)).unwrap();
+    folder.write("longer", &format!("{}{late},3,late\n", folder.read(&first)));
+    let words = folder.run("wallet --dir alice seed-words");
     stall.begin();
+    let again = Handle::restore(folder.path("again"), folder.path(NETWORK), &words, "").wait();
+    again.unwrap().close().wait().unwrap();
     let payout = |file: &str, id: &str| {
-        format!("wallet --dir office payout {file} --id {id} --ignore-unfinished")
+        format!("wallet --dir again payout {file} --id {id} --ignore-unfinished")
     };
-    let again = |file, id| format!("{} --again", payout(file, id));
-    folder.refuses(&again("longer", &first), "was begun with another file");
-    assert_eq!(stall.look("office", |wallet| wallet.register().unwrap().0.len()), 0);
-    assert_eq!(folder.json(&again(&late, &late))["paid"], 1);
-    // A booking that can be read does not show what the earlier places hold.
-    folder.refuses(&again("longer", &first), "was begun with another file");
-    folder.refuses(&payout(&next, &next), "a whole payout may be hidden");
-    assert_eq!(folder.json(&again(&first, &first))["already_paid"], 1);
+    let report = folder.json(&format!("{} --again", payout("longer", &first)));
+    assert_eq!((&report["paid"], &report["already_paid"]), (&1.into(), &1.into()));
+    // The first payout was reported, so it is not taken for one that was cut short.
+    assert_eq!(folder.json(&payout(&next, &next))["paid"], 1);
 }
 
 #[test]
 fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
     let stall = Stall::new();
     let folder = &stall.folder;
-    stall.payer(&[], 1, |_| ());
+    stall.payer(Hidden::OldIds, |_| ());
     let is_spared = |number: u32| {
         let seed = Seed(hash("donor", &number).0);
         let address = address_of(&seed, stall.network);
         folder.run(&format!("wallet --dir net/treasury send {address} 500"));
-        stall.restore("donor", &seed);
+        assert!(stall.restore("donor", &seed));
         let coins = stall.look("donor", |wallet| wallet.coins().unwrap());
         coins.iter().all(|coin| !stall.hides(&coin.key.0))
     };
@@ -453,9 +473,9 @@ fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
     let (payee, units) = (stall.payee(), balance.spendable.0 / (ROWS_PER_BATCH as u64 + 1) + 1);
     let rows = format!("{payee},{},wage\n", Amount(units)).repeat(ROWS_PER_BATCH + 1);
     folder.write("wages", &format!("address,amount,memo\n{rows}"));
-    let payout = "wallet --dir alice payout wages --decimal point";
+    let payout = "wallet --dir alice payout wages --id wages --decimal point";
     let dry_run = folder.output(&format!("{payout} --dry-run"));
     assert_eq!(dry_run.status.code(), Some(1), "the dry run counts on it");
     folder.refuses(payout, "add funds");
-    assert_eq!(stall.look("alice", |wallet| wallet.register().unwrap().0.len()), 0);
+    assert_eq!(stall.look("alice", |wallet| wallet.payout_names().unwrap().len()), 0);
 }
