@@ -140,6 +140,12 @@ async fn look_up(wallet: &Wallet, client: &Client, id: &str) -> Result<Json<Valu
     };
     if logged == Some(IdPeek::MayBePaid) {
         client.timeout(NETWORK_PATIENCE, wallet.finish_payment(id)).await.transpose()?;
+        if wallet.receipt(id)?.is_none()
+            && let Some(Ok(Some(receipt))) =
+                client.timeout(NETWORK_PATIENCE, wallet.find_receipt(id)).await
+        {
+            return Ok(describe(id, &receipt));
+        }
     }
     let unknown = |why: &str| {
         Code::OutcomeUnknown.because(format!("{why}; ask again, or repeat the payment's request"))

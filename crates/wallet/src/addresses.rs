@@ -24,7 +24,7 @@ impl Books {
 
     /// Those, and the ones that an unread page of an earlier release may have given out.
     fn possible_addresses(&self) -> Result<BTreeSet<u32>, StoreError> {
-        Ok(self.address_numbers()?.into_iter().chain(self.addresses_in_gaps()?).collect())
+        Ok(self.address_numbers()?.into_iter().chain(self.addresses_in_gaps()).collect())
     }
 
     /// The address has been given out, as the log or a payment to it shows.

@@ -183,7 +183,10 @@ impl Wallet {
             && !std::mem::replace(&mut self.0.pool.borrow_mut().is_checking_old_coins, true)
         {
             self.spawn(async |wallet| {
-                wallet.persist(async |_| wallet.check_old_coins().await).await?;
+                let check = async |_| {
+                    wallet.check_old_coins().await?.then_some(()).ok_or(WalletError::Unavailable)
+                };
+                wallet.persist(check).await?;
                 wallet.0.pool.borrow_mut().is_checking_old_coins = false;
                 wallet.coins_changed();
                 Ok(())

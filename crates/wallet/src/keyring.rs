@@ -37,7 +37,6 @@ pub(crate) struct Keyring {
     /// `None` in a watch-only wallet.
     pub spending: Option<WalletKeys>,
     /// See [`Seed::is_new`]. A watch-only wallet has it from its view key.
-    #[allow(dead_code, reason = "the import of old records will read it")]
     pub is_new_seed: bool,
 }
 

@@ -76,6 +76,7 @@ impl Wallet {
         Ok(SyncReport {
             received: self.received_since(first_sequence)?,
             unfinished: unknown
+                + self.count_letters()
                 + if self.is_watch_only() { 0 } else { self.transfers_in_flight() as u64 },
             waiting_notes: self.0.claims.count_waiting(),
             unknown_notes,

@@ -15,7 +15,7 @@ use thistle_money::{Address, Coin, OneTimeKey, TxId};
 use thistle_protocol::Time;
 use thistle_store::{StoreExt, Table};
 
-use crate::books::Fate;
+use crate::books::{Books, Fate};
 use crate::finality::{Finality, finality, has_moved_on};
 use crate::log::Record;
 use crate::plan::{Built, Plan, bare_coin};
@@ -96,7 +96,21 @@ impl Transfers {
     }
 }
 
+impl Books {
+    /// Has every later run finish the transaction. It `is_old` if an earlier release made it.
+    pub(crate) fn keep_open(&mut self, built: &Built, is_old: bool) {
+        self.store.save(OPEN, &built.id().0.0, &(&built.plan, is_old));
+    }
+}
+
 impl Wallet {
+    /// How many transactions of earlier releases are open, and wait for no stalled cell.
+    pub(crate) fn moving_old_transfers(&self) -> u64 {
+        let open = self.0.transfers.open.borrow();
+        let old = open.values().filter(|it| it.author == Author::EarlierRelease);
+        old.filter(|it| self.waiting_of(it) != Waiting::Stalled).count() as u64
+    }
+
     /// Our transactions that are proposed, or have not ended.
     pub(crate) fn transfers_in_flight(&self) -> usize {
         self.0.transfers.open.borrow().len() + self.0.pool.borrow().proposals().count()
@@ -180,8 +194,7 @@ impl Wallet {
             self.write(|books| books.bind_coin(&input.key))?;
             self.0.pool.borrow_mut().forget(&input.key);
         }
-        let row = (&built.plan, author == Author::EarlierRelease);
-        self.change(|books| books.store.save(OPEN, &id.0.0, &row))?;
+        self.change(|books| books.keep_open(&built, author == Author::EarlierRelease))?;
         self.track(built, author)
     }
 

@@ -21,6 +21,7 @@ use crate::history::Direction;
 use crate::inboxes::{InboxKeys, SpareNotes};
 use crate::keyring::Keyring;
 use crate::log::Chores;
+use crate::migrate::Importer;
 use crate::online::Online;
 use crate::order::Orders;
 use crate::pool::Pool;
@@ -62,6 +63,7 @@ pub(crate) struct Shared {
     pub log: Log,
     pub chores: Chores,
     pub posts: Posts,
+    pub importer: Importer,
     /// Callers that asked for the same number would all but one have to ask again.
     pub address_turn: Semaphore,
     pub inbox_keys: InboxKeys,
@@ -137,6 +139,7 @@ impl Wallet {
             freshness: Freshness::new(&books),
             chores: Chores::default(),
             posts: Posts::default(),
+            importer: Importer::default(),
             address_turn: Semaphore::new(1),
             inbox_keys: InboxKeys::default(),
             spare_notes: SpareNotes::default(),

@@ -138,6 +138,15 @@ impl Books {
         Ok(())
     }
 
+    /// Forgets a coin that is not money yet, unless it has been used.
+    pub fn forget_unspent(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
+        if self.unspent(key)?.is_some() {
+            self.bind_coin(key)?;
+            self.store.delete(COINS, &key.0.0);
+        }
+        Ok(())
+    }
+
     /// The amounts and keys of all unspent coins, largest first.
     pub fn all_coins(&self) -> Result<Vec<(u64, OneTimeKey)>, StoreError> {
         Ok(self.range(LARGEST, &[], usize::MAX)?.into_iter().map(|(_, coin)| coin).collect())

@@ -1,6 +1,6 @@
 //! What stalled cells keep from a wallet. Frozen coins stay among the unspent, but are never offered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use thistle_client::Holes;
 use thistle_money::{Coin, OneTimeKey};
@@ -14,13 +14,15 @@ pub(crate) struct Frost {
     pub holes: Holes,
     /// Some coin that is in doubt cannot be checked.
     pub hides_a_doubt: bool,
+    /// Coins in doubt that wait for another slot in one. They count as being there themselves.
+    stuck: BTreeSet<OneTimeKey>,
     /// The unspent coins whose key or some parent is in one, with their amounts.
     pub coins: BTreeMap<OneTimeKey, u64>,
 }
 
 impl Frost {
     pub fn hides(&self, key: &OneTimeKey) -> bool {
-        !self.holes.is_empty() && self.holes.contains(&key.address())
+        !self.holes.is_empty() && (self.holes.contains(&key.address()) || self.stuck.contains(key))
     }
 
     pub(super) fn take_in(&mut self, coin: &Coin) {
@@ -44,8 +46,20 @@ impl Books {
     pub fn set_holes(&mut self, holes: Holes) -> Result<Holes, StoreError> {
         self.store.save(HOLES, b"list", &(&holes, false));
         let before = std::mem::replace(&mut self.frost.holes, holes);
+        self.frost.stuck.clear();
         self.find_frozen_coins()?;
         Ok(before)
+    }
+
+    /// Freezes those of the coins that are still in doubt, until the list changes.
+    pub fn freeze_doubted(&mut self, keys: Vec<OneTimeKey>) -> Result<(), StoreError> {
+        let before = self.frost.stuck.len();
+        for key in keys {
+            if self.is_doubted(&key)? && !self.frost.hides(&key) {
+                self.frost.stuck.insert(key);
+            }
+        }
+        if self.frost.stuck.len() > before { self.find_frozen_coins() } else { Ok(()) }
     }
 
     fn find_frozen_coins(&mut self) -> Result<(), StoreError> {

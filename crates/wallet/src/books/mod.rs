@@ -23,6 +23,7 @@ pub(crate) use postings::Fate;
 use crate::WalletError;
 use crate::history::Posting;
 use crate::keyring::Keyring;
+use crate::migrate::Import;
 
 const FORMAT: u32 = 3;
 
@@ -102,6 +103,7 @@ pub(crate) struct Books {
     pub is_watch_only: bool,
     /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
+    pub import: Import,
 }
 
 impl Books {
@@ -129,6 +131,7 @@ impl Books {
         }
         let mut books = Books {
             cursor: store.load(HEAD, logged::CURSOR)?.unwrap_or_default(),
+            import: Import::load(&*store, keys.is_new_seed)?,
             store,
             saved_totals: totals.clone(),
             totals,

@@ -67,13 +67,17 @@ impl Books {
         if self.is_credited(&posting.output.key)? {
             return Ok(false);
         }
-        self.drop_unsettled(&posting.output.key)?;
         self.add_coin(coin, true)?;
+        self.post_income(posting).map(|()| true)
+    }
+
+    /// Enters a payment that is not credited yet, without its coin.
+    pub fn post_income(&mut self, posting: Posting) -> Result<(), StoreError> {
+        self.drop_unsettled(&posting.output.key)?;
         if let Cause::Received { address_number } = posting.cause {
             self.learn_address(address_number);
         }
-        self.post(posting)?;
-        Ok(true)
+        self.post(posting)
     }
 
     pub fn fate(&self, transaction: &TxId) -> Result<Option<Fate>, StoreError> {

@@ -8,6 +8,7 @@ use thistle_money::{NoteError, NoteVersion, OneTimeKey, Received, Settle, TxId};
 
 use super::Cue;
 use super::state::{Claim, Finding};
+use crate::books::Books;
 use crate::finality::{Finality, finality};
 use crate::freshness::Outlook;
 use crate::log::{Arrival, Income, Record};
@@ -113,6 +114,8 @@ pub(super) async fn attempt(
             waiting.attempt_listed(&client, transaction, attempt.write(false), read()).await
         }
     };
+    let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
+    let old_slot = wallet.look_early(coin.input.key, answers.is_none())?;
     let finding = attempt.find(ask).await?;
     if cue == Cue::Listing {
         // The log comes first, so that the history keeps its order and dates.
@@ -122,11 +125,11 @@ pub(super) async fn attempt(
             return Ok(Finding::Credited);
         }
     }
-    let coin = if received.parents.is_none() { paid } else { &attempt.settle.coin };
     if finding == Finding::Credited && !has_loose_memo(received) {
         let unix_ms = wallet.unix_ms();
         wallet.keep_note(paid.input.key, claim)?;
-        wallet.write(|books| books.credit(received, coin, unix_ms, wallet.view_keys()))?;
+        let credit = |books: &mut Books| books.credit(received, coin, unix_ms, wallet.view_keys());
+        wallet.write(|books| old_slot.credit(books, credit))?;
         wallet.0.pool.borrow_mut().last_payment_at = Some(wallet.now());
         wallet.coins_changed();
         return Ok(finding);

@@ -101,7 +101,7 @@ impl Wallet {
     }
 
     /// Returns the key that was paid.
-    pub(super) fn credit_income(&self, income: &Income) -> Result<OneTimeKey, WalletError> {
+    pub(crate) fn credit_income(&self, income: &Income) -> Result<OneTimeKey, WalletError> {
         let arrival = income.arrival(&self.0.keys.view);
         if !self.read(|books| books.is_credited(&arrival.output.key))? {
             let coin = income.coin(&arrival, &self.0.keys)?;

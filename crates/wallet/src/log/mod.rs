@@ -26,7 +26,6 @@ pub(crate) use chores::{Chore, Chores};
 pub(crate) use income::{Arrival, Income};
 pub(crate) use reading::Interest;
 pub(crate) use record::{Intent, Record};
-#[allow(unused_imports)]
 pub(crate) use tight::{TightArrival, TightPlan};
 
 use crate::{Wallet, WalletError};

@@ -28,7 +28,8 @@ impl Interest<'_> {
     fn is_in(self, record: &Record) -> bool {
         match (self, record) {
             (_, Record::Ended { .. } | Record::Dropped(_)) => false,
-            (Self::Everything, _) | (_, Record::Old(_)) => true,
+            (_, Record::Old(record)) => record.is_news(),
+            (Self::Everything, _) => true,
             (Self::Id(wanted), Record::Intent(intent)) => {
                 intent.plan().map_or(true, |plan| plan.ids().any(|id| id == wanted))
             }

@@ -1,116 +1,115 @@
 //! All that reads what releases 0.1.0 to 0.4.0 stored.
+//!
+//! Those kept a wallet in one slot for each coin, id and page of an *archive*. Nobody writes such a slot
+//! any more, so a peek at one never goes out of date. The importer peeks, and logs what it learns. Its
+//! records may repeat, and the first for a page, a coin or an id holds, so any copy may run it at any time.
+//! Silence is never taken for an empty slot.
+//!
+//! ```text
+//! slots, page  the old encodings in the overlay
+//! store        and on disk
+//! record       what the importer logs, and what that does to the books
+//! progress     how far the archive has been read, and its gaps
+//! archive      reading it
+//! keepsakes    what an upgraded store knows of pages that a stalled cell hides
+//! coins, ids   the look at an old slot, before a coin or an id is used
+//! intents      whether an intent in such slots may have been signed
+//! drafts       intents that an upgraded store had proposed
+//! spends       transactions whose plans are lost
+//! letters      notes that were archived in place of being posted
+//! invoices     the order in which old pages have an invoice's terms and payments
+//! ```
+//!
+//! A watch-only copy cannot log. It takes what is certain straight into its books, and leaves alone the
+//! tables that decide whether a record counts.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_store::StoreError;
+mod archive;
+mod coins;
+mod drafts;
+#[cfg(test)]
+mod formats;
+mod ids;
+mod intents;
+mod invoices;
+mod keepsakes;
+mod letters;
+mod page;
+mod progress;
+mod record;
+mod slots;
+mod spends;
+mod store;
 
-use crate::books::{Books, Placed, Totals};
-use crate::keyring::Keyring;
-use crate::{Wallet, WalletError};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Record;
+use thistle_client::sync::Semaphore;
+use thistle_crypto::Hash;
+use thistle_log::Appending;
 
-#[allow(dead_code)]
-pub(crate) enum OldLine {
-    Terms,
-    Payment { key: thistle_money::OneTimeKey, amount: thistle_money::Amount },
+pub use invoices::OldLine;
+pub(crate) use progress::Import;
+pub(crate) use record::Record;
+
+use crate::sync::STALL;
+use crate::{Wallet, WalletError, log};
+
+/// What one run remembers of its looks at old slots.
+pub(crate) struct Importer {
+    /// Readings of the archive take turns.
+    turn: Semaphore,
+    unused_ids: RefCell<ids::UnusedIds>,
+    /// The letters that a task is posting.
+    posting: RefCell<BTreeSet<Hash>>,
 }
 
-impl Totals {
-    /// The totals of a store of format 1 or 2.
-    pub(crate) fn of_old_store(_store: &dyn thistle_store::Store) -> Result<Self, WalletError> {
-        Err(WalletError::NewerFormat)
-    }
-}
-
-/// What an earlier release may have paid unseen.
-#[derive(Default)]
-pub(crate) struct OldDoubts {
-    /// The gaps, waived or not.
-    pub unread: usize,
-    pub gaps: usize,
-    pub lost_plans: usize,
-}
-
-impl Books {
-    pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
-        Ok(OldDoubts::default())
-    }
-
-    /// Brings the rows of a store of format 1 or 2 up to date.
-    pub(crate) fn upgrade(&mut self, _format: u32, _keys: &Keyring) -> Result<(), StoreError> {
-        Ok(())
-    }
-
-    /// Whether a coin that no new intent made must stay in doubt until `check_old_coins` has seen it.
-    pub(crate) fn may_have_old_slot(
-        &self,
-        _key: &thistle_money::OneTimeKey,
-    ) -> Result<bool, StoreError> {
-        Ok(false)
-    }
-
-    /// The addresses that a gap may have given out.
-    pub(crate) fn addresses_in_gaps(&self) -> Result<Vec<u32>, StoreError> {
-        Ok(Vec::new())
+impl Default for Importer {
+    fn default() -> Self {
+        Self {
+            turn: Semaphore::new(1),
+            unused_ids: RefCell::default(),
+            posting: RefCell::default(),
+        }
     }
 }
 
 impl Wallet {
-    /// Declares that what cannot be read of an earlier release's records holds no payout's rows.
-    pub async fn waive_old_doubts(&self) -> Result<(), WalletError> {
+    /// One attempt to have the records folded. A watch-only copy takes them in by itself.
+    async fn enter_old(&self, records: Vec<Record>) -> Result<(), WalletError> {
+        if self.is_watch_only() {
+            records.into_iter().try_for_each(|record| self.preview_old(record))?;
+            self.coins_changed();
+            return Ok(());
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.take_turn().await?;
+        let append = |record| match self.is_imported()? {
+            true => self.append(&log::Record::Old(record)),
+            // The chores must not come before the pages.
+            false => Ok(self.0.log.append(log::Record::Old(record).encode())?),
+        };
+        for appending in records.into_iter().map(append).collect::<Result<Vec<Appending>, _>>()? {
+            self.client()
+                .timeout(STALL, appending.outcome())
+                .await
+                .ok_or(WalletError::Unavailable)??;
+        }
         Ok(())
     }
 
-    pub(crate) fn fold_old(&self, _record: Record) -> Result<(), WalletError> {
-        Ok(())
+    /// Entries stay queued through an outage, so attempts must not add to them meanwhile.
+    async fn take_turn(&self) -> Result<(), WalletError> {
+        Ok(self
+            .client()
+            .timeout(STALL, self.0.log.lead())
+            .await
+            .ok_or(WalletError::Unavailable)??)
     }
 
-    /// Until then this copy appends nothing but what the importer does, and no balance is complete.
-    pub fn is_imported(&self) -> Result<bool, WalletError> {
-        Ok(true)
-    }
-
-    /// How many places that may hold an old page have yet to be read.
-    pub fn old_gaps(&self) -> Result<usize, WalletError> {
-        self.read(|books| Ok(books.old_doubts()?.unread))
-    }
-
-    /// What the old pages have under an invoice's name, in their order. `None` while that is not known.
-    pub(crate) fn old_lines(&self, _name: &str) -> Result<Option<Vec<OldLine>>, WalletError> {
-        Ok(Some(Vec::new()))
-    }
-
-    /// One attempt at the import, and at its gaps. It follows every reading of the log, and is called
-    /// before the first write until `is_imported`.
-    pub(crate) async fn import_old(&self) -> Result<(), WalletError> {
-        Ok(())
-    }
-
-    /// One attempt. After `Ok`, `Books::id_state` takes in whatever the id's old slot says.
-    pub(crate) async fn consult_old_id(&self, id: &str) -> Result<(), WalletError> {
-        let _ = self.is_marked(id);
-        Ok(())
-    }
-
-    /// An id is taken for this order's terms by a transaction that has no receipt here and is not open.
-    /// One attempt to enter its receipt, or its burn, in the books.
-    pub(crate) async fn recall_old_payment(&self, _placed: &Placed) -> Result<(), WalletError> {
-        Err(WalletError::Unavailable)
-    }
-
-    /// One attempt to end the doubt about each coin in `UNCHECKED`. Such a coin is never chosen.
-    pub(crate) async fn check_old_coins(&self) -> Result<(), WalletError> {
-        Ok(())
-    }
-
-    /// Whether a stalled cell hides a place that may hold an old page.
-    pub(crate) fn has_gaps(&self) -> bool {
-        false
-    }
-
-    /// Whether a payment under `id` has to wait for a cell that is known to be stalled.
-    pub fn is_id_stalled(&self, _id: &str) -> bool {
-        false
+    /// One attempt, unless the import is done.
+    async fn ensure_imported(&self) -> Result<(), WalletError> {
+        if self.is_imported()? { Ok(()) } else { self.import_old().await }
     }
 }

@@ -183,6 +183,9 @@ impl Wallet {
                 OrderState::Unknown
             });
         }
+        if let Some(order) = self.drafted_orders()?.into_iter().find(|order| order.id == id) {
+            return Ok(OrderState::UnderWay(order));
+        }
         let refusal = self.read(|books| books.refusal(id))?;
         Ok(refusal.map_or(OrderState::Unknown, |refusal| OrderState::Refused(refusal.into())))
     }
@@ -191,7 +194,7 @@ impl Wallet {
     /// has found unfinished in the log.
     pub fn orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
         let (placed, mut orders) = (self.read(|books| books.placed_orders())?, Vec::new());
-        for order in self.logged_orders() {
+        for order in self.logged_orders().into_iter().chain(self.drafted_orders()?) {
             let id = &order.id;
             let is_known =
                 self.read(|it| Ok(it.placed(id)?.is_some() || it.receipt(id)?.is_some()))?;
@@ -208,7 +211,8 @@ impl Wallet {
 
     /// The payments under way that have no id. Their ids are empty.
     pub fn unnamed_orders(&self) -> Result<Vec<OpenOrder>, WalletError> {
-        Ok(self.logged_orders().into_iter().filter(|order| order.id.is_empty()).collect())
+        let orders = self.logged_orders().into_iter().chain(self.drafted_orders()?);
+        Ok(orders.filter(|order| order.id.is_empty()).collect())
     }
 
     fn logged_orders(&self) -> Vec<OpenOrder> {
@@ -305,7 +309,7 @@ impl Wallet {
     }
 
     /// Memos are left out, since someone who types a payment again may word it anew.
-    fn terms(order: &Order) -> Hash {
+    pub(crate) fn terms(order: &Order) -> Hash {
         let terms: Vec<_> = order.lines.iter().map(|line| (line.to, line.amount)).collect();
         hash("thistle/order-terms", &terms)
     }

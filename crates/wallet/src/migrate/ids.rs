@@ -1,0 +1,178 @@
+//! The look at an id's old slot, which comes before any first answer about it.
+//!
+//! Cancelled ids cannot be listed, so an old seed's own ids cost this round trip for ever.
+
+use std::collections::{HashSet, VecDeque};
+
+use thistle_crypto::{Hash, hash};
+use thistle_money::{Address, Amount, TxId};
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::intents::{Certainty, Trace};
+use super::record::{Reader, Record};
+use super::slots::{Lasting, Shown, Unknown, Value, life_of};
+use crate::books::{Books, IdState};
+use crate::order::{Life, Stop};
+use crate::payout::Digest;
+use crate::plan::Built;
+use crate::{Wallet, WalletError, log};
+
+/// The ids of which the log says that no earlier release has paid them.
+const UNPAID: Table = Table(94);
+const MAX_UNUSED_IDS: usize = 65_536;
+
+/// The last ids whose old slots have shown nothing. The next record about one says as much to the log.
+#[derive(Default)]
+pub(super) struct UnusedIds {
+    ids: HashSet<Hash>,
+    order: VecDeque<Hash>,
+}
+
+impl UnusedIds {
+    fn has(&self, id: &str) -> bool {
+        self.ids.contains(&hash("thistle/unused-id", &id))
+    }
+
+    fn add(&mut self, id: &str) {
+        let digest = hash("thistle/unused-id", &id);
+        self.order.extend(self.ids.insert(digest).then_some(digest));
+        if self.order.len() > MAX_UNUSED_IDS {
+            self.order.pop_front().inspect(|oldest| _ = self.ids.remove(oldest));
+        }
+    }
+}
+
+impl Books {
+    /// Every record about an id follows a look at its old slot.
+    fn has_logged_id(&self, id: &str) -> Result<bool, StoreError> {
+        Ok(self.id_state(id)? != IdState::Open(Life::FIRST)
+            || self.store.get(UNPAID, id.as_bytes())?.is_some())
+    }
+
+    pub(super) fn may_have_paid_with(&self, id: &str, own: TxId) -> Result<bool, StoreError> {
+        Ok(matches!(self.id_state(id)?, IdState::Taken { transaction, .. } if transaction == own)
+            || !self.has_logged_id(id)?)
+    }
+
+    pub(super) fn log_unpaid(&mut self, id: &str, life: Life) -> Result<(), StoreError> {
+        if !self.has_logged_id(id)? {
+            self.store.save(UNPAID, id.as_bytes(), &());
+            self.log_id(id, IdState::Open(life));
+        }
+        Ok(())
+    }
+
+    /// A signature is certain, so even a watch-only copy may enter it ahead of the log.
+    pub(super) fn log_paid(
+        &mut self,
+        id: &str,
+        transaction: TxId,
+        order: Hash,
+        total: Amount,
+        reader: Reader,
+    ) -> Result<(), StoreError> {
+        if matches!(self.id_state(id)?, IdState::Open(_)) {
+            self.log_id(id, IdState::Taken { transaction, order, total });
+        }
+        if reader == Reader::Fold { self.explain(&transaction) } else { Ok(()) }
+    }
+
+    pub(super) fn log_ids(&mut self, built: &Built) -> Result<(), StoreError> {
+        for order in &built.plan.orders {
+            if let Some(id) = &order.id {
+                let total = Amount(order.total());
+                self.log_paid(id, built.id(), order.digest(), total, Reader::Preview)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Wallet {
+    fn needs_a_look(&self, id: &str) -> Result<bool, WalletError> {
+        Ok(!self.read(|books| Ok(books.import.is_needless || books.has_logged_id(id)?))?
+            && !self.0.importer.unused_ids.borrow().has(id)
+            && !self.is_marked(id))
+    }
+
+    /// Whether a payment under `id` has to wait for a cell that is known to be stalled, since an earlier
+    /// release may have recorded the id there.
+    pub fn is_id_stalled(&self, id: &str) -> bool {
+        !self.client().holes().is_empty()
+            && self.needs_a_look(id) == Ok(true)
+            && self.is_stalled(&Address::of(&self.0.keys.owner(&Lasting::Id(id))))
+    }
+
+    /// One attempt. After `Ok`, `Books::id_state` takes in whatever the id's old slot says.
+    pub(crate) async fn consult_old_id(&self, id: &str) -> Result<(), WalletError> {
+        if !self.needs_a_look(id)? {
+            return Ok(());
+        }
+        self.look_at_old_id(id).await.map_err(Unknown::error)
+    }
+
+    async fn look_at_old_id(&self, id: &str) -> Result<(), Unknown> {
+        let Shown::Slot { generation, value, is_decided } =
+            self.look_at(self.0.keys.owner(&Lasting::Id(id))).await?
+        else {
+            return Err(WalletError::NewerFormat.into());
+        };
+        let mut life = life_of(generation);
+        match value {
+            // A watch-only copy cannot make a cancel hold.
+            Some(Value::Closed) if is_decided || !self.is_watch_only() => life = Life::CLOSED,
+            Some(Value::Refused { .. }) => life = life.after(Stop::Refuse),
+            Some(value @ Value::Pointer(_)) => {
+                // A page may have its plan.
+                self.ensure_imported().await?;
+                if self.needs_a_look(id)? && !self.follow_id(id, value).await? {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        Ok(self.enter_unpaid(id, life).await?)
+    }
+
+    /// Logs what the id's pointer leads to. False if the id must be looked at again next time.
+    async fn follow_id(&self, id: &str, value: Value) -> Result<bool, Unknown> {
+        let record = match self.trace(value).await? {
+            Trace::Dead => return Ok(true),
+            // It is not known to be paid, and a copy with the seed may yet finish it.
+            Trace::Intent(_, Certainty::Shown) if self.is_watch_only() => return Ok(false),
+            Trace::Intent(intent, certainty) => intent.record(certainty),
+            Trace::Signed(pointer) => {
+                let (order, _) = pointer.order.clone().ok_or(WalletError::NewerFormat)?;
+                let found =
+                    self.read_transaction(self.0.keys.lead_of(&pointer), pointer.transaction);
+                let outputs = found.await?.map_or(Vec::new(), |it| pointer.outputs(&it));
+                let total = Amount(outputs.iter().map(|output| output.amount.0).sum());
+                Record::Paid { id: id.to_owned(), transaction: pointer.transaction, order, total }
+            }
+        };
+        // An intent that does not count was never signed.
+        self.enter_old(vec![record]).await?;
+        Ok(true)
+    }
+
+    async fn enter_unpaid(&self, id: &str, life: Life) -> Result<(), WalletError> {
+        let record = Record::Unpaid { id: id.to_owned(), life };
+        if self.read(|books| books.has_logged_id(id))? {
+            return Ok(());
+        } else if self.is_watch_only() {
+            // Any other life may differ from the one that the log will have.
+            if life.is_closed() {
+                self.preview_old(record)?;
+            }
+        } else if life != Life::FIRST {
+            self.ensure_imported().await?;
+            self.enter_old(vec![record]).await?;
+        } else if Digest::in_id(id).is_some() {
+            // A takeover closes a batch with no record about its id.
+            self.ensure_imported().await?;
+            self.append(&log::Record::Old(record))?;
+        }
+        self.0.importer.unused_ids.borrow_mut().add(id);
+        Ok(())
+    }
+}

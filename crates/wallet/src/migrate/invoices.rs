@@ -1,0 +1,123 @@
+//! The order in which old pages have an invoice's terms and payments, which said what event completed it.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::hash;
+use thistle_money::{Amount, OneTimeKey, ViewKeys};
+use thistle_store::{StoreError, StoreExt, Table, decode};
+
+use super::page::Item;
+use crate::books::Books;
+use crate::{INVOICE_PREFIX, Wallet, WalletError};
+
+/// The hash of a name, a place and a position there, to the line.
+const LINES: Table = Table(90);
+/// A hidden place to its summary.
+const SUMMARIES: Table = Table(91);
+
+/// What a page of a release before 0.5.0 says of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum OldLine {
+    /// It was made.
+    Terms,
+    /// It was paid something.
+    Payment {
+        /// The key that was paid.
+        key: OneTimeKey,
+        /// How much.
+        amount: Amount,
+    },
+}
+
+/// The start of a name's hash.
+type Mark = [u8; 4];
+
+/// Which invoices an earlier page has lines of. This encoding stays in the overlay for ever.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Summary {
+    place: u64,
+    paid: BTreeSet<Mark>,
+    /// Each with a digest of its terms.
+    billed: BTreeSet<(Mark, [u8; 8])>,
+}
+
+impl Summary {
+    pub fn may_name(&self, name: &str) -> bool {
+        let [a, b, c, d, ..] = hash("thistle/summary", &name).0;
+        self.paid.iter().chain(self.billed.iter().map(|it| &it.0)).any(|it| *it == [a, b, c, d])
+    }
+}
+
+fn prefix_of(name: &str) -> [u8; 32] {
+    hash("thistle/old-lines", &name).0
+}
+
+impl Books {
+    pub(super) fn index_lines(
+        &mut self,
+        place: u64,
+        items: &[Item],
+        view: &ViewKeys,
+    ) -> Result<(), StoreError> {
+        for (position, item) in (0_u64..).zip(items) {
+            let (name, line) = match (item, item.income()) {
+                (Item::Attachment(name, _), _) => (name.clone(), OldLine::Terms),
+                (_, Some(income)) => {
+                    let arrival = income.arrival(view);
+                    let (key, amount) = (arrival.output.key, arrival.output.amount);
+                    (arrival.memo, OldLine::Payment { key, amount })
+                }
+                (Item::Summary(summary), _) => {
+                    let import = &self.import;
+                    if [&import.logged, &import.previewed]
+                        .iter()
+                        .any(|it| it.hidden.contains(&summary.place))
+                    {
+                        self.store.save(SUMMARIES, &summary.place.to_be_bytes(), summary);
+                    }
+                    continue;
+                }
+                _ => continue,
+            };
+            if name.starts_with(INVOICE_PREFIX) {
+                let key = [&prefix_of(&name)[..], &place.to_be_bytes(), &position.to_be_bytes()];
+                self.store.save(LINES, &key.concat(), &line);
+            }
+        }
+        Ok(())
+    }
+
+    fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, StoreError> {
+        if !self.import.is_done() {
+            return Ok(None);
+        }
+        let (prefix, mut found) = (prefix_of(name), Vec::new());
+        self.store.scan(LINES, &prefix, &mut |key, value| {
+            if !key.starts_with(&prefix) {
+                return ControlFlow::Break(());
+            }
+            found.push(decode::<OldLine>(LINES, value));
+            ControlFlow::Continue(())
+        })?;
+        let (mut lines, mut seen) =
+            (found.into_iter().collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
+        lines.retain(|line| seen.insert(*line));
+        for gap in self.import.gaps().filter(|_| !lines.is_empty()) {
+            let summary = self.store.load::<Summary>(SUMMARIES, &gap.to_be_bytes())?;
+            if summary.is_none_or(|summary| summary.may_name(name)) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(lines))
+    }
+}
+
+impl Wallet {
+    /// What the pages of earlier releases have under an invoice's name, in their order, each line once.
+    /// `None` until they are imported, and while a gap may hide more of an invoice that they name.
+    pub fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, WalletError> {
+        self.read(|books| books.old_lines(name))
+    }
+}

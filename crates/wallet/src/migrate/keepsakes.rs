@@ -1,0 +1,152 @@
+//! What an upgraded store knows of pages that it had read, and that a stalled cell now hides.
+//!
+//! The store did not note which page told it what. So it logs all that it has and the log lacks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_money::{Amount, Coin, TxId};
+use thistle_store::{StoreError, StoreExt, Table};
+
+use super::page::Item;
+use super::record::{Reader, Record};
+use crate::attachments::{ATTACHMENTS, Attachment};
+use crate::books::{Books, IdState, PARKED_SINCE};
+use crate::history::{Cause, Posting};
+use crate::sync::STALL;
+use crate::{MAX_ADDRESSES, Wallet, WalletError, log};
+
+/// Place to page, as earlier releases kept the register of payouts.
+const REGISTER: Table = Table(41);
+/// Facts of up to a few KiB that share an entry.
+const FACTS_PER_ENTRY: usize = 256;
+
+/// The log keeps this encoding.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Keepsake {
+    /// A payment that came in. Its coin may be long spent.
+    Received(Posting),
+    /// It was unspent as far as the store knew.
+    Coin(Coin),
+    Address(u32),
+    Register {
+        place: u64,
+        page: Vec<u8>,
+    },
+    /// A transaction that paid somebody, and whose plan the store never had.
+    LostPlan(TxId),
+}
+
+impl Books {
+    fn keep_facts(&mut self, places: Vec<u64>) -> Result<(), StoreError> {
+        let mut kept = Vec::new();
+        for place in &places {
+            if let Some(page) = self.store.load(REGISTER, &place.to_be_bytes())? {
+                self.log_old_later(Record::Kept(vec![Keepsake::Register { place: *place, page }]));
+            }
+        }
+        for (_, key) in self.all_coins()? {
+            kept.extend(self.unspent(&key)?.map(Keepsake::Coin));
+        }
+        let placed = self.address_numbers()?.into_iter().filter(|number| *number >= MAX_ADDRESSES);
+        kept.extend(placed.map(Keepsake::Address));
+        let mut items = self.unlogged_items()?;
+        self.visit_postings(self.import.read.last_sequence, |books, posting| {
+            match &posting.cause {
+                Cause::Received { .. } if !books.is_income_logged(&posting.output.key)? => {
+                    kept.push(Keepsake::Received(posting));
+                }
+                Cause::Sent { transaction, id, .. } if !books.has_logged_plan(transaction)? => {
+                    let sole = books.keep_paid_id(id.as_deref(), &posting)?;
+                    items.push(Item::Recalled(Box::new(posting), sole));
+                }
+                _ => {}
+            }
+            Ok(())
+        })?;
+        kept.chunks(FACTS_PER_ENTRY).for_each(|it| self.log_old_later(Record::Kept(it.to_vec())));
+        items.chunks(FACTS_PER_ENTRY).for_each(|it| self.log_old_later(Record::Facts(it.to_vec())));
+        self.log_old_later(Record::Replaced(places));
+        Ok(())
+    }
+
+    /// The addresses, values and parked notes.
+    fn unlogged_items(&self) -> Result<Vec<Item>, StoreError> {
+        let mut items = vec![Item::Addresses(self.totals.fresh_addresses)];
+        for (_, it) in self.range::<Attachment>(ATTACHMENTS, &[], usize::MAX)? {
+            if it.is_archived && !self.is_attachment_logged(&it.name)? {
+                items.push(Item::Attachment(it.name, it.value));
+            }
+        }
+        for id in self.parked_ids()? {
+            if let Some(claim) = self.parked(&id)?.filter(|claim| claim.archived) {
+                let since_unix_ms = self.store.load(PARKED_SINCE, &id.0)?.unwrap_or(0);
+                let (address_number, note) = (claim.address_number, claim.note);
+                items.push(Item::Waiting { address_number, note, since_unix_ms });
+            }
+        }
+        Ok(items)
+    }
+
+    /// Logs that the posting's id has paid, with its first output. Returns the order's digest if the posting is
+    /// all of its receipt.
+    pub(super) fn keep_paid_id(
+        &mut self,
+        id: Option<&str>,
+        posting: &Posting,
+    ) -> Result<Option<thistle_crypto::Hash>, StoreError> {
+        let Some(id) = id else { return Ok(None) };
+        let Some((order, receipt)) = self.receipt(id)? else { return Ok(None) };
+        if receipt.outputs == [posting.output] && receipt.origins.is_empty() {
+            return Ok(Some(order));
+        }
+        if receipt.outputs.first() == Some(&posting.output)
+            && matches!(self.id_state(id)?, IdState::Open(_))
+        {
+            let total = Amount(receipt.outputs.iter().map(|output| output.amount.0).sum());
+            let transaction = receipt.transaction;
+            self.log_old_later(Record::Paid { id: id.to_owned(), transaction, order, total });
+        }
+        Ok(None)
+    }
+
+    pub(super) fn log_old_later(&mut self, record: Record) {
+        self.log_later(log::Record::Old(record));
+    }
+}
+
+impl Wallet {
+    /// Once the import is done, has the log get what this store knows of hidden places. It does so once.
+    pub(super) async fn keep_hidden_facts(&self) -> Result<(), WalletError> {
+        let is_due = |it: &Books| Ok(it.import.read.is_due && it.import.logged.is_done);
+        if self.is_watch_only() || !self.read(is_due)? {
+            return Ok(());
+        }
+        self.write(|books| {
+            let import = &books.import;
+            let places = Vec::from_iter(import.logged.gaps().filter(|it| import.read.has(*it)));
+            if !places.is_empty() {
+                books.keep_facts(places)?;
+            }
+            books.drop_table(REGISTER)?;
+            books.change_import(|import| import.read.is_due = false);
+            Ok(())
+        })?;
+        // The first payout or look at an id should find all that the store had.
+        self.client().timeout(STALL, self.await_archive()).await.transpose().map(drop)
+    }
+
+    pub(super) fn fold_kept(&self, keepsake: Keepsake) -> Result<(), WalletError> {
+        match keepsake {
+            Keepsake::Received(posting) => self.write(|books| {
+                let key = posting.output.key;
+                books.log_income(&key);
+                if books.is_credited(&key)? { Ok(()) } else { books.post_income(posting) }
+            }),
+            Keepsake::Coin(coin) => self.write(|books| books.add_coin(&coin, true).map(drop)),
+            Keepsake::Address(number) => self.change(|books| books.learn_address(number)),
+            Keepsake::Register { place, page } => {
+                self.take_items(vec![Item::Register(page)], Some(place), Reader::Fold)
+            }
+            Keepsake::LostPlan(transaction) => self.write(|it| it.log_lost_plan(&transaction)),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! How far the old archive has been read.
+//!
+//! Its pages lie in numbered *places*. A place that a stalled cell hides is a *gap*, unless it is known to
+//! have nothing that the log lacks. Every hidden place is read once its cell reopens.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_store::{Store, StoreError, StoreExt};
+
+use super::record::Record;
+use crate::books::{Books, HEAD};
+use crate::{MAX_ADDRESSES, Wallet, WalletError, log};
+
+const IMPORT: &[u8] = b"import";
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Progress {
+    /// Every place before this one has been looked at.
+    pub next: u64,
+    pub is_done: bool,
+    pub hidden: BTreeSet<u64>,
+    /// Places of which an earlier release said that nothing depends on them.
+    pub closed: BTreeSet<u64>,
+    /// What the flags said, if both answered.
+    pub flagged: Option<u64>,
+    /// Hidden places whose facts have come from a store that had read them.
+    pub replaced: BTreeSet<u64>,
+    pub waived: BTreeSet<u64>,
+    /// The counted addresses that the pages give out.
+    pub addresses: u32,
+}
+
+/// The places that a store had read when it was upgraded.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Read {
+    pub end: u64,
+    pub except: BTreeSet<u64>,
+    /// The length of its history then.
+    pub last_sequence: u64,
+    /// It has yet to give the log what it knows.
+    pub is_due: bool,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Import {
+    /// Only the fold changes it.
+    pub(super) logged: Progress,
+    /// What a watch-only copy has read by itself.
+    pub(super) previewed: Progress,
+    pub(super) read: Read,
+    #[borsh(skip)]
+    pub(super) is_needless: bool,
+}
+
+/// What keeps payouts from knowing all that earlier releases booked or paid.
+#[derive(Default)]
+pub(crate) struct OldDoubts {
+    /// The gaps, waived or not.
+    pub unread: usize,
+    pub gaps: usize,
+    pub lost_plans: usize,
+}
+
+impl Progress {
+    /// Moves on for what a look has found at a place. False if that is no news.
+    pub fn visit(&mut self, place: u64, is_hidden: bool) -> bool {
+        if self.is_done || place != self.next {
+            return !is_hidden && self.hidden.remove(&place);
+        }
+        self.next += 1;
+        self.hidden.extend(is_hidden.then_some(place));
+        true
+    }
+
+    /// A writer could close a place that had a page, if the flag that named that place was stalled.
+    fn is_closed(&self, place: u64) -> bool {
+        self.closed.contains(&place) && self.flagged.is_some_and(|flagged| flagged != place)
+    }
+
+    pub fn is_gap(&self, place: u64) -> bool {
+        self.hidden.contains(&place) && !self.is_closed(place) && !self.replaced.contains(&place)
+    }
+
+    pub fn gaps(&self) -> impl Iterator<Item = u64> {
+        self.hidden.iter().copied().filter(|place| self.is_gap(*place))
+    }
+}
+
+impl Read {
+    pub fn has(&self, place: u64) -> bool {
+        place < self.end && !self.except.contains(&place)
+    }
+}
+
+impl Import {
+    pub fn load(store: &dyn Store, is_new_seed: bool) -> Result<Self, StoreError> {
+        Ok(Self { is_needless: is_new_seed, ..store.load(HEAD, IMPORT)?.unwrap_or_default() })
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.is_needless || self.logged.is_done || self.previewed.is_done
+    }
+
+    /// The gaps in what this copy knows.
+    pub(super) fn gaps(&self) -> impl Iterator<Item = u64> {
+        let Self { logged, previewed, read, .. } = self;
+        let first = if previewed.is_done { previewed } else { logged };
+        first.gaps().filter(|place| !read.has(*place) && (!logged.is_done || logged.is_gap(*place)))
+    }
+}
+
+/// The number of the address that is named after a place.
+pub(super) fn placed_address(place: u64) -> Option<u32> {
+    u32::try_from(place).ok()?.checked_add(MAX_ADDRESSES)
+}
+
+impl Books {
+    pub(super) fn change_import<T>(&mut self, change: impl FnOnce(&mut Import) -> T) -> T {
+        let result = change(&mut self.import);
+        self.store.save(HEAD, IMPORT, &self.import);
+        result
+    }
+
+    /// The addresses that a gap may have given out. A page gave out one at most.
+    pub(crate) fn addresses_in_gaps(&self) -> Vec<u32> {
+        let Import { logged, previewed, .. } = &self.import;
+        let counted = logged.addresses.max(previewed.addresses) + 1..MAX_ADDRESSES;
+        let placed = self.import.gaps().filter_map(placed_address);
+        counted.take(self.import.gaps().count()).chain(placed).collect()
+    }
+
+    /// It rests only on what the fold has written.
+    pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
+        let logged = &self.import.logged;
+        Ok(OldDoubts {
+            unread: logged.gaps().count(),
+            gaps: logged.gaps().filter(|place| !logged.waived.contains(place)).count(),
+            lost_plans: self.count_lost_plans()?,
+        })
+    }
+}
+
+impl Wallet {
+    /// Whether this copy has all that earlier releases archived, but for [gaps](Wallet::old_gaps).
+    pub fn is_imported(&self) -> Result<bool, WalletError> {
+        self.read(|books| Ok(books.import.is_done()))
+    }
+
+    /// How many places a stalled cell hides that may hold a page of an earlier release.
+    pub fn old_gaps(&self) -> Result<usize, WalletError> {
+        self.read(|books| Ok(books.import.gaps().count()))
+    }
+
+    pub(crate) fn has_gaps(&self) -> bool {
+        self.0.books.borrow().import.gaps().next().is_some()
+    }
+
+    /// Records the owner's word that no payout hides in the gaps, nor in the transactions whose payees an
+    /// earlier release has lost. It waits for as long as the network is unavailable.
+    pub async fn waive_old_doubts(&self) -> Result<(), WalletError> {
+        self.0.keys.spending()?;
+        self.run(async |wallet| {
+            wallet.lead().await?;
+            let doubts = wallet.read(Books::old_doubts)?;
+            if doubts.gaps + doubts.lost_plans > 0 {
+                wallet.record(&log::Record::Old(Record::Waived)).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+}
