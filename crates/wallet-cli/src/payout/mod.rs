@@ -11,6 +11,7 @@
 //! ```
 
 mod booking;
+mod form;
 mod marker;
 mod months;
 mod numbers;

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use thistle_money::{Amount, NetworkId, WalletAddress};
 use thistle_wallet::{Payee, Recipient};
 
+use super::form;
 use super::numbers::{Convention, DecimalMark};
 
 /// Titles and notes may stand above the header, but not without end.
@@ -70,9 +71,14 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let mut layout = find_header(&text)?;
     let mut records = records(&text, layout.delimiter);
-    records.by_ref().take(layout.skipped).try_for_each(|(line, it)| ensure_title(line, &it))?;
-    let records: Vec<_> =
-        records.filter(|(_, record)| record.iter().any(|cell| !cell.trim().is_empty())).collect();
+    for (line, title) in records.by_ref().take(layout.skipped - 1) {
+        ensure_title(line, &title)?;
+    }
+    let mut records: Vec<_> = records.collect();
+    ensure_well_formed(&text, &layout, &records)?;
+    let (line, header) = records.remove(0);
+    ensure_title(line, &header)?;
+    records.retain(|(_, record)| !is_blank(record));
     ensure!(!records.is_empty(), "it has a header but no payments");
 
     layout.narrowest = records.iter().map(|(_, it)| it.len()).fold(layout.narrowest, usize::min);
@@ -103,6 +109,50 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
         name => name.to_owned(),
     };
     Ok(Sheet { rows, other_columns: others.into_iter().map(name).collect() })
+}
+
+fn is_blank(record: &StringRecord) -> bool {
+    record.iter().all(|cell| cell.trim().is_empty())
+}
+
+/// Refuses what the reader would make sense of by guessing. `records` begin with the header.
+fn ensure_well_formed(text: &str, layout: &Layout, records: &[(u64, StringRecord)]) -> Result<()> {
+    let source = |record| from_start_of(record, text).trim_start_matches('\n');
+    let rows = || records[1..].iter().map(|(_, record)| record).filter(|it| !is_blank(it));
+    let is_numbered = rows().all(|row| form::begins_with_number_sign(source(row)));
+    let check = |index: usize, record| {
+        let is_ended = form::check(source(record), layout.delimiter.into())?;
+        if index == 0 || is_blank(record) {
+            Ok(())
+        } else if !is_numbered && form::looks_commented_out(source(record)) {
+            Err("it looks commented out; delete it, or to pay it put its first cell in quotation \
+                 marks"
+                .to_owned())
+        } else if !is_ended && looks_cut_off(record, layout, rows()) {
+            ensure_no_stray_quote(record, layout)?;
+            Err("the file may be cut off in it; if it is whole, end it with a line break"
+                .to_owned())
+        } else {
+            Ok(())
+        }
+    };
+    let problems = records.iter().enumerate();
+    let problems = problems.filter_map(|(at, (line, it))| Some((*line, check(at, it).err()?)));
+    let problems: Vec<_> = problems.collect();
+    ensure!(problems.is_empty(), "some of its rows are malformed:\n{}", list_problems(problems));
+    Ok(())
+}
+
+/// Many programs end the last row without a line break, so that alone shows nothing.
+fn looks_cut_off<'a>(
+    last: &StringRecord,
+    layout: &Layout,
+    rows: impl Iterator<Item = &'a StringRecord>,
+) -> bool {
+    let is_shortest = rows.filter(|row| row.len() <= last.len()).count() == 1;
+    let lacks_cells = layout.header.iter().skip(last.len()).any(|name| !name.trim().is_empty());
+    let ends_in_amount = last.len() == layout.amount + 1;
+    is_shortest && lacks_cells || ends_in_amount && cell(last, layout.amount).ends_with(['.', ','])
 }
 
 /// The first problems, each after its row.
@@ -153,11 +203,15 @@ fn records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord
     builder.delimiter(delimiter).has_headers(false).flexible(true);
     builder.from_reader(text.as_bytes()).into_records().map(|record| {
         let record = record.expect("text in memory, read with any number of cells, cannot fail");
-        let start = record.position().expect("a reader gives positions");
-        // A position is taken before the empty lines that the reader skips.
-        let empty = text.as_bytes()[start.byte() as usize..].iter().take_while(|b| **b == b'\n');
-        (start.line() + empty.count() as u64, record)
+        let line = record.position().expect("a reader gives positions").line();
+        let empty = from_start_of(&record, text).bytes().take_while(|byte| *byte == b'\n');
+        (line + empty.count() as u64, record)
     })
+}
+
+/// `text` from where `record` was looked for, which is before the empty lines that the reader skips.
+fn from_start_of<'a>(record: &StringRecord, text: &'a str) -> &'a str {
+    &text[record.position().expect("a reader gives positions").byte() as usize..]
 }
 
 fn cell(record: &StringRecord, column: usize) -> &str {
@@ -344,6 +398,62 @@ mod tests {
             "address;team;site;amount;hours\n@;\";\";10;40",
         ] {
             assert_refused(text, "row 2: a quotation mark");
+        }
+    }
+
+    #[test]
+    fn a_row_that_is_not_whole_csv_is_refused() {
+        for (rows, cause) in [
+            ("a,@,\"1\"5,x\n", "closes before the end"),
+            ("a,@,\"1\" 500,x\n", "closes before the end"),
+            ("a,@,\"\"5,x\n", "closes before the end"),
+            ("a,@,1,\"Mar\"ch\n", "closes before the end"),
+            ("a,@,\"12", "never closed"),
+            ("a,@,\"12\n", "never closed"),
+            ("a,@,1,\"say \"\"", "never closed"),
+            ("\"", "never closed"),
+            ("a,@,12", "may be cut off"),
+            ("a,@,1,Ma\0\0\0", "zero bytes"),
+            ("#a,@,1,x\n", "commented out"),
+            (" // a,@,1,x\n", "commented out"),
+            ("#17,@,1,x\n", "commented out"),
+        ] {
+            for delimiter in [",", ";", "\t", "|"] {
+                let text = format!("name,address,amount,memo\nz,@,1,x\n\n{rows}");
+                assert_refused(&text.replace(',', delimiter), "row 4: ");
+                assert_refused(&text.replace(',', delimiter), cause);
+            }
+        }
+        assert_refused("address,amount\n@,1\n@,12.", "row 3: the file may be cut off");
+        assert_refused("address,\"amo\"unt\n@,1\n", "row 1: a quotation mark");
+    }
+
+    #[test]
+    fn rows_that_only_resemble_broken_ones_are_read() {
+        for text in [
+            "name,address,amount\n\"#Ada\",@,\"1\" \n\"\"\"Bo\"\", Jr\",@,\"2\"",
+            "order,address,amount\n#17,@,1\n#18,@,2\n",
+            "#,address,amount\n5\" disk,@,1\n,@,2",
+            "address,amount,memo\n@,1\n@,2",
+            "address,amount,memo\n@,1,#a\n@,2\n",
+        ] {
+            let expected = Ok(vec![(2, 1_000_000), (3, 2_000_000)]);
+            assert_eq!(rows(fill(text).as_bytes()), expected, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_cut_anywhere_pays_no_other_amount() {
+        for text in [
+            "address,amount,memo\n@,125.5,a\n@,375.25,b\n",
+            "\"address\";\"amount\"\n\"@\";\"125,5\"\n\"@\";\"375,25\"\n",
+        ] {
+            let (text, whole) = (fill(text), [(2, 125_500_000), (3, 375_250_000)]);
+            assert_eq!(rows(text.as_bytes()).unwrap(), whole);
+            for end in 0..text.len() {
+                let read = rows(&text.as_bytes()[..end]).unwrap_or_default();
+                assert!(whole.starts_with(&read), "{:?}", &text[..end]);
+            }
         }
     }
 
