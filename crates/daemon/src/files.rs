@@ -34,7 +34,7 @@ pub fn read_secret<T: DeserializeOwned>(
 }
 
 pub fn exists(path: &Path) -> Result<bool, DaemonError> {
-    path.try_exists().map_err(DaemonError::file(path))
+    Ok(thistle_program::files::exists(path)?)
 }
 
 /// The disk space that the files under `path` take. Files that vanish meanwhile count as empty.

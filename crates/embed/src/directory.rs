@@ -1,14 +1,14 @@
 //! A wallet's folder. Only the key file cannot be rebuilt from the network.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use thistle_client::Client;
 use thistle_program::files::{
-    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, read_network, replace,
+    GENESIS_FILE, NETWORK_FILE, NODE_KEY_FILE, Readers, exists, make_folder, read_network,
 };
 use thistle_program::home;
 use thistle_protocol::Network;
@@ -40,10 +40,6 @@ pub(crate) enum Holder<'a> {
     Command,
     Server(&'a str),
     Program(u32),
-}
-
-fn exists(path: &Path) -> Result<bool> {
-    path.try_exists().with_context(|| format!("cannot look for {}", path.display()))
 }
 
 impl Directory {
@@ -132,7 +128,7 @@ impl Directory {
 
     /// Whether it has a key file.
     pub fn holds_wallet(&self) -> Result<bool> {
-        exists(&self.keys())
+        Ok(exists(&self.keys())?)
     }
 
     fn ensure_wallet(&self) -> Result<()> {
@@ -169,7 +165,7 @@ impl Directory {
 
     pub(crate) fn save_network(&self, network: &Network) -> Result<()> {
         if read_network(&self.network_file()).ok().as_ref() != Some(network) {
-            replace(&self.network_file(), network.to_toml().as_bytes(), Readers::Owner)?;
+            home::save_network(&self.path, network, Readers::Owner)?;
         }
         Ok(())
     }
@@ -243,7 +239,14 @@ impl Directory {
 
     /// Replaces the key file.
     pub fn save_secret(&self, secret: &Secret, passphrase: &str) -> Result<()> {
-        vault::write(&self.keys(), &Zeroizing::new(borsh::to_vec(secret)?), passphrase)
+        let has_hard_links = self.keys().metadata().is_ok_and(|it| it.nlink() > 1);
+        vault::write(&self.keys(), &Zeroizing::new(borsh::to_vec(secret)?), passphrase)?;
+        if has_hard_links {
+            self.tell(
+                "The key file had a hard link, which keeps the old passphrase, as any backup does.",
+            );
+        }
+        Ok(())
     }
 
     /// Moves a damaged store out of the way, so that the next session rebuilds it.

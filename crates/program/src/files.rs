@@ -14,6 +14,9 @@ pub const GENESIS_FILE: &str = "genesis.bin";
 /// What makes a folder a node's.
 pub const NODE_KEY_FILE: &str = "node.key";
 
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
+
 /// Why a file cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot {verb} {path}: {cause}")]
@@ -78,12 +81,44 @@ pub fn make_folder(path: &Path, readers: Readers) -> Result<(), FileError> {
     make().map_err(|cause| FileError::new("make the folder", path, cause))
 }
 
-/// Replaces the file at `path`, durably and whole or not at all. See [`FileError::has_replaced`].
-pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileError> {
-    let folder = folder_of(path);
-    if !folder.is_dir() {
-        make_folder(folder, Readers::Anyone)?;
+/// Whether there is anything at `path`. A link to nothing is an error, since its disk may only be unmounted.
+pub fn exists(path: &Path) -> Result<bool, FileError> {
+    match path.try_exists().map_err(|cause| FileError::new("look for", path, cause))? {
+        false if path.is_symlink() => {
+            let cause = format!(
+                "it is a link to {}, which is missing; mount that disk, or delete the link",
+                follow(path)?.display()
+            );
+            Err(FileError::new("use", path, cause))
+        }
+        exists => Ok(exists),
     }
+}
+
+/// Where the links from `path` end, whether or not anything is there.
+fn follow(path: &Path) -> Result<PathBuf, FileError> {
+    let mut end = path.to_owned();
+    for _ in 0..=MAX_LINKS {
+        if !end.is_symlink() {
+            return Ok(end);
+        }
+        let next = end.read_link().map_err(|cause| FileError::new("follow", path, cause))?;
+        end = folder_of(&end).join(next);
+    }
+    Err(FileError::new("follow", path, "its links form a circle"))
+}
+
+/// Replaces the file at `path`, durably and whole or not at all. See [`FileError::has_replaced`].
+/// A link stays, and the file that it leads to is replaced.
+pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileError> {
+    if !folder_of(path).is_dir() {
+        make_folder(folder_of(path), Readers::Anyone)?;
+    }
+    if path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
+        return Err(FileError::new("write", path, "it is no ordinary file"));
+    }
+    let path = &follow(path)?;
+    let folder = folder_of(path);
     let write = || -> io::Result<()> {
         let permissions = Permissions::from_mode(readers as u32);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder)?;
@@ -96,13 +131,20 @@ pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), FileEr
     sync(folder).map_err(|cause| FileError::new("finish writing", path, Unsynced(cause)))
 }
 
-/// Deletes the file at `path` durably, also if an earlier attempt was cut short.
+/// Deletes the file at `path` durably, also if an earlier attempt was cut short. A link goes last, after
+/// the file that it leads to.
 pub fn remove(path: &Path) -> Result<(), FileError> {
-    let removed = match fs::remove_file(path) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => sync(folder_of(path)),
+    let remove = |path: &Path| {
+        let removed = match fs::remove_file(path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => sync(folder_of(path)),
+        };
+        removed.map_err(|cause| FileError::new("delete", path, cause))
     };
-    removed.map_err(|cause| FileError::new("delete", path, cause))
+    if path.is_symlink() && path.metadata().map_or(true, |it| it.is_file()) {
+        remove(&follow(path)?)?;
+    }
+    remove(path)
 }
 
 fn folder_of(path: &Path) -> &Path {
@@ -127,4 +169,39 @@ pub fn nobody_answers(path: &Path) -> String {
          can write one with `thistle network`, and put it at {0}. Nothing is lost meanwhile.",
         path.display()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn a_chain_of_links_is_written_and_deleted_through() {
+        let folder = tempfile::tempdir().unwrap();
+        let [first, second, file] = ["a/key", "b/link", "b/key"].map(|it| folder.path().join(it));
+        replace(&file, b"old", Readers::Owner).unwrap();
+        make_folder(folder_of(&first), Readers::Owner).unwrap();
+        symlink("../b/link", &first).unwrap();
+        symlink("key", &second).unwrap();
+        replace(&first, b"new", Readers::Owner).unwrap();
+        assert!(first.is_symlink() && second.is_symlink());
+        assert_eq!(fs::read(&file).unwrap(), b"new");
+        remove(&first).unwrap();
+        assert!(!exists(&first).unwrap() && !exists(&file).unwrap());
+        remove(&first).unwrap();
+    }
+
+    #[test]
+    fn a_link_that_leads_nowhere_is_an_error_and_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        for (name, target) in [("unmounted", "volume/key"), ("circle", "circle")] {
+            let link = folder.path().join(name);
+            symlink(target, &link).unwrap();
+            assert!(exists(&link).is_err() && remove(&link).is_err());
+            assert!(replace(&link, b"new", Readers::Owner).is_err());
+            assert!(link.is_symlink() && !folder.path().join("volume").exists());
+        }
+    }
 }

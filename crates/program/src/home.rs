@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use thistle_money::NetworkId;
@@ -56,6 +57,13 @@ fn not_of(network: NetworkId) -> String {
     )
 }
 
+/// Writes the folder's network file. A linked one may be shared, and stays readable for those who share it.
+pub fn save_network(folder: &Path, network: &Network, readers: Readers) -> Result<(), FileError> {
+    let path = folder.join(NETWORK_FILE);
+    let is_shared = path.is_symlink() && path.metadata().is_ok_and(|it| it.mode() & 0o044 != 0);
+    replace(&path, network.to_toml().as_bytes(), if is_shared { Readers::Anyone } else { readers })
+}
+
 /// Replaces the folder's network file, which was `known`, with the `renewed` one of the same network.
 ///
 /// Returns `false`, and changes nothing, if someone has put another file there meanwhile.
@@ -68,7 +76,7 @@ pub fn renew(
     assert_eq!(known.id(), renewed.id(), "a folder stays on one network");
     let is_unchanged = network(folder)? == *known;
     if is_unchanged {
-        replace(&folder.join(NETWORK_FILE), renewed.to_toml().as_bytes(), readers)?;
+        save_network(folder, renewed, readers)?;
     }
     Ok(is_unchanged)
 }

@@ -1,10 +1,12 @@
 //! `thistle node service`: a systemd unit.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use thistle_daemon::NodeDirectory;
+use thistle_program::files::GENESIS_FILE;
 use thistle_program::output::Format;
 
 #[derive(clap::Args)]
@@ -20,14 +22,39 @@ pub struct Args {
 
 pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     NodeDirectory::open(directory)?;
-    let unit = unit(&std::env::current_exe()?, &directory.canonicalize()?, &args.user)?;
+    let (program, directory) = (std::env::current_exe()?, directory.canonicalize()?);
+    let unit = unit(&program, &directory, &linked_folders(&directory)?, &args.user)?;
     format.print(&json!({"unit": unit}), &unit)
 }
 
-fn unit(program: &Path, directory: &Path, user: &str) -> Result<String> {
+/// Where the node writes through links. Replacing a file takes its folder.
+fn linked_folders(directory: &Path) -> Result<BTreeSet<PathBuf>> {
+    let mut folders = BTreeSet::new();
+    for entry in directory.read_dir()? {
+        let path = entry?.path();
+        if path.is_symlink() && !path.ends_with(GENESIS_FILE) {
+            let end = path.canonicalize();
+            let mut end = end.with_context(|| format!("cannot follow {}", path.display()))?;
+            if !end.is_dir() {
+                end.pop();
+            }
+            folders.insert(end);
+        }
+    }
+    Ok(folders)
+}
+
+fn unit(
+    program: &Path,
+    directory: &Path,
+    linked: &BTreeSet<PathBuf>,
+    user: &str,
+) -> Result<String> {
     let is_name = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
     ensure!(!user.is_empty() && user.chars().all(is_name), "{user:?} is not an account's name");
     let (program, directory) = (quoted(program)?, quoted(directory)?);
+    let linked = linked.iter().map(|folder| Ok(format!(" {}", quoted(folder)?)));
+    let linked = linked.collect::<Result<String>>()?;
     Ok(format!(
         "\
 [Unit]
@@ -44,7 +71,7 @@ RestartSec=1
 NoNewPrivileges=true
 ProtectSystem=strict
 ProtectHome=read-only
-ReadWritePaths={directory}
+ReadWritePaths={directory}{linked}
 PrivateDevices=true
 RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX
 
@@ -68,7 +95,9 @@ mod tests {
 
     #[test]
     fn paths_and_names_stay_text() {
-        let unit = |directory, user| unit(Path::new("/bin/thistle"), Path::new(directory), user);
+        let unit = |directory, user| {
+            unit(Path::new("/bin/thistle"), Path::new(directory), &BTreeSet::new(), user)
+        };
         assert!(unit("/srv/my node", "me").unwrap().contains("--dir \"/srv/my node\"\n"));
         assert!(unit("/srv/a\nUser=root", "me").is_err());
         assert!(unit("/srv/%h", "me").is_err());

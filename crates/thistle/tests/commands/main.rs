@@ -23,6 +23,7 @@ mod joining;
 mod keyring;
 mod late_sends;
 #[cfg(target_os = "linux")]
+mod links;
 mod machines;
 mod old_files;
 mod operator;
