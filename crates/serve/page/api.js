@@ -22,6 +22,7 @@
  * }} Answers
  */
 
+/** @typedef {{ id: string, after_refusal?: string }} Follower A request, and the refusal that it follows. */
 /** @typedef {Error & { code?: string, refusal?: string }} Failure It has a code only if the wallet itself answered. */
 
 const AMOUNT_FIELDS = new Set(["amount", "spendable", "pending", "frozen"]);
@@ -93,3 +94,11 @@ export const cancelPayment = (id) => call(`payment/cancel?${new URLSearchParams(
 
 /** @type {() => Promise<{ id: string }>} */
 export const mintId = () => call("payment-ids", "{}");
+
+/**
+ * Whether the refusal ends this request. A copy that is behind lists an earlier one. Their names begin with their numbers.
+ * @param {RefusedOrder} refused
+ * @param {Follower} request
+ */
+export const ends = ({ id, refusal }, request) =>
+  id === request.id && (refusal === null || parseInt(refusal) > parseInt(request.after_refusal ?? "0"));

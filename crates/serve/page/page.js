@@ -2,9 +2,10 @@
 
 import { toTokens } from "./amounts.js";
 import { get, lock } from "./api.js";
+import { followCancels, resumeCancels } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
 import { showHistory } from "./history.js";
-import { findLostOrders, showOrders } from "./orders.js";
+import { findLostOrders, getOrders, showOrders } from "./orders.js";
 import { showRequest } from "./receive.js";
 import { followAttempt, startSending } from "./send.js";
 
@@ -41,7 +42,8 @@ async function refreshBalance(status) {
 }
 
 async function refreshOrders() {
-  const underWay = await get("payments");
+  const underWay = await getOrders();
+  followCancels(underWay);
   showOrders(underWay);
   const counted = underWay.count === 1 ? "A payment is" : `${underWay.count} payments are`;
   say("waiting", underWay.count ? `${counted} already waiting: see the history.` : "", "hint");
@@ -96,6 +98,7 @@ async function unlock() {
   element("lock").hidden = element("wallet").hidden = false;
   element("balance").hidden = status.access !== "full";
   element("send").hidden = status.access !== "full" || status.watch_only;
+  if (status.access === "full") resumeCancels(status.address);
   if (!element("send").hidden) startSending(status.address);
   showRequest();
   follow(status);

@@ -4,9 +4,10 @@
 // tell its outcome, and to repeat it under the same id while nobody knows whether it arrived.
 
 import { toTokens, toUnits } from "./amounts.js";
-import { cancelPayment, findPayment, get, mintId, pay, sentence } from "./api.js";
+import { ends, findPayment, get, mintId, pay, sentence } from "./api.js";
+import { cancel, isCancelling, onCancelOutcome } from "./cancels.js";
 import { element, failure, onSubmit, say } from "./elements.js";
-import { ends, followOrder } from "./orders.js";
+import { followOrder, isSent } from "./orders.js";
 
 /** @typedef {{ wallet: string, id: string, to: string, amount: string, memo: string, isRequest: boolean, after_refusal?: string }} Attempt */
 
@@ -21,6 +22,7 @@ const CANCELLED = "This payment was cancelled or refused. Nothing was paid. If y
 const PAID_BEFORE = "This request was paid before. Nothing more was sent.";
 const WAITING = "The wallet has this payment, and sends it as soon as it can. You can close this page.";
 const STOPPING = "This payment is being cancelled or refused. Until the network confirms that, it may still go through.";
+const CANCELLING = "This payment is to be cancelled. Until the wallet confirms that, it may still go through. Keep this page open.";
 
 let wallet = "";
 /** @type {Attempt | null} */
@@ -38,7 +40,8 @@ let twinId = "";
 function showControls() {
   const isOpen = Boolean(attempt) && !isHandedOver;
   element("payment").disabled = isOpen || isBusy;
-  element("pay").disabled = element("give-up").disabled = isBusy;
+  const isGivenUp = isOpen && isCancelling(attempt?.id ?? "");
+  element("pay").disabled = element("give-up").disabled = isBusy || isGivenUp;
   element("pay").textContent = isOpen && !isBusy ? "Try again" : "Send";
   element("give-up").hidden = !isOpen || isBusy;
 }
@@ -60,7 +63,7 @@ function reopen(open) {
   isHandedOver = false;
   for (const field of FIELDS) element(field).value = open[field];
   isFilledFromRequest = open.to.includes("?");
-  say("send-result", UNKNOWN);
+  say("send-result", isCancelling(open.id) ? CANCELLING : UNKNOWN);
 }
 
 /**
@@ -142,7 +145,7 @@ async function newAttempt(isMeantTwice) {
   const id = request.payment_id ?? minted.id;
   const twin = orders.find((it) => it.to === request.address && it.amount === units && it.memo === (memo || request.memo));
   const earlier = orders.find((it) => it.id === id);
-  if (earlier?.waiting === "refusal") {
+  if (earlier?.waiting === "refusal" || isCancelling(id)) {
     conclude("This request was still being cancelled or refused, so it was not sent again. Send it once that has ended.", "error");
     return null;
   }
@@ -185,13 +188,19 @@ async function send(isMeantTwice) {
   }
 }
 
-async function giveUp() {
+function giveUp() {
   const open = /** @type {Attempt} */ (attempt);
-  say("send-result", "Cancelling…", "hint");
-  const outcome = await cancelPayment(open.id).catch(() => null);
-  if (!outcome) say("send-result", UNKNOWN);
-  else if (outcome.paid) concludePaid(open, toUnits(open.amount), "Too late to cancel: sent");
+  cancel(open, toUnits(open.amount));
+  say("send-result", CANCELLING);
+  showControls();
+}
+
+/** @type {(id: string, isPaid: boolean) => void} */
+function concludeCancel(id, isPaid) {
+  if (attempt?.id !== id || isHandedOver || isBusy) return;
+  if (isPaid) concludePaid(attempt, toUnits(attempt.amount), "Too late to cancel: sent");
   else conclude("Cancelled. Nothing was paid.", "hint");
+  showControls();
 }
 
 /**
@@ -204,7 +213,11 @@ export async function followAttempt({ orders, count, refused }) {
   if (!asked || isBusy) return;
   const ended = refused.find((order) => ends(order, asked));
   const waiting = orders.find((order) => order.id === asked.id);
-  if (ended) {
+  if (isCancelling(asked.id)) {
+    say("send-result", CANCELLING);
+  } else if (isSent(asked.id)) {
+    concludePaid(asked, toUnits(asked.amount));
+  } else if (ended) {
     conclude(`Not sent: ${asked.amount} tokens. ${sentence(ended.reason)}`, "error");
   } else if (waiting) {
     followOrder({ ...waiting, after_refusal: asked.after_refusal });
@@ -213,10 +226,10 @@ export async function followAttempt({ orders, count, refused }) {
     say("send-result", waiting.waiting === "refusal" ? STOPPING : WAITING, "hint");
   } else {
     const found = await findPayment(asked.id).catch(failure);
-    if (isBusy || attempt !== asked) return;
+    if (isBusy || attempt !== asked || isCancelling(asked.id)) return;
     if (!(found instanceof Error)) concludePaid(asked, found.amount);
     else if (found.code === "cancelled") conclude(CANCELLED, "error");
-    else if (REFUSALS.has(found.code)) conclude(found.message, "error");
+    else if (found.code === "burnt") conclude(found.message, "error");
     else if (found.code === "not_found" || (isHandedOver && count === orders.length)) {
       // A wallet loses its orders with its store.
       if (isHandedOver) reopen(asked);
@@ -240,5 +253,6 @@ onSubmit("send", () => null);
 element("send").addEventListener("input", forgetLastPayment);
 element("pay").addEventListener("click", () => element("send").reportValidity() && whileBusy(() => send(false)));
 element("twice").addEventListener("click", () => whileBusy(() => send(true)));
-element("give-up").addEventListener("click", () => whileBusy(giveUp));
+element("give-up").addEventListener("click", giveUp);
+onCancelOutcome(concludeCancel);
 element("to").addEventListener("input", fillFromRequest);

@@ -12,6 +12,7 @@ mod market;
 mod names;
 mod orders;
 mod page;
+mod page_cancels;
 mod page_orders;
 mod page_outcomes;
 mod payees;

@@ -77,7 +77,7 @@ fn a_person_asks_for_money_pays_and_watches_it_arrive() {
     browser.evaluate(
         "void (window.fetch = ((real) => async (url, options) => {
             const response = await real(url, options);
-            if ((options.method === 'POST' && url.endsWith('payments')) || url.includes('payments/')) throw new TypeError('lost');
+            if ((options.method === 'POST' && url.endsWith('payments')) || url.includes('payment?')) throw new TypeError('lost');
             return response;
         })(window.fetch.bind(window)))",
     );

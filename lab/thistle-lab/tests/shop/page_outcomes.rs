@@ -12,7 +12,7 @@ use crate::page::send;
 use crate::proxy::{Proxy, Sends};
 
 /// The shop's page, at an address that outlasts its server. The shop has 50 tokens.
-fn till(market: &Market) -> (Browser, Proxy) {
+pub fn till(market: &Market) -> (Browser, Proxy) {
     market.pay("float", &address(&market.shop), 50_000_000, "float");
     let (browser, proxy) = (Browser::open(market), Proxy::start(&market.shop.full));
     browser.unlock(&Api::new(proxy.url.clone(), market.shop.full.token.clone()));

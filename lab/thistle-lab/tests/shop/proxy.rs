@@ -13,6 +13,8 @@ pub enum Sends {
     Passed,
     Answered502,
     PassedAndAnswered504,
+    /// The server gets it, and is out of reach from then on.
+    PassedAndCutOff,
     /// As a browser does by itself when a connection breaks before the answer.
     PassedTwice,
 }
@@ -84,6 +86,14 @@ fn relay(mut client: TcpStream, state: &Mutex<State>) -> io::Result<()> {
     let Some(server) = server.filter(|_| treatment != Sends::Answered502) else {
         return client.write_all(own("502 Bad Gateway").as_bytes());
     };
+    if treatment == Sends::PassedAndCutOff {
+        state.lock().unwrap().server = None;
+        let mut upstream = TcpStream::connect(&server)?;
+        upstream.write_all(request.as_bytes())?;
+        client.write_all(own("502 Bad Gateway").as_bytes())?;
+        drop(client);
+        return io::read_to_string(upstream).map(drop);
+    }
     let pass = || {
         let mut upstream = TcpStream::connect(&server)?;
         upstream.write_all(request.as_bytes())?;

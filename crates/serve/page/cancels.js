@@ -1,0 +1,106 @@
+// Cancels, which the tab keeps and repeats until the wallet has them. A reload does not lose one.
+
+import { toTokens } from "./amounts.js";
+import { cancelPayment, ends } from "./api.js";
+import { failure, say } from "./elements.js";
+
+/** @typedef {import("./api.js").Follower & { units: string }} Cancel */
+
+// A server that starts goes on with its orders at once, so each moment counts.
+const RETRY_MS = 300;
+
+/** @type {Map<string, Cancel>} */
+const kept = new Map();
+/** @type {((id: string, isPaid: boolean) => void)[]} */
+const listeners = [];
+let storageKey = "";
+/** The order whose cancel is said to have no outcome yet. */
+let unconfirmedId = "";
+/** The order that is said to be cancelled. A request may be paid later under the same id. */
+let cancelledId = "";
+
+/** @param {string} id */
+export const isCancelling = (id) => kept.has(id);
+
+/** @param {(id: string, isPaid: boolean) => void} listener */
+export const onCancelOutcome = (listener) => listeners.push(listener);
+
+const save = () => sessionStorage.setItem(storageKey, JSON.stringify([...kept.values()]));
+
+/** @param {Cancel} asked */
+function drop(asked) {
+  if (kept.get(asked.id) === asked) kept.delete(asked.id);
+  save();
+}
+
+/** @param {Cancel} asked */
+const nameOf = ({ units }) => `the payment of ${toTokens(BigInt(units))} tokens`;
+
+/** @param {Cancel} asked */
+const sayUnconfirmed = (asked) => say("order-result", `The cancellation is not confirmed, so ${nameOf(asked)} may still be sent.`);
+
+/** @param {Cancel} asked */
+async function deliver(asked) {
+  const [{ id }, what] = [asked, nameOf(asked)];
+  kept.set(id, asked);
+  save();
+  [unconfirmedId, cancelledId] = [id, ""];
+  say("order-result", `Cancelling ${what}…`, "hint");
+  while (kept.get(id) === asked) {
+    const outcome = await cancelPayment(id).catch(failure);
+    if (!(outcome instanceof Error)) {
+      drop(asked);
+      if (unconfirmedId === id) unconfirmedId = "";
+      cancelledId = outcome.paid ? "" : id;
+      say("order-result", outcome.paid ? `Too late to cancel ${what}: it was sent.` : `Cancelled ${what}. Nothing was paid.`, "hint");
+      return listeners.forEach((listener) => listener(id, outcome.paid));
+    }
+    if (outcome.code === "conflict") {
+      drop(asked);
+      return say("order-result", outcome.message);
+    }
+    if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
+      unconfirmedId = id;
+      say("order-result", `The cancellation has not reached the wallet, so ${what} may still be sent. Keep this page open: it goes on trying.`);
+    } else if (unconfirmedId === id) {
+      sayUnconfirmed(asked);
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+/**
+ * @param {import("./api.js").Follower} request
+ * @param {bigint} units
+ */
+export function cancel({ id, after_refusal }, units) {
+  if (!kept.has(id)) deliver({ id, after_refusal, units: String(units) });
+}
+
+/**
+ * Stops repeating what the wallet's lists show it to have. A later repeat could stop a request that is sent anew.
+ * @param {import("./api.js").Answers["payments"]} lists
+ */
+export function followCancels({ orders, count, refused }) {
+  for (const asked of kept.values()) {
+    const order = orders.find(({ id }) => id === asked.id);
+    if (order ? order.waiting !== "refusal" : !refused.some((it) => ends(it, asked))) continue;
+    drop(asked);
+    if (unconfirmedId === asked.id) sayUnconfirmed(asked);
+  }
+  if (unconfirmedId && !kept.has(unconfirmedId) && count === orders.length && !orders.some(({ id }) => id === unconfirmedId)) {
+    // Its row, among the refused or in the history, now tells the outcome.
+    unconfirmedId = "";
+    say("order-result", "");
+  }
+  if (cancelledId && !refused.some(({ id }) => id === cancelledId)) {
+    cancelledId = "";
+    say("order-result", "");
+  }
+}
+
+/** @param {string} address The wallet that is unlocked. Cancels for any other wait for that one. */
+export function resumeCancels(address) {
+  storageKey = `cancels/${address}`;
+  JSON.parse(sessionStorage.getItem(storageKey) ?? "[]").forEach(deliver);
+}

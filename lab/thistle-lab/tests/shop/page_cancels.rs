@@ -1,0 +1,66 @@
+//! What the page does about an order whose server goes away.
+
+use serde_json::json;
+use thistle_history::FaultKind;
+
+use crate::market::{Market, address};
+use crate::page::send;
+use crate::page_outcomes::till;
+use crate::proxy::Sends;
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_cancel_that_finds_no_server_is_repeated_until_it_arrives() {
+    for button in ["#give-up", "#orders button"] {
+        let market = Market::open(None);
+        let (browser, proxy) = till(&market);
+        market.strike_three(FaultKind::Pause);
+        if button == "#give-up" {
+            proxy.treat(Sends::PassedAndCutOff);
+        }
+        send(&browser, &market.customer, "3");
+        let waiting = || market.shop.full.get("/v1/payments").unwrap()["orders"][0].clone();
+        market.wait_until("the order waits", || !waiting().is_null());
+        browser.await_text(button, "Cancel");
+        proxy.lead_to(None);
+        browser.click(button);
+        browser.await_text("#order-result", "has not reached the wallet");
+        if button == "#give-up" {
+            browser.order("/url", &json!({ "url": "about:blank" }));
+        }
+        proxy.lead_to(Some(&market.shop.full));
+        if button == "#give-up" {
+            browser.order("/url", &json!({ "url": proxy.url }));
+        }
+        market.wait_until("the cancel arrives", || waiting()["waiting"] == "refusal");
+        market.strike_three(FaultKind::Resume);
+        browser.await_text("#refused", "cancelled");
+        market.wait_until("nothing is in doubt", || !browser.text("main").contains("may still"));
+        market.await_balance(&market.shop, 50_000_000);
+        assert_eq!(proxy.sends(), 1);
+    }
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn an_order_that_the_history_has_as_sent_has_no_second_row() {
+    let market = Market::open(None);
+    let (browser, _proxy) = till(&market);
+    let payment = json!({ "id": "paid", "to": address(&market.customer), "amount": 4_000_000 });
+    market.shop.full.post("/v1/payments", &payment).unwrap();
+    browser.await_text("#history", "−4");
+    // The list of a server that was killed between saving a payment and ending its order.
+    let order = |id, amount| {
+        json!({ "id": id, "amount": amount, "unix_ms": 1, "recipients": 1, "memo": "",
+                "waiting": "id", "reason": "waiting" })
+    };
+    let orders = [order("paid", 4_000_000), order("open", 6_000_000)];
+    browser.evaluate(&format!(
+        "void (window.fetch = ((real) => async (url, options) => url.includes('payments?')
+            ? Response.json({}) : real(url, options))(window.fetch.bind(window)))",
+        json!({ "orders": orders, "count": 2, "refused": [] })
+    ));
+    browser.await_text("#orders", "Waiting −6");
+    assert_eq!(browser.count("#orders > *"), 1);
+    browser.await_text("#waiting", "A payment is");
+}
