@@ -93,7 +93,7 @@ fn neither_a_refused_run_nor_a_status_finishes_a_killed_payout() {
         folder.output(&format!("{payout} {arguments} --status"));
         assert_eq!(folder.synced_balance("bob"), before, "it paid for a status");
         let carol = folder.create_wallet(&format!("carol{round}"), "net/network.toml");
-        folder.write("dear.csv", &format!("{}\n{carol},1000", folder.read("pay.csv")));
+        folder.write("dear.csv", &format!("{}\n{carol},1000\n", folder.read("pay.csv")));
         folder.refuses(&format!("{payout} dear.csv --id r{round}"), "add funds");
     });
 }
