@@ -19,5 +19,5 @@ without are stored, each with the counter of that start, and the node takes no h
 
 **Cost.** One question for each change of a jury, and one every 2 s to a juror that is down. Up to 4 more fsyncs at a start. A new table in the node's store.
 
-**What remains.** Five old disks of a group of 7 still pass each other while the other two are down. To them that is the same as a restart with two
-members down, which must work.
+**What remains.** Five snapshots of whole disks still pass each other while the other two are down. To them that is the same as a restart with two
+members down, which must work: see [the limit](short-rollback-unseen.md). Restored files [do not](../copied-stores.md), as `five_backups_do_not_pass_each_other_and_leave_the_real_stores_their_worth` shows.

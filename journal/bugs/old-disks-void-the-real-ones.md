@@ -17,5 +17,5 @@ A store's first run now counts by itself, [once its jury has passed it](first-st
 
 **Cost.** None. A restart needs one fsync less.
 
-**What remains.** Old disks that have taken writes or followed a change of view, and have passed the real ones' counters, still void them. Each side then holds
+**What remains.** Restored files [take no writes](../copied-stores.md), and leave no stamps. Snapshots of whole disks that have taken writes or followed a change of view, and have passed the real ones' counters, still void them. Each side then holds
 promises that the other lacks, so the real disk is rightly an old copy too.

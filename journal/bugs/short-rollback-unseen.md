@@ -1,4 +1,4 @@
-# Three short rollbacks lose a saved spend (open: no fix is possible)
+# Three short rollbacks lose a saved spend (fixed for restored files; a limit for snapshots)
 
 **Found by** an independent tester (a model) of the stated limits.
 
@@ -6,7 +6,9 @@
 
 **Cause.** No running node holds any trace of the write.
 
-**Why nothing can fix it.** Take a network of seven, `a` to `g`, and two runs. In both, `a` and `b` are down for a while, and then come back as `f` and `g` go down.
+**Fix.** A node now sees that its files are [copies](../copied-stores.md), and then acts as on an empty disk.
+
+**Why nothing can fix it for a snapshot of the whole disk.** Take a network of seven, `a` to `g`, and two runs. In both, `a` and `b` are down for a while, and then come back as `f` and `g` go down.
 
 1. In the first, a spend is written meanwhile. It must be saved, since only two members are down. Then `c`, `d` and `e` go back to their disks from before it.
 2. In the second, nothing is written and nothing is rolled back.
@@ -20,4 +22,7 @@ Saving every stamp at once would expose only disks from the 5 s before `a` and `
 
 The run has five faulty members of seven. With two rollbacks the promises hold. When `f` or `g` returns with a later stamp, it [exposes the three](late-juror-never-asked.md).
 
-**Test.** `old_disks::three_rollbacks_of_a_moment_save_no_rival` in `crates/node`, marked as expected to fail.
+**Checked** by a model that did not write the proof. It holds wherever the node sees the same in both runs, which restored files do not give it. That leaves snapshots of a disk or a machine,
+backups made before 0.5.0, a backup of a running node that is written back in place before its next start, and files that get their old inodes on a file system with no birth times.
+
+**Tests.** In `crates/node`, `copied_stores::three_backups_that_lack_only_the_last_write_save_no_rival`. `old_disks::three_snapshots_of_whole_disks_cannot_be_told_from_a_write_that_was_never_sent` pins the limit.

@@ -27,6 +27,7 @@ use thistle_overlay::{Peer, Seat};
 use thistle_program::files::{NETWORK_FILE, NODE_KEY_FILE, Readers, make_folder, remove, replace};
 use thistle_program::home;
 use thistle_protocol::{Network, Rules};
+use thistle_store::origin::{self, Origin};
 use thistle_store::{DiskStore, StoreError, damaged};
 use thistle_ticket::Admission;
 
@@ -173,6 +174,27 @@ impl NodeDirectory {
     /// The store's directory.
     pub fn store_path(&self) -> PathBuf {
         self.path.join(STORE_FOLDER)
+    }
+
+    /// Whether the store is the one that the node last ran on.
+    pub fn store_origin(&self) -> Result<Origin, DaemonError> {
+        let store = self.store_path();
+        origin::of(&store).map_err(DaemonError::file(&store))
+    }
+
+    /// Has the node go on from a copied store, on the word that no newer one exists. The node must
+    /// be stopped.
+    pub fn note_moved(&self) -> Result<(), DaemonError> {
+        if DiskStore::exists(&self.store_path())? {
+            let _lock = DiskStore::open(self.store_path())?;
+            self.mark_store()?;
+        }
+        Ok(())
+    }
+
+    /// The store must be open.
+    pub(crate) fn mark_store(&self) -> Result<(), DaemonError> {
+        Ok(origin::mark(&self.store_path()).map_err(StoreError::from)?)
     }
 
     /// The directory of its old left facts. It lies inside the store's, so the two share one fate.

@@ -30,6 +30,7 @@ pub use founding::{FOUNDERS_FILE, Founders, Founding};
 pub use keyring::{KeptSeat, Keyring, Lease};
 pub use run::{Exit, Hooks, run, stop_signal};
 pub use status::{OtherVersion, Status, Traffic};
+pub use thistle_store::origin::Origin;
 
 /// Ends this process when its standard input closes.
 ///

@@ -10,6 +10,7 @@ use thistle_crypto::{Hash, hash};
 use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
+use thistle_store::origin::Origin;
 use thistle_store::{DiskStore, StoreError};
 
 use crate::agreement::Agreement;
@@ -130,6 +131,7 @@ fn serve<H: Hooks>(
         secret: directory.secret().clone(),
         address: peer.address,
         admission: directory.sound_admission(network)?,
+        is_copy: directory.store_origin()? == Origin::Copy,
         payout: config.payout_address,
         config: thistle_node::Config::default(),
         seed: random_seed()?.into_iter().fold(0, |seed, byte| seed << 8 | u64::from(byte)),
@@ -140,6 +142,12 @@ fn serve<H: Hooks>(
     setup.config.machine_secret = machine_secret();
     hooks.configure(&mut setup.config);
     let node = Node::open(setup, Box::new(store), driver.now())?;
+    if node.is_on_copy() {
+        tracing::warn!(
+            "the store is a copy, so it counts as an old one; if it was moved here, see \
+             `thistle node moved --help`"
+        );
+    }
     let mut machine = hooks.wrap(node, &mut driver);
 
     let (remote, jobs) = Remote::new(driver.waker());
@@ -155,7 +163,13 @@ fn serve<H: Hooks>(
     let mut seeds = Seeds::new(directory, network);
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
+    let mut is_marked = false;
     while !stop.load(Ordering::Relaxed) {
+        // Between turns all is durable, and the first turn has promised nothing yet.
+        if !is_marked && !H::node(&mut machine).is_on_copy() {
+            directory.mark_store()?;
+            is_marked = true;
+        }
         let whereabouts = H::node(&mut machine).whereabouts();
         if let Some(address) = whereabouts.displaced_by {
             return Err(DaemonError::Displaced(address));

@@ -62,6 +62,8 @@ pub struct Setup {
     pub address: SocketAddr,
     /// The proof of a ticket. Only a node that has no seat yet needs it.
     pub admission: Option<Admission>,
+    /// The store is a copy, and so may be a backup. See [`Standing::Placed::is_provisional`].
+    pub is_copy: bool,
     /// The operator's choices.
     pub config: Config,
     /// Randomness, which must differ on every start.
@@ -117,6 +119,9 @@ pub enum Standing {
         since: Option<Stage>,
         /// It has been told to leave for good, and no incarnation of its is still on its way.
         retiring: bool,
+        /// The store is a copy, and this life is not on it yet. Until the node asks for an incarnation
+        /// or retires, the host must leave the stored life able to go on, since it may be the real one.
+        is_provisional: bool,
     },
 }
 

@@ -48,6 +48,11 @@ impl Record {
         store.save(tables::LIFE, &[], &(FORMAT, self));
     }
 
+    /// What a disk starts again from, once it cannot answer for its incarnations.
+    fn renewed(self, context: &mut Context) -> Self {
+        Self { id: context.random.random(), since: None, held: None, claim: None, ..self }
+    }
+
     pub fn load(store: &dyn Store) -> Result<Option<Self>, StoreError> {
         let Some(bytes) = store.get(tables::LIFE, &[])? else { return Ok(None) };
         match bytes.first_chunk().map(|format| u32::from_le_bytes(*format)) {
@@ -70,6 +75,8 @@ pub struct Life {
     /// Its departure leaves the seat unretired, for another disk to take.
     pub keeps_seat: bool,
     saved_keeps_seat: bool,
+    /// `saved` only stands in for the record on the disk, which stays until this life has something to keep.
+    is_provisional: bool,
     /// A valid ticket, and the position that it drew.
     ticket: Option<(Position, Admission)>,
     wants_incarnation: bool,
@@ -86,11 +93,14 @@ pub struct Life {
 impl Life {
     pub fn new(
         saved: Option<Record>,
+        is_copy: bool,
         ticket: Option<(Position, Admission)>,
         context: &mut Context,
         store: &dyn Store,
     ) -> Result<Self, StoreError> {
         let keeps_seat = store.load(tables::LIFE, KEEPS_SEAT)?.unwrap_or(false);
+        let doubted = saved.filter(|record| is_copy && record.held.or(record.claim).is_some());
+        let saved = doubted.map(|it| Record { has_run: true, ..it.renewed(context) }).or(saved);
         let record =
             saved.unwrap_or_else(|| Record { id: context.random.random(), ..Record::default() });
         Ok(Self {
@@ -98,6 +108,7 @@ impl Life {
             saved,
             keeps_seat,
             saved_keeps_seat: keeps_seat,
+            is_provisional: doubted.is_some(),
             ticket,
             wants_incarnation: record.claim.is_some(),
             may_outlive_at: context.now,
@@ -110,7 +121,12 @@ impl Life {
 
     pub fn standing(&self, position: Position) -> Standing {
         let Record { id: life, since, .. } = self.record;
-        Standing::Placed { position, life, since, retiring: self.is_leaving() }
+        let (retiring, is_provisional) = (self.is_leaving(), self.is_provisional());
+        Standing::Placed { position, life, since, retiring, is_provisional }
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional && self.saved == Some(self.record)
     }
 
     /// An incarnation that has been asked for may come through at any time. It is seen through
@@ -169,8 +185,7 @@ impl Life {
     /// Gives up every incarnation so far, because the disk does not hold all that they did.
     pub fn renew(&mut self, context: &mut Context) {
         tracing::warn!("this disk is an old copy; taking a new incarnation");
-        let id = context.random.random();
-        self.record = Record { id, since: None, held: None, claim: None, ..self.record };
+        self.record = self.record.renewed(context);
         self.wants_incarnation = false;
     }
 
@@ -317,13 +332,15 @@ impl Life {
         self.petition.as_ref().map(|petition| petition.retry.due)
     }
 
-    pub fn save(&mut self, store: &mut dyn Store) {
-        if self.saved != Some(self.record) {
-            self.record.save(store);
-            self.saved = Some(self.record);
-        }
+    /// Returns whether a provisional life has just taken the place of the stored one.
+    pub fn save(&mut self, store: &mut dyn Store) -> bool {
         if std::mem::replace(&mut self.saved_keeps_seat, self.keeps_seat) != self.keeps_seat {
             store.save(tables::LIFE, KEEPS_SEAT, &self.keeps_seat);
         }
+        if self.saved.replace(self.record) == Some(self.record) {
+            return false;
+        }
+        self.record.save(store);
+        std::mem::take(&mut self.is_provisional)
     }
 }

@@ -129,12 +129,8 @@ pub struct Stamper {
 }
 
 impl Stamper {
-    pub fn load(
-        context: &Context,
-        record: Option<Record>,
-        store: &dyn Store,
-    ) -> Result<Self, StoreError> {
-        let opened_incarnation = record.and_then(|record| record.held.max(record.claim));
+    pub fn load(context: &Context, record: Record, store: &dyn Store) -> Result<Self, StoreError> {
+        let opened_incarnation = record.held.max(record.claim);
         Ok(Self {
             jury: Vec::new(),
             opened_incarnation,

@@ -60,6 +60,9 @@ pub struct Setup {
     pub address: SocketAddr,
     /// The proof of a ticket. Only a node that has no seat yet needs it.
     pub admission: Option<Admission>,
+    /// The store is not the one that the node last ran on, but a copy of that or of an earlier state.
+    /// The node then acts as on an empty one: see [`crate::Node::is_on_copy`].
+    pub is_copy: bool,
     /// Where its operator is paid.
     pub payout: Option<WalletAddress>,
     /// Pace and budgets.

@@ -8,6 +8,7 @@ use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
 use thistle_overlay::{Cell, Group, Peer, Stage};
 use thistle_protocol::{Message, Notice, Time, handover, replication};
+use thistle_store::MemoryStore;
 
 use crate::Result;
 use crate::courtesy::Courtesy;
@@ -102,16 +103,20 @@ impl Duties {
         {
             return Ok(());
         }
-        let Standing::Placed { position, life, since, retiring } = standing else {
+        let Standing::Placed { position, life, since, retiring, is_provisional } = standing else {
             save_handover(shared);
             (shared.handover, self.me) = (None, None);
             return Ok(());
         };
         let me = Me { position, since, is_retiring: retiring };
         (self.me, self.holdings) = (Some(me), None);
-        if shared.records.begin_life(life) {
-            shared.handover = None;
-            Handover::forget(shared.records.store_mut());
+        if !is_provisional {
+            // A provisional handover has been this life's all along, and is saved from now on.
+            let was_provisional = std::mem::take(&mut shared.records.is_provisional);
+            if shared.records.begin_life(life) || was_provisional {
+                shared.handover.take_if(|_| !was_provisional);
+                Handover::forget(shared.records.store_mut());
+            }
         }
         // From now on an image of the store that never ran is an old copy. Were a mere start
         // counted, that image could catch up by starting.
@@ -123,7 +128,9 @@ impl Duties {
             None => {
                 (self.replicator, self.sweeper) = (Replicator::open(shared)?, Sweeper::default());
                 let (seed, secret) = (shared.request_id(), shared.secret.clone());
-                Handover::open(shared.records.store(), shared.network.id(), secret, me, seed)?
+                let empty = MemoryStore::new();
+                let store = if is_provisional { &empty } else { shared.records.store() };
+                Handover::open(store, shared.network.id(), secret, me, seed)?
             }
         };
         let is_near = handover.follow(shared.roster(), me);
@@ -155,7 +162,9 @@ impl Duties {
             let (likely, before) = (self.likely.clone(), self.replicator.held());
             Holdings::choose(shared, me.position, likely, before, is_entering)
         });
-        let unwanted = handover.released_cells().flat_map(|cell| cell.without(holdings.cells()));
+        // The stored life may still answer for them.
+        let released = handover.released_cells().filter(|_| !shared.records.is_provisional);
+        let unwanted = released.flat_map(|cell| cell.without(holdings.cells()));
         self.sweeper.aim(shared.now, unwanted.collect());
         self.replicator.hold(shared, holdings);
     }
@@ -336,7 +345,12 @@ impl Duties {
             self.courtesy.cancel();
         } else if self.awaits_old_disk(shared) {
             // The seat's other cells get a working member. Until then its groups name it as absent.
-            self.make_way(shared, ANNOUNCE_PATIENCE);
+            // A fleet that was copied whole has no such cells, and would shrink to one group.
+            if !shared.records.is_provisional || self.has_working_cell(shared) {
+                self.make_way(shared, ANNOUNCE_PATIENCE);
+            } else {
+                self.courtesy.cancel();
+            }
         } else if !self.is_ready(shared) {
             self.make_way(shared, STEP_OUT_AFTER);
         } else {
@@ -348,6 +362,11 @@ impl Duties {
                 shared.membership.announce(shared.now);
             }
         }
+    }
+
+    fn has_working_cell(&self, shared: &Shared) -> bool {
+        let mut released = shared.handover.iter().flat_map(Handover::released_cells);
+        released.any(|cell| self.likely.iter().any(|own| own.intersection(cell).is_some()))
     }
 
     /// While the roster takes this seat for a member, its groups are a disk short without knowing.
@@ -446,7 +465,10 @@ impl Duties {
         let (Some(handover), Some(me)) = (&shared.handover, self.me) else { return false };
         let (roster, quorum) = (shared.roster(), shared.network.quorum());
         let stage = roster.get(&shared.key).map_or(Stage::SEATED, |seat| seat.stage);
-        let is_needed = !stage.is_live() && roster.live().len() < quorum.size();
+        // A copy may be the very disk that the fleet needs, and would end that by coming in.
+        let is_needed = !stage.is_live()
+            && roster.live().len() < quorum.size()
+            && !shared.records.is_provisional;
         if me.since.is_some() || stage == Stage::SEATED || is_needed {
             return false;
         }
@@ -501,6 +523,7 @@ fn keep_views(shared: &mut Shared) {
 /// Writes the handover's changes into this turn's batch.
 pub(crate) fn save_handover(shared: &mut Shared) {
     if let Some(handover) = &mut shared.handover
+        && !shared.records.is_provisional
         && handover.save(shared.records.store_mut())
     {
         shared.records.note_progress();

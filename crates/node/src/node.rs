@@ -73,7 +73,7 @@ pub struct Node {
 impl Node {
     /// Starts from `store`. The node catches up with its groups before it answers for them.
     pub fn open(setup: Setup, mut store: Box<dyn Store>, now: Time) -> Result<Self> {
-        let Setup { network, secret, address, admission, payout, config, seed } = setup;
+        let Setup { network, secret, address, admission, is_copy, payout, config, seed } = setup;
         let mut rng = ChaCha8Rng::from_seed(secret.derive("thistle/node-randomness", &seed).0);
         claim(&mut *store, network.id(), &secret)?;
         HoleList::prepare(&mut *store)?;
@@ -83,11 +83,13 @@ impl Node {
             secret: secret.clone(),
             address,
             admission,
+            is_copy,
             config: config.membership.clone(),
             seed: rng.random(),
         };
         let mut membership = Membership::open(membership, records.store_mut(), now)?;
         membership.progress(now, records.progress());
+        records.is_provisional = membership.is_provisional();
         let shared = Shared {
             now,
             key: secret.public(),
@@ -224,6 +226,13 @@ impl Node {
     /// use from then on. It holds until the node stops.
     pub fn give_up_old_disk(&mut self) {
         self.duties.has_given_up_old_disk = true;
+    }
+
+    /// Whether its store is a copy on which it has promised nothing. A start without
+    /// [`Setup::is_copy`] would go on where the original stopped. Once this has ended and that is
+    /// committed, the store is the node's own.
+    pub fn is_on_copy(&self) -> bool {
+        self.shared.membership.is_provisional()
     }
 
     /// Whether it has handed everything over, and may exit.

@@ -113,6 +113,9 @@ pub struct Status {
     /// Its store is empty or old, and a stalled cell needs the one that it had before.
     #[serde(default)]
     pub awaits_old_disk: bool,
+    /// Its store is a copy, which it takes for an old one.
+    #[serde(default)]
+    pub is_on_copy: bool,
     /// Its former cells that it has yet to hand over.
     pub unreleased: usize,
     /// All of those cells.
@@ -183,6 +186,7 @@ impl Status {
             unsealed: count(CellState::Sealing) + count(CellState::Stalled),
             stalled: stalled.into_iter().map(stall).collect(),
             awaits_old_disk,
+            is_on_copy: shared.membership.is_provisional(),
             unreleased: count(CellState::Releasing),
             crowded: Crowding::of(shared, &cells),
             gives_way_to: gives_way_to.to_vec(),

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use disk::journal::syncs;
-pub use disk::{DiskStore, damaged};
+pub use disk::{DiskStore, damaged, origin};
 pub use error::StoreError;
 pub use memory::MemoryStore;
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use thistle_daemon::{Config, NodeDirectory, control};
+use thistle_daemon::{Config, NodeDirectory, Origin, control};
 use thistle_overlay::Peer;
 
 use crate::genesis::{self, Terms};
@@ -55,6 +55,19 @@ impl Cluster {
         let founders = thistle_daemon::Founders::read(&folder.join(thistle_daemon::FOUNDERS_FILE))?;
         let claim = ports::claim_again(founders.iter().map(|founder| founder.address.port()));
         Ok(Self::of(folder, founders.len(), claim))
+    }
+
+    /// Has the nodes go on from their stores if the whole network was copied. None of them then
+    /// belongs with a newer store of another.
+    pub fn follow_move(&self) -> Result<()> {
+        // A node that has retired, or cannot start, has no say.
+        let nodes = self.nodes.iter().flat_map(NodeDirectory::open);
+        let origins = Vec::from_iter(nodes.flat_map(|it| it.store_origin().map(|from| (it, from))));
+        if origins.iter().all(|(_, origin)| *origin != Origin::Original) {
+            let mut copies = origins.iter().filter(|(_, origin)| *origin == Origin::Copy);
+            copies.try_for_each(|(node, _)| node.note_moved())?;
+        }
+        Ok(())
     }
 
     fn of(folder: &Path, count: usize, claim: Claim) -> Self {

@@ -54,6 +54,7 @@ pub fn run(args: &Args) -> Result<()> {
         "{folder} holds a network of {count} nodes; ask for that many, or choose another directory"
     );
     let _lock = lock(args)?;
+    cluster.follow_move()?;
     cluster.start(&stop)?;
     if !stop.load(Ordering::Relaxed) {
         let process_ids = cluster.process_ids();

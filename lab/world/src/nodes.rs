@@ -108,6 +108,7 @@ impl World {
             has_retired: false,
             advertised: None,
             is_copy: false,
+            has_copied_files: false,
         };
         self.processes.push(Process::new(peer, Some(directory)));
         id
@@ -165,7 +166,8 @@ impl World {
         self.trace(format_args!("start {id:?}"));
         let process = &mut self.processes[id.0];
         process.cut_power();
-        let Some(Directory { secret, disk, admission, plot, advertised, .. }) = &process.directory
+        let Some(Directory { secret, disk, admission, plot, advertised, has_copied_files, .. }) =
+            &process.directory
         else {
             return self.start_client(id);
         };
@@ -179,6 +181,7 @@ impl World {
             secret: secret.clone(),
             address: advertised.unwrap_or(process.peer.address),
             admission: admission.clone(),
+            is_copy: *has_copied_files,
             payout: None,
             config,
             seed: self.random.random(),
@@ -205,11 +208,26 @@ impl World {
         self.directory(id).disk.snapshot()
     }
 
-    /// Restarts a node with another disk.
+    /// Restarts a node with another disk, which it cannot tell from its own.
     pub fn rollback(&mut self, id: Id, disk: MemoryStore) {
+        self.replace_disk(id, disk, false);
+    }
+
+    /// Restarts a node on copies of the files of `disk`, as from a backup.
+    pub fn restore(&mut self, id: Id, disk: MemoryStore) {
+        self.replace_disk(id, disk, true);
+    }
+
+    /// Restarts a node on its operator's word that its copied files are its newest.
+    pub fn note_moved(&mut self, id: Id) {
+        self.replace_disk(id, self.disk(id), false);
+    }
+
+    fn replace_disk(&mut self, id: Id, disk: MemoryStore, is_copied: bool) {
         self.crash(id);
         self.trace(format_args!("replace the disk of {id:?}"));
-        self.directory_mut(id).disk = disk;
+        let directory = self.directory_mut(id);
+        (directory.disk, directory.has_copied_files) = (disk, is_copied);
         self.restart(id);
     }
 

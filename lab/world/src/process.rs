@@ -45,6 +45,8 @@ pub struct Directory {
     pub advertised: Option<SocketAddr>,
     /// It has another node's key, and is left out of every list of nodes.
     pub is_copy: bool,
+    /// Its disk holds copied files, which it has not made its own.
+    pub has_copied_files: bool,
 }
 
 pub enum Program {

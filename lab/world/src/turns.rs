@@ -167,6 +167,9 @@ impl World {
             return self.crash(id);
         }
         self.send_all(id);
+        if self.node(id).is_some_and(|node| !node.is_on_copy()) {
+            self.directory_mut(id).has_copied_files = false;
+        }
         if self.node(id).is_some_and(|node| node.has_retired()) {
             self.trace(format_args!("{id:?} has retired"));
             self.directory_mut(id).has_retired = true;

@@ -130,7 +130,7 @@ impl Hearsay for (&Absences, &Petitions) {
 impl Membership {
     /// Starts from `store`. If that is empty, the roster is fetched from the seeds.
     pub fn open(setup: Setup, store: &mut dyn Store, now: Time) -> Result<Self, StoreError> {
-        let Setup { network, secret, address, admission, config, seed } = setup;
+        let Setup { network, secret, address, admission, is_copy, config, seed } = setup;
         let record = Record::load(store)?;
         let mut random =
             ChaCha8Rng::from_seed(secret.derive("thistle/membership-random", &(seed, now.0)).0);
@@ -162,14 +162,16 @@ impl Membership {
             Some((admit(&network, context.key, &admission)?.position, admission))
         });
         let is_empty = context.book.roster().live().is_empty();
+        let bootstrap = is_empty.then(|| Bootstrap::start(&mut context));
+        let life = Life::new(record, is_copy, ticket, &mut context, store)?;
         let mut membership = Self {
-            bootstrap: is_empty.then(|| Bootstrap::start(&mut context)),
+            bootstrap,
             backfill: Backfill::default(),
             departed: config.departed,
             seats_per_date: config.seats_per_date,
-            life: Life::new(record, ticket, &mut context, store)?,
             has_admission,
-            stamper: Stamper::load(&context, record, store)?,
+            stamper: Stamper::load(&context, life.record, store)?,
+            life,
             keeper: Keeper::load(store)?,
             petitions: Petitions::new(network),
             reports: Reports::default(),
@@ -221,6 +223,11 @@ impl Membership {
     /// What the node may do.
     pub fn standing(&self) -> Standing {
         self.standing
+    }
+
+    /// As in [`Standing::Placed`], but known from the start.
+    pub fn is_provisional(&self) -> bool {
+        self.life.is_provisional()
     }
 
     /// Why the node is [`Standing::Starting`], if it is.

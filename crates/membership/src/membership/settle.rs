@@ -20,7 +20,9 @@ impl Membership {
             }
             // This node's vote on its own seat may be the last that a fact needed.
             self.settle_own_seat();
-            self.life.save(store);
+            if self.life.save(store) {
+                self.stamper.forget_opening();
+            }
             self.stamper.save(store);
         }
         self.votes.save(&self.context, store);

@@ -226,6 +226,7 @@ impl Fleet {
     pub fn start(&mut self, number: usize) {
         let node = &mut self.nodes[number];
         let setup = Setup {
+            is_copy: false,
             network: self.network.clone(),
             secret: secret(node.original),
             address: node.advertised.unwrap_or(node.peer.address),

@@ -81,6 +81,7 @@ fn cpu_of_one_node_for_an_hour_on_a_real_disk() {
     let started = Instant::now();
     let (network, address) = (fleet.network.clone(), fleet.nodes[0].peer.address);
     let setup = Setup {
+        is_copy: false,
         network,
         secret: secret(0),
         address,

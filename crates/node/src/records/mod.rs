@@ -78,6 +78,8 @@ pub(crate) struct Records {
     saved_totals: Totals,
     backing: Backing,
     is_retiring: bool,
+    /// The node runs on a copy, whose counter must stay where a juror's stamp can expose it.
+    pub is_provisional: bool,
     log: Log,
     memo: RefCell<Memo>,
     unsynced: HashSet<Address>,
@@ -112,6 +114,7 @@ impl Records {
         let totals = store.load(META, b"totals")?.unwrap_or_default();
         let mut records = Self {
             is_retiring: store.load(META, b"retiring")?.unwrap_or(false),
+            is_provisional: false,
             backing: Backing::load(&*store)?,
             store,
             network,
@@ -163,7 +166,7 @@ impl Records {
     }
 
     pub fn note_progress(&mut self) {
-        self.totals.progress = self.saved_totals.progress + 1;
+        self.totals.progress = self.saved_totals.progress + u64::from(!self.is_provisional);
     }
 
     pub fn drops(&self) -> u64 {

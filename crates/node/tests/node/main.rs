@@ -3,6 +3,7 @@
 mod accusing;
 mod answered_halves;
 mod congestion;
+mod copied_stores;
 mod copying;
 mod disks;
 mod false_departures;

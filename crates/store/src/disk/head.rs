@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::private;
 use crate::StoreError;
 
-const NAME: &str = "head";
+pub const NAME: &str = "head";
 const FORMAT: u32 = 1;
 /// Each copy starts a disk sector of its own, and has the same length in every format.
 const SECTOR_BYTES: usize = 512;

@@ -5,6 +5,7 @@
 //! | `head` | the format version, and the number of the last completed sync |
 //! | `journal-0`, `journal-1` | one checksummed frame for each sync that the tree may lack |
 //! | `tree/` | everything older, in sorted files of checksummed blocks |
+//! | `origin` | which files these were when the owner last [marked](origin) them |
 //! | `strays/` | what other programs left in `tree/`, and tables that cannot be opened |
 //!
 //! A sync costs one `fdatasync`. When a journal is full, the store moves on to the other one while
@@ -17,6 +18,7 @@ mod frame;
 mod head;
 pub(crate) mod journal;
 mod key;
+pub mod origin;
 mod private;
 mod recent;
 mod scan;

@@ -5,6 +5,7 @@ mod depart;
 mod give_up;
 mod join;
 mod members;
+mod moved;
 mod reach;
 mod seats;
 mod seed;
@@ -64,6 +65,11 @@ enum Command {
     /// A node on an empty or old store stays out while a stalled cell needs its real one. This lets
     /// it be a member again. The real store can then no longer help that cell to reopen.
     GiveUpStore(give_up::Args),
+    /// Say that the store was moved here by copying, and is the newest that the node has
+    ///
+    /// A node takes a copied store for an old one, since it may be a backup, and stays out while a
+    /// stalled cell needs its real one. Run this before you start it, and it goes on where it stopped.
+    Moved(moved::Args),
     /// List the network's members as a file for `thistle wallet payout`
     Members(members::Args),
     /// Make this node a named seed, and print its entry for `thistle network`
@@ -86,6 +92,7 @@ pub fn run(Args { dir, format, command }: Args) -> Result<()> {
         Command::Keep(args) => seats::keep(&dir, &args, format),
         Command::Seats(args) => seats::list(&args, format),
         Command::GiveUpStore(args) => give_up::run(&dir, &args, format),
+        Command::Moved(args) => moved::run(&dir, &args, format),
         Command::Members(args) => members::run(&dir, &args, format),
         Command::Seed(args) => seed::run(&dir, &args, format),
         Command::Service(args) => service::run(&dir, &args, format),

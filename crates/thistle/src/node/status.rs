@@ -62,10 +62,22 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             .extend(status.node.waiting_for.iter().map(|why| format!("Not started yet: {why}."))),
         Phase::Joining if status.node.whereabouts.reach == Reach::Blocked => {}
         Phase::Joining if status.traffic.received_messages == 0 => {}
+        _ if status.node.awaits_old_disk && status.node.is_on_copy => advice.push(
+            "This store is a copy, and a stalled cell needs the one that the node last ran on. Stop \
+             the node. If this is that store, moved here, run `thistle node moved`. Otherwise put \
+             that one back: is its volume mounted? If it is lost for good, see \
+             `thistle node give-up-store --help`."
+                .into(),
+        ),
         _ if status.node.awaits_old_disk => advice.push(
             "This store is empty or old, and a stalled cell needs the one that the node had before. \
              Stop the node and put that back: is its volume mounted? If it is lost for good, see \
              `thistle node give-up-store --help`."
+                .into(),
+        ),
+        Phase::Joining if status.node.is_on_copy => advice.push(
+            "This store is a copy, so the node returns only once its groups work without it. If it \
+             is the newest store, moved here, stop the node and run `thistle node moved`."
                 .into(),
         ),
         Phase::Joining => advice.push("Wait: the node is copying its share of the records.".into()),

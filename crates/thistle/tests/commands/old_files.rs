@@ -43,6 +43,7 @@ fn describe_node(folder: &Folder) -> Value {
     store.scan(ITEMS, &[], &mut collect).unwrap();
     let network = directory.network().unwrap();
     let setup = Setup {
+        is_copy: false,
         network: network.clone(),
         secret: directory.secret().clone(),
         address: directory.peer().address,

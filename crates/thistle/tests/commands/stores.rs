@@ -68,6 +68,8 @@ fn a_group_stays_shut_on_empty_and_on_old_stores_and_reopens_with_the_real_ones(
         restart(&folder, &mut nodes, |store| {
             remove(store);
             copy(&folder, &format!("{store}.{kind}"), store);
+            // Stamps must expose an old store even on its operator's word.
+            folder.run(&format!("node moved --yes --dir {store}/.."));
         });
         if !is_real {
             assert_shut(&folder);
@@ -79,6 +81,53 @@ fn a_group_stays_shut_on_empty_and_on_old_stores_and_reopens_with_the_real_ones(
     pay(2);
     assert_eq!(folder.synced_balance("alice"), 2 * TOKEN);
     assert_eq!(status(&folder, "n3")["stalled"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn copied_stores_wait_for_their_operators_word_if_a_group_needs_them() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    let alice = folder.create_wallet("alice", NETWORK);
+    let pay = |id| folder.run(&format!("wallet --dir launch/treasury send {alice} 1 --id {id}"));
+    let move_by_copying = |store: &str| {
+        copy(&folder, store, "elsewhere");
+        fs::remove_dir_all(folder.path(store)).unwrap();
+        fs::rename(folder.path("elsewhere"), folder.path(store)).unwrap();
+    };
+    pay(1);
+    nodes[0].kill();
+    move_by_copying("n0/store");
+    nodes[0] = start(&folder, "n0");
+    folder.wait_until_sealed("n0");
+    assert!(nodes[0].log().contains("the store is a copy"));
+    folder.refuses("node moved --dir n0 --yes", "stop it");
+
+    restart(&folder, &mut nodes, move_by_copying);
+    wait_until("a node waits", || status(&folder, "n4")["awaits_old_disk"] == true);
+    assert!(folder.run("node status --dir n4").contains("run `thistle node moved`"));
+    folder.refuses("node moved --dir n4", "--yes");
+    restart(&folder, &mut nodes, |store| {
+        folder.run(&format!("node moved --yes --dir {store}/.."));
+    });
+    // The store on which it took a new incarnation is its own.
+    nodes[0].kill();
+    nodes[0] = start(&folder, "n0");
+    nodes.drain(1..3);
+    pay(2);
+    assert_eq!(folder.synced_balance("alice"), 2 * TOKEN);
+}
+
+#[test]
+fn a_devnet_resumes_from_a_copy_of_its_folder() {
+    let folder = Folder::new();
+    let devnet = folder.devnet("net");
+    let alice = folder.create_wallet("alice", "net/network.toml");
+    folder.run(&format!("wallet --dir net/treasury send {alice} 1"));
+    drop(devnet);
+    copy(&folder, "net", "other");
+    let _devnet = folder.devnet("other");
+    assert_eq!(folder.synced_balance("alice"), TOKEN);
 }
 
 #[test]

@@ -1,0 +1,47 @@
+//! A store is told from its copies, however those were put in its place.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use thistle_store::DiskStore;
+use thistle_store::origin::{self, Origin};
+
+fn start(store: &Path) {
+    // Birth times are as coarse as the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    let _open = DiskStore::open(store).unwrap();
+    origin::mark(store).unwrap();
+}
+
+fn copy(from: &Path, to: &Path) {
+    std::thread::sleep(Duration::from_millis(20));
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+#[test]
+fn only_the_files_that_were_marked_last_are_the_original() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, store, backup] = ["first", "store", "backup"].map(|it| folder.path().join(it));
+    let origin = |store| origin::of(store).unwrap();
+    drop(DiskStore::open(&first).unwrap());
+    assert_eq!(origin(&first), Origin::Unmarked);
+    start(&first);
+    fs::rename(&first, &store).unwrap();
+    copy(&store, &backup);
+    assert_eq!([origin(&store), origin(&backup)], [Origin::Original, Origin::Copy]);
+
+    start(&store);
+    copy(&backup, &store);
+    assert_eq!(origin(&store), Origin::Copy, "written over in place");
+
+    start(&store);
+    assert_eq!(origin(&store), Origin::Original);
+    fs::rename(backup.join("head"), store.join("head")).unwrap();
+    assert_eq!(origin(&store), Origin::Copy, "only the files that differ were replaced");
+
+    start(&store);
+    fs::write(store.join("origin"), "").unwrap();
+    assert_eq!(origin(&store), Origin::Copy, "damaged");
+}
