@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use lsm_tree::table::filter::standard_bloom::Builder;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Table, UserKey};
 
+use super::diagnosis;
 use super::key::Key;
 use crate::StoreError;
 
@@ -48,6 +49,11 @@ impl Listing {
 }
 
 impl Files {
+    /// What `error` means, which may have come of reading any of them.
+    pub fn diagnose(&self, error: lsm_tree::Error) -> StoreError {
+        diagnosis::of(error, self.runs.iter().flatten())
+    }
+
     /// Of each run, the files that end at `key` or above.
     fn reaching(&self, key: &[u8]) -> impl Iterator<Item = &[Table]> {
         let is_below = |file: &Table| **file.metadata.key_range.max() < *key;
@@ -58,7 +64,9 @@ impl Files {
         let hash = Builder::get_hash(key);
         let files = self.reaching(key).filter_map(<[Table]>::first);
         for file in files.filter(|file| **file.metadata.key_range.min() <= *key) {
-            if let Some(found) = file.get(key, SeqNo::MAX, hash)? {
+            if let Some(found) =
+                file.get(key, SeqNo::MAX, hash).map_err(|it| diagnosis::of(it, [file]))?
+            {
                 return Ok((!found.is_tombstone()).then(|| found.value.to_vec()));
             }
         }
@@ -72,7 +80,10 @@ impl Files {
         for files in self.reaching(first.bytes()) {
             let count = files.partition_point(|file| *file.metadata.key_range.min() < range.end);
             let range = range.clone();
-            let mut rest = files[..count].iter().flat_map(move |file| file.range(range.clone()));
+            let mut rest = files[..count].iter().flat_map(move |file| {
+                file.range(range.clone())
+                    .map(move |read| read.map_err(|it| diagnosis::of(it, [file])))
+            });
             if let Some(head) = rest.next().transpose()? {
                 records.runs.push((head, Box::new(rest)));
             }
@@ -81,7 +92,7 @@ impl Files {
     }
 }
 
-type Rest<'a> = Box<dyn Iterator<Item = lsm_tree::Result<InternalValue>> + 'a>;
+type Rest<'a> = Box<dyn Iterator<Item = Result<InternalValue, StoreError>> + 'a>;
 
 pub struct Records<'a> {
     /// The runs that have more, newest first, each with its next write.

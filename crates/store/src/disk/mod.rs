@@ -13,6 +13,7 @@
 
 mod contents;
 pub mod damaged;
+mod diagnosis;
 mod files;
 mod frame;
 mod head;

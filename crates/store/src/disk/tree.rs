@@ -3,7 +3,7 @@
 //! Threads exist only while there is work, so an idle store has none.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +18,7 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::diagnosis::{self, at_face_value};
 use super::files::{Files, Listing};
 use super::key::{self, Key};
 use super::recent::Recent;
@@ -47,7 +48,7 @@ pub struct Checkpoint {
     pub second_journal: bool,
 }
 
-type Worker = Option<JoinHandle<lsm_tree::Result<()>>>;
+type Worker = Option<JoinHandle<Result<(), StoreError>>>;
 
 pub struct Tree {
     tree: AnyTree,
@@ -64,7 +65,7 @@ impl Tree {
     pub fn create(directory: &Path) -> Result<(), StoreError> {
         private::make_folder(&directory.join(NAME))?;
         strays::remove(directory, &directory.join(NAME))?;
-        config(directory, &SequenceNumberCounter::default()).open()?;
+        config(directory, &SequenceNumberCounter::default()).open().map_err(at_face_value)?;
         Ok(())
     }
 
@@ -75,11 +76,14 @@ impl Tree {
         // The last process may have died before its newest list of files was durable.
         fs::File::open(directory.join(NAME))?.sync_all()?;
         let writes = SequenceNumberCounter::default();
-        let folder = Folder::new(directory.join(NAME).join("tables"));
-        let tree = config(directory, &writes)
-            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
-            .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
-            .open()?;
+        let tables = directory.join(NAME).join("tables");
+        let folder = Folder::new(tables.clone());
+        let tree = diagnosis::open(&tables, || {
+            config(directory, &writes)
+                .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+                .with_compaction_filter_factory(Some(Arc::new(folder.clone())))
+                .open()
+        })?;
         writes.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
         let listing = Arc::<Listing>::default();
         listing.renew(&tree);
@@ -107,9 +111,11 @@ impl Tree {
         &mut self,
         mut sorted: impl Iterator<Item = (Key, Vec<u8>)>,
     ) -> Result<(), StoreError> {
-        let mut files = self.tree.ingestion()?;
-        sorted.try_for_each(|(key, value)| files.write(key.bytes(), value))?;
-        files.finish()?;
+        let imported = self.tree.ingestion().and_then(|mut files| {
+            sorted.try_for_each(|(key, value)| files.write(key.bytes(), value))?;
+            files.finish()
+        });
+        imported.map_err(|error| self.files().diagnose(error))?;
         while merge_once(&self.tree, &self.listing)? {}
         Ok(())
     }
@@ -150,8 +156,10 @@ impl Tree {
                 trickle.pass(entry.key.user_key.len() + entry.value.len())?;
                 Ok(entry)
             });
-            let (files, _) = tree.flush_to_tables(entries)?.unwrap_or_default();
-            tree.register_tables(&files, None, None, &[], NEWEST)?;
+            let flushed = tree.flush_to_tables(entries).and_then(|written| {
+                tree.register_tables(&written.unwrap_or_default().0, None, None, &[], NEWEST)
+            });
+            flushed.map_err(|error| listing.files().diagnose(error))?;
             listing.renew(&tree);
             Ok(())
         })?;
@@ -209,7 +217,7 @@ fn config(directory: &Path, writes: &SequenceNumberCounter) -> Config {
 /// The library stores a checksum of its list of files but never reads it, and starts an empty tree
 /// if the list is gone.
 fn check_manifest(tree: &Path) -> Result<(), StoreError> {
-    let read = |name: &str| fs::read(tree.join(name)).map_err(lsm_tree::Error::Io);
+    let read = |name: &str| fs::read(tree.join(name)).map_err(|error| at_face_value(error.into()));
     let intact = match borsh::from_slice::<(u64, u128, u8)>(&read("current")?) {
         Ok((version, checksum, _)) => xxh3_128(&read(&format!("v{version}"))?) == checksum,
         Err(_) => false,
@@ -218,38 +226,23 @@ fn check_manifest(tree: &Path) -> Result<(), StoreError> {
 }
 
 /// Does one step of merging, and says whether the tree changed.
-fn merge_once(tree: &AnyTree, listing: &Listing) -> lsm_tree::Result<bool> {
+fn merge_once(tree: &AnyTree, listing: &Listing) -> Result<bool, StoreError> {
     let strategy =
         Leveled::default().with_l0_threshold(FLUSHES_PER_MERGE).with_table_target_size(FILE_BYTES);
     let before = tree.current_version().id();
-    tree.compact(Arc::new(strategy), NEWEST)?;
+    tree.compact(Arc::new(strategy), NEWEST).map_err(|error| listing.files().diagnose(error))?;
     listing.renew(tree);
     Ok(tree.current_version().id() != before)
 }
 
-fn spawn(work: impl FnOnce() -> lsm_tree::Result<()> + Send + 'static) -> io::Result<Worker> {
+fn spawn(work: impl FnOnce() -> Result<(), StoreError> + Send + 'static) -> io::Result<Worker> {
     thread::Builder::new().name("store".into()).spawn(work).map(Some)
 }
 
 fn finish(worker: &mut Worker) -> Result<(), StoreError> {
     match worker.take().map(JoinHandle::join) {
         None => Ok(()),
-        Some(Ok(outcome)) => Ok(outcome?),
+        Some(Ok(outcome)) => outcome,
         Some(Err(_)) => Err(io::Error::other("the store's maintenance thread panicked").into()),
-    }
-}
-
-impl From<lsm_tree::Error> for StoreError {
-    fn from(error: lsm_tree::Error) -> Self {
-        use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
-        match error {
-            lsm_tree::Error::Io(error) => match error.kind() {
-                InvalidData | InvalidInput | NotFound | UnexpectedEof => {
-                    Self::Damaged(format!("a file of records is missing or cut short ({error})"))
-                }
-                _ => error.into(),
-            },
-            _ => Self::Damaged("a file of records fails its checksum".into()),
-        }
     }
 }

@@ -1,0 +1,71 @@
+//! Tells damage, for which a store is set aside, from a disk that fails to read whole files.
+//!
+//! The library's errors cannot. It takes a block with one `pread`, which stops short at an unreadable
+//! page, and reports that as the end of the file.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use lsm_tree::Table;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::StoreError;
+
+const READ_BYTES: usize = 256 << 10;
+
+/// What `error` would mean if every read had given all that the disk holds.
+pub fn at_face_value(error: lsm_tree::Error) -> StoreError {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    match error {
+        lsm_tree::Error::Io(error) => match error.kind() {
+            InvalidData | InvalidInput | NotFound | UnexpectedEof => {
+                StoreError::Damaged(format!("a file of records is missing or cut short ({error})"))
+            }
+            _ => error.into(),
+        },
+        _ => StoreError::Damaged("a file of records fails its checksum".into()),
+    }
+}
+
+/// What `error` means, which came of reading `tables`. It is damage only if one of them is gone, or
+/// can be read to its end and is not what was written.
+pub fn of<'a>(error: lsm_tree::Error, tables: impl IntoIterator<Item = &'a Table>) -> StoreError {
+    let suspicion = at_face_value(error);
+    if !matches!(suspicion, StoreError::Damaged(_)) {
+        return suspicion;
+    }
+    for table in tables {
+        match checksum(&table.path) {
+            Ok(found) if found == table.checksum().into_u128() => {}
+            Err(error) if error.kind() != ErrorKind::NotFound => return error.into(),
+            _ => return suspicion,
+        }
+    }
+    io::Error::other("a file of records could not be used, although it is whole").into()
+}
+
+/// Opens a tree whose tables lie in the folder `tables`. Their checksums are not known before that,
+/// so it is damaged if it fails twice, and all of them can be read in between.
+pub fn open<T>(tables: &Path, open: impl Fn() -> lsm_tree::Result<T>) -> Result<T, StoreError> {
+    match open().map_err(at_face_value) {
+        Err(StoreError::Damaged(_)) => {}
+        opened => return opened,
+    }
+    for table in fs::read_dir(tables)? {
+        checksum(&table?.path())?;
+    }
+    open().map_err(at_face_value)
+}
+
+fn checksum(path: &Path) -> io::Result<u128> {
+    let (file, mut buffer, mut hasher) = (File::open(path)?, vec![0; READ_BYTES], Xxh3::new());
+    let length = file.metadata()?.len();
+    for start in (0..length).step_by(READ_BYTES) {
+        let part = &mut buffer[..(length - start).min(READ_BYTES as u64) as usize];
+        file.read_exact_at(part, start)?;
+        hasher.update(part);
+    }
+    Ok(hasher.digest128())
+}
