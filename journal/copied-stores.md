@@ -27,4 +27,7 @@ expose a backup that is passed off as moved.
 
 **A wrong guess.** A waiting copy first stepped out after 8 s, as an empty disk does. In a test with all 24 nodes copied, the fleet shrank to 7. It now steps out only if one of its cells works.
 
+**Checked** in the simulator, with a passing patch that made a quarter of all restarts copies. In 200 seeds they were held back, and said to be moved when the storm ended: no check failed.
+In 300 more they were left to take new incarnations: no safety check failed, and 25 seeds made no progress, since the oracle had not counted those disks as lost. With them counted, 300 passed. So a move without the command costs a group as much as a lost disk.
+
 **Cost.** Two fsyncs at each start. A move to another file system without `thistle node moved` costs a new incarnation, and three at once in one group stall it until one is given that command.

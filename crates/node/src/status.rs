@@ -160,7 +160,8 @@ impl Status {
                 || cell.members.iter().filter(is_missing).count() > shared.network.quorum().faults()
         };
         let stalled: Vec<_> = cells.iter().filter(is_stalled).collect();
-        let awaits_old_disk = !stalled.is_empty() && duties.awaits_old_disk(shared);
+        let is_short = shared.roster().live().len() < shared.network.quorum().size();
+        let awaits_old_disk = (is_short || !stalled.is_empty()) && duties.awaits_old_disk(shared);
         // Room on its machine would not bring it back.
         let gives_way_to = if awaits_old_disk { &[] } else { duties.gives_way_to() };
         let stall =
