@@ -113,6 +113,9 @@ pub struct Status {
     /// Its store is empty or old, and a stalled cell needs the one that it had before.
     #[serde(default)]
     pub awaits_old_disk: bool,
+    /// Its store is a copy, which it takes for an old one.
+    #[serde(default)]
+    pub is_on_copy: bool,
     /// Its former cells that it has yet to hand over.
     pub unreleased: usize,
     /// All of those cells.
@@ -157,7 +160,8 @@ impl Status {
                 || cell.members.iter().filter(is_missing).count() > shared.network.quorum().faults()
         };
         let stalled: Vec<_> = cells.iter().filter(is_stalled).collect();
-        let awaits_old_disk = !stalled.is_empty() && duties.awaits_old_disk(shared);
+        let is_short = shared.roster().live().len() < shared.network.quorum().size();
+        let awaits_old_disk = (is_short || !stalled.is_empty()) && duties.awaits_old_disk(shared);
         // Room on its machine would not bring it back.
         let gives_way_to = if awaits_old_disk { &[] } else { duties.gives_way_to() };
         let stall =
@@ -183,6 +187,7 @@ impl Status {
             unsealed: count(CellState::Sealing) + count(CellState::Stalled),
             stalled: stalled.into_iter().map(stall).collect(),
             awaits_old_disk,
+            is_on_copy: shared.membership.is_provisional(),
             unreleased: count(CellState::Releasing),
             crowded: Crowding::of(shared, &cells),
             gives_way_to: gives_way_to.to_vec(),

@@ -1,5 +1,6 @@
 //! `payout`: reads a file, has the wallet pay each of its rows once, and prints the results.
 
+mod form;
 mod numbers;
 mod results;
 pub mod sheet;
