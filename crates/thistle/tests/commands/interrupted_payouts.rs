@@ -218,9 +218,10 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }
 
-/// Kills Alice's payout as soon as it has an order on disk.
+/// Kills Alice's payout as soon as it has an order on disk. A run that finds its rows booked makes fewer
+/// syncs before that, so each round starts from the first.
 pub fn leave_waiting(folder: &Folder, arguments: &str) {
-    assert!((1..MAX_SYNCS).any(|sync| {
+    assert!((1..MAX_SYNCS).flat_map(|last| 1..=last).any(|sync| {
         interrupt(folder, arguments, Signal::KILL, sync).unwrap().wait().unwrap();
         folder.run("wallet --dir alice history").contains("waiting")
     }));
