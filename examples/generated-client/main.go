@@ -41,8 +41,16 @@ func main() {
 	payment := thistle.NewPaymentTerms("order-17", bill.GetUri(), bill.GetAmount())
 	receipt := must(payer.SendPayment(ctx).PaymentTerms(*payment).Execute())
 
-	event := must(shop.ListEvents(ctx).After(cursor).Wait(30).Execute()).Events[0]
-	fmt.Println("completes:", event.GetCompletesInvoice(), event.GetInvoice().Received)
+	for isPaid := false; !isPaid; {
+		page := must(shop.ListEvents(ctx).After(cursor).Wait(30).Execute())
+		cursor = page.Next
+		for _, event := range page.Events {
+			if event.GetCompletesInvoice() {
+				isPaid = true
+				fmt.Println("completes:", isPaid, event.GetInvoice().Received)
+			}
+		}
+	}
 	paid := must(shop.ListInvoices(ctx).Status(thistle.PAID).Execute())
 	fmt.Println("paid:", paid.Invoices[0].Reference)
 

@@ -55,12 +55,11 @@ pub(crate) fn router(shop: Shop) -> Router {
 
 async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {
     let complete = shop.has_all_payments().await? && !shop.copied.borrow().holds_back;
-    let unlogged = shop.wallet.ask(Wallet::unlogged_payments).await??;
     let cursors = *shop.clerk.cursors.borrow();
     let webhook = shop
         .webhook_error
         .map(|error| json!({ "delivered": cursors.delivered, "error": *error.borrow() }));
-    Ok(Json(json!({
+    let mut status = json!({
         "network": shop.network,
         "address": shop.address,
         "access": if access == Access::Full { "full" } else { "receive" },
@@ -68,10 +67,15 @@ async fn status(access: Access, State(shop): State<Shop>) -> Result<Json<Value>,
         "run": hex::encode(shop.nonce),
         "last_event": cursors.last_event,
         "complete": complete,
-        "unlogged_payments": unlogged,
-        "needs_sync": unlogged >= SYNC_DUE_PAYMENTS,
         "webhook": webhook,
-    })))
+    });
+    // Generated clients refuse fields that they do not know, so no other server shows these.
+    if shop.is_watch_only {
+        let unlogged = shop.wallet.ask(Wallet::unlogged_payments).await??;
+        status["unlogged_payments"] = unlogged.into();
+        status["needs_sync"] = (unlogged >= SYNC_DUE_PAYMENTS).into();
+    }
+    Ok(Json(status))
 }
 
 async fn balance(_: Owner, State(shop): State<Shop>) -> Result<Json<Value>, Failure> {

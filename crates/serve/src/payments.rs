@@ -189,9 +189,7 @@ pub(crate) async fn find(
 ) -> Result<Json<Value>, Failure> {
     let id = name.text.clone();
     let found = shop.wallet.run(async move |wallet, client| look_up(&wallet, &client, &id).await);
-    let paid = name.vet(&shop, found.await?).await?;
-    let _ = shop.wallet.await_archive().await;
-    Ok(paid)
+    name.vet(&shop, found.await?).await
 }
 
 pub(crate) async fn cancel(

@@ -18,6 +18,7 @@ mod orders;
 mod paying;
 mod payouts;
 mod recovery;
+mod reposts;
 mod restoring;
 mod storm;
 mod town;

@@ -153,7 +153,7 @@ fn a_sent_event_names_its_payment_at_every_copy() {
     const EACH: u64 = 20;
     let market = Market::open(None);
     let to = address(&market.shop);
-    market.pay("archives the coin", &to, 1, "");
+    market.pay("logs the coin", &to, 1, "");
     let second = market.restore(0, "second");
     let copies = [&market.customer.full, &second.full];
     thread::scope(|scope| {

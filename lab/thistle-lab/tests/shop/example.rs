@@ -33,7 +33,7 @@ fn the_example_bills_and_refunds_once_though_it_is_run_twice() {
         rest
     };
     assert_eq!(run(true), run(false));
-    assert_eq!(market.events(shop, 2).len(), 2);
+    assert_eq!(market.events(shop, 3).len(), 3);
     market.await_balance(&market.customer, FORTUNE);
 }
 

@@ -1,164 +1,218 @@
-//! What the API says while a cell is stalled.
+//! What a shop's servers do while a cell that holds its log is stalled.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use thistle_bench::Served;
-use thistle_crypto::PublicKey;
+use thistle_crypto::{PublicKey, SecretKey};
+use thistle_fleet::Side;
 use thistle_history::FaultKind;
-use thistle_money::{Address, WalletKeys};
+use thistle_money::{Address, Amount, WalletKeys};
 use thistle_protocol::position_of;
 
-use crate::market::{Market, address, assert_fails};
+use crate::market::{FORTUNE, Market, address, assert_fails, copy_folder};
 
-/// More than any wallet here writes.
-const PAGES: u64 = 12;
-
-/// Where [`records_of`] has the first page with records. A new server's very first page only takes a lease.
-const FIRST_PAGE: usize = 2;
-
-/// The addresses of a wallet's inbox, and then of its archive's places.
-fn records_of(market: &Market, wallet: u8) -> Vec<Address> {
-    let (keys, network) = (
-        WalletKeys::from_seed(&thistle_bench::Served::seed(wallet).0),
-        market.fleet.network().id(),
-    );
-    let page = |number: u64| {
-        let tweak = keys.view().derive("thistle/lasting-slot", &(network, (1u8, number)));
-        keys.secret_of(0, &tweak).public()
-    };
-    let inbox = keys.view().address(network).inbox_key();
-    [inbox].into_iter().chain((0..PAGES).map(page)).map(|key| Address::of(&key)).collect()
+fn homes(market: &Market, wallet: u8) -> [Address; 3] {
+    let view = WalletKeys::from_seed(&Served::seed(wallet).0).view().clone();
+    let secret = view.derive("thistle/log", &market.fleet.network().id());
+    thistle_log::Keys { secret, owner: view.public().spend, signer: None }.homes()
 }
 
-/// Two wallets, and three nodes whose loss stalls only the first page of one and the inbox of the other.
-fn scene(market: &Market) -> (u8, u8, Vec<PublicKey>) {
+/// The inbox and its spare.
+fn inboxes(market: &Market, wallet: u8) -> [Address; 2] {
+    let keys = WalletKeys::from_seed(&Served::seed(wallet).0);
+    let inbox = keys.view().address(market.fleet.network().id()).inbox_key();
+    [inbox, thistle_client::spare_inbox(&inbox).1].map(|key| Address::of(&key))
+}
+
+/// Three nodes of the group of an address.
+fn three_at(market: &Market, address: Address) -> Vec<PublicKey> {
+    let group = market.fleet.roster().group(position_of(&address));
+    group.members()[..3].iter().map(|seat| seat.key).collect()
+}
+
+fn count_stalled(market: &Market, addresses: &[Address], lost: &[PublicKey]) -> usize {
     let roster = market.fleet.roster();
-    let group = |address: Address| roster.group(position_of(&address));
-    let hit = |wallet, lost: &[PublicKey]| -> Vec<usize> {
-        let is_hit = |address| lost.iter().all(|node| group(address).contains(node));
-        let records = records_of(market, wallet).into_iter().enumerate();
-        records.filter_map(|(at, address)| is_hit(address).then_some(at)).collect()
+    let is_stalled = |address: &&Address| {
+        let group = roster.group(position_of(address));
+        lost.iter().filter(|node| group.contains(node)).count() >= 3
     };
-    let scene = (2..=u8::MAX).find_map(|paged| {
-        let members = group(records_of(market, paged)[FIRST_PAGE]);
-        let lost = Vec::from_iter(members.members()[..3].iter().map(|seat| seat.key));
-        let boxed = (2..=u8::MAX).find(|wallet| hit(*wallet, &lost) == [0])?;
-        (hit(paged, &lost) == [FIRST_PAGE]).then_some((paged, boxed, lost))
+    addresses.iter().filter(is_stalled).count()
+}
+
+/// A wallet, and for two of its homes three nodes whose loss stalls that one. Even together they spare its
+/// inboxes, its third home and the customer's first coin, and the first three spare the customer's log.
+fn scene(market: &Market) -> (u8, [Vec<PublicKey>; 2]) {
+    let genesis = Served::genesis_outputs(&[Amount(FORTUNE)])[0].key.address();
+    let scenes =
+        (2..=u8::MAX).flat_map(|wallet| [[0, 1], [1, 2], [2, 0]].map(|pair| (wallet, pair)));
+    let mut scenes = scenes.filter_map(|(wallet, pair)| {
+        let own = homes(market, wallet);
+        let lost = pair.map(|home| three_at(market, own[home]));
+        let both = lost.concat();
+        let spared = [&inboxes(market, wallet)[..], &[genesis]].concat();
+        (lost.iter().all(|three| count_stalled(market, &own, three) == 1)
+            && count_stalled(market, &own, &both) == 2
+            && count_stalled(market, &spared, &both) == 0
+            && count_stalled(market, &homes(market, 0), &both) <= 1)
+            .then_some((wallet, lost))
     });
-    scene.unwrap()
+    scenes.next().unwrap()
+}
+
+/// Waits until the nodes list a stalled cell at so many of a wallet's homes, and `hearers` have heard.
+fn await_listing(market: &Market, wallet: u8, count: usize, hearers: &[&Served]) {
+    let ((mut driver, mut host), homes) =
+        (market.fleet.connect(Side::Main).unwrap(), homes(market, wallet));
+    market.wait_until("the cells are listed", || {
+        let client = host.client().with_patience(Duration::from_secs(1));
+        let key = SecretKey::from_seed(&client.random_bytes()).public();
+        let _ = driver.block_on(&mut host, client.peek(key)).unwrap();
+        homes.iter().filter(|home| client.holes().contains(home)).count() == count
+    });
+    hearers.iter().for_each(|served| drop(served.full.get("/v1/balance").unwrap()));
 }
 
 fn bill(served: &Served, reference: &str) -> Value {
-    served.full.post("/v1/invoices", &json!({ "reference": reference, "amount": 10 })).unwrap()
+    let terms = json!({ "reference": reference, "amount": 10 });
+    let invoice = served.full.post("/v1/invoices", &terms).unwrap();
+    assert!(invoice["backed_up"] == true && invoice["uri"].is_string(), "{invoice}");
+    invoice
+}
+
+fn pay(market: &Market, shop: &Served, reference: &str, amount: u64) {
+    let memo = format!("invoice:{reference}");
+    market.pay(&format!("{amount} for {reference}"), &address(shop), amount, &memo);
+}
+
+/// The id that completes each invoice, once `count` have one. It asks nothing that makes the server look.
+fn completions(market: &Market, served: &Served, count: usize) -> BTreeMap<String, Value> {
+    let mut found = Vec::new();
+    market.wait_until("the invoices are completed", || {
+        let events = served.full.get("/v1/events").unwrap()["events"].take();
+        let events = events.as_array().unwrap().iter().filter(|it| it["completes_invoice"] == true);
+        found = events.map(|it| (it["memo"].to_string(), it["id"].clone())).collect();
+        found.len() >= count
+    });
+    let by_memo = BTreeMap::from_iter(found.clone());
+    assert_eq!((found.len(), by_memo.len()), (count, count), "one is completed again: {found:?}");
+    by_memo
+}
+
+fn status(market: &Market, served: &Served, reference: &str) -> Value {
+    let mut invoice = Value::Null;
+    market.wait_until("the status is known", || {
+        invoice = served.full.get(&format!("/v1/invoices/{reference}")).unwrap();
+        invoice["status"] != "unknown"
+    });
+    invoice["status"].take()
 }
 
 #[test]
-fn a_server_that_is_restored_beside_hidden_terms_completes_their_invoice_with_the_same_event() {
+fn beside_a_stalled_home_every_server_bills_and_tells_of_each_sale_whatever_it_has_been_through() {
     let market = Market::with_nodes(30, None);
-    let (paged, _, lost) = scene(&market);
-    let first = market.restore(paged, "first");
-    let invoice = bill(&first, "old");
-    market.pay("old", &invoice["address"], 10, "invoice:old");
-    let told = market.events(&first.full, 1);
-    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
-
-    let restored = market.restore(paged, "restored");
-    market.wait_until("the restored server has the payment, and lacks the terms", || {
-        let balance = restored.full.get("/v1/balance").unwrap();
-        balance["has_stalled_records"] == true
-            && ["spendable", "frozen"].iter().any(|part| balance[part] == 10)
-    });
-    market.fleet.strike(FaultKind::Restart, &lost).unwrap();
-    market.wait_until("the invoice is paid", || {
-        restored.full.call("/v1/invoices/old", None).unwrap().1["status"] == "paid"
-    });
-    assert_eq!(market.events(&restored.full, 1), told);
-}
-
-/// The invoice, if the server has it.
-fn find(served: &Served, reference: &str) -> Value {
-    served.full.call(&format!("/v1/invoices/{reference}"), None).unwrap().1
-}
-
-#[test]
-fn a_server_that_is_restored_beside_a_hidden_part_completes_its_invoice_with_the_same_event() {
-    let market = Market::with_nodes(30, None);
-    let (paged, _, lost) = scene(&market);
-    let first = market.restore(paged, "first");
-    market.pay("early part", &address(&first), 4, "invoice:a");
+    let (wallet, [lost, _]) = scene(&market);
+    let mut first = market.restore(wallet, "seller/first");
+    pay(&market, &first, "parts", 4);
     market.events(&first.full, 1);
-    bill(&first, "a");
-    market.pay("rest", &address(&first), 6, "invoice:a");
-    let told = market.events(&first.full, 3);
-    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
-
-    let restored = market.restore(paged, "restored");
-    market.wait_until("it has the second part", || {
-        find(&restored, "a")["received"].as_u64() >= Some(6)
-    });
-    market.fleet.strike(FaultKind::Restart, &lost).unwrap();
-    market.wait_until("the invoice is paid", || find(&restored, "a")["status"] == "paid");
-    assert_eq!(market.events(&restored.full, 2).last(), told.last(), "another event completes it");
-    assert_eq!(market.events(&restored.full, 3), told);
-}
-
-#[test]
-fn a_store_that_is_rebuilt_beside_hidden_terms_has_no_copy_complete_their_invoice_again() {
-    let market = Market::with_nodes(30, None);
-    let (paged, _, lost) = scene(&market);
-    let mut first = market.restore(paged, "seller/first");
-    let invoice = bill(&first, "old");
-    market.pay("old", &invoice["address"], 10, "invoice:old");
-    let told = market.events(&first.full, 1);
+    for reference in ["parts", "old", "unpaid"] {
+        bill(&first, reference);
+    }
+    pay(&market, &first, "old", 10);
+    let before = completions(&market, &first, 1);
+    // What a kill would leave.
+    let folder = market.shop_folder();
+    copy_folder(&folder.join("first"), &folder.join("killed"));
     first.stop().unwrap();
-    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
-    std::fs::remove_dir_all(market.shop_folder().join("first/store")).unwrap();
+    let mut first = market.restore(wallet, "seller/first");
 
-    let rebuilt = market.restore(paged, "seller/first");
-    market
-        .wait_until("the terms are archived again", || find(&rebuilt, "old")["backed_up"] == true);
-    let restored = market.restore(paged, "restored");
-    market.wait_until("the invoice is paid", || find(&restored, "old")["status"] == "paid");
-    for copy in [&restored, &rebuilt] {
-        assert_eq!(market.events(&copy.full, 1), told, "it is completed again");
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    // Its first write since a clean restart comes before the cell is listed, and so does another restart.
+    bill(&first, "early");
+    first.stop().unwrap();
+    std::fs::remove_dir_all(folder.join("first/store")).unwrap();
+    let copies = ["seller/first", "seller/killed", "restored"].map(|it| market.restore(wallet, it));
+    await_listing(&market, wallet, 1, &[&market.customer]);
+    pay(&market, &copies[0], "parts", 6);
+    pay(&market, &copies[0], "early", 10);
+    for (number, copy) in copies.iter().enumerate() {
+        bill(copy, &number.to_string());
+        pay(&market, copy, &number.to_string(), 10);
     }
+    let told = completions(&market, &copies[0], 6);
+    assert!(before.iter().all(|(memo, id)| told[memo] == *id), "another event completes it");
+    for copy in &copies {
+        assert_eq!(completions(&market, copy, 6), told);
+        assert_eq!(status(&market, copy, "unpaid"), "open");
+        assert_fails(&copy.full, "/v1/invoices/never", None, 404, "no invoice");
+        market
+            .wait_until("it has all", || copy.full.get("/v1/status").unwrap()["complete"] == true);
+    }
+
     market.fleet.strike(FaultKind::Restart, &lost).unwrap();
-    for copy in [&restored, &rebuilt] {
-        market.wait_until("it has read the page", || {
-            copy.full.get("/v1/status").unwrap()["complete"] == true
-        });
-        assert_eq!(market.events(&copy.full, 1), told, "it is completed again");
+    market.wait_until("the fleet has settled", || market.fleet.is_settled());
+    for copy in &copies {
+        assert_eq!(status(&market, copy, "unpaid"), "open");
+        assert_eq!(completions(&market, copy, 6), told);
     }
 }
 
 #[test]
-fn a_page_in_a_hole_makes_invoices_and_proofs_unknown_and_an_inbox_in_one_does_not() {
+fn a_standby_that_was_away_for_one_stall_denies_no_invoice_in_the_next() {
     let market = Market::with_nodes(30, None);
-    let (paged, boxed, lost) = scene(&market);
-    let writer = market.restore(paged, "writer");
-    bill(&writer, "hidden");
-    let mut payment = market.pay("any", &address(&market.shop), 1, "");
-    let proof = format!("/v1/proofs/{}", payment["keys"][0].take().as_str().unwrap());
-    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    let (wallet, [first_lost, second_lost]) = scene(&market);
+    let mut standby = market.restore(wallet, "standby");
+    bill(&standby, "before");
+    standby.stop().unwrap();
+    let mut first = market.restore(wallet, "first");
+    market.fleet.strike(FaultKind::Kill, &first_lost).unwrap();
+    let made = bill(&first, "during");
+    first.stop().unwrap();
+    market.fleet.strike(FaultKind::Restart, &first_lost).unwrap();
+    market.wait_until("the fleet has settled", || market.fleet.is_settled());
 
-    let (reader, boxed) = (market.restore(paged, "reader"), market.restore(boxed, "boxed"));
-    for served in [&reader, &boxed] {
-        market.wait_until("the hole is listed", || {
-            served.full.get("/v1/balance").unwrap()["has_stalled_records"] == true
-        });
+    market.fleet.strike(FaultKind::Kill, &second_lost).unwrap();
+    let standby = market.restore(wallet, "standby");
+    bill(&standby, "after");
+    let other_terms = json!({ "reference": "during", "amount": 11 });
+    for copy in [&standby, &market.restore(wallet, "restored")] {
+        let found = copy.full.get("/v1/invoices/during").unwrap();
+        assert_eq!(found["created_unix_ms"], made["created_unix_ms"]);
+        assert_fails(
+            &copy.full,
+            "/v1/invoices",
+            Some(other_terms.clone()),
+            409,
+            "for 10 base units",
+        );
     }
-    let new = bill(&reader, "new");
-    assert!(new["backed_up"] == true && new["uri"].is_string(), "{new}");
-    for path in ["/v1/invoices/hidden", "/v1/invoices?after=hidden", &proof] {
-        assert_fails(&reader.full, path, None, 503, "stalled cell");
+}
+
+#[test]
+fn with_two_homes_stalled_a_server_tells_of_sales_and_says_that_all_else_is_unknown() {
+    let market = Market::with_nodes(30, None);
+    let (wallet, lost) = scene(&market);
+    let shop = market.restore(wallet, "shop");
+    for reference in ["sold", "unpaid"] {
+        bill(&shop, reference);
+    }
+    market.fleet.strike(FaultKind::Kill, &lost.concat()).unwrap();
+    await_listing(&market, wallet, 2, &[&market.customer, &shop]);
+    pay(&market, &shop, "sold", 10);
+    let told = completions(&market, &shop, 1);
+    assert_eq!(status(&market, &shop, "sold"), "paid");
+    assert_eq!(shop.full.get("/v1/invoices/unpaid").unwrap()["status"], "unknown");
+    let proof = format!("/v1/proofs/{}", SecretKey::from_seed(&[1; 32]).public());
+    for path in ["/v1/invoices/never", "/v1/invoices?after=never", &proof] {
+        assert_eq!(shop.full.call(path, None).unwrap().0, 503, "{path}");
     }
     for path in ["/v1/balance", "/v1/status", "/v1/invoices"] {
-        assert_eq!(reader.full.get(path).unwrap()["complete"], false, "{path}");
+        assert_eq!(shop.full.get(path).unwrap()["complete"], false, "{path}");
     }
-    for served in [&writer, &boxed] {
-        assert_fails(&served.full, "/v1/invoices/never", None, 404, "no invoice");
-        assert_fails(&served.full, &proof, None, 404, "no payment");
-    }
-    market.wait_until("the writer is sure of the other's invoice", || {
-        writer.full.get("/v1/invoices/new").unwrap()["status"] == "open"
-    });
+
+    market.fleet.strike(FaultKind::Restart, &lost.concat()).unwrap();
+    assert_eq!(status(&market, &shop, "unpaid"), "open");
+    assert_fails(&shop.full, &proof, None, 404, "no payment");
+    assert_eq!(completions(&market, &market.restore(wallet, "restored"), 1), told);
 }

@@ -1,46 +1,35 @@
-//! What a server says of a payment that another copy made, and has not archived.
+//! What a server says of a payment that another copy made before it lost its disk.
 
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use thistle_bench::Served;
 use thistle_embed::local::unix_ms;
 use thistle_fleet::Side;
 use thistle_money::Amount;
 use thistle_store::MemoryStore;
 use thistle_wallet::{Clock, Config, Payment, Receipt, Wallet};
 
-use crate::market::{LIMIT, Market, address};
+use crate::market::{Market, address};
 
-/// Runs `work` in a copy of the shop's wallet, which does nothing more until it is run again.
-fn run_copy<T>(market: &Market, disk: &MemoryStore, work: impl AsyncFnOnce(&Wallet) -> T) -> T {
-    let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
-    let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
-    let wallet = Wallet::open(
-        host.client(),
-        Box::new(disk.clone()),
-        &thistle_bench::Served::seed(1),
-        config,
-    );
-    let wallet = wallet.unwrap();
-    let result = driver.block_on(&mut host, work(&wallet)).unwrap();
-    wallet.flush().unwrap();
-    wallet.close();
-    result
-}
-
-/// A copy pays the id "w" while the shop is stopped. Only `disk` then says to whom.
-fn pay_unarchived(disk: &MemoryStore) -> (Market, Receipt) {
+/// A copy pays the id "w" while the shop is stopped, and is gone with its disk at once.
+fn pay_and_vanish() -> (Market, Receipt) {
     let mut market = Market::open(None);
     let to = address(&market.customer).as_str().unwrap().parse().unwrap();
     market.pay("deposit", &address(&market.shop), 20, "");
     market.await_balance(&market.shop, 20);
     let mut receipt = None;
     market.reopen_shop(None, |market| {
-        receipt = Some(run_copy(market, disk, async |wallet| {
+        let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
+        let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
+        let disk = Box::new(MemoryStore::new());
+        let wallet = Wallet::open(host.client(), disk, &Served::seed(1), config).unwrap();
+        let pay = async {
             wallet.sync().await.unwrap();
-            let payment = Payment { id: Some("w".into()), ..Payment::to(to, Amount(7)) };
-            wallet.send(payment).await.unwrap()
-        }));
+            wallet.send(Payment { id: Some("w".into()), ..Payment::to(to, Amount(7)) }).await
+        };
+        receipt = Some(driver.block_on(&mut host, pay).unwrap().unwrap());
+        wallet.close();
     });
     market.await_balance(&market.shop, 13);
     (market, receipt.unwrap())
@@ -48,7 +37,7 @@ fn pay_unarchived(disk: &MemoryStore) -> (Market, Receipt) {
 
 #[test]
 fn an_id_whose_payer_lost_its_disk_is_told_as_paid() {
-    let (market, Receipt { transaction, outputs, .. }) = pay_unarchived(&MemoryStore::new());
+    let (market, Receipt { transaction, outputs, .. }) = pay_and_vanish();
     let mut answer = (0, Value::Null);
     let is_known = |_: &_| {
         answer = market.shop.full.call("/v1/payments/w", None).unwrap();
@@ -62,27 +51,14 @@ fn an_id_whose_payer_lost_its_disk_is_told_as_paid() {
 }
 
 #[test]
-fn a_payment_that_is_archived_minutes_late_is_named_by_an_event() {
-    let disk = MemoryStore::new();
-    let (market, _) = pay_unarchived(&disk);
-    let api = &market.shop.full;
-    let has_event = |_: &_| api.get("/v1/status").unwrap()["last_event"] == 2;
-    market.fleet.wait_until(Duration::from_secs(300), "it has an event", has_event).unwrap();
-    run_copy(&market, &disk, async |wallet| wallet.sync().await.unwrap());
-    let is_named = |_: &_| market.events(api, 2).iter().any(|event| event["payment_id"] == "w");
-    let named = market.fleet.wait_until(Duration::from_secs(15), "it is named", is_named);
-    named.expect("no event names it");
-    let events = market.events(api, 3);
-    let told = |event: &Value| json!([event["type"], event["amount"], event["key"]]);
-    let key = &events[1]["key"];
-    assert_eq!(
-        Vec::from_iter(events[1..].iter().map(told)),
-        [json!(["sent", 7, key]), json!(["named", 0, key])]
-    );
-    // A shop that changes copies skips the restored one's `sent`, which has the payee.
-    let restored = market.restore_shop("restored");
-    let has_name =
-        |_: &_| market.events(&restored.full, 2).iter().any(|it| it["id"] == events[2]["id"]);
-    let named = market.fleet.wait_until(LIMIT, "the restored copy names it", has_name);
-    named.expect("another copy has no `named` event");
+fn the_one_event_of_a_payment_whose_payer_lost_its_disk_names_it_at_every_copy() {
+    let (market, Receipt { outputs, .. }) = pay_and_vanish();
+    let to = address(&market.customer);
+    for copy in [&market.shop, &market.restore_shop("restored")] {
+        market.await_balance(copy, 13);
+        let told =
+            |it: &Value| json!([it["type"], it["amount"], it["key"], it["payment_id"], it["to"]]);
+        let events = Vec::from_iter(market.events(&copy.full, 2)[1..].iter().map(told));
+        assert_eq!(events, [json!(["sent", 7, outputs[0].key, "w", to])]);
+    }
 }
