@@ -122,7 +122,8 @@ impl Scene {
                 _ => recipient.address(),
             };
             self.addresses.push(address);
-            let mut payment = Payment::to(address, Amount::TOKEN);
+            // More than any earlier round brought, so that it needs change.
+            let mut payment = Payment::to(address, Amount(Amount::TOKEN.0 + round));
             payment.id = round.is_multiple_of(2).then(|| format!("{PAYMENT_ID}{round}"));
             payment.recipients[0].memo = MEMO.to_owned();
             let (id, wallet) = self.wallets[payer].clone();

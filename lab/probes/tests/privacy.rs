@@ -132,7 +132,8 @@ fn a_wallet_does_not_put_the_payment_before_or_after_its_change_by_habit() {
     let scene = Scene::play();
     let (mut first, mut last, mut payments) = (0, 0, 0);
     for outputs in transactions(&scene).values().map(|transaction| transaction.outputs()) {
-        let paid = outputs.iter().position(|output| output.amount == Amount::TOKEN);
+        let paid =
+            outputs.iter().position(|output| output.amount.0 / 1000 == Amount::TOKEN.0 / 1000);
         if let (Some(position), true) = (paid, outputs.len() > 1) {
             payments += 1;
             first += usize::from(position == 0);

@@ -2,6 +2,7 @@
 
 use thistle_daemon::NodeDirectory;
 use thistle_program::files::read_network;
+use thistle_runtime::WIRE_VERSION;
 
 use crate::foreigner::Foreigner;
 use crate::untold::outage;
@@ -15,7 +16,7 @@ fn a_send_that_meets_older_nodes_says_that_it_may_still_be_paid() {
         let older = Foreigner::new(node.secret().clone(), node.peer().address);
         assert_eq!(older.peer(), node.peer());
         // The command need not ask every node.
-        std::thread::spawn(move || older.answer(4, 3, network));
+        std::thread::spawn(move || older.answer(WIRE_VERSION, 3, network));
     }
     let told = folder.output(&format!("wallet --dir alice send {bob} 1 --id rent")).stderr;
     let told = String::from_utf8(told).unwrap();

@@ -168,7 +168,7 @@ impl<'a> Run<'a> {
         let mut attempt = || {
             let (args, client) = (self.args, self.session.client());
             let in_time = || args.patience.for_payment();
-            let late = || anyhow!("too few nodes answered in time");
+            let late = || anyhow!("too few nodes answered within --timeout");
             if args.waive_old_records {
                 let wallet = self.session.wallet.clone();
                 let waived = client.timeout(in_time(), wallet.waive_old_doubts());
