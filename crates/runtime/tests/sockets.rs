@@ -233,7 +233,7 @@ fn foreigner() -> Foreigner {
 
 #[test]
 fn a_client_names_an_older_or_newer_network_but_not_on_the_word_of_one_liar() {
-    for (heard, version, count) in [(1, 1, 2), (2, 2, 2), (4, 3, 2), (4, 5, 2), (4, 5, 1)] {
+    for (heard, version, count) in [(1, 1, 2), (2, 2, 2), (5, 4, 2), (5, 6, 2), (5, 6, 1)] {
         let seeds = [(); 4].map(|()| foreigner());
         let network = network_of(seeds.iter().map(Foreigner::peer).collect());
         let (mut driver, mut host) = Driver::host(&network).unwrap();
@@ -263,5 +263,5 @@ fn a_node_names_a_member_of_another_version_and_only_counts_a_stranger() {
     server.turn_until(|server| server.driver.statistics().datagrams_foreign == 2);
     assert_eq!(server.driver.foreign_peers(), [(member.peer(), 2)]);
     let mut answer = [0; 100];
-    assert_eq!((stranger.socket.recv(&mut answer).unwrap(), answer[0]), (65, 4));
+    assert_eq!((stranger.socket.recv(&mut answer).unwrap(), answer[0]), (65, 5));
 }

@@ -20,7 +20,7 @@ pub const MEMO: &str = "for the thistledown mattress";
 pub const PAYMENT_ID: &str = "invoice-number-";
 
 const FUNDS: Amount = Amount(1_000_000_000);
-const ROUNDS: u64 = 8;
+const ROUNDS: u64 = 12;
 
 /// Given a message that was sent, makes another for its sender to send too.
 pub type Forger = Box<dyn FnMut(&World, &Envelope) -> Option<Message>>;
