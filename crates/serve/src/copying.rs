@@ -1,6 +1,7 @@
 //! Keeping the books in step with the wallet: its history, and the terms that its log has.
 //!
-//! Each run goes through the wallet from its start, since its store may have been rebuilt.
+//! A run goes on from a bookmark that both share. Without one, as when either was rebuilt or comes from an
+//! older backup, it goes through the wallet from its start.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,7 +14,9 @@ use futures_util::future::try_join3;
 use thistle_client::Client;
 use thistle_client::sync::Notify;
 use thistle_store::StoreError;
-use thistle_wallet::{Attachment, COMPLETED_PREFIX, Entry, Kind, Past, Terms, Wallet, WalletError};
+use thistle_wallet::{
+    Attachment, Bookmark, COMPLETED_PREFIX, Entry, Kind, Past, Terms, Wallet, WalletError,
+};
 use tokio::sync::watch;
 
 use crate::books::Books;
@@ -44,6 +47,7 @@ enum Step {
     Record(Entry, Past),
     Name(Entry),
     Adopt(String, Terms, Past),
+    Mark(Bookmark),
 }
 
 pub(crate) struct Copier<'a> {
@@ -94,6 +98,7 @@ impl<'a> Copier<'a> {
             for step in steps {
                 match step {
                     Step::Record(entry, past) => holds_back |= !books.record(entry, past)?,
+                    Step::Mark(bookmark) => books.set_bookmark(bookmark),
                     Step::Name(entry) => books.record_name(entry)?,
                     Step::Adopt(reference, terms, past) => {
                         books.adopt(&reference, terms, past, unix_ms())?
@@ -106,7 +111,11 @@ impl<'a> Copier<'a> {
     }
 
     async fn follow(&self) -> Result<Infallible> {
-        let (wallet, mut at) = (self.wallet, Copied::default());
+        let (wallet, run) = (self.wallet, self.client.random_bytes());
+        let Bookmark { last_entry, last_attachment, .. } =
+            self.ask(|books| books.bookmark()).await?.shared_with(wallet.bookmark()?);
+        let mut at = Copied { last_entry, last_attachment, holds_back: false };
+        let mut first_unnamed = u64::MAX;
         let mut old_gaps = wallet.old_gaps()?;
         // Payments for invoices that another copy may have made since the last reading. No other waits for them.
         let mut unbilled = VecDeque::<Entry>::new();
@@ -125,6 +134,9 @@ impl<'a> Copier<'a> {
                 // Only a payment that is on the wallet's disk counts: no inbox need have its note.
                 for entry in wallet.history(at.last_entry, RECORDS_PER_COPY)? {
                     at.last_entry = entry.sequence;
+                    if matches!(entry.kind, Kind::Sent { to: None, id: None, .. }) {
+                        first_unnamed = first_unnamed.min(entry.sequence);
+                    }
                     if self.is_unbilled(&entry)? {
                         unbilled.push_back(entry);
                         self.lacks_terms.notify_all();
@@ -134,8 +146,20 @@ impl<'a> Copier<'a> {
                 }
                 self.take_entries(entries, &mut steps)?;
             }
-            at.holds_back |= !steps.is_empty() && self.copy(steps).await?;
             let last_entry = unbilled.front().map_or(at.last_entry, |first| first.sequence - 1);
+            if !steps.is_empty() {
+                // The next run looks again at whatever an old page or a lost plan may yet tell more of.
+                let (last_entry, last_attachment) = match old_gaps {
+                    0 => (last_entry.min(first_unnamed - 1), at.last_attachment),
+                    _ => (0, 0),
+                };
+                let bookmark = Bookmark { run, last_entry, last_attachment };
+                steps.push(Step::Mark(bookmark));
+                at.holds_back |= self.copy(steps).await?;
+                if !at.holds_back {
+                    wallet.set_bookmark(bookmark);
+                }
+            }
             self.copied.send_replace(Copied { last_entry, ..at });
 
             // News of an invoice's past may free events that wait, and an old page may name a payee.

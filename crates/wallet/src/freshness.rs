@@ -23,7 +23,8 @@ use crate::log::Interest;
 use crate::search::Search;
 use crate::{Balance, Wallet, WalletError};
 
-/// The pause after a look, and what each inbox and waiting note adds: callers can cost 500 reads a second.
+/// The pause after a look, and what each waiting note adds: strangers can cost 500 reads a second. Inboxes
+/// add nothing, since their number is limited, and a pause for each would outlast a caller's patience.
 const LOOK_GAP: Duration = Duration::from_millis(20);
 const LOOK_GAP_PER_ITEM: Duration = Duration::from_millis(2);
 /// So many add nothing to the pause.
@@ -250,17 +251,16 @@ impl Wallet {
         }
     }
 
-    /// Returns how many inboxes and waiting notes it has asked after.
+    /// Returns how many waiting notes it has asked after.
     async fn look_once(&self, scope: &Scope) -> Result<u64, WalletError> {
         let search = Search::new(self);
-        let inboxes = 2 * self.address_numbers()?.skip(1).len() as u64;
         Ok(match scope {
-            Scope::News => search.find_news(None, Interest::Receipts).await.map(|()| inboxes)?,
+            Scope::News => search.find_news(None, Interest::Receipts).await.map(|()| 0)?,
             Scope::Memo(memo) => search.find_receipts_with(memo).await? as u64,
-            Scope::Receipts => inboxes + search.find_receipts(Interest::Receipts).await? as u64,
+            Scope::Receipts => search.find_receipts(Interest::Receipts).await? as u64,
             Scope::Coins => {
                 let notes = search.find_receipts(Interest::Money).await?;
-                search.check_spending().await.map(|()| inboxes + notes as u64)?
+                search.check_spending().await.map(|()| notes as u64)?
             }
         })
     }

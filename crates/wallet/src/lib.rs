@@ -21,6 +21,7 @@
 mod addresses;
 mod attachments;
 mod balance;
+mod bookmark;
 mod books;
 mod choose;
 mod claim;
@@ -56,6 +57,7 @@ mod wallet;
 pub use addresses::MAX_ADDRESSES;
 pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
 pub use balance::Balance;
+pub use bookmark::Bookmark;
 pub use claim::treasury_delivery;
 pub use clock::Clock;
 pub use error::{InvalidPayment, SendError, WalletError};

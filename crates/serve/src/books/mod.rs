@@ -13,6 +13,7 @@ mod upgrades;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::WalletAddress;
 use thistle_store::{Store, StoreError, StoreExt, Table, decode};
+use thistle_wallet::Bookmark;
 
 pub(crate) use events::{History, Page, Stored};
 
@@ -79,6 +80,15 @@ impl Books {
 
     pub fn sync(&mut self) -> Result<(), StoreError> {
         if self.store.is_dirty() { self.store.sync() } else { Ok(()) }
+    }
+
+    /// How far into the wallet these books are.
+    pub fn bookmark(&self) -> Result<Bookmark, StoreError> {
+        Ok(self.store.load(HEAD, b"bookmark")?.unwrap_or_default())
+    }
+
+    pub fn set_bookmark(&mut self, bookmark: Bookmark) {
+        self.store.save(HEAD, b"bookmark", &bookmark);
     }
 
     pub fn move_cursors(&mut self, change: impl FnOnce(&mut Cursors)) {

@@ -13,6 +13,7 @@ mod freshness;
 mod handovers;
 mod hostile;
 mod junk;
+mod many_addresses;
 mod memos;
 mod orders;
 mod paying;

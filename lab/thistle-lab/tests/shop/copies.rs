@@ -6,7 +6,7 @@ use std::thread;
 use serde_json::{Value, json};
 use thistle_bench::{Api, Served};
 
-use crate::market::{Market, address};
+use crate::market::{Market, address, copy_folder};
 
 /// The events by id, once there are `count`, with what every copy says alike. Each has its own numbers, dates
 /// and running totals, and may have met another part of an invoice last.
@@ -130,6 +130,26 @@ fn a_watch_only_server_completes_its_own_invoice_under_the_id_that_a_copy_with_t
     bill(&market.shop.full, "a", 7);
     assert_eq!(by_id(&market, &market.shop.full, 2), told);
     market.wait_until("the payment is logged", || unlogged() == 0);
+}
+
+#[test]
+fn a_store_that_comes_back_from_a_backup_behind_its_books_loses_no_event() {
+    let mut market = Market::open(None);
+    let (to, store) = (address(&market.shop), market.shop_folder().join("store"));
+    let backup = market.shop_folder().join("backup");
+    market.pay("first", &to, 1, "");
+    market.events(&market.shop.full, 1);
+    market.reopen_shop(None, |_| copy_folder(&store, &backup));
+    market.pay("second", &to, 2, "");
+    market.events(&market.shop.full, 2);
+    market.reopen_shop(None, |market| {
+        market.pay("third", &to, 4, "");
+        std::fs::remove_dir_all(&store).unwrap();
+        copy_folder(&backup, &store);
+    });
+    market.await_balance(&market.shop, 7);
+    let amounts = market.events(&market.shop.full, 3).into_iter().map(|mut it| it["amount"].take());
+    assert_eq!(Value::from_iter(amounts), json!([1, 2, 4]));
 }
 
 #[test]
