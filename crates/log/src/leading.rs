@@ -20,18 +20,16 @@ use crate::turns::Bid;
 const CLOCK_GAP: Duration = Duration::from_millis(25);
 /// A copy that has been fetching pages for this long would only waste a turn.
 const FAR_BEHIND: Duration = Duration::from_secs(2);
+/// The client has paced its resends already, so this only keeps a quick failure from spinning.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const PIECES_AT_ONCE: usize = 16;
 
 impl Run<'_> {
     pub async fn keep_leading(&self) -> Error {
-        let mut backoff = self.client().backoff();
         loop {
             let bid = self.await_turn().await;
             let stop = match self.win(bid).await {
-                Ok(term) => {
-                    backoff = self.client().backoff();
-                    term.hold().await
-                }
+                Ok(term) => term.hold().await,
                 Err(stop) => stop,
             };
             match stop {
@@ -40,7 +38,7 @@ impl Run<'_> {
                 }
                 Stop::Failed(Error::Unavailable) => {
                     self.shared.confirms.answer(&Err(Error::Unavailable));
-                    backoff.wait().await;
+                    self.client().sleep(RETRY_PAUSE).await;
                 }
                 Stop::Failed(error) => return error,
             }
@@ -76,9 +74,9 @@ impl Run<'_> {
     }
 
     async fn win(&self, bid: Bid) -> Result<Term<'_>, Stop> {
+        self.save_bid(bid)?;
         let asked_at = self.folded();
         let head = self.homes.prepare(&self.client(), bid).await?;
-        self.last_bid.set(Some(bid));
         let open = self.catch_up(&head, asked_at).await?.ok_or(Stop::Outbid(bid))?;
         self.shared.outbox.borrow_mut().adopt(&open);
         Ok(Term::new(self, bid, head, open))

@@ -14,7 +14,7 @@ use crate::homes::Homes;
 use crate::log::Shared;
 use crate::storer::Storer;
 use crate::turns::{Bid, Turns};
-use crate::{Error, Halted, Owner};
+use crate::{Cursor, Error, Halted, Owner};
 
 pub(crate) struct Run<'a> {
     pub shared: &'a Shared,
@@ -23,8 +23,6 @@ pub(crate) struct Run<'a> {
     pub fetcher: Fetcher,
     pub storer: Storer,
     pub turns: RefCell<Turns>,
-    /// The last bid that won. It goes to disk with the next fold.
-    pub last_bid: Cell<Option<Bid>>,
     /// The copy wants a turn that another holds.
     pub is_waiting: Cell<bool>,
     pub catching_up: Semaphore,
@@ -43,7 +41,6 @@ impl<'a> Run<'a> {
             fetcher: Fetcher::new(),
             storer: Storer::new(),
             turns: Turns::new(owner.client().now(), owner.unix_ms(), last_bid).into(),
-            last_bid: last_bid.into(),
             is_waiting: Cell::new(false),
             catching_up: Semaphore::new(1),
             behind_since: Cell::new(None),
@@ -76,12 +73,22 @@ impl<'a> Run<'a> {
             cursor.folded = cursor.folded.after([&entry.item]);
             fresh.push(entry.into_bytes());
         }
-        cursor.last_bid = self.last_bid.get();
-        if cursor != *self.shared.cursor.borrow() {
-            self.owner.fold(start, &fresh, &cursor).map_err(|Halted| Error::Halted)?;
-            self.shared.cursor.replace(cursor);
+        if !fresh.is_empty() {
+            self.save(start, &fresh, cursor)?;
             self.shared.outbox.borrow_mut().end_decided(own);
         }
+        Ok(())
+    }
+
+    /// The next run in this folder will not wait for this bid, however this run ends.
+    pub fn save_bid(&self, bid: Bid) -> Result<(), Error> {
+        let cursor = Cursor { folded: self.folded(), last_bid: Some(bid) };
+        self.save(cursor.entries(), &[], cursor)
+    }
+
+    fn save(&self, first: u64, entries: &[Vec<u8>], cursor: Cursor) -> Result<(), Error> {
+        self.owner.fold(first, entries, &cursor).map_err(|Halted| Error::Halted)?;
+        self.shared.cursor.replace(cursor);
         Ok(())
     }
 }

@@ -21,6 +21,7 @@ const SLOWNESS: u32 = 3;
 /// doubles until a narrow link has time enough.
 const FIRST_PATIENCE: Duration = Duration::from_secs(15);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(240);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How many salts are drawn in search of slots outside the listed cells.
 const SALT_DRAWS: usize = 8;
 
@@ -33,7 +34,7 @@ impl Storer {
 
     /// Stores a value until a quorum has it, however long that takes. Another salt leads to other cells.
     pub async fn store(&self, client: Client, keys: &Keys, value: impl BorshSerialize) -> Name {
-        let (mut backoff, mut patience) = (client.backoff(), FIRST_PATIENCE);
+        let mut patience = FIRST_PATIENCE;
         loop {
             let room = self.0.enter(borsh::object_length(&value).unwrap_or(MAX_PAGE_BYTES)).await;
             let (name, places, plain) = draw(&client, keys, &value);
@@ -41,7 +42,7 @@ impl Storer {
                 return name;
             }
             patience = LONGEST_PATIENCE.min(patience * 2);
-            backoff.wait().await;
+            client.sleep(RETRY_PAUSE).await;
         }
     }
 }

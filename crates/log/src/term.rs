@@ -120,7 +120,7 @@ impl<'a> Term<'a> {
             self.open.entries.push(entry);
         }
         let now = client.now();
-        let dues = [self.cut_pages(now), self.send_head(now), self.rest(now)?, self.finish(now)];
+        let dues = [self.cut_pages(now), self.send_head(now), self.rest(now), self.finish(now)];
         let dues = dues.into_iter().chain([self.overdue_at().filter(|_| !is_overdue)]);
         let mut alarm = alarm(&client, dues.flatten().min());
         poll_fn(|context| {
@@ -194,23 +194,21 @@ impl<'a> Term<'a> {
         None
     }
 
-    fn rest(&mut self, now: Time) -> Result<Option<Time>, Stop> {
+    fn rest(&mut self, now: Time) -> Option<Time> {
         let is_busy =
             !self.open.entries.is_empty() || !self.flights.is_empty() || self.needs_head();
         if self.stage == Stage::Resting || is_busy || !self.pages.is_empty() || self.draft.can_cut()
         {
-            return Ok(None);
+            return None;
         } else if now < self.rest_due && !self.run.shared.finishes.any() {
-            return Ok(Some(self.rest_due));
+            return Some(self.rest_due);
         }
-        // A turn that folded nothing has yet to store its bid.
-        self.run.fold(self.open.first, std::iter::empty())?;
         self.run.turns.borrow_mut().stop_waiting();
         self.stage = Stage::Resting;
         let (run, (ballot, head, _)) = (self.run, self.next_head());
         let announced = async move { run.homes.announce(&run.client(), ballot, &head).await };
         (self.resting, self.third_home_due) = (Some(announced.boxed_local()), now + REST_AFTER);
-        Ok(None)
+        None
     }
 
     fn finish(&mut self, now: Time) -> Option<Time> {

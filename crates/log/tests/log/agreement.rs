@@ -330,8 +330,8 @@ fn a_fold_that_fails_or_a_dropped_run_ends_all_who_wait() {
         fn unix_ms(&self) -> u64 {
             EPOCH_MS
         }
-        fn fold(&self, _: u64, _: &[Vec<u8>], _: &Cursor) -> Result<(), Halted> {
-            Err(Halted)
+        fn fold(&self, _: u64, entries: &[Vec<u8>], _: &Cursor) -> Result<(), Halted> {
+            if entries.is_empty() { Ok(()) } else { Err(Halted) }
         }
     }
     for limit in [0, 5000] {

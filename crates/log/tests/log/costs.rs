@@ -1,6 +1,10 @@
 //! Round trips and requests, in simulated time.
 
-use thistle_world::{Plan, World};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use thistle_protocol::{Message, Refusal, Reply};
+use thistle_world::{Plan, Verdict, World};
 
 use crate::stage::{Copy, count, entry, longest, millis, set_round_trip, world};
 
@@ -19,7 +23,7 @@ fn a_command_takes_two_round_trips_and_a_leader_one_to_two_homes() {
     assert!(copy.append(world, entry(0, 100)) < millis(220));
     let requests = count(world, |_| true);
     assert!(copy.append(world, entry(1, 100)) < millis(110));
-    assert_eq!(requests.take(), 14);
+    assert_eq!(requests.take(), 14, "a third home was asked");
     assert!(copy.timed(world, async |log| log.read().await.unwrap()).1 < millis(110));
     assert_eq!(requests.take(), 14);
 }
@@ -29,7 +33,7 @@ fn heads_overlap() {
     let (world, copy) = &mut far_world();
     copy.confirm(world).unwrap();
     let times = world.finish(copy.stream(world, 0..100, 100, millis(20)));
-    assert!(longest(&times) < millis(110), "{times:?}");
+    assert!(longest(&times) < millis(110), "an entry waited for a head: {times:?}");
 }
 
 #[test]
@@ -57,9 +61,11 @@ fn a_run_does_not_wait_for_the_one_before_however_that_ended() {
     for number in 0..40 {
         let (_, took) = copy.timed(world, async move |log| {
             log.lead().await.unwrap();
-            log.append(entry(number, 100)).unwrap().outcome().await.unwrap()
+            if number % 4 < 2 {
+                log.append(entry(number, 100)).unwrap().outcome().await.unwrap();
+            }
         });
-        assert!(took < millis(25), "run {number} took {took:?}");
+        assert!(took < millis(25), "a lone copy waited: {took:?} in run {number}");
         if number % 2 == 0 {
             assert!(copy.finish(world) < millis(25));
         }
@@ -76,7 +82,7 @@ fn a_copy_does_not_wait_for_one_that_rests() {
     for number in 0..20 {
         let copy = &mut copies[number as usize % 2];
         copy.read(world).unwrap();
-        assert!(copy.append(world, entry(number, 50)) < millis(25));
+        assert!(copy.append(world, entry(number, 50)) < millis(25), "it waited for nothing");
         copy.finish(world);
         copy.restart(world);
     }
@@ -96,4 +102,23 @@ fn a_copy_carries_3000_entries_a_second_for_about_a_request_each() {
         assert!(worst < most, "{worst:?} at {round_trip:?}");
         assert!(requests.get() < 18_000);
     }
+}
+
+#[test]
+fn the_log_pays_the_tolls_of_nodes_that_are_filling_up() {
+    let config = thistle_node::Config { unbacked_quota_bytes: 32 * 20_000, ..Default::default() };
+    let world = &mut world(Plan { nodes: 7, config, ..Plan::default() });
+    let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
+    let tolls = Rc::new(Cell::new(0));
+    let seen = Rc::clone(&tolls);
+    world.filter(move |envelope| {
+        if let Message::Reply { body: Reply::Refused(Refusal::Toll { .. }), .. } = envelope.message
+        {
+            seen.update(|tolls| tolls + 1);
+        }
+        Verdict::Pass
+    });
+    world.finish(copy.stream(world, 0..40, 1100, millis(30)));
+    watcher.read(world).unwrap();
+    assert!(tolls.get() > 100 && watcher.entries() == copy.entries());
 }

@@ -144,3 +144,19 @@ fn a_narrow_lossy_link_carries_large_pages_both_ways() {
     println!("wrote 40 KB in {took:?}");
     assert!(took > millis(15_000), "no piece outlasted the client's patience");
 }
+
+/// Run it with `--ignored --nocapture`, and watch the memory.
+#[test]
+#[ignore = "a measurement that takes a minute"]
+fn a_restore_of_two_million_entries() {
+    let world = &mut world(Plan { nodes: 7, ..Plan::default() });
+    let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
+    for round in 0..200 {
+        world.finish(copy.stream(world, round * 10_000..(round + 1) * 10_000, 20, millis(0)));
+    }
+    set_round_trip(world, millis(80));
+    let started = std::time::Instant::now();
+    let (reading, took) = watcher.timed(world, async |log| log.read().await);
+    println!("{took:?} simulated, {:?} of real time", started.elapsed());
+    assert!(reading.is_ok() && watcher.entries() == copy.entries());
+}
