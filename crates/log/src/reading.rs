@@ -14,23 +14,24 @@ use crate::{Error, Reading};
 
 /// A caller cannot share a reading that has begun. Beyond this many, callers gather for the next.
 const READINGS_AT_ONCE: usize = 4;
-/// The pause between the peeks of a copy that waits.
+/// A copy that waits peeks this often. Its peeks overlap, since on stale news it would bid out of turn.
 const POLL_GAP: Duration = Duration::from_millis(100);
+const POLLS_AT_ONCE: usize = 3;
 
 impl Run<'_> {
     pub async fn keep_reading(&self) -> Error {
-        // `None` while a poll's peek is under way.
-        let poll_due = Cell::new(Some(Time(0)));
+        let (polls, mut poll_due) = (Cell::new(0), Time(0));
         let mut readings = FuturesUnordered::new();
         loop {
             let (client, changed) = (self.client(), self.shared.changed.notified());
-            if readings.len() < READINGS_AT_ONCE && self.shared.reads.any() {
+            if readings.len() < READINGS_AT_ONCE + polls.get() && self.shared.reads.any() {
                 readings.push(Either::Left(self.serve(self.shared.reads.take())));
             }
-            let due = poll_due.get().filter(|_| self.is_waiting.get());
+            let due = (self.is_waiting.get() && polls.get() < POLLS_AT_ONCE).then_some(poll_due);
             if due.is_some_and(|due| due <= client.now()) {
-                poll_due.set(None);
-                readings.push(Either::Right(self.poll(&poll_due)));
+                poll_due = client.now() + POLL_GAP;
+                polls.set(polls.get() + 1);
+                readings.push(Either::Right(self.poll(&polls)));
                 continue;
             }
             let woken = select(changed, alarm(&client, due));
@@ -64,10 +65,11 @@ impl Run<'_> {
         reading.map(drop)
     }
 
-    async fn poll(&self, due: &Cell<Option<Time>>) -> Result<(), Error> {
+    /// `peeks` counts this one until its peek has ended.
+    async fn poll(&self, peeks: &Cell<usize>) -> Result<(), Error> {
         let asked_at = self.folded();
         let head = self.peek(false).await;
-        due.set(Some(self.client().now() + POLL_GAP));
+        peeks.set(peeks.get() - 1);
         self.shared.changed.notify_all();
         let followed = match head {
             Ok(head) if self.behind_since.get().is_none() && !self.shared.has_turn.get() => {
