@@ -99,7 +99,9 @@ pub(crate) enum Stage {
     /// It has yet to write what it came for.
     #[default]
     Starting,
-    Working,
+    /// Those who wait are to bid in this term. If each went by its clock, one that heard the news just
+    /// after a second's end would outbid one that had waited longer.
+    Working { next_term: u32 },
     /// It has nothing more to write.
     Resting,
 }

@@ -178,8 +178,10 @@ impl<'a> Term<'a> {
         }
         self.head_due = self.head_due.max(now) + HEAD_GAP;
         let confirms = self.run.shared.confirms.take();
-        if self.draft.has_more_to_show() || confirms.any() {
-            self.stage = Stage::Working;
+        if !matches!(self.stage, Stage::Working { .. })
+            && (self.draft.has_more_to_show() || confirms.any())
+        {
+            self.stage = self.run.turns.borrow().working(now, self.bid);
         }
         let is_for_all = now >= self.third_home_due;
         if is_for_all {
@@ -236,7 +238,7 @@ impl<'a> Term<'a> {
         let Open { first, entries } = &mut self.open;
         run.fold(*first, entries.drain(..(end - *first) as usize))?;
         *first = *end;
-        if *stage == Stage::Working {
+        if matches!(stage, Stage::Working { .. }) {
             run.turns.borrow_mut().stop_waiting();
         }
         run.shared.outbox.borrow_mut().end_doubts();

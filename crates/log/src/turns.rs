@@ -93,6 +93,11 @@ impl Turns {
         self.holder.is_some_and(|holder| holder.bid > bid)
     }
 
+    /// The stage of a turn whose first own entries go out now.
+    pub fn working(&self, now: Time, bid: Bid) -> Stage {
+        Stage::Working { next_term: self.term(now).max(bid.term.saturating_add(1)) }
+    }
+
     /// The copy has had its turn, or wants none.
     pub fn stop_waiting(&mut self) {
         self.waits_since = None;
@@ -104,16 +109,18 @@ impl Turns {
         let since = *self.waits_since.get_or_insert(term);
         let rank_in = |term: u32| u8::try_from(term.saturating_sub(since)).unwrap_or(u8::MAX);
         let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
-        let mut bid = Bid { term, rank: rank_in(term), tag };
+        let bid_in = |term| Bid { term, rank: rank_in(term), tag };
+        let mut bid = bid_in(term);
         if let Some(holder) = self.holder {
-            let terms_owed = match holder.stage {
-                Stage::Starting => STARTING_TERMS,
-                Stage::Working => 1,
+            let latest = holder.bid.term.saturating_add(STARTING_TERMS);
+            let free_from = match holder.stage {
+                _ if holder.is_own || rank_in(holder.bid.term) > holder.bid.rank => 0,
+                Stage::Starting => latest,
+                Stage::Working { next_term } => next_term.min(latest),
                 Stage::Resting => 0,
             };
-            let has_waited_longer = rank_in(holder.bid.term) > holder.bid.rank;
-            if !holder.is_own && !has_waited_longer && term - holder.bid.term < terms_owed {
-                return None;
+            if term.checked_sub(free_from)? == 1 && matches!(holder.stage, Stage::Working { .. }) {
+                bid = bid_in(free_from);
             }
             bid = bid.max(holder.bid.successor());
         }

@@ -118,3 +118,13 @@ fn a_caller_that_gives_up_on_leading_bids_no_more() {
     world.run_for(millis(5000));
     assert!(holder.append(world, entry(0, 8)) < millis(30) && !other.log.is_leading());
 }
+
+#[test]
+fn a_copy_whose_clock_is_behind_does_not_wait_out_a_long_reign() {
+    let (world, [holder, late]) = &mut copies(20, [TRUE, |ms| ms]);
+    holder.confirm(world).unwrap();
+    world.run_for(millis(30_000));
+    drop(keep_busy(world, holder, 1, millis(60_000)));
+    world.run_for(millis(100));
+    assert!(late.append(world, entry(0, 8)) < millis(3500), "a copy starved");
+}
