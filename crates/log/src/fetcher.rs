@@ -1,12 +1,13 @@
 //! Fetching pages and pieces, as many at once as the link carries.
 
 use std::cell::RefCell;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thistle_client::Client;
 use thistle_crypto::sealed;
-use thistle_protocol::pace::RoundTrip;
+use thistle_protocol::pace::{RoundTrip, back_off};
 use thistle_protocol::{Reply, Request, Time};
 
 use crate::Error;
@@ -18,6 +19,8 @@ use crate::window::Window;
 const LEAST_WINDOW_BYTES: usize = 2 * MAX_PAGE_BYTES;
 /// While no more than this is under way, two cells are asked at once, so that a stalled one costs no time.
 const FEW_BYTES: usize = 16 * 1024;
+/// On a narrow link, asking more members only delays the one that is answering.
+const LONGEST_WAIT: Duration = Duration::from_secs(6);
 
 pub(crate) struct Fetcher {
     round_trip: RefCell<RoundTrip>,
@@ -79,7 +82,7 @@ impl Fetcher {
             if index == 0 && is_twice {
                 continue;
             }
-            let timeout = self.round_trip.borrow().timeout(timeouts);
+            let timeout = back_off(self.round_trip.borrow().timeout(0), timeouts, LONGEST_WAIT);
             match client.timeout(timeout, asked.next()).await {
                 Some(Some(Some(found))) => return Ok(found),
                 Some(_) => {}

@@ -98,7 +98,6 @@ fn a_copy_carries_3000_entries_a_second_for_about_a_request_each() {
         let (requests, gap) = (count(world, |_| true), millis(1) / 3);
         let times = world.finish(copy.stream(world, 0..18_000, 150, gap));
         let worst = longest(&times[15_000..]);
-        println!("{round_trip:?}: {worst:?} {:?}, {} requests", longest(&times), requests.get());
         assert!(worst < most, "{worst:?} at {round_trip:?}");
         assert!(requests.get() < 18_000);
     }

@@ -42,7 +42,6 @@ fn longest_wait(round_trip: u64, clocks: [Clock; 3]) -> Duration {
     let tasks =
         [0, 1, 2].map(|it| keep_busy(world, &copies[it], (it as u64) << 32, millis(30_000)));
     let wait = longest(&tasks.map(|task| world.finish(task)));
-    println!("{round_trip}: {wait:?}");
     wait
 }
 
@@ -62,7 +61,6 @@ fn none_of_three_copies_with_streams_of_pages_waits_5_s() {
         let times = (0..).zip(world.finish(task));
         let decided_at = Vec::from_iter(times.map(|(index, took)| millis(5) * index + took));
         let waits = Vec::from_iter(decided_at.windows(2).map(|pair| pair[1] - pair[0]));
-        println!("gap {:?}", longest(&waits).max(decided_at[0]));
         assert!(longest(&waits).max(decided_at[0]) < millis(5000));
     }
 }
