@@ -42,7 +42,6 @@ fn longest_wait(round_trip: u64, clocks: [Clock; 3]) -> Duration {
     let tasks =
         [0, 1, 2].map(|it| keep_busy(world, &copies[it], (it as u64) << 32, millis(30_000)));
     let wait = longest(&tasks.map(|task| world.finish(task)));
-    println!("{round_trip}: {wait:?}");
     wait
 }
 
@@ -62,7 +61,6 @@ fn none_of_three_copies_with_streams_of_pages_waits_5_s() {
         let times = (0..).zip(world.finish(task));
         let decided_at = Vec::from_iter(times.map(|(index, took)| millis(5) * index + took));
         let waits = Vec::from_iter(decided_at.windows(2).map(|pair| pair[1] - pair[0]));
-        println!("gap {:?}", longest(&waits).max(decided_at[0]));
         assert!(longest(&waits).max(decided_at[0]) < millis(5000));
     }
 }
@@ -117,4 +115,14 @@ fn a_caller_that_gives_up_on_leading_bids_no_more() {
     assert_eq!(led, None);
     world.run_for(millis(5000));
     assert!(holder.append(world, entry(0, 8)) < millis(30) && !other.log.is_leading());
+}
+
+#[test]
+fn a_copy_whose_clock_is_behind_does_not_wait_out_a_long_reign() {
+    let (world, [holder, late]) = &mut copies(20, [TRUE, |ms| ms]);
+    holder.confirm(world).unwrap();
+    world.run_for(millis(30_000));
+    drop(keep_busy(world, holder, 1, millis(60_000)));
+    world.run_for(millis(100));
+    assert!(late.append(world, entry(0, 8)) < millis(3500), "a copy starved");
 }
