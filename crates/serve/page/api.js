@@ -84,7 +84,7 @@ export function get(path, query = {}) {
  * @returns {Promise<Receipt>}
  */
 export const pay = ({ id, to, memo, after_refusal }, units) =>
-  call("payments", `{"amount":${units},${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`);
+  call("payments", `{"amount":${units},"check_first":true,${JSON.stringify({ id, to, memo, after_refusal }).slice(1)}`);
 
 /** @type {(id: string) => Promise<Receipt>} */
 export const findPayment = (id) => call(`payment?${new URLSearchParams({ id })}`);

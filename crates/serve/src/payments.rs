@@ -34,6 +34,8 @@ pub(crate) struct NewPayment {
     memo: Option<String>,
     /// The `refusal` of an earlier answer, for an id that is asked for again.
     after_refusal: Option<String>,
+    #[serde(default)]
+    check_first: bool,
 }
 
 fn describe(id: &str, receipt: &Receipt) -> Json<Value> {
@@ -119,9 +121,12 @@ pub(crate) async fn send(
     State(shop): State<Shop>,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    let Json(NewPayment { id, to, amount, memo, after_refusal }) = body?;
+    let Json(NewPayment { id, to, amount, memo, after_refusal, check_first }) = body?;
     check_id(&id)?;
     shop.doubles.note(Subject::Payment, &id).await;
+    if check_first {
+        shop.wallet.ask(Wallet::check_before_paying).await?;
+    }
     let pay = Pay::new(&id, to, amount).memo(memo.unwrap_or_default()).after_refusal(after_refusal);
     let receipt = match shop.wallet.with_patience(PATIENCE).pay(pay).await {
         Ok(receipt) => receipt,

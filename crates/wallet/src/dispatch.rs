@@ -46,6 +46,7 @@ pub(crate) struct Queue {
     dispatch_is_due: bool,
     recheck_is_due: bool,
     is_bidding: bool,
+    must_check_log: bool,
     dispatched_at: Option<Time>,
 }
 
@@ -105,6 +106,12 @@ impl Wallet {
         Ok(())
     }
 
+    /// Has the next payment spend a round trip on seeing that the log answers, before it is proposed. If an
+    /// outage has just begun, the payment can then still be cancelled.
+    pub fn check_before_paying(&self) {
+        self.0.queue.borrow_mut().must_check_log = true;
+    }
+
     /// Sends queued orders back to look at their ids.
     pub(crate) fn unqueue(&self, is_meant: impl Fn(&Order) -> bool) {
         self.0.queue.borrow_mut().requests.retain(|request| !is_meant(&request.order));
@@ -128,6 +135,10 @@ impl Wallet {
             wallet.client().sleep(TRANSACTION_GAP.saturating_sub(since)).await;
             let mut place = None;
             if !wallet.0.queue.borrow().requests.is_empty() {
+                if wallet.0.queue.borrow().must_check_log && wallet.0.log.is_leading() {
+                    wallet.persist(async |_| Ok(wallet.0.log.read().await?)).await?;
+                }
+                wallet.0.queue.borrow_mut().must_check_log = false;
                 place = Some(wallet.client().await_place().await);
                 wallet.lead().await?;
             }
