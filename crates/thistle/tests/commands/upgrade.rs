@@ -32,9 +32,16 @@ pub fn take_turn(release: &str) -> File {
 
 /// The release's network, running.
 fn resume(release: &str) -> (Vec<Process>, Folder, File) {
+    resume_with(release, None)
+}
+
+/// The same, with `later` files in place of its own.
+fn resume_with(release: &str, later: Option<&str>) -> (Vec<Process>, Folder, File) {
     let turn = take_turn(release);
     let folder = Folder::new();
-    copy(&Path::new(RELEASED).join(release), &folder.path(""));
+    for files in [release].into_iter().chain(later) {
+        copy(&Path::new(RELEASED).join(files), &folder.path(""));
+    }
     let start = |n| folder.start(&format!("node run --dir n{n}"), &format!("n{n}.log"));
     let nodes = (1..=7).map(start).collect();
     (1..=7).for_each(|n| folder.wait_until_sealed(&format!("n{n}")));
@@ -50,7 +57,7 @@ fn goes_on(release: &str) {
         "wallet check-proof {} --network launch/network.toml",
         folder.read("proof.txt").trim()
     );
-    folder.refuses(&unaddressed, "with --to");
+    folder.refuses(&unaddressed, if release < "0.4.0" { "with --to" } else { "not final" });
     let check_proof = format!("{unaddressed} --to {bob}");
     let rent = format!("send {bob} 30 --memo March --id rent");
 
@@ -228,7 +235,8 @@ fn what_0_2_0_left_half_done_waits_like_any_payment() {
 
 /// The network of 0.2.0, with Alice's payout "march" of 3 to Bob half done. `pay.csv` is its file.
 fn resume_with_march_half_done() -> (Vec<Process>, Folder, File) {
-    let (nodes, folder, turn) = resume("0.2.0");
+    // That store has collected her tip, so the nodes must have seen that too.
+    let (nodes, folder, turn) = resume_with("0.2.0", Some("cut-short/0.2.0-nodes"));
     std::fs::remove_dir_all(folder.path("alice/store")).unwrap();
     copy(&Path::new(RELEASED).join("cut-short/0.2.0-payout"), &folder.path("alice"));
     let bob = folder.run("wallet --dir bob address");
