@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use thistle_wallet::{Attachment, Fact};
+use thistle_wallet::Attachment;
 
 use crate::town::Town;
 
@@ -27,9 +27,7 @@ fn two_copies_and_a_restore_agree_on_each_attachment() {
         .map(|(name, value)| Attachment { name: name.into(), value, is_archived: true });
     for holder in [&first, &second, &restored] {
         town.sync(holder);
-        let value = |fact| if let Fact::Attached(it) = fact { Some(it) } else { None };
-        let mut all =
-            Vec::from_iter(holder.wallet.chronicle(0, 100).unwrap().into_iter().filter_map(value));
+        let mut all = holder.wallet.attachments_after(0, 100).unwrap();
         all.sort_by(|a, b| a.name.cmp(&b.name));
         assert_eq!(all, expected);
     }

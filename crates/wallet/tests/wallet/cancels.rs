@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use thistle_money::Amount;
 use thistle_protocol::Request;
-use thistle_wallet::bookings::{self, Booking, Digest, Name};
 use thistle_wallet::{IdUse, InvalidPayment, MAX_REFUSED_ORDERS, SendError};
 use thistle_world::Verdict;
 
 use crate::orders::{SECOND, ask_and_give_up, assert_shop_has, is_paid, scene, scene_of};
-use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request};
+use crate::town::{Holder, Town, named, plain, request};
 
 fn restart(town: &mut Town, holder: Holder) -> Holder {
     town.crash(&holder);
@@ -218,53 +217,3 @@ fn a_request_that_follows_the_last_refusal_pays_at_a_copy_that_holds_the_refused
     assert_shop_has(&mut town, &[&first, &second], &shop, 30);
 }
 
-/// Leaves the payout "wages" booked, with its batch waiting in a copy that is down. The other copy has not
-/// read the booking, and its cancel of the name has timed out.
-fn time_out_a_cancel_of_wages() -> (Town, [Holder; 3], String) {
-    let (mut town, [first, second, shop, _]) = scene();
-    let id = Digest::of(Some("wages"), &[]).batch_id(0);
-    let booking = Booking { payout: Name::Given("wages".into()), id: id.clone(), rows: Vec::new() };
-    let (wallet, page) = (first.wallet.clone(), bookings::pages(&[booking]).unwrap().remove(0));
-    let book = async move { wallet.extend_register(wallet.register()?.1, page).await };
-    town.world.block_on(first.id, book).unwrap().unwrap();
-    town.world.isolate(first.id);
-    ask_and_give_up(&mut town, &first, named(&id, &shop, 30));
-    town.crash(&first);
-    town.world.isolate(second.id);
-    let (wallet, client) = (second.wallet.clone(), town.world.client(second.id));
-    let asked = async move { client.timeout(SECOND, wallet.cancel_by_name("wages")).await };
-    assert_eq!(town.world.block_on(second.id, asked), None);
-    (town, [first, second, shop], id)
-}
-
-#[test]
-fn a_cancel_of_a_payouts_name_goes_on_without_its_caller() {
-    let (mut town, [first, second, shop], _) = time_out_a_cancel_of_wages();
-    town.world.reconnect(second.id);
-    town.world.run_for(60 * SECOND);
-    let first = town.open(1, first.disk);
-    assert_shop_has(&mut town, &[&first], &shop, 0);
-}
-
-#[test]
-fn a_sync_finishes_a_cancel_of_a_payouts_name_after_a_kill_at_any_step() {
-    for step in 0..24 {
-        let (mut town, [first, second, shop], id) = time_out_a_cancel_of_wages();
-        let second = restart(&mut town, second);
-        let wallet = second.wallet.clone();
-        town.world.block_on(second.id, {
-            let client = town.world.client(second.id);
-            async move { client.timeout(ROUND_TRIP * step / 2, wallet.sync()).await }
-        });
-        let second = restart(&mut town, second);
-        town.sync(&second);
-        town.crash(&second);
-        let first = town.open(1, first.disk);
-        assert_shop_has(&mut town, &[&first], &shop, 0);
-
-        // The cancel is over, and spares a later run.
-        let second = town.open(1, second.disk);
-        town.sync(&second);
-        town.send(&first, named(&id, &shop, 30)).unwrap();
-    }
-}

@@ -6,7 +6,6 @@ use crate::hostile::{loosen, post};
 use crate::town::{ROUND_TRIP, Town};
 
 #[test]
-#[should_panic(expected = "it was kept out")] // Known bug: busy-copy-starves-the-other
 fn many_busy_copies_let_a_far_one_write() {
     let mut town = Town::new(1, 7, &[(2, 1000)]);
     let (quiet, others) = (town.served(), [(); 5].map(|()| town.served()));

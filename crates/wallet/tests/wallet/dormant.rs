@@ -9,12 +9,10 @@ use thistle_protocol::Request;
 use thistle_world::Verdict;
 
 use crate::completeness::{has_all_receipts, has_receipts_with, look};
-use crate::holes::lasting;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{parked, visit};
 use crate::town::{Holder, Town, request, settled};
 use crate::troubling_notes::{promise_of, unheard_of};
-use crate::unread_pages::silence;
 
 /// A shop after a sync on each of `junk_days` days that met one empty promise, and `more_syncs` beyond
 /// the one that sent a promise of 100 to sleep. The spend keeps that promise.
@@ -91,41 +89,16 @@ fn so_does_a_look_for_receipts_with_or_without_their_memo() {
 }
 
 #[test]
-fn a_page_of_dormant_notes_that_does_not_answer_is_not_passed_over() {
-    let (mut town, shop, spend) = with_a_dormant_note(0, 0);
+fn the_seed_finds_a_dormant_note_that_is_paid_at_last() {
+    let (mut town, shop, spend) = with_a_dormant_note(20, 0);
+    town.crash(&shop);
     assert!(write(&mut town, spend));
-    let page = lasting(&town, 2, (1u8, 0u64));
-    let silent = silence(&mut town, &shop, vec![page]);
-    assert!(town.try_sync(&shop).is_err(), "complete without the payment");
-    assert!(!shop.wallet.balance().complete && !look(&mut town, &shop).complete);
-    town.world.lift(silent);
-    town.drain(&shop, 100);
+    let restored = town.restore(2);
+    town.drain(&restored, 100);
 }
 
 #[test]
-fn nor_is_one_in_a_stalled_cell_unless_its_notes_are_all_awake() {
-    for (last_day, is_complete) in [(2, true), (40, false)] {
-        let mut town = Town::new(1, 100, &[(1, 1000)]);
-        let (payer, mut shop) = (town.create(1), town.create(2));
-        let (_, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
-        post(&mut town, &shop, vec![note]);
-        for day in [0, 1, last_day] {
-            shop = visit(&mut town, &shop, day);
-        }
-        let (lost, _) = town.make_hole(lasting(&town, 2, (1u8, 0u64)));
-        let shop = visit(&mut town, &shop, last_day);
-        for balance in [shop.wallet.balance(), look(&mut town, &shop)] {
-            let shown = (balance.complete, balance.has_stalled_records);
-            assert_eq!(shown, (is_complete, !is_complete), "complete without the payment");
-        }
-        town.reopen(&lost);
-        town.sync(&shop);
-        assert_eq!(shop.wallet.balance(), settled(0));
-    }
-}
-
-#[test]
-fn a_page_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
+fn a_parent_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
@@ -135,15 +108,15 @@ fn a_page_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
         shop = visit(&mut town, &shop, day);
     }
     town.go_online(&shop);
-    let needed = [lasting(&town, 2, (1u8, 0u64)), loose.coin.input.key.address()];
-    let lost = needed.map(|address| town.make_hole(address).0).concat();
-    assert!(look(&mut town, &shop).has_stalled_records);
+    let parent = loose.coin.input.key.address();
+    let (lost, _) = town.make_hole(parent);
+    look(&mut town, &shop);
     town.reopen(&lost);
     assert_eq!(look(&mut town, &shop), settled(0));
 
     let (_, holes) = town.make_hole(unheard_of(0).address());
-    assert!(!needed.iter().any(|address| holes.contains(address)));
-    assert_eq!(look(&mut town, &shop), settled(0), "the page is still taken for stalled");
+    assert!(!holes.contains(&parent));
+    assert_eq!(look(&mut town, &shop), settled(0), "the parent is still taken for stalled");
 }
 
 /// A served shop with 3,000 dormant notes, which name so many different parents.
@@ -170,10 +143,11 @@ fn served_under_dormant_junk(parents: u32) -> (Town, Holder) {
 fn dormant_notes_cost_a_served_wallets_look_one_read_for_each_parent_and_no_page() {
     let (mut town, shop) = served_under_dormant_junk(3);
     let (reads, id) = (Rc::new(Cell::new(0)), shop.id);
-    let (count, page) = (Rc::clone(&reads), lasting(&town, 2, (1u8, 0u64)));
+    let (count, homes) = (Rc::clone(&reads), town.homes(2));
     town.world.filter(move |envelope| {
         if let Some(request) = request(envelope).filter(|_| envelope.from == id) {
-            assert_ne!(request.address(), page, "it reads a page again");
+            let is_peek = matches!(request, Request::Peek(_));
+            assert!(!is_peek || homes.contains(&request.address()), "it reads a page again");
             count.update(|it| {
                 it + u32::from(matches!(request, Request::Read(_) | Request::Check { .. }))
             });

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use thistle_client::Holes;
 use thistle_crypto::hash;
-use thistle_money::{Address, Amount, OneTimeKey, Source, WalletKeys};
-use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError, Waiting};
-use thistle_world::{Id, Purse};
+use thistle_money::{Address, Amount, OneTimeKey, Source};
+use thistle_wallet::{Balance, Kind, Payee, Payment, Recipient, SendError};
+use thistle_world::Purse;
 
+use crate::completeness::inboxes;
 use crate::hostile::{loosen, post, write};
-use crate::town::{Holder, Town, named, plain, seed, settled};
+use crate::town::{Holder, Town, named, plain, settled};
 
 fn inbox_of(holder: &Holder) -> Address {
     Address::of(&holder.wallet.address().inbox_key())
@@ -55,7 +56,6 @@ fn a_known_hole_among_100_nodes_swallows_no_payment_and_freezes_no_healthy_coin(
                         (owned[from].wrapping_sub(units), owned[to].wrapping_add(units));
                 }
                 Err(SendError::Frozen { .. }) if frozen[from] > 0 => unpaid.push("frozen"),
-                Err(SendError::IdStalled) => unpaid.push("id"),
                 Err(error) => panic!("{error}"),
             }
         }
@@ -127,8 +127,8 @@ fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when
 }
 
 #[test]
-fn a_coin_in_a_hole_may_be_spent_so_no_balance_is_complete_but_receipts_are() {
-    // Keys fall at random, and the scene is a hole that has the coin, and no inbox or page.
+fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
+    // Keys fall at random, and the scene is a hole that has the coin, and no inbox.
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000)]);
         let (payer, owner) = (town.create(1), town.create(2));
@@ -137,21 +137,20 @@ fn a_coin_in_a_hole_may_be_spent_so_no_balance_is_complete_but_receipts_are() {
         let (coin, inbox) = (keys_of(&owner)[0], owner.wallet.address().inbox_key());
         let lost = town.world.group(coin.address())[..3].to_vec();
         let falls_in = |at: Address| lost.iter().all(|it| town.world.group(at).contains(it));
-        let pages = (0..10u64).map(|place| lasting(&town, 2, (1u8, place)));
-        let flags = (0..4u32).map(|flag| lasting(&town, 2, (2u8, flag)));
         let inboxes = [inbox, thistle_client::spare_inbox(&inbox).1].map(|it| Address::of(&it));
-        let is_apart = !pages.chain(flags).chain(inboxes).chain([paid.address()]).any(falls_in);
+        let is_apart = !inboxes.into_iter().chain([paid.address()]).any(falls_in);
         is_apart.then_some((town, payer, owner, coin))
     };
     let (mut town, payer, owner, coin) = (1..40).find_map(scene).unwrap();
     town.send(&owner, plain(&payer, 40)).unwrap();
+    town.sync(&owner);
     town.crash(&owner);
     let (lost, _) = town.make_hole(coin.address());
 
     let restored = town.restore(2);
-    let unsure =
-        Balance { frozen: Amount(100), has_stalled_records: true, complete: false, ..settled(0) };
-    assert_eq!(restored.wallet.balance(), unsure, "it counts a spent coin");
+    // Its change has it for a parent.
+    let known = Balance { frozen: Amount(60), ..settled(0) };
+    assert_eq!(restored.wallet.balance(), known, "it counts a spent coin");
     for is_online in [false, true] {
         if is_online {
             town.go_online(&restored);
@@ -162,7 +161,7 @@ fn a_coin_in_a_hole_may_be_spent_so_no_balance_is_complete_but_receipts_are() {
             let has_some = wallet.has_receipts_with("invoice:a", patience).await;
             (wallet.checked_balance(patience).await, has_all, has_some)
         });
-        assert_eq!(answers, (unsure, true, true));
+        assert_eq!(answers, (known, true, true));
     }
     town.reopen(&lost);
     town.sync(&restored);
@@ -213,7 +212,6 @@ fn an_address_whose_inbox_is_in_a_hole_is_still_paid_and_says_what_it_cannot_kno
     town.send(&payer, plain(&shop, 7)).unwrap();
     let (lost, _) = town.make_hole(inbox_of(&shop));
     town.send(&payer, plain(&shop, 20)).unwrap();
-    assert_eq!(payer.wallet.unposted_notes(), Ok(0));
     town.sync(&shop);
     let partial = |units| Balance { has_stalled_records: true, complete: false, ..settled(units) };
     assert_eq!(shop.wallet.balance(), partial(20));
@@ -228,80 +226,6 @@ fn an_address_whose_inbox_is_in_a_hole_is_still_paid_and_says_what_it_cannot_kno
 }
 
 #[test]
-fn an_id_in_a_hole_is_unknown_holds_no_coin_and_pays_once_when_that_reopens() {
-    let mut town = Town::new(1, 60, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    let coin = town.world.group(keys_of(&payer)[0].address());
-    let slot = |town: &Town, id: &str| lasting(town, 1, (0u8, id));
-    let is_apart = |id: &String| !coin.contains(&town.world.group(slot(&town, id))[0]);
-    let id = (0..).map(|number| format!("order-{number}")).find(is_apart).unwrap();
-    let (lost, holes) = town.make_hole(slot(&town, &id));
-    for _ in 0..2 {
-        let error = town.send(&payer, named(&id, &shop, 10)).unwrap_err();
-        assert!(error == SendError::IdStalled && !error.is_refusal());
-    }
-    assert_eq!(town.send(&payer, named(&id, &shop, 20)), Err(SendError::IdInUse));
-    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Stalled);
-    town.sync(&payer);
-    assert_eq!(payer.wallet.balance().spendable, Amount(1000));
-
-    // A command draws its id before it has heard of the hole, and stores none that lies there.
-    let (mut payer, mut payment) = (payer, plain(&shop, 1));
-    let mut backups = Vec::new();
-    for _ in 0..64 {
-        payer = town.run_again(&payer);
-        let (wallet, terms) = (payer.wallet.clone(), payment.clone());
-        let id = town
-            .world
-            .block_on(payer.id, async move { wallet.mint_id(&terms, Duration::MAX).await });
-        assert!(!holes.contains(&slot(&town, payment.id.insert(id.unwrap()))));
-    }
-    let mut sending = town.start(&payer, payment);
-    let sent = loop {
-        town.world.run_for(Duration::from_millis(40));
-        backups.push(payer.disk.snapshot());
-        if let Some(sent) = sending.try_take() {
-            break sent;
-        }
-    };
-    sent.unwrap();
-
-    town.reopen(&lost);
-    payer = town.run_again(&payer);
-    for backup in backups {
-        let revived = town.open(1, backup);
-        town.sync(&revived);
-    }
-    town.sync(&payer);
-    town.sync(&shop);
-    assert_eq!((payer.wallet.balance(), shop.wallet.balance()), (settled(989), settled(11)));
-}
-
-#[test]
-fn a_wallet_that_slept_through_the_end_of_a_stall_calls_no_id_stalled() {
-    for is_online in [false, true] {
-        let mut town = Town::new(1, 60, &[(1, 1000)]);
-        let (payer, shop) = (town.create(1), town.create(2));
-        if is_online {
-            town.go_online(&payer);
-        }
-        let slot = |town: &Town, id: &str| lasting(town, 1, (0u8, id));
-        let (lost, holes) = town.make_hole(slot(&town, "first"));
-        let ids = (0..).map(|number| format!("order-{number}"));
-        let ids = Vec::from_iter(ids.filter(|id| holes.contains(&slot(&town, id))).take(3));
-        assert_eq!(town.send(&payer, named("first", &shop, 10)), Err(SendError::IdStalled));
-
-        town.world.pause(payer.id);
-        town.reopen(&lost);
-        let sends = Vec::from_iter(ids.iter().map(|id| town.start(&payer, named(id, &shop, 10))));
-        town.world.resume(payer.id);
-        for send in sends {
-            town.world.finish(send).unwrap();
-        }
-    }
-}
-
-#[test]
 fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken_back() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
@@ -313,24 +237,11 @@ fn an_id_is_minted_although_every_cell_is_listed_and_pays_once_the_list_is_taken
     town.world.run_for(Duration::from_secs(1));
     assert_eq!(*town.world.client(payer.id).holes(), holes);
     let id = payer.wallet.new_id().unwrap();
-    assert_eq!(town.send(&payer, named(&id, &shop, 10)), Err(SendError::IdStalled));
     town.go_online(&payer);
     town.go_online(&shop);
     town.world.run_for(Duration::from_secs(60));
     town.send(&payer, named(&id, &shop, 10)).unwrap();
     town.wait_for(&shop, 10);
-}
-
-#[test]
-fn a_cancelled_order_whose_id_is_in_a_hole_is_listed_as_being_refused() {
-    let mut town = Town::new(1, 60, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    town.make_hole(lasting(&town, 1, (0u8, "rent")));
-    assert_eq!(town.send(&payer, named("rent", &shop, 10)), Err(SendError::IdStalled));
-    let wallet = payer.wallet.clone();
-    let _cancel = town.world.spawn(payer.id, async move { wallet.cancel("rent".into()).await });
-    town.world.run_for(Duration::from_secs(1));
-    assert_eq!(payer.wallet.orders().unwrap()[0].waiting, Waiting::Refusal);
 }
 
 #[test]
@@ -345,21 +256,6 @@ fn a_bare_key_in_a_hole_is_refused() {
         vec![Recipient { payee: Payee::Key(key), amount: Amount(5), memo: String::new() }];
     assert_eq!(town.send(&payer, Payment { id: None, recipients }), Err(SendError::Stalled));
     assert_eq!(payer.wallet.balance().spendable, Amount(1000));
-}
-
-#[test]
-fn a_restore_that_misses_a_page_says_so_and_reads_it_when_the_cell_reopens() {
-    let mut town = Town::new(1, 60, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    town.send(&payer, plain(&shop, 30)).unwrap();
-    town.sync(&shop);
-    let (lost, _) = town.make_hole(lasting(&town, 2, (1u8, 0u64)));
-    let restored = town.restore(2);
-    let balance = restored.wallet.balance();
-    assert!(balance.has_stalled_records && !balance.complete && balance.spendable == Amount::ZERO);
-    town.go_online(&restored);
-    town.reopen(&lost);
-    town.wait_for(&restored, 30);
 }
 
 #[test]
@@ -381,7 +277,7 @@ fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
 }
 
 #[test]
-fn a_restore_ends_although_a_hole_hides_the_first_input_and_the_page_of_a_payment() {
+fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment() {
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 20, &[(1, 600), (1, 400), (1, 50)]);
         let (payer, shop) = (town.create(1), town.create(2));
@@ -390,9 +286,8 @@ fn a_restore_ends_although_a_hole_hides_the_first_input_and_the_page_of_a_paymen
         let [spare, second, first] = [0, 1, 2].map(|at| coins[at].key.address());
         let lost = town.world.group(first)[..3].to_vec();
         let falls_in = |address| lost.iter().all(|it| town.world.group(address).contains(it));
-        let [receipts, payment] = [0u64, 1].map(|place| lasting(&town, 1, (1u8, place)));
-        let is_apart = ![spare, second, receipts, inbox_of(&payer)].into_iter().any(falls_in);
-        (falls_in(payment) && is_apart).then_some((town, payer, shop, first))
+        let is_apart = ![spare, second].into_iter().chain(inboxes(&town, 1, 0)).any(falls_in);
+        (town.homes(1).into_iter().filter(|it| falls_in(*it)).count() == 1 && is_apart).then_some((town, payer, shop, first))
     };
     let (mut town, payer, shop, first) = (1..200).find_map(scene).unwrap();
     town.send(&payer, plain(&shop, 990)).unwrap();
@@ -400,10 +295,8 @@ fn a_restore_ends_although_a_hole_hides_the_first_input_and_the_page_of_a_paymen
     town.crash(&payer);
     let (lost, _) = town.make_hole(first);
 
-    let restored = town.seed_only(1);
-    assert_eq!(town.try_sync(&restored).unwrap().unfinished, 1, "the second input is in doubt");
-    let balance = restored.wallet.balance();
-    assert!(balance.has_stalled_records && !balance.complete && balance.spendable == Amount(50));
+    let restored = town.restore(1);
+    assert_eq!(restored.wallet.balance(), Balance { frozen: Amount(10), ..settled(50) });
     assert!(!restored.wallet.is_restoring(), "no sync can find more");
 
     town.reopen(&lost);

@@ -1,4 +1,6 @@
-//! A payment whose maker was lost before it archived whom it paid.
+//! A payment whose maker was lost as soon as it had paid.
+
+use std::time::Duration;
 
 use thistle_protocol::Request;
 use thistle_wallet::{Kind, OrderState, Receipt};
@@ -36,8 +38,9 @@ fn a_repeat_that_recalls_a_payment_archives_its_payee() {
 }
 
 fn find_receipt(town: &mut Town, copy: &Holder) -> Option<Receipt> {
-    let wallet = copy.wallet.clone();
-    town.world.block_on(copy.id, async move { wallet.find_receipt("order").await }).unwrap()
+    _ = town.read_archive(copy);
+    town.world.run_for(Duration::from_secs(1));
+    copy.wallet.receipt("order").unwrap()
 }
 
 #[test]

@@ -245,7 +245,6 @@ fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_wi
         let times = ["a", "b", "c", "d"].map(|id| {
             payer = next_command(&mut town, &payer, learns_zones);
             let requests = count_requests(&mut town, payer.id);
-            payer.wallet.prepare_archive();
             let taken = pay(&mut town, &payer, &shop, id);
             let (wallet, start) = (payer.wallet.clone(), town.world.now());
             town.world.block_on(payer.id, async move { wallet.archive().await.unwrap() });
@@ -317,7 +316,6 @@ fn a_sync_slows_no_later_command() {
     // The last two need two coins and three, all but one of which are prepared late.
     let times = [99, 89, 140, 145].map(|units| {
         payer = next_command(&mut town, &payer, true);
-        payer.wallet.prepare_archive();
         let taken = pay_units(&mut town, &payer, &shop, units);
         town.sync(&payer);
         taken
@@ -331,7 +329,6 @@ fn served_second_copy() -> (Town, Holder, Holder) {
     let second = town.open(1, first.disk.snapshot());
     town.sync(&second);
     let second = next_command(&mut town, &second, true);
-    second.wallet.prepare_archive();
     assert_eq!(pay_units(&mut town, &second, &shop, 150), 5.0);
     town.sync(&second);
     let served = next_command(&mut town, &second, true);
@@ -365,7 +362,6 @@ fn nor_one_that_has_been_silent() {
         town.sync(&first);
         town.go_online(&shop);
         town.world.run_for(Duration::from_secs(5));
-        second.wallet.prepare_archive();
         let taken = pay_units(&mut town, &second, &shop, 10);
         // Unless it has paid, it still spends the genesis coin, which has no parent.
         assert_eq!(taken, if has_paid { 4.5 } else { 4.0 }, "seed {seed}");

@@ -8,9 +8,9 @@ use thistle_protocol::Request;
 use thistle_wallet::{Kind, Payment};
 use thistle_world::Verdict;
 
-use crate::holes::lasting;
 use crate::orders::{SECOND, scene};
 use crate::town::{Town, named, plain, request};
+use crate::troubling_notes::unheard_of;
 
 #[test]
 fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
@@ -19,7 +19,7 @@ fn an_idle_offline_wallet_has_the_list_of_holes_before_it_proposes() {
     // Its change is ready for the next payment.
     town.send(&payer, plain(&shop, 1)).unwrap();
     let coin = town.world.group(payer.wallet.coins().unwrap()[0].key.address());
-    let mut places = (0u64..).map(|number| lasting(&town, 9, (1u8, number)));
+    let mut places = (0..).map(|number| unheard_of(number).address());
     let place = places.find(|it| town.world.group(*it).iter().all(|node| !coin.contains(node)));
     town.make_hole(place.unwrap());
     let (is_proposed, id) = (Rc::new(Cell::new(false)), payer.id);
@@ -95,23 +95,6 @@ fn an_online_wallet_that_dies_as_it_signs_still_archives_whom_it_paid() {
     let entry = town.restore(1).history().pop().unwrap();
     let Kind::Sent { to, .. } = entry.kind else { panic!("{entry:?}") };
     assert_eq!(to, Some(shop.wallet.address()), "the payee was lost");
-}
-
-#[test]
-fn a_minted_id_keeps_clear_of_a_stalled_cell_that_is_not_listed_yet() {
-    let mut town = Town::new(1, 30, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    let lost = town.world.group(lasting(&town, 9, (1u8, 0u64)))[..3].to_vec();
-    lost.iter().for_each(|node| town.world.crash(*node));
-    let mint = |_| {
-        let (wallet, terms) = (payer.wallet.clone(), plain(&shop, 1));
-        town.world.spawn(payer.id, async move { wallet.mint_id(&terms, 60 * SECOND).await })
-    };
-    for minted in Vec::from_iter((0..40).map(mint)) {
-        let id = town.world.finish(minted).unwrap();
-        let group = town.world.group(lasting(&town, 1, (0u8, id)));
-        assert!(!lost.iter().all(|node| group.contains(node)), "it would wait for the cell");
-    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thistle_money::{Address, Effect, Transaction};
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
-use thistle_wallet::{Payment, WalletError};
+use thistle_wallet::{Payment, Waiting, WalletError};
 use thistle_world::{Filter, Purse, Verdict};
 
 use crate::town::{Town, named, plain, recipient, request, settled};
@@ -45,8 +45,10 @@ fn a_stuck_inbox_blocks_no_other_recipient_and_its_note_outlives_the_payers_disk
     let (payer, near, far) = (town.create(1), town.create(2), town.create(3));
     let filter = stall(&mut town, Address::of(&far.wallet.address().inbox_key()));
     let recipients = [&near, &far].map(|to| recipient(to.wallet.address(), 100, "")).to_vec();
-    town.send(&payer, Payment { id: None, recipients }).unwrap();
-    assert_eq!(payer.wallet.unposted_notes(), Ok(1));
+    let sending = town.start(&payer, Payment { id: None, recipients });
+    town.world.run_for(Duration::from_secs(2));
+    assert!(!sending.is_finished(), "it succeeded with a recipient untold");
+    assert_eq!(payer.wallet.unnamed_orders().unwrap()[0].waiting, Waiting::Telling);
     town.crash(&payer);
     town.drain(&near, 100);
     assert_eq!(town.try_sync(&far), Err(WalletError::Unavailable));

@@ -95,17 +95,17 @@ fn busy_copies_let_another_write_whether_it_is_as_near_or_far() {
 }
 
 #[test]
-fn a_command_gets_an_address_and_a_booking_beside_a_busy_server() {
+fn a_command_gets_an_address_and_a_cancel_beside_a_busy_server() {
     let mut town = Town::new(1, 7, &[(2, 1000)]);
     let (server, command) = (town.served(), town.restore(1));
     let longest = town.keep_busy(&server);
     let (wallet, client) = (command.wallet.clone(), town.world.client(command.id));
     let both = async move {
         wallet.fresh_address().await?;
-        wallet.extend_register(wallet.register()?.1, vec![1]).await
+        wallet.cancel("order".into()).await
     };
     let both = async move { client.timeout(ROUND_TRIP * 80, both).await };
-    assert!(matches!(town.world.block_on(command.id, both), Some(Ok(Some(_)))), "was kept out");
+    assert_eq!(town.world.block_on(command.id, both), Some(Ok(false)), "was kept out");
     town.crash(&command);
     town.world.run_for(Duration::from_secs(20));
     assert!(longest.get() < ROUND_TRIP * 30, "{longest:?}");
@@ -120,27 +120,14 @@ fn a_run_that_is_ending_waits_for_its_turn_but_not_for_a_network_that_is_away() 
     let end = |town: &mut Town, name: &str| {
         let (wallet, start) = (command.wallet.clone(), town.world.now());
         wallet.attach(name.into(), vec![1]).unwrap();
-        let ended = async move { wallet.while_archive_moves(wallet.await_archive()).await };
+        let ended = async move { wallet.archive().await };
         (town.world.block_on(command.id, ended), town.world.now() - start)
     };
     let (ended, took) = end(&mut town, "a");
-    assert_eq!(ended, Some(Ok(())), "gave up after {took:?}");
-    assert!(took > Duration::from_secs(5), "it had no rival: {took:?}");
+    assert_eq!(ended, Ok(()), "gave up after {took:?}");
     town.world.filter(|_| Verdict::Drop);
     let (ended, took) = end(&mut town, "b");
-    assert!(ended.is_none() && took <= Duration::from_secs(10), "{took:?}");
-}
-
-#[test]
-fn a_copy_knows_of_another_writer_only_while_its_pages_come() {
-    let mut town = Town::new(1, 7, &[(2, 1000)]);
-    let (writer, reader) = (town.served(), town.served());
-    town.attach(&writer, "name", 1);
-    town.read_archive(&reader).unwrap();
-    assert!(reader.wallet.has_other_writer() && !writer.wallet.has_other_writer());
-    town.world.run_for(Duration::from_secs(6));
-    town.read_archive(&reader).unwrap();
-    assert!(!reader.wallet.has_other_writer());
+    assert!(ended.is_err() && took <= Duration::from_secs(10), "{took:?}");
 }
 
 #[test]

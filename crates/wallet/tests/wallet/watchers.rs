@@ -1,40 +1,24 @@
 //! What may keep a watch-only copy from being complete.
 
 use thistle_money::{Amount, Input};
-use thistle_protocol::Request;
-use thistle_wallet::{Balance, Fact};
-use thistle_world::Verdict;
+use thistle_wallet::Balance;
 
-use crate::completeness::{are_apart, look};
-use crate::holes::lasting;
+use crate::completeness::look;
 use crate::hostile::{loosen, post, write};
 use crate::restoring::{watch_only, watch_only_on};
-use crate::town::{Holder, ROUND_TRIP, Town, named, request, settled};
+use crate::town::{Holder, Town, named, settled};
 use crate::troubling_notes::{promise_of, unheard_of};
-use crate::unread_pages::page;
+use crate::undecided::leave_a_promise;
 
-/// Leaves a promise above the first page, which has `invoice:a`, and a page beyond a cell that has stalled
-/// and reopened. Returns the copy that wrote them.
+/// Leaves a promise above a head that has `invoice:a`, and then a head that one home has missed in a
+/// stall. Returns the copy that wrote them.
 fn promise_and_then_stall(town: &mut Town) -> Holder {
-    let is_apart = |name: &u32| {
-        let others = [0, 1, 3, 4].map(|number| page(town, *name, number));
-        let flags = (0..3u32).map(|it| lasting(town, *name, (2u8, it)));
-        are_apart(town, &[page(town, *name, 2)], &Vec::from_iter(flags.chain(others)))
-    };
-    let name = (2..).find(is_apart).unwrap();
-    let writer = town.create(name);
-    let stale = town.open(name, writer.disk.snapshot());
+    let writer = town.create(2);
+    let stale = town.open(2, writer.disk.snapshot());
     town.attach(&writer, "invoice:a", 1);
     town.attach(&writer, "b", 1);
-    let from = stale.id;
-    town.world.filter(move |it| match request(it) {
-        Some(Request::Accept { .. }) if it.from == from => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    stale.wallet.prepare_archive();
-    town.world.run_for(ROUND_TRIP * 12);
-    town.crash(&stale);
-    let (lost, _) = town.make_hole(page(town, name, 2));
+    leave_a_promise(town, &stale);
+    let (lost, _) = town.make_hole(town.homes(2)[0]);
     town.attach(&writer, "c", 1);
     town.reopen(&lost);
     town.sync(&writer);
@@ -42,7 +26,7 @@ fn promise_and_then_stall(town: &mut Town) -> Holder {
 }
 
 #[test]
-fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
+fn a_promise_above_an_old_head_keeps_no_watcher_behind_after_a_later_stall() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let name = promise_and_then_stall(&mut town).name;
     let watcher = watch_only(&mut town, name);
@@ -55,7 +39,7 @@ fn a_promise_above_an_old_page_keeps_no_watcher_behind_after_a_later_stall() {
 }
 
 #[test]
-fn a_promise_above_an_old_page_keeps_no_payment_out_of_a_watchers_chronicle() {
+fn a_promise_above_an_old_head_keeps_no_payment_out_of_a_watchers_history() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let writer = promise_and_then_stall(&mut town);
     let (payer, watcher) = (town.create(1), watch_only(&mut town, writer.name));
@@ -65,15 +49,7 @@ fn a_promise_above_an_old_page_keeps_no_payment_out_of_a_watchers_chronicle() {
     }
     town.sync(&watcher);
     assert_eq!(watcher.wallet.balance().spendable, Amount(2));
-    let payments = |copy: &Holder| {
-        let facts = copy.wallet.chronicle(0, usize::MAX).unwrap();
-        facts.iter().filter(|it| matches!(it, Fact::Received(_))).count()
-    };
-    let before = payments(&watcher);
-    town.restore(writer.name);
-    town.sync(&watcher);
-    assert_eq!(payments(&watcher), 2, "a restore is no remedy");
-    assert_eq!(before, 2, "it holds them back");
+    assert_eq!(watcher.received(), ["invoice:a", "invoice:never"]);
 }
 
 /// Whoever holds a payment's proof can make such a note.
