@@ -15,6 +15,8 @@ use crate::{Appending, Cursor, Error, Keys, MAX_ENTRY_BYTES, Owner};
 pub struct Reading {
     /// The entries after the folded ones, which may or may not be decided.
     pub open: Vec<Vec<u8>>,
+    /// This copy has folded a whole head that others cannot tell to be decided, until one is [confirmed](Log::confirm).
+    pub is_ahead: bool,
 }
 
 pub(crate) type Caller<T> = oneshot::Sender<Result<T, Error>>;

@@ -53,9 +53,9 @@ impl Run<'_> {
                 return Ok(Reading::default());
             };
             let known = self.folded().entries.saturating_sub(open.first) as usize;
-            Ok(Reading {
-                open: open.entries.into_iter().skip(known).map(Entry::into_bytes).collect(),
-            })
+            let open = Vec::from_iter(open.entries.into_iter().skip(known).map(Entry::into_bytes));
+            let is_unclear = head.decided < head.tail.end() && !self.shared.has_turn.get();
+            Ok(Reading { is_ahead: is_unclear && open.is_empty(), open })
         };
         let reading = reading.await;
         if reading.is_err() {

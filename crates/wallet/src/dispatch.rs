@@ -165,6 +165,9 @@ impl Wallet {
         let waiting = std::mem::take(&mut batch.waiting);
         if !batch.requests.is_empty() {
             let coins = self.choose_inputs(batch.units)?;
+            if coins.len() > 1 {
+                self.probe_ahead(batch.units)?;
+            }
             if self.are_fit(&keys_of(&coins))? {
                 self.0.queue.borrow_mut().dispatched_at = Some(self.now());
                 // While a large payment waits for large coins, cutting them up would starve it.
@@ -185,6 +188,26 @@ impl Wallet {
         }
         if self.0.queue.borrow().requests.iter().any(|it| it.waiting.get() == Waiting::Coins) {
             self.recheck_later();
+        }
+        Ok(())
+    }
+
+    /// Asks after the coins for a batch of `units` and those that will follow it, or each would wait in turn.
+    fn probe_ahead(&self, units: u64) -> Result<(), WalletError> {
+        let queue = self.0.queue.borrow();
+        let queued = queue
+            .requests
+            .iter()
+            .take(MAX_OVERTAKEN)
+            .filter(|it| it.waiting.get() != Waiting::Funds);
+        let queued = queued.fold(0, |total: u64, it| total.saturating_add(it.units));
+        // A payment on its own says nothing of the next.
+        let is_busy = queued > 0 || self.transfers_in_flight() > 0;
+        let wanted = if is_busy { queued.saturating_add(units).saturating_mul(3) } else { 0 };
+        drop(queue);
+        if wanted > 0 {
+            let largest = self.usable_coins(End::Largest, 0, MAX_READY_COINS)?;
+            self.are_fit(&keys_of(choose::covering(&largest, wanted).0))?;
         }
         Ok(())
     }
@@ -280,7 +303,9 @@ impl Wallet {
         let (client, left) = (self.client(), choose::total(coins) - batch.units);
         let mut pieces = 1;
         if may_split {
-            let rung = if self.is_online() { choose::rung(left, batch.units) } else { 1 };
+            // Until the first rungs are back, every payment of a burst would cut one more.
+            let wants_rung = self.is_online() && self.expected_change().0 < MAX_READY_COINS;
+            let rung = if wants_rung { choose::rung(left, batch.units) } else { 1 };
             pieces = rung.max(1 + self.coins_wanted(&batch, typical)?);
         }
         let change = choose::change(left, pieces, typical, || client.random_u64());

@@ -141,7 +141,7 @@ impl Wallet {
         // A note that is cleared before the watch stands is in the log by then.
         self.until(|| Ok(online.standing.get() == online.watchers.borrow().len())).await?;
         let look =
-            async { self.catch_up(Interest::Money).await.and(search.check_spending().await) };
+            async { self.catch_up(Interest::Watchers).await.and(search.check_spending().await) };
         look.await.inspect_err(|_| self.0.freshness.doubt())?;
         // A payer may have taken an inbox for stalled while this wallet did not.
         let list = async |number| self.list_spare(number, |_| false).await;

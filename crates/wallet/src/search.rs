@@ -271,7 +271,7 @@ impl<'a> Search<'a> {
     async fn read_log(&self) -> Result<(), WalletError> {
         let (wallet, readings) = (self.wallet, &self.wallet.0.claims.log_readings);
         readings.update(|count| count + 1);
-        let read = wallet.catch_up(Interest::Money).await;
+        let read = wallet.catch_up(Interest::Watchers).await;
         readings.update(|count| count - 1);
         wallet.0.progress.notify_all();
         read

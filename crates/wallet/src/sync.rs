@@ -69,6 +69,12 @@ impl Wallet {
             self.finish_transfers();
             self.wait_while_progressing(|| Ok(self.untried_transfers(&tried))).await?;
         }
+        if result.is_ok() && !self.is_watch_only() && self.inherited_transfers() > 0 {
+            // An online wallet's search does not wait for these, and a turn may have brought more.
+            self.finish_transfers();
+            self.wait_while_progressing(|| Ok(self.inherited_transfers())).await?;
+            result = self.archive().await;
+        }
         self.durable().await?;
         result?;
         let unknown_notes = self.0.claims.unanswered().len() as u64;

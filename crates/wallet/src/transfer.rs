@@ -123,6 +123,12 @@ impl Wallet {
         (self.transfers_in_flight() - stalled) as u64
     }
 
+    /// Those of them that other runs drafted.
+    pub(crate) fn inherited_transfers(&self) -> u64 {
+        let others = self.0.transfers.all().into_iter().filter(|it| it.author != Author::ThisRun);
+        others.filter(|it| self.waiting_of(it) != Waiting::Stalled).count() as u64
+    }
+
     pub(crate) fn waiting_of(&self, transfer: &Transfer) -> Waiting {
         let is_done = transfer.is_done.borrow();
         let mut untold = transfer.built.plan.orders.iter().zip(&*is_done).filter(|(_, it)| !**it);

@@ -3,6 +3,8 @@
 //! The last entries that a reading shows may be *open*: decided or not. A writer that is at work soon
 //! shows which. Otherwise only a copy with the seed can tell, by having a head of its own decided.
 
+use thistle_log::Reading;
+
 use super::{Income, Record};
 use crate::claim::{Claim, Collector};
 use crate::finality::{Finality, finality};
@@ -22,11 +24,14 @@ pub(crate) enum Interest<'a> {
     /// What has become of one id.
     Id(&'a str),
     Everything,
+    /// That, and that a watch-only copy is left in doubt of nothing.
+    Watchers,
 }
 
 impl Interest<'_> {
     fn is_in(self, record: &Record) -> bool {
         match (self, record) {
+            (Self::Watchers, _) => true,
             (_, Record::Ended { .. } | Record::Dropped(_)) => false,
             (_, Record::Old(record)) => record.is_news(),
             (Self::Everything, _) => true,
@@ -63,11 +68,14 @@ impl Wallet {
 
     /// Folds all of interest that was decided before this call. It takes the turn if it must, and can.
     pub(crate) async fn catch_up(&self, interest: Interest<'_>) -> Result<(), WalletError> {
-        let open = self.read_log(interest).await?;
+        let is_for_watchers = matches!(interest, Interest::Watchers);
         if self.is_watch_only() {
-            return self.go_by_spends(open).await;
+            return self
+                .glance_at_log(if is_for_watchers { Interest::Money } else { interest })
+                .await;
         }
-        if !open.is_empty() {
+        let (open, is_ahead) = self.read_records(interest).await?;
+        if !open.is_empty() || (is_ahead && is_for_watchers) {
             self.0.log.confirm().await?;
         }
         self.finish_transfers();
@@ -84,12 +92,21 @@ impl Wallet {
         &self,
         interest: Interest<'_>,
     ) -> Result<Vec<Record>, WalletError> {
+        self.read_records(interest).await.map(|(open, _)| open)
+    }
+
+    /// Also says whether this copy [is ahead](thistle_log::Reading::is_ahead).
+    async fn read_records(
+        &self,
+        interest: Interest<'_>,
+    ) -> Result<(Vec<Record>, bool), WalletError> {
         let folded = || self.read(|books| Ok(books.cursor.entries()));
         // Entries beyond those of the first reading were not decided when the call began.
         let mut end = u64::MAX;
-        let mut doubts = Vec::new();
+        let (mut doubts, mut is_ahead) = (Vec::new(), false);
         for _ in 0..MAX_READINGS {
-            let open = self.0.log.read().await?.open;
+            let open;
+            Reading { open, is_ahead } = self.0.log.read().await?;
             let first = folded()?;
             end = end.min(first + open.len() as u64);
             doubts.clear();
@@ -104,7 +121,7 @@ impl Wallet {
             }
         }
         self.import_old().await?;
-        Ok(doubts)
+        Ok((doubts, is_ahead))
     }
 
     /// Uses a record that is true whether or not it is decided. False if it is not of that kind.
@@ -131,7 +148,8 @@ impl Wallet {
         Ok(true)
     }
 
-    /// An open intent whose spend is saved was decided, and any other has paid nobody yet.
+    /// An open intent whose spend is saved was decided, and any other has paid nobody yet. Only a sync
+    /// with the seed would find out more.
     async fn go_by_spends(&self, open: Vec<Record>) -> Result<(), WalletError> {
         let mut result = Ok(());
         for record in open {
@@ -144,8 +162,9 @@ impl Wallet {
                 Finality::Final(id) if id == intent.transaction => {
                     self.open_transfer(self.rebuild(plan, id)?, Author::Another)?;
                 }
-                Finality::Final(_) | Finality::NotYet => {}
-                Finality::Forfeited | Finality::Unknown => result = Err(WalletError::Undecided),
+                Finality::Final(_) => {}
+                Finality::NotYet if self.is_watch_only() => {}
+                _ => result = Err(WalletError::Undecided),
             }
         }
         result

@@ -79,15 +79,26 @@ fn a_cancel_that_the_network_never_heard_outlives_a_restart() {
 }
 
 #[test]
-fn an_order_with_a_new_id_proposes_nothing_in_an_outage() {
+fn a_server_that_is_cut_off_proposes_only_its_first_order_and_can_cancel_both() {
     let (mut town, [payer, _, shop, _]) = scene();
     town.go_online(&payer);
-    let id = payer.wallet.new_id().unwrap();
+    let ids = [(); 2].map(|()| payer.wallet.new_id().unwrap());
     town.world.run_for(SECOND);
     town.world.isolate(payer.id);
-    ask_and_give_up(&mut town, &payer, named(&id, &shop, 30));
-    let waiting = payer.wallet.orders().unwrap()[0].waiting;
+    for id in &ids {
+        ask_and_give_up(&mut town, &payer, named(id, &shop, 30));
+        town.world.run_for(SECOND);
+    }
+    let waiting = payer.wallet.orders().unwrap()[1].waiting;
     assert_eq!(waiting, thistle_wallet::Waiting::Network, "it had been proposed");
+    let cancels = ids.map(|id| {
+        let wallet = payer.wallet.clone();
+        town.world.spawn(payer.id, async move { wallet.cancel(id).await })
+    });
+    town.world.run_for(SECOND);
+    town.world.reconnect(payer.id);
+    assert_eq!(cancels.map(|task| town.world.finish(task)), [Ok(false), Ok(false)]);
+    assert_shop_has(&mut town, &[&payer], &shop, 0);
 }
 
 #[test]
@@ -216,4 +227,3 @@ fn a_request_that_follows_the_last_refusal_pays_at_a_copy_that_holds_the_refused
     assert!(answer.is_ok(), "it joined the stale order: {answer:?}");
     assert_shop_has(&mut town, &[&first, &second], &shop, 30);
 }
-

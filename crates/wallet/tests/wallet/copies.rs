@@ -56,7 +56,7 @@ fn recover(
     }
 }
 
-/// The payment needs two coins and an id, so it has three slots that can end up in any state.
+/// The payment needs two coins and an id, so it has a head and two spends that can end up in any state.
 fn kill_a_send_at_every_message(how: Recovery) {
     let grants: Vec<_> = (1..=MAX_MESSAGES).flat_map(|name| [(name, 60), (name, 40)]).collect();
     let mut town = Town::new(2, 7, &grants);
@@ -197,8 +197,8 @@ fn an_intent_that_another_copy_has_overtaken_adds_nothing_to_the_balance_and_tak
         Some(Request::Accept { .. }) if envelope.from == from => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    // The first will lose its id, and the second its coin.
-    let tasks = [("shared", 200), ("own", 250)].map(|(id, units)| {
+    // The first will lose its coin, and the second its id.
+    let tasks = [("own", 250), ("shared", 200)].map(|(id, units)| {
         let task = town.start(&slow, named(id, &shop, units));
         town.world.run_for(ROUND_TRIP * 3);
         task
@@ -242,7 +242,7 @@ fn two_online_copies_settle_the_same_notes_and_agree() {
 }
 
 #[test]
-fn a_liar_that_hides_a_transactions_outputs_does_not_hide_the_change_for_good() {
+fn a_liar_that_hides_a_transactions_outputs_does_not_hide_the_change() {
     let mut town = Town::new(6, 7, &[(1, 100)]);
     let (payer, other, shop) = (town.create(1), town.restore(1), town.create(2));
     let key = town.world.genesis().output(0).unwrap().0.key;
@@ -271,7 +271,8 @@ fn a_liar_that_hides_a_transactions_outputs_does_not_hide_the_change_for_good() 
             .into_iter()
             .for_each(|(from, message)| town.world.send(from, victim, message));
     }
-    assert_eq!(sync.try_take().unwrap().unwrap().unfinished, 1);
+    assert_eq!(sync.try_take().unwrap().unwrap().unfinished, 0);
+    assert_eq!(other.wallet.balance(), settled(70));
     town.world.lift(filter);
     town.drain(&other, 70);
 }

@@ -66,20 +66,19 @@ fn a_copy_that_is_offline_looks_and_changes_nothing() {
         assert!(!copy.wallet.balance().complete);
         let id = copy.id;
         town.world.filter(move |envelope| {
-            use Request::{List, Locate, Peek, Take};
+            use Request::{Check, List, Locate, Peek, Take};
             let only_reads = matches!(
                 request(envelope),
-                None | Some(Locate(_) | List { .. } | Take { .. } | Peek(_))
+                None | Some(Locate(_) | List { .. } | Take { .. } | Peek(_) | Check { .. })
             );
             assert!(envelope.from != id || only_reads);
             Verdict::Pass
         });
         checked(town, &copy)
     };
-    let stale = Balance { complete: false, ..settled(1000) };
     assert_eq!(look(&mut town), settled(1000));
     town.send(&alice, plain(&bob, 10)).unwrap();
-    assert_eq!(look(&mut town), stale, "a coin is spent");
+    assert_eq!(look(&mut town), settled(990), "a coin is spent");
     town.sync(&bob);
     town.send(&alice, plain(&bob, 10)).unwrap();
     assert!(!checked(&mut town, &bob).complete, "a note is waiting");
@@ -249,25 +248,43 @@ fn merges_never_lower_the_balance_wherever_a_sync_is_cut_short() {
 }
 
 #[test]
-fn an_idle_sync_takes_two_round_trips_and_asks_once_after_each_coin() {
-    let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
-    shower(&mut town, &payer, &shop, 20, 1);
-    town.sync(&shop);
-    let requests = Rc::new(Cell::new(0));
-    let (count, id, start) = (Rc::clone(&requests), shop.id, town.world.now());
-    town.world.filter(move |envelope| {
-        count.update(|count| count + u32::from(envelope.from == id && request(envelope).is_some()));
-        Verdict::Pass
-    });
-    town.sync(&shop);
-    // Two inboxes, the archive's last page, next place and two flags, and the coins.
-    assert_eq!(requests.get(), 7 * (2 + 4 + 20));
-    assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
-    town.send(&payer, plain(&shop, 1)).unwrap();
-    let start = town.world.now();
-    town.sync(&shop);
-    assert!(town.world.now() - start < ROUND_TRIP * 8);
+fn an_idle_sync_and_a_complete_balance_cost_the_same_with_ten_coins_and_with_thousands() {
+    for coins in [10, 4000] {
+        let mut town = Town::new(1, 7, &[(1, 10_000)]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        shower(&mut town, &payer, &shop, coins, 1);
+        town.sync(&shop);
+        let requests = Rc::new(Cell::new(0));
+        let mut shop = town.run_again(&shop);
+        let (count, nodes) = (Rc::clone(&requests), town.world.nodes());
+        town.world.filter(move |it| {
+            let is_work = request(it).is_some_and(|it| !matches!(it, Request::Locate(_)));
+            count.update(|count| count + u32::from(is_work && !nodes.contains(&it.from)));
+            Verdict::Pass
+        });
+        // Two inboxes, and the homes: all three at first, and then the two that answered.
+        assert!(shop.wallet.coins().unwrap().len() > coins / 2);
+        for homes in [3, 2] {
+            let start = town.world.now();
+            assert_eq!(checked(&mut town, &shop), settled(coins as u64));
+            assert_eq!(requests.take(), 7 * (2 + homes), "with {coins} coins");
+            assert!(town.world.now() - start < ROUND_TRIP * (2 * homes + 1) / 2);
+        }
+        // A sync that has dust to merge is not idle.
+        while shop.wallet.coins().unwrap().len() > 192 {
+            town.sync(&shop);
+        }
+        shop = town.run_again(&shop);
+        town.sync(&shop);
+        let (start, _) = (town.world.now(), requests.take());
+        town.sync(&shop);
+        assert_eq!(requests.take(), 7 * (2 + 2), "with {coins} coins");
+        assert!(town.world.now() - start < ROUND_TRIP * 5 / 2);
+        town.send(&payer, plain(&shop, 1)).unwrap();
+        let start = town.world.now();
+        assert_eq!(town.sync(&shop).received, 1);
+        assert!(coins > 10 || town.world.now() - start < ROUND_TRIP * 8);
+    }
 }
 
 #[test]

@@ -287,7 +287,8 @@ fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment(
         let lost = town.world.group(first)[..3].to_vec();
         let falls_in = |address| lost.iter().all(|it| town.world.group(address).contains(it));
         let is_apart = ![spare, second].into_iter().chain(inboxes(&town, 1, 0)).any(falls_in);
-        (town.homes(1).into_iter().filter(|it| falls_in(*it)).count() == 1 && is_apart).then_some((town, payer, shop, first))
+        (town.homes(1).into_iter().filter(|it| falls_in(*it)).count() == 1 && is_apart)
+            .then_some((town, payer, shop, first))
     };
     let (mut town, payer, shop, first) = (1..200).find_map(scene).unwrap();
     town.send(&payer, plain(&shop, 990)).unwrap();

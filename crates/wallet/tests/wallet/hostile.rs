@@ -218,7 +218,7 @@ fn rubbish_and_empty_promises_cost_little_and_delay_nobody() {
 
 #[test]
 fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
-    let mut town = Town::new(1, 7, &[(1, 900), (1, 100)]);
+    let mut town = Town::new(1, 7, &[(1, 90), (1, 100)]);
     let (alice, shop) = (town.create(1), town.create(2));
     let keys = thistle_money::WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();
@@ -229,7 +229,7 @@ fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
     assert_eq!(spends.map(|spend| write(&mut town, spend)), [true, false]);
     town.send(&alice, plain(&shop, 40)).unwrap();
     assert!(
-        alice.history().iter().any(|entry| entry.kind == Kind::Lost && entry.amount == Amount(900))
+        alice.history().iter().any(|entry| entry.kind == Kind::Lost && entry.amount == Amount(90))
     );
     town.drain(&alice, 60);
 }

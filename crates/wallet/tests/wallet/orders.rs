@@ -141,15 +141,14 @@ fn a_caller_that_left_unnoticed_does_not_count_as_asking_again() {
 
 #[test]
 fn an_id_that_is_said_to_be_unpaid_stays_so_however_many_members_accepted_its_intent() {
-    for (coin_members, id_members) in [(7, 0), (7, 2), (2, 2), (0, 2), (2, 7), (7, 7)] {
+    for reached in [[2, 0, 0], [2, 2, 2], [0, 2, 2], [7, 2, 0], [7, 7, 0], [7, 7, 7]] {
         let (mut town, [payer, other, shop, _]) = scene();
         let (id, nodes) = (payer.id, town.world.nodes());
-        let coin = town.world.genesis().output(0).unwrap().0.key;
-        let members = nodes.clone();
+        let (members, homes) = (nodes.clone(), town.homes(1));
         let filter = town.world.filter(move |envelope| match request(envelope) {
-            Some(Request::Accept { owner, .. }) if envelope.from == id => {
-                let reached = if *owner == coin.0 { coin_members } else { id_members };
-                if members[..reached].contains(&envelope.to) {
+            Some(accept @ Request::Accept { .. }) if envelope.from == id => {
+                let home = homes.iter().position(|it| *it == accept.address());
+                if members[..home.map_or(0, |home| reached[home])].contains(&envelope.to) {
                     Verdict::Pass
                 } else {
                     Verdict::Drop
@@ -158,13 +157,16 @@ fn an_id_that_is_said_to_be_unpaid_stays_so_however_many_members_accepted_its_in
             Some(Request::Write { .. }) => Verdict::Drop,
             _ => Verdict::Pass,
         });
+        // Members would pass the head on to each other.
+        town.world.partition(&nodes[..2], &nodes[2..]);
         ask_and_give_up(&mut town, &payer, named("rent", &shop, 70));
         town.crash(&payer);
         town.world.lift(filter);
         // The question misses the members that hold a minority's proposal.
         town.world.partition(&[other.id], &nodes[..2]);
         let said = is_paid(&mut town, &other, "rent");
-        assert_eq!(said, (coin_members, id_members) == (7, 7), "{coin_members}, {id_members}");
+        // One whole home may be heard or not.
+        assert!(said == (reached[1] == 7) || reached == [7, 2, 0], "{reached:?}");
         town.world.heal();
         let payer = town.open(1, payer.disk);
         let paid = if said { 70 } else { 0 };

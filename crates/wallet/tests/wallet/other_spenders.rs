@@ -28,7 +28,7 @@ fn counted(holder: &Holder) -> BTreeSet<OneTimeKey> {
     holder.wallet.coins().unwrap().iter().map(|coin| coin.key).collect()
 }
 
-/// The other copy knows only the smaller coins, so nothing but their slots leads to its payment.
+/// The other copy knows only the smaller coins, so only the log leads to its payment.
 fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &Holder) -> Holder) {
     const MAX_MESSAGES: u32 = 240;
     let mut grants = vec![(0, 1_000_000)];
@@ -40,36 +40,35 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
     for messages in 0..MAX_MESSAGES {
         let (keeper, shop) =
             (town.create(messages + 1), town.open(1000 + messages, MemoryStore::new()));
-        let (spender, smaller) = (prepare(&mut town, &keeper), counted(&keeper));
+        let spender = prepare(&mut town, &keeper);
         let keeper = town.run_again(&keeper);
         town.send(&bank, plain(&keeper, 1000)).unwrap();
-        // A page would tell the other copy of the large coin.
+        // The log would tell the other copy of the large coin.
         let no_page = drop_requests(&mut town, &keeper, |it| matches!(it, Request::Accept { .. }));
         town.try_sync(&keeper).unwrap_err();
+        let keeper = town.run_again(&keeper);
         town.world.lift(no_page);
+        // The members that each home's heads were sent to.
+        let heads = Rc::<RefCell<BTreeMap<_, BTreeSet<_>>>>::default();
+        let (noted, from, mut left) = (Rc::clone(&heads), spender.id, messages);
+        let watch = town.world.filter(move |it| {
+            if it.from == from && left > 0 {
+                left -= 1;
+                if let Some(Request::Accept { owner, .. }) = request(it) {
+                    noted.borrow_mut().entry(*owner).or_default().insert(it.to);
+                }
+            }
+            Verdict::Pass
+        });
         let was_cut = kill_after(&mut town, &spender, messages, |town| {
             town.start(&spender, named("a", &shop, 70))
         });
+        town.world.lift(watch);
         town.world.run_for(Duration::from_secs(1));
 
-        let (client, before) = (town.world.client(bank.id), counted(&keeper));
-        let used = town.world.block_on(bank.id, async move {
-            let mut used = BTreeSet::new();
-            for key in before {
-                use thistle_client::Peeked::{Spent, Value};
-                if matches!(
-                    client.peek(key.0).await.unwrap(),
-                    Value { decided: true, .. } | Spent(_)
-                ) {
-                    used.insert(key);
-                }
-            }
-            used
-        });
         let wallet = keeper.wallet.clone();
         let look = async move { wallet.checked_balance(Duration::from_secs(2)).await };
-        let is_complete = town.world.block_on(keeper.id, look).complete;
-        assert!(used.is_empty() || !is_complete, "killed after {messages} messages");
+        let looked = town.world.block_on(keeper.id, look);
         town.sync(&keeper);
         town.sync(&shop);
         let paid = shop.wallet.balance().spendable.0;
@@ -78,10 +77,14 @@ fn kill_a_spender_at_every_message(coins: &[u64], prepare: impl Fn(&mut Town, &H
             settled(1100 - paid),
             "killed after {messages} messages"
         );
+        let shown = looked.spendable.0 + looked.pending.0;
+        // No reading need show a head that two homes do not have.
+        let is_unseen = heads.borrow().values().filter(|members| members.len() == 7).count() < 2;
+        assert!(!looked.complete || shown == 1100 - paid || is_unseen, "after {messages} messages");
         town.send(&keeper, named("a", &shop, 70)).unwrap();
         town.drain(&keeper, 1030);
         if !was_cut {
-            assert_eq!(used, smaller, "the test needs the smaller coins");
+            assert!(looked.complete && !is_unseen, "{looked:?}");
             return assert_eq!(paid, 70);
         }
     }
@@ -95,7 +98,7 @@ fn a_copy_that_pays_is_found_out_wherever_it_is_killed() {
     });
 }
 
-fn copy_with_prepared_coins(town: &mut Town, keeper: &Holder) -> Holder {
+fn copy_with_the_turn(town: &mut Town, keeper: &Holder) -> Holder {
     let copy = town.open(keeper.name, keeper.disk.snapshot());
     town.go_online(&copy);
     copy.wallet.go_offline();
@@ -104,13 +107,13 @@ fn copy_with_prepared_coins(town: &mut Town, keeper: &Holder) -> Holder {
 }
 
 #[test]
-fn so_is_one_whose_coin_was_prepared_long_before() {
-    kill_a_spender_at_every_message(&[100], copy_with_prepared_coins);
+fn so_is_one_that_took_its_turn_long_before() {
+    kill_a_spender_at_every_message(&[100], copy_with_the_turn);
 }
 
 #[test]
-fn and_one_that_pays_with_two_such_coins() {
-    kill_a_spender_at_every_message(&[60, 40], copy_with_prepared_coins);
+fn and_such_a_one_that_pays_with_two_coins() {
+    kill_a_spender_at_every_message(&[60, 40], copy_with_the_turn);
 }
 
 /// Release 0.3.0 left such a promise in the slot of each resting coin.

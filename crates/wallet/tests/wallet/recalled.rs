@@ -1,7 +1,5 @@
 //! A payment whose maker was lost as soon as it had paid.
 
-use std::time::Duration;
-
 use thistle_protocol::Request;
 use thistle_wallet::{Kind, OrderState, Receipt};
 use thistle_world::Verdict;
@@ -38,13 +36,12 @@ fn a_repeat_that_recalls_a_payment_archives_its_payee() {
 }
 
 fn find_receipt(town: &mut Town, copy: &Holder) -> Option<Receipt> {
-    _ = town.read_archive(copy);
-    town.world.run_for(Duration::from_secs(1));
+    _ = town.try_sync(copy);
     copy.wallet.receipt("order").unwrap()
 }
 
 #[test]
-fn a_receipt_is_found_without_the_archive_once_every_spend_is_saved() {
+fn a_receipt_is_found_by_any_copy_once_every_spend_is_saved() {
     for unsaved in 0..2 {
         let mut town = Town::new(1, 7, &[(1, 600), (1, 400)]);
         let (payer, shop) = (town.create(1), town.create(2));

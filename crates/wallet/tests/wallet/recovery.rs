@@ -89,15 +89,14 @@ fn a_proposer_that_has_paused_gets_its_turn_between_a_rivals_ballots() {
 }
 
 #[test]
-fn an_order_is_prompt_after_another_copy_has_been_at_all_its_ready_coins() {
+fn an_order_is_prompt_after_another_copy_has_taken_the_turn() {
     let mut town = Town::new(1, 7, &[(1, 1_000_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.go_online(&payer);
     let burst: Vec<_> =
         (0..60).map(|number| town.start(&payer, named(&number.to_string(), &shop, 10))).collect();
     burst.into_iter().for_each(|task| drop(town.world.finish(task).unwrap()));
-    assert!(payer.wallet.coins().unwrap().len() > 50);
-    // A restore moves every coin's slot on.
+    // A restore has a head of its own decided.
     town.restore(1);
     let start = town.world.now();
     town.send(&payer, named("next", &shop, 10)).unwrap();

@@ -1,7 +1,5 @@
 //! What the seed alone, or the view key alone, leads to.
 
-use std::time::Duration;
-
 use thistle_client::{Access, Inbox};
 use thistle_money::{Amount, Note, WalletKeys};
 use thistle_store::MemoryStore;
@@ -60,7 +58,7 @@ fn the_seed_restores_the_balance_and_the_very_same_history() {
 }
 
 #[test]
-fn what_was_never_archived_is_found_by_walking_forward() {
+fn a_restore_has_each_payment_and_its_proof_as_soon_as_it_is_made() {
     let mut town = Town::new(1, 7, &[(1, 1000), (2, 500)]);
     let (alice, bob) = (town.create(1), town.create(2));
     town.go_online(&alice);
@@ -77,13 +75,8 @@ fn what_was_never_archived_is_found_by_walking_forward() {
         facts
     };
     assert_eq!((restored.wallet.balance(), facts(&restored)), (settled(240), facts(&alice)));
-    // Once the paying copy has archived, the restored one learns whom it paid.
     let key = alice.history().last().unwrap().key;
-    assert_eq!(restored.wallet.prove(&key), Ok(None));
-    town.world.run_for(Duration::from_secs(65));
-    town.sync(&restored);
     assert_eq!(restored.wallet.prove(&key).unwrap().unwrap().to, bob.wallet.address());
-    assert_eq!(facts(&restored), facts(&alice));
 }
 
 #[test]

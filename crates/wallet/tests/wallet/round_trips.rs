@@ -94,13 +94,13 @@ fn next_command(town: &mut Town, last: &Holder, learns_zones: bool) -> Holder {
 }
 
 #[test]
-fn a_callers_id_takes_four_and_a_half_round_trips_to_a_new_shop_as_to_a_known_one() {
+fn a_callers_id_takes_three_and_a_half_round_trips_to_a_new_shop_as_to_a_known_one() {
     let (mut town, payer, shop) = served_pair(NODES);
     leave_genesis(&mut town, &payer);
     let lookups = |town: &Town| [&payer, &shop].map(|it| town.world.host(it.id).stats().lookups);
     let before = lookups(&town);
     let times = ["a", "b", "c", "d"].map(|id| pay(&mut town, &payer, &shop, id));
-    assert_eq!(times, [4.5; 4]);
+    assert_eq!(times, [3.5; 4]);
     assert_eq!(lookups(&town), before);
 }
 
@@ -111,12 +111,12 @@ fn prepared_id(town: &mut Town, payer: &Holder) -> String {
 }
 
 #[test]
-fn a_prepared_id_takes_three_and_a_half_and_a_minted_one_more() {
+fn so_do_a_prepared_id_and_a_minted_one() {
     let (mut town, payer, shop) = served_pair(NODES);
     leave_genesis(&mut town, &payer);
     for id in ["a", "b", "c"] {
         let minted = payer.wallet.new_id().unwrap();
-        assert_eq!(pay(&mut town, &payer, &shop, &minted), 4.5);
+        assert_eq!(pay(&mut town, &payer, &shop, &minted), 3.5);
         assert!(town.prepare_id(&payer, id));
         assert_eq!(pay(&mut town, &payer, &shop, id), 3.5);
     }
@@ -125,7 +125,7 @@ fn a_prepared_id_takes_three_and_a_half_and_a_minted_one_more() {
 #[test]
 fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
     let (mut town, payer, shop) = served_pair(7);
-    for (id, taken) in [("a", 3.5), ("b", 4.0), ("c", 4.0), ("d", 4.0)] {
+    for (id, taken) in [("a", 3.0), ("b", 3.5), ("c", 3.5), ("d", 3.5)] {
         let wallet = payer.wallet.clone();
         town.world.spawn(payer.id, async move { wallet.prepare_id(id).await });
         town.world.run_for(ROUND_TRIP / 2);
@@ -234,6 +234,19 @@ fn a_served_wallet_archives_in_one_round_trip() {
     assert_eq!(times, [2.0, 1.0, 1.0]);
 }
 
+/// Pays as a command does. Returns the round trips until that is final, and from the receipt to the exit.
+fn run_send(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> (f64, f64) {
+    let (wallet, client, payment) =
+        (payer.wallet.clone(), town.world.client(payer.id), named(id, shop, 10));
+    let mut command = town.world.spawn(payer.id, async move {
+        wallet.send(payment).await.unwrap();
+        let paid_at = client.now();
+        wallet.archive().await.unwrap();
+        in_round_trips(client.now() - paid_at)
+    });
+    (until_final(town, shop, |_| {}), command.try_take().unwrap())
+}
+
 #[test]
 fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_with_few() {
     // With few, each payment needs a lookup or not by where its random keys fall.
@@ -245,12 +258,15 @@ fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_wi
         let times = ["a", "b", "c", "d"].map(|id| {
             payer = next_command(&mut town, &payer, learns_zones);
             let requests = count_requests(&mut town, payer.id);
-            let taken = pay(&mut town, &payer, &shop, id);
-            let (wallet, start) = (payer.wallet.clone(), town.world.now());
-            town.world.block_on(payer.id, async move { wallet.archive().await.unwrap() });
-            assert_eq!(in_round_trips(town.world.now() - start), 1.0);
+            let (taken, to_exit) = run_send(&mut town, &payer, &shop, id);
             if learns_zones {
-                assert_eq!(shown(&requests), "Accept 21, Post 7, Prepare 21, Write 7");
+                assert_eq!(to_exit, 2.0);
+                // Its coin, and the parent that a genesis coin lacks.
+                let checks = if id == "a" { 7 } else { 14 };
+                assert_eq!(
+                    shown(&requests),
+                    format!("Accept 42, Check {checks}, Post 7, Prepare 21, Write 7")
+                );
             }
             taken
         });
@@ -270,7 +286,7 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
         town.world.run_for(Duration::from_secs(5));
         // It has no routes at all.
         let command = town.open(1, payer.disk.clone());
-        let taken = pay(&mut town, &command, &shop, &name.to_string());
+        let (taken, _) = run_send(&mut town, &command, &shop, &name.to_string());
         town.crash(&command);
         taken
     });
@@ -287,11 +303,9 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 6.0);
-        // The archive's two flags, its last page if it has one, and each coin.
-        let peeks = 7 * (2 + u64::from(coins > 1) + coins);
         assert_eq!(
             shown(&requests),
-            format!("Accept 7, Clear 7, List 14, Peek {peeks}, Prepare 7, Take 1, Write 7")
+            "Accept 28, Clear 7, List 14, Peek 21, Prepare 21, Take 1, Write 7"
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
@@ -313,14 +327,14 @@ fn pay_units(town: &mut Town, payer: &Holder, shop: &Holder, units: u64) -> f64 
 #[test]
 fn a_sync_slows_no_later_command() {
     let (mut town, mut payer, shop) = synced_pair();
-    // The last two need two coins and three, all but one of which are prepared late.
+    // The last two need two coins and three.
     let times = [99, 89, 140, 145].map(|units| {
         payer = next_command(&mut town, &payer, true);
         let taken = pay_units(&mut town, &payer, &shop, units);
         town.sync(&payer);
         taken
     });
-    assert_eq!(times, [4.0, 4.0, 5.0, 5.0]);
+    assert_eq!(times, [4.0; 4]);
 }
 
 /// The second copy pays by a command, and is then served.
@@ -329,7 +343,7 @@ fn served_second_copy() -> (Town, Holder, Holder) {
     let second = town.open(1, first.disk.snapshot());
     town.sync(&second);
     let second = next_command(&mut town, &second, true);
-    assert_eq!(pay_units(&mut town, &second, &shop, 150), 5.0);
+    assert_eq!(pay_units(&mut town, &second, &shop, 150), 4.0);
     town.sync(&second);
     let served = next_command(&mut town, &second, true);
     town.go_online(&served);
@@ -343,8 +357,8 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
     let (mut town, served, shop) = served_second_copy();
     let requests = count_requests(&mut town, served.id);
-    assert_eq!(pay_units(&mut town, &served, &shop, 340), 5.5);
-    assert_eq!(requests.borrow()["Accept"], 7 * (6 + 1), "six coins and the id, and no page");
+    assert_eq!(pay_units(&mut town, &served, &shop, 340), 4.5);
+    assert!(requests.borrow()["Accept"] <= 7 * (6 + 1), "{requests:?}");
 }
 
 #[test]

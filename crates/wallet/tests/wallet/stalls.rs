@@ -31,9 +31,8 @@ fn a_stuck_coin_blocks_no_other() {
     let start = town.world.now();
     town.send(&alice, plain(&shop, 40)).unwrap();
     assert!(town.world.now() - start < Duration::from_secs(3));
-    let restored = town.seed_only(1);
-    assert_eq!(town.try_sync(&restored).unwrap().unfinished, 1);
-    assert!(!restored.wallet.balance().complete);
+    let restored = town.restore(1);
+    assert_eq!(restored.wallet.balance(), settled(960), "the silent coin is in an intent");
     town.world.lift(filter);
     town.world.finish(large).unwrap();
     town.drain(&restored, 460);

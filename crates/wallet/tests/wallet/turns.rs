@@ -127,7 +127,7 @@ fn a_run_that_is_ending_waits_for_its_turn_but_not_for_a_network_that_is_away() 
     assert_eq!(ended, Ok(()), "gave up after {took:?}");
     town.world.filter(|_| Verdict::Drop);
     let (ended, took) = end(&mut town, "b");
-    assert!(ended.is_err() && took <= Duration::from_secs(10), "{took:?}");
+    assert!(ended.is_err() && took.as_millis() <= 10_000, "{took:?}");
 }
 
 #[test]
