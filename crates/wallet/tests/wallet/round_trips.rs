@@ -263,10 +263,12 @@ fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_wi
                 assert_eq!(to_exit, 2.0);
                 // Its coin, and the parent that a genesis coin lacks.
                 let checks = if id == "a" { 7 } else { 14 };
-                assert_eq!(
-                    shown(&requests),
-                    format!("Accept 42, Check {checks}, Post 7, Prepare 21, Write 7")
-                );
+                // Two heads, the word that it rests, and now and then a page.
+                let all = |accepts| {
+                    format!("Accept {accepts}, Check {checks}, Post 7, Prepare 21, Write 7")
+                };
+                let shown = shown(&requests);
+                assert!(shown == all(42) || shown == all(63), "{shown}");
             }
             taken
         });

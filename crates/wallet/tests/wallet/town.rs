@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use thistle_client::{Holes, Task};
 use thistle_crypto::hash;
 use thistle_money::{Address, Amount, OneTimeKey, Source, WalletAddress, WalletKeys};
 use thistle_protocol::{Message, Request};
-use thistle_store::MemoryStore;
+use thistle_store::{MemoryStore, Store, Table};
 use thistle_wallet::{
     Balance, Config, Entry, Kind, Payee, Payment, Receipt, Recipient, Seed, SendError, SyncReport,
     Wallet,
@@ -203,6 +204,20 @@ pub fn settled(units: u64) -> Balance {
 impl Holder {
     pub fn history(&self) -> Vec<Entry> {
         self.wallet.history(0, usize::MAX).unwrap()
+    }
+
+    /// The tables that decide whether a record counts, which must be the same at every copy.
+    pub fn logged(&self) -> Vec<(u8, Vec<u8>, Vec<u8>)> {
+        self.wallet.flush().unwrap();
+        let mut rows = Vec::new();
+        for table in [70, 71, 72, 73, 74, 78] {
+            let mut visit = |key: &[u8], value: &[u8]| {
+                rows.push((table, key.to_vec(), value.to_vec()));
+                ControlFlow::Continue(())
+            };
+            self.disk.snapshot().scan(Table(table), &[], &mut visit).unwrap();
+        }
+        rows
     }
 
     /// The memos of what it has received, sorted.

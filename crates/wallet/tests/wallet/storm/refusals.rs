@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_wallet::Payment;
+use thistle_world::Verdict;
 
-use super::{START_UNITS, STEPS, Storm, USUAL_SEEDS, for_each_seed};
-use crate::town::{named, plain, settled};
+use super::{Copy, START_UNITS, STEPS, Storm, USUAL_SEEDS, for_each_seed};
+use crate::town::{named, plain, request, settled};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Told {
@@ -17,12 +18,19 @@ enum Told {
     Nothing,
 }
 
-/// One call of `send` or `is_paid`. Times count the starts and ends of all calls.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Ask {
+    Send,
+    IsPaid,
+    Cancel,
+}
+
+/// One call. Times count the starts and ends of all calls.
 #[derive(Debug)]
 struct Call {
     id: String,
     copy: usize,
-    is_request: bool,
+    ask: Ask,
     start: usize,
     end: Option<usize>,
     told: Told,
@@ -35,10 +43,10 @@ struct Record {
 }
 
 impl Record {
-    fn begin(&mut self, id: &str, copy: usize, is_request: bool) -> usize {
+    fn begin(&mut self, id: &str, copy: usize, ask: Ask) -> usize {
         self.clock += 1;
         let (id, start) = (id.to_owned(), self.clock);
-        self.calls.push(Call { id, copy, is_request, start, end: None, told: Told::Nothing });
+        self.calls.push(Call { id, copy, ask, start, end: None, told: Told::Nothing });
         self.calls.len() - 1
     }
 
@@ -58,18 +66,21 @@ impl Record {
     /// Whether all that callers were told about `id` agrees with whether it paid.
     fn is_truthful(&self, id: &str, has_paid: bool) -> bool {
         let calls = || self.calls.iter().filter(|call| call.id == id);
+        if has_paid && calls().any(|call| call.ask == Ask::Cancel && call.told == Told::Refused) {
+            return false;
+        }
         let mut receipts = calls().filter(|call| call.told == Told::Paid);
         let Some(refusal) = calls().rfind(|call| call.told == Told::Refused) else {
             return has_paid || receipts.next().is_none();
         };
         let outlasts_refusal = |call: &Call| call.end.is_none_or(|end| end > refusal.start);
-        let is_asked_again =
-            calls().any(|it| it.is_request && it.told != Told::Refused && it.start > refusal.start);
+        let is_asked_again = calls()
+            .any(|it| it.ask == Ask::Send && it.told != Told::Refused && it.start > refusal.start);
         receipts.all(|it| has_paid && outlasts_refusal(it)) && (is_asked_again || !has_paid)
     }
 }
 
-/// Copies 0 and 2 pay. Copy 1 is paid, and now and then sends the money back.
+/// The even copies pay. Copy 1 is paid, and now and then sends the money back.
 struct Refusals {
     storm: Storm,
     orders: BTreeMap<String, Payment>,
@@ -79,23 +90,24 @@ struct Refusals {
 }
 
 impl Refusals {
-    fn call(&mut self, copy: usize, id: &str, is_request: bool) {
+    fn call(&mut self, copy: usize, id: &str, ask: Ask) {
         self.storm.prepare_somewhere(id, copy);
         let patience = Duration::from_millis([20, 150, 1000, 20_000][self.storm.below(4)]);
-        self.call_for(patience, copy, id, is_request);
+        self.call_for(patience, copy, id, ask);
     }
 
-    fn call_for(&self, patience: Duration, copy: usize, id: &str, is_request: bool) {
+    fn call_for(&self, patience: Duration, copy: usize, id: &str, ask: Ask) {
         let (holder, world) = (&self.storm.copies[copy].holder, &self.storm.town.world);
         let (wallet, client) = (holder.wallet.clone(), world.client(holder.id));
         let (record, payment, id) = (self.record.clone(), self.orders[id].clone(), id.to_owned());
         world.spawn(holder.id, async move {
-            let call = record.borrow_mut().begin(&id, copy, is_request);
+            let call = record.borrow_mut().begin(&id, copy, ask);
             let is_paid = client.timeout(patience, async {
-                if !is_request {
-                    return wallet.is_paid(id).await.ok();
-                }
-                let sent = wallet.send(payment).await;
+                let sent = match ask {
+                    Ask::IsPaid => return wallet.is_paid(id).await.ok(),
+                    Ask::Cancel => return wallet.cancel(id).await.ok(),
+                    Ask::Send => wallet.send(payment).await,
+                };
                 sent.map_or_else(|error| error.is_refusal().then_some(false), |_| Some(true))
             });
             let told = match is_paid.await.flatten() {
@@ -108,7 +120,7 @@ impl Refusals {
     }
 
     fn step(&mut self, step: u32) {
-        let copy = 2 * self.storm.below(2);
+        let copy = 2 * self.storm.below(self.storm.copies.len().div_ceil(2));
         let recent = self.latest.iter().rev().take(3).cycle().nth(self.storm.below(3)).cloned();
         let (machine, nodes) = (self.storm.copies[copy].holder.id, self.storm.town.world.nodes());
         match (self.storm.below(24), recent) {
@@ -117,10 +129,11 @@ impl Refusals {
                 let id = self.storm.id_for(step, copy);
                 self.latest.push(id.clone());
                 self.orders.insert(id.clone(), named(&id, &self.storm.copies[1].holder, units));
-                self.call(copy, &id, true);
+                self.call(copy, &id, Ask::Send);
             }
-            (6..10, Some(id)) => self.call(copy, &id, true),
-            (10..13, Some(id)) => self.call(copy, &id, false),
+            (6..10, Some(id)) => self.call(copy, &id, Ask::Send),
+            (12, Some(id)) if self.storm.copies.len() > 4 => self.call(copy, &id, Ask::Cancel),
+            (10..13, Some(id)) => self.call(copy, &id, Ask::IsPaid),
             (13 | 14, _) => {
                 let [payer, shop] = [0, 1].map(|copy| &self.storm.copies[copy].holder);
                 let units = shop.wallet.balance().spendable.0.saturating_sub(START_UNITS / 2);
@@ -152,7 +165,7 @@ impl Refusals {
         let machine = self.storm.copies[2].holder.id;
         self.storm.town.world.isolate(machine);
         for (copy, patience) in [(2, Duration::from_secs(1)), (0, patience)] {
-            self.call_for(patience, copy, "last", true);
+            self.call_for(patience, copy, "last", Ask::Send);
             self.storm.town.world.run_for(patience * 2);
         }
         self.storm.disturb(2, 0);
@@ -164,7 +177,7 @@ impl Refusals {
         let minute = Duration::from_secs(60);
         self.storm.town.world.heal();
         self.storm.town.world.run_for(minute);
-        self.orders.keys().step_by(2).for_each(|id| self.call_for(minute, 0, id, false));
+        self.orders.keys().step_by(2).for_each(|id| self.call_for(minute, 0, id, Ask::IsPaid));
         self.refuse_behind_a_copys_back(minute);
         let Storm { mut town, seed, copies, .. } = self.storm;
         town.world.run_for(minute);
@@ -172,9 +185,11 @@ impl Refusals {
         // With this, every order that can still be paid is affordable. Each backup gets its chance.
         town.sync(shop);
         town.send(shop, plain(&copies[0].holder, shop.wallet.balance().spendable.0)).unwrap();
-        let backups = [0, 2].into_iter().flat_map(|copy| &copies[copy].backups);
+        let backups = copies.iter().step_by(2).flat_map(|copy| &copy.backups);
         let revived: Vec<_> = backups.map(|backup| town.open(1, backup.snapshot())).collect();
-        for holder in revived.iter().chain([&copies[0].holder, &copies[2].holder]) {
+        let payers =
+            Vec::from_iter(revived.iter().chain(copies.iter().step_by(2).map(|it| &it.holder)));
+        for holder in &payers {
             town.sync(holder);
             assert_eq!(holder.wallet.orders(), Ok(vec![]), "seed {seed}");
         }
@@ -193,6 +208,11 @@ impl Refusals {
         let payer = town.restore(1);
         let left = 2 * START_UNITS - shop.wallet.balance().spendable.0;
         assert_eq!(payer.wallet.balance(), settled(left), "seed {seed}");
+        for holder in payers {
+            town.sync(holder);
+            assert_eq!(holder.wallet.balance(), settled(left), "seed {seed}");
+            assert!(holder.logged() == payer.logged(), "seed {seed}: two folds differ");
+        }
         refusals().any(|call| call.id != "last")
     }
 }
@@ -218,11 +238,25 @@ fn nor_is_one_that_was_minted_or_prepared_ahead() {
 }
 
 #[test]
+fn nor_among_three_copies_that_also_cancel_beside_a_home_that_may_be_silent() {
+    for_each_seed(|mut storm| {
+        let holder = storm.town.restore(1);
+        storm.copies.push(Copy { backups: vec![holder.disk.snapshot()], holder, sending: vec![] });
+        let silent = storm.town.homes(1).get(storm.seed as usize / 2 % 6).copied();
+        storm.town.world.filter(move |it| match request(it) {
+            Some(request) if Some(request.address()) == silent => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
+        run(storm);
+    });
+}
+
+#[test]
 fn the_rule_catches_a_payment_after_a_refusal_and_a_refusal_after_a_payment() {
     let verdicts = |answers: &[Told]| {
         let mut record = Record::default();
         for told in answers {
-            let call = record.begin("id", 0, true);
+            let call = record.begin("id", 0, Ask::Send);
             record.end(call, *told);
         }
         [false, true].map(|has_paid| record.is_truthful("id", has_paid))
