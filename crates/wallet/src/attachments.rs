@@ -117,6 +117,10 @@ impl Wallet {
     /// Waits until `name` is archived, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.spending()?;
+        if self.attachment(name)?.is_none() {
+            // An earlier run may have offered it.
+            self.hurry_archive();
+        }
         self.until(|| Ok(self.attachment(name)?.is_some())).await
     }
 }

@@ -29,6 +29,8 @@ mod clock;
 mod dispatch;
 mod error;
 mod finality;
+#[cfg(test)]
+mod formats;
 mod freshness;
 mod history;
 mod holes;

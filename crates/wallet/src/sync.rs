@@ -69,8 +69,9 @@ impl Wallet {
             self.finish_transfers();
             self.wait_while_progressing(|| Ok(self.untried_transfers(&tried))).await?;
         }
-        if result.is_ok() && !self.is_watch_only() && self.inherited_transfers() > 0 {
-            // An online wallet's search does not wait for these, and a turn may have brought more.
+        // An online wallet's search does not wait for these, and a turn may have brought more.
+        let has_waited = self.is_watch_only() || !(self.is_online() || self.0.transfers.has_idle());
+        if result.is_ok() && !has_waited && self.inherited_transfers() > 0 {
             self.finish_transfers();
             self.wait_while_progressing(|| Ok(self.inherited_transfers())).await?;
             result = self.archive().await;

@@ -91,6 +91,10 @@ impl Transfers {
         self.open.borrow().values().cloned().collect()
     }
 
+    pub fn has_idle(&self) -> bool {
+        !self.idle.borrow().is_empty()
+    }
+
     pub fn unsaved(&self) -> Vec<Rc<Transfer>> {
         self.open.borrow().values().filter(|it| !it.is_saved()).cloned().collect()
     }

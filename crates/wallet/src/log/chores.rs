@@ -4,6 +4,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,6 +24,8 @@ const CHORES: Table = Table(77);
 
 /// A head costs as much however little it holds, so chores wait for company, or this long.
 const BATCH_CHORES: u64 = 128;
+/// Each batch ends by itself, so that a slow link shows progress.
+const MAX_BATCH_CHORES: u64 = 512;
 const BATCH_WAIT: Duration = Duration::from_secs(60);
 /// Up to this much is taken off each wait, or wallets that one payout paid would all write at once.
 const BATCH_SPREAD_MS: u64 = 20_000;
@@ -132,17 +135,20 @@ impl Wallet {
         });
     }
 
-    fn unsent_chores(&self) -> std::ops::Range<u64> {
+    fn unsent_chores(&self) -> Range<u64> {
         let totals = &self.0.books.borrow().totals;
         totals.first_chore.max(self.0.chores.sent.get())..totals.next_chore
     }
 
     pub(super) fn send_chores(&self) -> Result<(), WalletError> {
-        let (chores, serials) = (&self.0.chores, self.unsent_chores());
-        chores.due_at.set(None);
-        if serials.is_empty() {
-            return Ok(());
-        }
+        self.0.chores.due_at.set(None);
+        let Range { start, end } = self.unsent_chores();
+        let mut firsts = (start..end).step_by(MAX_BATCH_CHORES as usize);
+        firsts.try_for_each(|first| self.send_batch(first..end.min(first + MAX_BATCH_CHORES)))
+    }
+
+    fn send_batch(&self, serials: Range<u64>) -> Result<(), WalletError> {
+        let chores = &self.0.chores;
         let (end, mut notes) = (serials.end, BTreeMap::<u32, Vec<NoteId>>::new());
         for serial in serials {
             let load = |books: &Books| books.store.load(CHORES, &serial.to_be_bytes());

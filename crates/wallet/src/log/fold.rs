@@ -45,7 +45,7 @@ impl Wallet {
                 }
                 self.close_transfer(&transaction, is_burnt).map(drop)
             }
-            Record::Stopped { id, life, stop } => {
+            Record::Stopped { id, life, stop, .. } => {
                 self.write(|books| books.log_stop(&id.0, life, stop))
             }
             Record::Received(income) => self.fold_income(&income),

@@ -17,6 +17,8 @@ mod fold;
 mod income;
 mod reading;
 mod record;
+#[cfg(test)]
+mod tests;
 mod tight;
 
 use thistle_client::Client;

@@ -26,6 +26,8 @@ pub(crate) enum Record {
         id: Text,
         life: Life,
         stop: Stop,
+        /// The log takes equal entries for one, and another copy's may be older than this one's call.
+        nonce: [u8; 8],
     },
     /// A payment is final, so its note may be cleared.
     Received(Income),

@@ -15,7 +15,9 @@ use thistle_store::short::Text;
 use super::{Life, Stop};
 use crate::books::IdState;
 use crate::log::Record;
-use crate::{Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError};
+use crate::{
+    MAX_ID_BYTES, Payee, Payment, PaymentUri, Receipt, Recipient, SendError, Wallet, WalletError,
+};
 
 /// How long a cancel that came too late waits for the payment, so that a command does not leave it half done.
 const FINISH_PATIENCE: Duration = Duration::from_secs(5);
@@ -121,6 +123,9 @@ impl Wallet {
 
     async fn stop_id(&self, id: String, stop: Stop) -> Result<bool, WalletError> {
         self.0.keys.spending()?;
+        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
+            return Ok(false);
+        }
         self.store_cancel(&id, stop)?;
         self.run(async move |wallet| {
             let is_paid = wallet.decide_cancel(&id, Some(stop)).await?;
@@ -217,7 +222,8 @@ impl Wallet {
             self.persist(async |_| self.consult_old_id(id).await).await?;
             let ordered = self.read(|books| books.placed(id))?.map(|placed| placed.life);
             let life = self.read(|books| books.known_life(id))?.max(ordered.unwrap_or(Life::FIRST));
-            self.record(&Record::Stopped { id: Text(id.to_owned()), life, stop }).await?;
+            let (id, nonce) = (Text(id.to_owned()), self.client().random_bytes());
+            self.record(&Record::Stopped { id, life, stop, nonce }).await?;
         }
         Ok(match state()? {
             IdState::Open(life) => Some(life),

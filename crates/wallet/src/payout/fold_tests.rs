@@ -18,8 +18,12 @@ use crate::payment::Order;
 
 pub fn books() -> Books {
     thread_local!(static KEYS: WalletKeys = WalletKeys::from_seed(&[0; 32]));
-    let keys =
-        Keyring { network: NETWORK, view: KEYS.with(|it| it.view().clone()), spending: None };
+    let keys = Keyring {
+        is_new_seed: true,
+        network: NETWORK,
+        view: KEYS.with(|it| it.view().clone()),
+        spending: None,
+    };
     Books::open(Box::new(MemoryStore::new()), &keys, false).unwrap()
 }
 

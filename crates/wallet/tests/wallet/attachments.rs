@@ -32,3 +32,14 @@ fn two_copies_and_a_restore_agree_on_each_attachment() {
         assert_eq!(all, expected);
     }
 }
+
+#[test]
+fn a_value_that_an_earlier_run_offered_is_logged_for_whoever_waits_for_it() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let first = town.create(1);
+    town.world.isolate(first.id);
+    first.wallet.attach("name".into(), vec![1]).unwrap();
+    let second = town.run_again(&first);
+    assert_eq!(second.wallet.attach("name".into(), vec![1]), Ok(false));
+    town.ask(&second, async |it| it.await_archived("name").await).unwrap();
+}

@@ -227,3 +227,27 @@ fn a_request_that_follows_the_last_refusal_pays_at_a_copy_that_holds_the_refused
     assert!(answer.is_ok(), "it joined the stale order: {answer:?}");
     assert_shop_has(&mut town, &[&first, &second], &shop, 30);
 }
+
+#[test]
+fn a_refusal_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier() {
+    let (mut town, [idle, second, shop, _]) = scene();
+    // It still believes that it has the turn, and so proposes for the place that the other has filled.
+    town.attach(&idle, "turn", 1);
+    town.world.run_for(5 * SECOND);
+    assert!(!is_paid(&mut town, &second, "rent"));
+    town.world.isolate(second.id);
+    ask_and_give_up(&mut town, &second, named("rent", &shop, 30));
+    assert!(!is_paid(&mut town, &idle, "rent"));
+    town.world.reconnect(second.id);
+    assert_shop_has(&mut town, &[&idle, &second], &shop, 0);
+}
+
+#[test]
+fn an_id_that_no_payment_can_have_is_unpaid_and_stays_out_of_the_log() {
+    let (mut town, [payer, ..]) = scene();
+    let before = payer.logged();
+    for id in [String::new(), "x".repeat(20 << 20)] {
+        assert!(!cancel(&mut town, &payer, &id));
+    }
+    assert!(payer.logged() == before);
+}

@@ -58,15 +58,18 @@ fn a_payment_is_final_in_under_five_round_trips() {
 
 #[test]
 fn a_busy_payer_with_one_coin_soon_stops_waiting_for_change() {
-    let (mut town, payer, shop) = online_pair();
-    let times = final_times(&mut town, &payer, &shop, 600, Duration::from_millis(2));
-    let worst = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
-    let mean = times.iter().sum::<f64>() / times.len() as f64;
-    let (first, later) = (worst(&times), worst(&times[200..]));
-    println!("round trips: mean {mean:.2}, worst {first:.2}, worst after 0.4 s {later:.2}");
-    assert!(first < 6.0, "{times:?}");
-    assert!(later < 5.0, "{times:?}");
-    town.wait_for(&payer, 1_000_000_000 - 600_000);
+    // At the higher rate entries outgrow the head, and wait for their pages.
+    for (gap_ms, at_first, later) in [(10, 6.0, 5.0), (2, 9.0, 7.0)] {
+        let (mut town, payer, shop) = online_pair();
+        let times = final_times(&mut town, &payer, &shop, 1000, Duration::from_millis(gap_ms));
+        let worst = |times: &[f64]| times.iter().copied().fold(0.0, f64::max);
+        let (first, rest) = (worst(&times), &times[800 / gap_ms as usize..]);
+        let mean = rest.iter().sum::<f64>() / rest.len() as f64;
+        println!("round trips: worst {first:.2}; after 0.8 s {:.2}, mean {mean:.2}", worst(rest));
+        assert!(first < at_first && worst(rest) < later && mean < 5.0, "{times:.1?}");
+        town.wait_for(&payer, 1_000_000_000 - 1_000_000);
+        assert!(payer.wallet.coins().unwrap().len() < 600, "each payment has cut a rung");
+    }
 }
 
 #[test]

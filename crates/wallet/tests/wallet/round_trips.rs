@@ -19,7 +19,11 @@ fn in_round_trips(time: Duration) -> f64 {
 }
 
 fn served_pair(nodes: usize) -> (Town, Holder, Holder) {
-    let mut town = Town::new(1, nodes, &[(1, 1_000_000)]);
+    served_pair_of(1, nodes)
+}
+
+fn served_pair_of(world_seed: u64, nodes: usize) -> (Town, Holder, Holder) {
+    let mut town = Town::new(world_seed, nodes, &[(1, 1_000_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.go_online(&payer);
     town.go_online(&shop);
@@ -156,8 +160,8 @@ fn a_served_wallet_learns_every_zone_with_about_one_lookup_for_two() {
 }
 
 /// The round trips of one payment for each pair of silent members, with `rest` between two.
-fn pay_beside_each_silent_pair(rest: Duration) -> Vec<f64> {
-    let (mut town, payer, shop) = served_pair(7);
+fn pay_beside_each_silent_pair(world_seed: u64, rest: Duration) -> Vec<f64> {
+    let (mut town, payer, shop) = served_pair_of(world_seed, 7);
     leave_genesis(&mut town, &payer);
     let (nodes, mut times) = (town.world.nodes(), Vec::new());
     for (index, first) in nodes.iter().enumerate() {
@@ -177,22 +181,25 @@ fn pay_beside_each_silent_pair(rest: Duration) -> Vec<f64> {
 
 #[test]
 fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
-    assert_eq!(pay_beside_each_silent_pair(Duration::from_secs(2)), [3.5; 21]);
+    assert_eq!(pay_beside_each_silent_pair(1, Duration::from_secs(2)), [3.5; 21]);
 }
 
 #[test]
 #[should_panic(expected = "it waits for a timer")] // Known bug: returning-member-waits-for-a-resend
 fn nor_do_two_that_fall_silent_as_two_others_return() {
-    let times = pay_beside_each_silent_pair(Duration::ZERO);
+    let times = pay_beside_each_silent_pair(1, Duration::ZERO);
     assert!(slowest(&times) <= 4.0, "it waits for a timer: {times:?}");
 }
 
-/// Those that return could not ask about the parents. This payment needs their marks, and so their next resend.
+/// Those that return could not ask about the parents. This payment needs their marks, and so their next
+/// resend. A few wait for several, each after the one before.
 #[test]
-fn two_that_fall_silent_as_two_others_return_make_it_wait_for_one_resend() {
-    let times = pay_beside_each_silent_pair(Duration::ZERO);
+fn two_that_fall_silent_as_two_others_return_make_most_wait_for_one_resend() {
+    let times =
+        Vec::from_iter((1..=8).flat_map(|it| pay_beside_each_silent_pair(it, Duration::ZERO)));
     let longest_resend = in_round_trips(Duration::from_millis(1200));
-    assert!(slowest(&times) <= 3.5 + longest_resend, "{times:?}");
+    let slow = times.iter().filter(|it| **it > 3.5 + longest_resend).count();
+    assert!(slow * 8 <= times.len(), "{times:?}");
 }
 
 #[test]

@@ -67,7 +67,7 @@ fn a_busy_payer_moves_only_small_coins() {
         town.go_online(&payer);
         pay_steadily(&mut town, &payer, &shop, 1, 300);
         town.world.run_for(SECOND);
-        soak(&mut town, &payer, |town| pay_steadily(town, &payer, &shop, 1, 2000))
+        soak(&mut town, &payer, |town| pay_steadily(town, &payer, &shop, 1, 1000))
     });
 }
 

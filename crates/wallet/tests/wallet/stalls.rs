@@ -10,6 +10,7 @@ use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_wallet::{Payment, Waiting, WalletError};
 use thistle_world::{Filter, Purse, Verdict};
 
+use crate::freshness::shower;
 use crate::town::{Town, named, plain, recipient, request, settled};
 
 /// Nothing that clients ask about `address` arrives, nor about an inbox that begins like it.
@@ -134,4 +135,17 @@ fn under_overload_a_note_waits_for_its_intent_and_watches_are_renewed_rarely() {
     town.world.lift(filter);
     town.world.finish(payment).unwrap();
     town.drain(&shop, 40);
+}
+
+#[test]
+fn a_sync_that_logs_slowly_does_not_give_up() {
+    let mut town = Town::new(1, 7, &[(1, 10_000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    shower(&mut town, &payer, &shop, 8000, 1);
+    let id = shop.id;
+    town.world.filter(move |it| match request(it) {
+        Some(Request::Accept { .. }) if it.from == id => Verdict::Delay(Duration::from_secs(2)),
+        _ => Verdict::Pass,
+    });
+    assert_eq!(town.try_sync(&shop).map(|it| it.received), Ok(8000));
 }

@@ -36,7 +36,7 @@ pub struct Holder {
 }
 
 pub fn seed(name: u32) -> Seed {
-    Seed(hash("test-seed", &name).0)
+    Seed::generate(hash("test-seed", &name).0)
 }
 
 pub fn request(envelope: &Envelope) -> Option<&Request> {
