@@ -147,7 +147,9 @@ fn stall_a_final_payment(which: usize) -> (Town, Holder) {
         let settle = view.settle(network.id(), &received.coin, received.version).unwrap();
         let keys = [&loose.coin, &received.coin, &settle.coin].map(|it| it.input.key.address());
         let others = Vec::from_iter((0..3).filter(|it| *it != which).map(|it| keys[it]));
-        let is_spared = |it: &Address| town.world.group(*it) != town.world.group(keys[which]);
+        let lost = town.world.group(keys[which])[..3].to_vec();
+        let is_spared =
+            |it: &Address| !lost.iter().all(|node| town.world.group(*it).contains(node));
         let is_apart = are_apart(&town, &[keys[which]], &others);
         (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, keys[which]))
     };

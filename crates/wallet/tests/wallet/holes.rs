@@ -278,16 +278,16 @@ fn a_server_that_slept_through_a_hole_at_its_inbox_lists_the_spare() {
 
 #[test]
 fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment() {
-    let scene = |world_seed| {
-        let mut town = Town::new(world_seed, 20, &[(1, 600), (1, 400), (1, 50)]);
-        let (payer, shop) = (town.create(1), town.create(2));
+    let scene = |name| {
+        let mut town = Town::new(1, 20, &[(name, 600), (name, 400), (name, 50)]);
+        let (payer, shop) = (town.create(name), town.create(0));
         let mut coins = payer.wallet.coins().unwrap();
         coins.sort_by_key(|coin| coin.amount);
         let [spare, second, first] = [0, 1, 2].map(|at| coins[at].key.address());
         let lost = town.world.group(first)[..3].to_vec();
         let falls_in = |address| lost.iter().all(|it| town.world.group(address).contains(it));
-        let is_apart = ![spare, second].into_iter().chain(inboxes(&town, 1, 0)).any(falls_in);
-        (town.homes(1).into_iter().filter(|it| falls_in(*it)).count() == 1 && is_apart)
+        let is_apart = ![spare, second].into_iter().chain(inboxes(&town, name, 0)).any(falls_in);
+        (town.homes(name).into_iter().filter(|it| falls_in(*it)).count() == 1 && is_apart)
             .then_some((town, payer, shop, first))
     };
     let (mut town, payer, shop, first) = (1..200).find_map(scene).unwrap();
@@ -296,7 +296,7 @@ fn a_restore_ends_although_a_hole_hides_a_home_and_the_first_input_of_a_payment(
     town.crash(&payer);
     let (lost, _) = town.make_hole(first);
 
-    let restored = town.restore(1);
+    let restored = town.restore(payer.name);
     assert_eq!(restored.wallet.balance(), Balance { frozen: Amount(10), ..settled(50) });
     assert!(!restored.wallet.is_restoring(), "no sync can find more");
 

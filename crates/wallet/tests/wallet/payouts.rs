@@ -196,7 +196,13 @@ fn a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid
     let (mut town, [first, _, shop]) = scene(1, 16);
     assert_eq!(pay(&mut town, &first, &wages(&shop), "run-17").unwrap().1, None);
     town.sync(&first);
-    let home = town.homes(1)[0];
+    // Among so few nodes, three may be in the groups of two homes.
+    let is_alone = |home: &Address| {
+        let lost = town.world.group(*home)[..3].to_vec();
+        let is_hit = |it: &Address| lost.iter().all(|node| town.world.group(*it).contains(node));
+        town.homes(1).into_iter().filter(is_hit).count() == 1
+    };
+    let home = town.homes(1).into_iter().find(is_alone).unwrap();
     let (_, holes) = town.make_hole(home);
     let restored = town.seed_only(1);
     let _ = town.try_sync(&restored);

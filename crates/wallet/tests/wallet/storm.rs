@@ -13,7 +13,7 @@ use thistle_store::MemoryStore;
 use thistle_wallet::{Kind, Payment, Receipt, SendError};
 use thistle_world::Links;
 
-use crate::town::{Holder, Town, named, seeds, settled};
+use crate::town::{Holder, OLD, Town, named, seeds, settled};
 
 const START_UNITS: u64 = 100_000;
 const USUAL_SEEDS: u64 = 16;
@@ -42,9 +42,10 @@ struct Storm {
 
 impl Storm {
     fn new(seed: u64) -> Self {
-        let grants = [(1, START_UNITS), (2, START_UNITS - 70), (2, 30), (2, 40)];
+        let [one, two] = if seed % 8 < 6 { [1, 2] } else { [OLD + 1, OLD + 2] };
+        let grants = [(one, START_UNITS), (two, START_UNITS - 70), (two, 30), (two, 40)];
         let mut town = Town::new(seed, 10, &grants);
-        let holders = [town.create(1), town.create(2), town.restore(1), town.restore(2)];
+        let holders = [town.create(one), town.create(two), town.restore(one), town.restore(two)];
         let copies = holders.map(|holder| Copy {
             backups: vec![holder.disk.snapshot()],
             holder,
@@ -182,12 +183,13 @@ impl Storm {
             }
         }
         assert_eq!(self.receipts.len(), self.orders.len());
-        for name in [1, 2] {
+        let [one, two] = [0, 1].map(|copy| self.copies[copy].holder.name);
+        for (name, other) in [(one, two), (two, one)] {
             let paid_by = |payer| self.orders.iter().filter(move |(_, (from, _))| *from == payer);
             let sum =
                 |payer| paid_by(payer).map(|(_, (_, it))| it.recipients[0].amount.0).sum::<u64>();
-            let units = START_UNITS - sum(name) + sum(3 - name);
-            let ids: Vec<_> = paid_by(3 - name).map(|(id, _)| id.clone()).collect();
+            let units = START_UNITS - sum(name) + sum(other);
+            let ids: Vec<_> = paid_by(other).map(|(id, _)| id.clone()).collect();
             let restored = self.town.restore(name);
             let copies = self.copies.iter().map(|copy| &copy.holder).filter(|it| it.name == name);
             for holder in copies.chain([&restored]) {

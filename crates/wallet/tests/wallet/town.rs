@@ -35,8 +35,12 @@ pub struct Holder {
     pub disk: MemoryStore,
 }
 
+/// Wallets of the next million names have seeds from before 0.5.0, and so look for what earlier releases left.
+pub const OLD: u32 = 1_000_000;
+
 pub fn seed(name: u32) -> Seed {
-    Seed::generate(hash("test-seed", &name).0)
+    let random = hash("test-seed", &name).0;
+    if name / OLD == 1 { Seed(random) } else { Seed::generate(random) }
 }
 
 pub fn request(envelope: &Envelope) -> Option<&Request> {

@@ -181,12 +181,12 @@ impl Refusals {
         self.refuse_behind_a_copys_back(minute);
         let Storm { mut town, seed, copies, .. } = self.storm;
         town.world.run_for(minute);
-        let shop = &copies[1].holder;
+        let (name, shop) = (copies[0].holder.name, &copies[1].holder);
         // With this, every order that can still be paid is affordable. Each backup gets its chance.
         town.sync(shop);
         town.send(shop, plain(&copies[0].holder, shop.wallet.balance().spendable.0)).unwrap();
         let backups = copies.iter().step_by(2).flat_map(|copy| &copy.backups);
-        let revived: Vec<_> = backups.map(|backup| town.open(1, backup.snapshot())).collect();
+        let revived: Vec<_> = backups.map(|backup| town.open(name, backup.snapshot())).collect();
         let payers =
             Vec::from_iter(revived.iter().chain(copies.iter().step_by(2).map(|it| &it.holder)));
         for holder in &payers {
@@ -205,7 +205,7 @@ impl Refusals {
         }
         let refusals = || record.calls.iter().filter(|call| call.told == Told::Refused);
         assert!(refusals().any(|call| call.id == "last"), "seed {seed}");
-        let payer = town.restore(1);
+        let payer = town.restore(name);
         let left = 2 * START_UNITS - shop.wallet.balance().spendable.0;
         assert_eq!(payer.wallet.balance(), settled(left), "seed {seed}");
         for holder in payers {
@@ -240,9 +240,10 @@ fn nor_is_one_that_was_minted_or_prepared_ahead() {
 #[test]
 fn nor_among_three_copies_that_also_cancel_beside_a_home_that_may_be_silent() {
     for_each_seed(|mut storm| {
-        let holder = storm.town.restore(1);
+        let name = storm.copies[0].holder.name;
+        let holder = storm.town.restore(name);
         storm.copies.push(Copy { backups: vec![holder.disk.snapshot()], holder, sending: vec![] });
-        let silent = storm.town.homes(1).get(storm.seed as usize / 2 % 6).copied();
+        let silent = storm.town.homes(name).get(storm.seed as usize / 2 % 6).copied();
         storm.town.world.filter(move |it| match request(it) {
             Some(request) if Some(request.address()) == silent => Verdict::Drop,
             _ => Verdict::Pass,
