@@ -112,11 +112,6 @@ impl Directory {
         self.path.join(GENESIS_FILE)
     }
 
-    /// The mark that a payout leaves until it has ended.
-    pub fn unfinished_payout(&self) -> PathBuf {
-        self.path.join("unfinished-payout.json")
-    }
-
     pub(crate) fn ensure_unused(&self) -> Result<()> {
         for (key_file, owner) in [(self.keys(), "wallet"), (self.path.join(NODE_KEY_FILE), "node")]
         {

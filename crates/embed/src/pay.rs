@@ -120,8 +120,7 @@ impl Handle {
     /// It also stops a payout that has the id for its `--id`, and says "no" only if that has not paid
     /// either. It fails with [`Error::PayoutPaid`] if it has, with [`WalletError::UnreadPages`] while a
     /// stalled cell may hide one, and with [`Error::MayBeOldPayout`] if one of release 0.2.0 or earlier may
-    /// have the name. In each case no payment has the id, or ever will. What such a release left
-    /// unfinished at another copy may not be seen at all.
+    /// have the name. In each case no payment has the id, or ever will.
     pub fn cancel(&self, id: impl Into<String>) -> Reply<bool> {
         let (id, patience) = (id.into(), self.patience);
         self.call(async move |wallet, client| {

@@ -201,7 +201,7 @@ impl<'a> Search<'a> {
     }
 
     /// Gives every note an attempt, whether it is in an inbox, in the log or parked.
-    async fn collect(&self) -> Result<(), WalletError> {
+    pub async fn collect(&self) -> Result<(), WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (none, mut done) = (BTreeSet::new(), BTreeSet::new());
         let mut listing = pin!(self.list(&none));

@@ -300,7 +300,7 @@ fn a_sync_fails_while_a_payment_waits_for_the_cell_of_its_id() {
     let id = (0..).map(|it| format!("rent{it}")).find(|id| stall.hides(&payer.id(id))).unwrap();
     let send = format!("wallet --dir alice send {} 1 --id {id}", stall.payee());
     stall.begin();
-    folder.refuses(&send, "recorded in a stalled cell");
+    folder.refuses(&send, "recorded this id in a stalled cell");
     folder.refuses("wallet --dir alice sync", &id);
 }
 

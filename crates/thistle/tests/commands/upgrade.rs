@@ -266,3 +266,24 @@ fn a_payout_of_0_2_0_that_has_been_finished_is_too_late_to_cancel_and_holds_up_n
     folder.run(april);
     assert_eq!(folder.synced_balance("bob"), 36 * TOKEN);
 }
+
+#[test]
+fn a_cancel_at_another_copy_stops_the_batch_that_0_2_0_left_waiting() {
+    let (_, folder, _) = &resume_with_march_half_done();
+    // A copy from before the payout, which has not synced since the upgrade.
+    copy(&Path::new(RELEASED).join("0.2.0/alice"), &folder.path("office"));
+    folder.run("wallet --dir office cancel march");
+    let told = String::from_utf8(folder.output("wallet --dir alice sync").stderr).unwrap();
+    assert_eq!(folder.synced_balance("bob"), 30 * TOKEN, "it paid after the cancel");
+    assert!(told.contains("NOT PAID"), "{told}");
+    folder.run("wallet --dir office payout pay.csv --id march");
+    assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+}
+
+#[test]
+fn a_cancel_of_another_name_spares_the_batch_that_0_2_0_left_waiting() {
+    let (_, folder, _) = &resume_with_march_half_done();
+    folder.run("wallet --dir alice cancel april");
+    assert_eq!(folder.json("wallet --dir alice payout pay.csv --id march")["already_paid"], 1);
+    assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
+}

@@ -110,7 +110,13 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
-    fn rehearse(self) -> Result<()> {
+    fn rehearse(mut self) -> Result<()> {
+        if !self.session.wallet.is_imported()? {
+            // A folder of an earlier release has yet to learn its own payouts from the network.
+            let client = self.session.client();
+            let learn = client.timeout(self.args.patience.for_payment(), self.payout.learn());
+            self.session.block_on(learn)?.context("too few nodes answered in time")??;
+        }
         let rehearsal = self.payout.rehearse().map_err(|error| self.args.blame(error));
         let rehearsal = rehearsal.context("nothing new was paid")?;
         self.printer.rehearsal(&rehearsal, self.session.wallet.balance())?;

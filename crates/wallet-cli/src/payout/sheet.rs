@@ -6,6 +6,7 @@ use anyhow::{Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use rayon::prelude::*;
 use thistle_money::{Amount, NetworkId, WalletAddress};
+use thistle_wallet::payout::Problems;
 use thistle_wallet::{Payee, Recipient};
 
 use super::form;
@@ -13,7 +14,6 @@ use super::numbers::{Convention, DecimalMark};
 
 /// Titles and notes may stand above the header, but not without end.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
-const MAX_PROBLEMS_SHOWN: usize = 20;
 /// Each is repeated in every row of the results.
 const MAX_OTHER_COLUMNS: usize = 256;
 /// An address is over twice as long, and no word of a title comes near.
@@ -37,11 +37,7 @@ pub struct Row {
 }
 
 impl Row {
-    pub fn contents(&self) -> (WalletAddress, Amount, &str) {
-        (self.address, self.amount, &self.memo)
-    }
-
-    pub fn recipient(&self) -> Recipient {
+    fn recipient(&self) -> Recipient {
         Recipient {
             payee: Payee::Address(self.address),
             amount: self.amount,
@@ -102,7 +98,7 @@ pub fn read(bytes: &[u8], network: NetworkId, mark: Option<DecimalMark>) -> Resu
     }
     if !problems.is_empty() {
         let count = problems.len();
-        bail!("{count} of its {} rows cannot be paid:\n{}", records.len(), list_problems(problems));
+        bail!("{count} of its {} rows cannot be paid:\n{}", records.len(), Problems::of(problems));
     }
     let name = |column: usize| match cell(&layout.header, column) {
         "" => format!("column {}", column + 1),
@@ -139,7 +135,7 @@ fn ensure_well_formed(text: &str, layout: &Layout, records: &[(u64, StringRecord
     let problems = records.iter().enumerate();
     let problems = problems.filter_map(|(at, (line, it))| Some((*line, check(at, it).err()?)));
     let problems: Vec<_> = problems.collect();
-    ensure!(problems.is_empty(), "some of its rows are malformed:\n{}", list_problems(problems));
+    ensure!(problems.is_empty(), "some of its rows are malformed:\n{}", Problems::of(problems));
     Ok(())
 }
 
@@ -155,13 +151,6 @@ fn looks_cut_off<'a>(
     let lacks_cells = layout.header.iter().skip(last.len()).any(|name| !name.trim().is_empty());
     let ends_in_amount = last.len() == layout.amount + 1;
     is_shortest && lacks_cells || ends_in_amount && cell(last, layout.amount).ends_with(['.', ','])
-}
-
-/// The first problems, each after its row.
-pub fn list_problems(mut problems: Vec<(u64, String)>) -> String {
-    problems.sort_unstable();
-    let shown = problems.iter().take(MAX_PROBLEMS_SHOWN);
-    shown.map(|(line, problem)| format!("  row {line}: {problem}")).collect::<Vec<_>>().join("\n")
 }
 
 /// Sorting a sheet can move its header down among the rows. But a title may name the treasury's own

@@ -74,7 +74,9 @@ impl Books {
         if matches!(self.id_state(id)?, IdState::Open(_)) {
             self.log_id(id, IdState::Taken { transaction, order, total });
         }
-        if reader == Reader::Fold { self.explain(&transaction) } else { Ok(()) }
+        // A batch's id says whom it paid only together with its booking.
+        let says_whom = Digest::in_id(id).is_none() || self.payout_of(id)?.is_some();
+        if reader == Reader::Fold && says_whom { self.explain(&transaction) } else { Ok(()) }
     }
 
     pub(super) fn log_ids(&mut self, built: &Built) -> Result<(), StoreError> {

@@ -60,6 +60,14 @@ pub(crate) struct OldDoubts {
     pub unread: usize,
     pub gaps: usize,
     pub lost_plans: usize,
+    /// The log has yet to take in the archive, and a watch-only copy reads no bookings there.
+    pub is_unlogged: bool,
+}
+
+impl OldDoubts {
+    pub fn are_any(&self) -> bool {
+        self.unread + self.lost_plans > 0 || self.is_unlogged
+    }
 }
 
 impl Progress {
@@ -137,6 +145,7 @@ impl Books {
             unread: logged.gaps().count(),
             gaps: logged.gaps().filter(|place| !logged.waived.contains(place)).count(),
             lost_plans: self.count_lost_plans()?,
+            is_unlogged: !self.import.is_needless && !logged.is_done,
         })
     }
 }

@@ -12,6 +12,7 @@ use super::register::{Knowledge, Record};
 use super::rows::{Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
 use crate::log::{self, Interest};
+use crate::sync::STALL;
 use crate::{Wallet, WalletError};
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
@@ -127,7 +128,14 @@ impl<'a> Payout<'a> {
         if self.leave.ignore_unfinished {
             self.stop(others).await?;
         }
-        let past = self.past()?;
+        // No booking stands in the way of the rows that release 0.2.0 was paying.
+        let drafts = self.wallet.drafted_orders()?.into_iter();
+        let drafts = drafts.filter(|it| Digest::in_id(&it.id).is_some() && !self.brings(&it.id));
+        if let rows @ 1.. = drafts.map(|it| it.recipients.len()).sum() {
+            return Err(Objection::OldPayoutWaits { rows }.into());
+        }
+        // The sync may yet explain those.
+        let past = Past { lost_plans: 0, ..self.past()? };
         let plan = Plan::new(&self.file, &past);
         self.check(&plan, &past)?;
         if total(plan.unpaid()) > self.wallet.funds() {
@@ -142,6 +150,8 @@ impl<'a> Payout<'a> {
         let wallet = self.wallet.clone();
         wallet.0.keys.spending()?;
         wallet.await_import().await?;
+        self.consult().await?;
+        self.recall_lost_plans().await?;
         let mut taken_over = Vec::new();
         loop {
             self.consult().await?;
@@ -167,6 +177,16 @@ impl<'a> Payout<'a> {
             wallet.record(&log::Record::Payout(Record::Book(book))).await?;
             taken_over.extend(self.ended(&past, &rivals)?);
         }
+    }
+
+    /// Repeating an id that has paid moves no money, and tells the log whom it paid.
+    async fn recall_lost_plans(&self) -> Result<(), WalletError> {
+        if self.wallet.read(|books| books.old_doubts())?.lost_plans == 0 {
+            return Ok(());
+        }
+        let plan = Plan::new(&self.file, &self.past()?);
+        self.send(plan.batches.iter().filter(|it| it.is_paid), || STALL, |_| ()).await?;
+        self.wallet.await_archive().await
     }
 
     /// Those of the `rivals` that are now closed, by payout.
@@ -230,8 +250,9 @@ impl<'a> Payout<'a> {
         })
     }
 
-    /// Folds all that any copy has booked and paid, under any release. It wakes no order.
-    pub(super) async fn learn(&mut self) -> Result<(), WalletError> {
+    /// Folds all that any copy has booked and paid, under any release. It wakes no order, and waits while
+    /// the network is unavailable.
+    pub async fn learn(&mut self) -> Result<(), WalletError> {
         let wallet = self.wallet.clone();
         let read = wallet.persist(async |_| wallet.catch_up(Interest::Everything).await).await;
         if let Some(name) = self.id {
@@ -244,8 +265,7 @@ impl<'a> Payout<'a> {
     async fn consult(&mut self) -> Result<(), WalletError> {
         loop {
             let mut ids = self.wallet.read(|books| books.old_unpaid_batches())?;
-            let doubts = self.wallet.read(|books| books.old_doubts())?;
-            if doubts.unread + doubts.lost_plans > 0 {
+            if self.wallet.read(|books| books.old_doubts())?.are_any() {
                 ids.extend(self.file.first_bookings().into_iter().map(|it| it.id));
             }
             ids.retain(|id| !self.consulted.contains_key(id));
@@ -267,8 +287,11 @@ impl<'a> Payout<'a> {
                 stops.push((self.followed_refusal(&id)?, id));
             }
         }
-        try_join_all(stops.iter_mut().map(|(refusal, id)| wallet.is_paid_after(id, refusal)))
-            .await?;
+        // One that waits for a stalled cell cannot pay either, and its refusal is stored.
+        let stop = async |(refusal, id): &mut (Option<String>, String)| {
+            wallet.unless_id_stalled(id, wallet.is_paid_after(id, refusal)).await.transpose()
+        };
+        try_join_all(stops.iter_mut().map(stop)).await?;
         self.own_refusals.extend(stops.into_iter().map(|(refusal, id)| (id, refusal)));
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! The cancel is on disk before it sends anything, and until it is in the log this copy's batches stand still.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
@@ -14,7 +15,9 @@ use super::register::{Cancel, IN_THE_LOG, Record};
 use super::rows::{Digest, MAX_NAME_BYTES, Name};
 use crate::books::Books;
 use crate::order::{Stop, cancel_of, is_derived};
-use crate::{OrderState, Wallet, WalletError, log};
+use crate::payment::Order;
+use crate::search::Search;
+use crate::{OpenOrder, OrderState, Payment, Wallet, WalletError, log};
 
 /// Name to [`Stored`], for cancels that have yet to end.
 const NAME_CANCELS: Table = Table(54);
@@ -39,8 +42,8 @@ pub enum Cancelled {
     /// No payment has this id, but a stalled cell hides whether an earlier release has paid a payout of
     /// this name. What it booked in a page that cannot be read is not stopped until some copy reads it.
     MayMissBatches,
-    /// No payment has this id, and no payout of this name pays any more. But an earlier release has paid
-    /// something that may be one, and nothing shows its name.
+    /// No payment has this id, and the batches that are booked under this name are stopped. But an earlier
+    /// release may have paid some, or left some waiting here, and nothing shows their name.
     MayBeOldPayout,
 }
 
@@ -233,41 +236,74 @@ impl Wallet {
 
     /// What a payout had paid when it was stopped.
     async fn fate_of_payout(&self, name: &str) -> Result<Cancelled, WalletError> {
-        let payout = Name::Given(name.to_owned());
         // A derived id is a payment's own, and the way to cancel a batch whose booking is in a gap.
         let may_be_hidden = !is_derived(name);
-        if may_be_hidden && self.has_gaps() {
-            self.persist(async |_| self.import_old().await).await?;
-        }
-        let booked = self.read(|books| books.standing(&payout))?.batches;
+        let is_surveyed = !may_be_hidden || self.survey_old_coins().await?;
+        let booked = self.read(|books| books.standing(&Name::Given(name.to_owned())))?.batches;
         let mut old = Vec::new();
         for (id, _) in booked.iter().filter(|(_, place)| *place != IN_THE_LOG) {
             old.extend(self.read(|books| books.may_have_paid_unseen(id))?.then(|| id.clone()));
         }
         let is_silent = !self.consult_all(&old).await?.is_empty();
-        let files = self.read(|books| books.old_files(self.0.keys.network, &[name.to_owned()]))?;
-        let unbooked = files.iter().filter(|it| it.payout == payout).flat_map(|it| &it.batches);
-        let mut batches: Vec<_> =
-            booked.iter().map(|(id, _)| id).chain(unbooked.map(|(_, it)| &it.id)).collect();
-        batches.sort();
-        batches.dedup();
+        let (mut batches, has_nameless) = self.stop_unbooked(name).await?;
+        batches.extend(booked.into_iter().map(|(id, _)| id));
         let mut paid = Vec::new();
         for id in &batches {
-            paid.extend(self.read(|books| books.has_batch_paid(id))?.then_some(*id));
+            match self.read(|books| books.has_batch_paid(id))? {
+                true => paid.push(id),
+                false => self.await_halted_order(id).await?,
+            }
         }
         try_join_all(paid.iter().map(|id| self.finish_payment(id))).await?;
-        for id in batches.iter().filter(|id| !paid.contains(id)) {
-            self.await_halted_order(id).await?;
-        }
         self.durable().await?;
         let doubts = self.read(Books::old_doubts)?;
-        let has_nameless = doubts.lost_plans > 0 || files.iter().any(|it| it.is_nameless());
+        let may_be_old = has_nameless || doubts.lost_plans > 0 || !is_surveyed;
         Ok(match (paid.len(), batches.len()) {
             _ if is_silent || (may_be_hidden && doubts.unread > 0) => Cancelled::MayMissBatches,
-            (0, _) if has_nameless && !self.is_payments_id(name)? => Cancelled::MayBeOldPayout,
+            (1.., _) if has_nameless => Cancelled::MayBeOldPayout,
+            (0, _) if may_be_old && !self.is_payments_id(name)? => Cancelled::MayBeOldPayout,
             (0, batches) => Cancelled::Unpaid { batches },
             (paid, batches) => Cancelled::PayoutPaid { paid, batches },
         })
+    }
+
+    /// A batch that release 0.2.0 left in another folder shows only in its coins. So this has the log say of
+    /// each coin that it is spent, or that no such batch may spend it. False if some coin stays in doubt.
+    async fn survey_old_coins(&self) -> Result<bool, WalletError> {
+        if self.0.keys.is_new_seed {
+            return Ok(true);
+        }
+        let survey = async {
+            match self.0.freshness.has_searched() {
+                true => self.import_old().await?,
+                false => Search::new(self).collect().await?,
+            }
+            // This folder's own drafts hold their coins.
+            Ok(self.check_old_coins().await? || !self.drafted_orders()?.is_empty())
+        };
+        let is_whole = match survey.await {
+            Err(WalletError::Unavailable) => false,
+            is_whole => is_whole?,
+        };
+        self.await_archive().await?;
+        Ok(is_whole && !self.read(|books| Ok(books.frost.hides_a_doubt))?)
+    }
+
+    /// Stops the batches that release 0.2.0 left waiting here under the name. Returns those and its paid
+    /// ones, and whether a payout of that release may have the name unseen.
+    async fn stop_unbooked(&self, name: &str) -> Result<(BTreeSet<String>, bool), WalletError> {
+        let network = self.0.keys.network;
+        let order = |OpenOrder { id, recipients, .. }| {
+            Order::new(&Payment { id: Some(id), recipients }, network).ok()
+        };
+        let waiting: Vec<_> = self.drafted_orders()?.into_iter().filter_map(order).collect();
+        let files = self.read(|books| books.old_files(network, &[name.to_owned()], &waiting))?;
+        let named = files.iter().filter(|it| it.payout.given() == Some(name));
+        let ids: BTreeSet<_> =
+            named.flat_map(|it| &it.batches).map(|(_, it)| it.id.clone()).collect();
+        let stops = waiting.into_iter().filter_map(|it| it.id).filter(|id| ids.contains(id));
+        try_join_all(stops.map(|id| self.cancel(id))).await?;
+        Ok((ids, files.iter().any(|it| it.is_nameless())))
     }
 
     /// Whether the name is known for a payment's. The doubt about an old payout may never end, and must

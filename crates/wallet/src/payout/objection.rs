@@ -123,6 +123,12 @@ pub enum Objection {
     )]
     SparesAnother { spared: Name, rows: Problems },
     #[error(
+        "a payout of Thistle 0.2.0 or earlier is unfinished, and {rows} of its rows wait in this folder, \
+         as `history` shows. If they are still owed, finish that one first, with its file and its --id. \
+         If not, pass --ignore-unfinished to drop them"
+    )]
+    OldPayoutWaits { rows: usize },
+    #[error(
         "a stalled cell holds part of what an earlier release recorded for this wallet, where these \
          rows may be booked or paid. Wait for it to reopen. Only if you know from your own records \
          that no payout there has them, pass --waive-old-records once"

@@ -45,7 +45,7 @@ impl Past {
     pub fn load(books: &Books, network: NetworkId, id: Option<&str>) -> Result<Past, StoreError> {
         let doubts = books.old_doubts()?;
         let mut past = Past { gaps: doubts.gaps, lost_plans: doubts.lost_plans, ..Past::default() };
-        past.has_doubts = doubts.unread + doubts.lost_plans > 0;
+        past.has_doubts = doubts.are_any();
         let months = id.and_then(Month::of).map(|it| [it.before(), it.rest_of_cycle()].concat());
         let guesses =
             Vec::from_iter(id.map(str::to_owned).into_iter().chain(months.unwrap_or_default()));
@@ -53,7 +53,7 @@ impl Past {
             books.bookings()?.into_iter().map(|it| (it.1.id.clone(), it)).collect();
         let mut all = Vec::new();
         for (date, paid) in
-            books.old_files(network, &guesses)?.into_iter().flat_map(|it| it.batches)
+            books.old_files(network, &guesses, &[])?.into_iter().flat_map(|it| it.batches)
         {
             match booked.get(&paid.id) {
                 Some((_, booking)) if !booking.is_copied() => continue,

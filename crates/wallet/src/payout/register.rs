@@ -266,7 +266,7 @@ impl Books {
         Ok(self.store.get(CLOSED, id.as_bytes())?.is_some())
     }
 
-    pub(super) fn payout_of(&self, id: &str) -> Result<Option<Name>, StoreError> {
+    pub fn payout_of(&self, id: &str) -> Result<Option<Name>, StoreError> {
         Ok(self.store.load::<(Name, u64)>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
     }
 

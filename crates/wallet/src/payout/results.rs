@@ -90,13 +90,17 @@ impl<'a> Payout<'a> {
         let mut past = self.past()?;
         // Only the network can tell which ids those paid.
         past.lost_plans = 0;
+        let is_unlogged = self.wallet.read(|books| books.old_doubts())?.is_unlogged;
         let plan = Plan::new(&self.file, &past);
         let obstacle = match rules::check(&self.file, &plan, &past, self.leave) {
             Err(taken_over @ Objection::TakenOver(_)) => Some(taken_over),
             checked => checked.map(|_| None)?,
         };
-        let is_booked = |it: &Batch| it.place.is_some() && past.is_open(&it.booking.id);
-        let results = self.results(&plan, &past, is_booked, |_| false)?;
+        let is_in_doubt = |it: &Batch| match it.place {
+            Some(_) => past.is_open(&it.booking.id),
+            None => is_unlogged,
+        };
+        let results = self.results(&plan, &past, is_in_doubt, |_| false)?;
         let needed = total(plan.unpaid().filter(|it| !self.waiting.contains(&it.booking.id)));
         Ok(Rehearsal { results, is_covered: needed <= self.wallet.funds(), obstacle })
     }

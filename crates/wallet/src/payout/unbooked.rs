@@ -3,15 +3,15 @@
 //! Their batches' ids hold a digest of the `--id` and all the rows. So a guess at the name can be checked
 //! once every batch has paid, and not otherwise.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use thistle_money::NetworkId;
 use thistle_store::StoreError;
 
-use super::register::{Date, Unbooked};
+use super::register::{Date, IN_THE_LOG, Unbooked};
 use super::rows::{Booking, Contents, Digest, Mark, Name};
 use crate::books::Books;
-use crate::payment::{Destination, Line};
+use crate::payment::{Destination, Line, Order};
 
 /// The batches of one file that paid with no booking.
 pub struct OldFile {
@@ -37,13 +37,18 @@ fn contents(lines: &[Line], network: NetworkId) -> impl Iterator<Item = Contents
 
 impl Books {
     /// Each has its name if that is one of the `guesses`, or if a later release has booked a part of it.
+    /// The `waiting` orders count as parts of theirs.
     pub(super) fn old_files(
         &self,
         network: NetworkId,
         guesses: &[String],
+        waiting: &[Order],
     ) -> Result<Vec<OldFile>, StoreError> {
         let mut files: HashMap<Digest, Vec<(String, Unbooked)>> = HashMap::new();
-        for (id, unbooked) in self.unbooked()? {
+        let waiting = waiting.iter().filter_map(|Order { id, lines }| {
+            Some((id.clone()?, Unbooked { date: (IN_THE_LOG, 0), lines: lines.clone() }))
+        });
+        for (id, unbooked) in waiting.chain(self.unbooked()?).collect::<BTreeMap<_, _>>() {
             if let Some(digest) = Digest::in_id(&id) {
                 files.entry(digest).or_default().push((id, unbooked));
             }
