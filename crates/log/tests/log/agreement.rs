@@ -81,7 +81,11 @@ fn a_head_that_one_member_holds_is_open_until_a_leader_has_it_decided() {
     steer(world, &watcher, holder, true);
     steer(world, &second, holder, true);
     let reading = watcher.read(world);
-    assert_eq!(reading, Ok(Reading { open: vec![entry(0, 8)] }), "an open entry was folded");
+    assert_eq!(
+        reading,
+        Ok(Reading { open: vec![entry(0, 8)], is_ahead: false }),
+        "an open entry was folded"
+    );
 
     let heads = lose_heads_of(world, &second);
     let log = second.log.clone();
@@ -147,7 +151,11 @@ fn members_that_were_handed_a_head_after_a_promise_have_not_voted_for_it() {
     world.lift(copying);
     world.run_for(millis(10_000));
     let reading = watcher.read(world);
-    assert_eq!(reading, Ok(Reading { open: vec![entry(0, 8)] }), "an open entry was folded");
+    assert_eq!(
+        reading,
+        Ok(Reading { open: vec![entry(0, 8)], is_ahead: false }),
+        "an open entry was folded"
+    );
     world.lift(heads);
     world.resume(second.id);
     second.timed(world, async move |_| appending.outcome().await.unwrap());
