@@ -26,7 +26,8 @@ use crate::{Waiting, Wallet, WalletError};
 const OPEN: Table = Table(75);
 
 /// Until `Ended` is logged, other copies do the work again, and a watch-only one has no receipt.
-const ENDED_WITHIN: Duration = Duration::from_secs(1);
+/// It comes before an idle leader says that it rests, which would otherwise have to say so twice.
+const ENDED_WITHIN: Duration = Duration::from_millis(100);
 
 /// Who drafted a transaction.
 #[derive(Clone, Copy, PartialEq, Eq)]
