@@ -26,6 +26,7 @@ mod late_sends;
 mod links;
 mod machines;
 mod old_files;
+mod old_shops;
 mod operator;
 mod orders;
 #[cfg(target_os = "linux")]

@@ -31,7 +31,7 @@ pub fn take_turn(release: &str) -> File {
 }
 
 /// The release's network, running.
-fn resume(release: &str) -> (Vec<Process>, Folder, File) {
+pub fn resume(release: &str) -> (Vec<Process>, Folder, File) {
     resume_with(release, None)
 }
 

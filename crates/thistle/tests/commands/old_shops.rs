@@ -1,0 +1,88 @@
+//! A shop that release 0.4.0 left goes on with its events, and completes each invoice once.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+
+use serde_json::{Value, json};
+
+use crate::operator::http;
+use crate::support::{Folder, Process, wait_until};
+use crate::upgrade::resume;
+
+struct Till {
+    _server: Process,
+    address: String,
+    token: String,
+}
+
+impl Till {
+    fn serve(folder: &Folder, name: &str) -> Self {
+        let line = format!("--supervised wallet --dir {name} serve --listen 127.0.0.1:0");
+        let mut server = Process::start(folder.command(&line), folder.path(&format!("{name}.log")));
+        server.wait_for_line("Tokens:");
+        let log = server.log();
+        let address = log.lines().find_map(|line| line.strip_prefix("Serving on http://"));
+        let token = folder.read(&format!("{name}/shop/full.token")).trim().to_owned();
+        Self { address: address.unwrap().to_owned(), _server: server, token }
+    }
+
+    /// All of them, once there are `count`.
+    fn events(&self, count: usize) -> Vec<Value> {
+        let request = format!(
+            "GET /v1/events HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+             Authorization: Bearer {}\r\n\r\n",
+            self.token
+        );
+        let mut events = Vec::new();
+        wait_until("the events are there", || {
+            let response = http(&self.address, request.as_bytes());
+            let mut page: Value = response.split_once("\r\n\r\n").unwrap().1.parse().unwrap();
+            events = serde_json::from_value(page["events"].take()).unwrap();
+            events.len() >= count
+        });
+        events
+    }
+}
+
+/// The amount of each event, by its id, with the invoice that it completes.
+fn meanings(events: &[Value]) -> BTreeMap<String, Value> {
+    let meaning = |event: &Value| {
+        let completed =
+            (event["completes_invoice"] == true).then(|| &event["invoice"]["reference"]);
+        (event["id"].to_string(), json!([event["amount"], completed]))
+    };
+    events.iter().map(meaning).collect()
+}
+
+#[test]
+fn old_books_keep_their_events_and_every_copy_completes_each_invoice_under_one_id() {
+    let (_, folder, _) = &resume("0.4.0-unfinished");
+    let read = |name: &str| folder.read(name).parse::<Value>().unwrap();
+    let (made, old) = (read("till.json"), read("events.json")["events"].take());
+    let till = Till::serve(folder, "till");
+    // The note that 0.4.0 left in the inbox pays one invoice.
+    till.events(4);
+    for (tokens, reference) in [(3, "underpaid"), (1, "paid")] {
+        let to = made["address"].as_str().unwrap();
+        folder.run(&format!(
+            "wallet --dir launch/treasury send {to} {tokens} --memo invoice:{reference}"
+        ));
+    }
+    let events = till.events(7);
+    assert_eq!(json!(events[..2]), old);
+    let completions = events.iter().filter(|it| it["completes_invoice"] == true);
+    assert_eq!(
+        Value::from_iter(completions.map(|it| json!([it["type"], it["invoice"]["reference"]]))),
+        json!([["received", "paid"], ["matched", "uncollected"], ["matched", "underpaid"]])
+    );
+
+    folder.write("words", made["seed_words"].as_str().unwrap());
+    let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
+    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    drop(till);
+    fs::remove_dir_all(folder.path("till/shop/books")).unwrap();
+    for name in ["till", "again", "watcher"] {
+        let told = Till::serve(folder, name).events(7);
+        assert_eq!((told.len(), meanings(&told)), (7, meanings(&events)), "{name}");
+    }
+}
