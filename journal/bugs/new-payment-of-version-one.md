@@ -1,4 +1,4 @@
-# A payer's own program can still make a key that binds no memo (open)
+# A payer's own program can still make a key that binds no memo (fixed for new seeds)
 
 **Found by** a model, as an untried lead. A developer (a model) repeated it in a test.
 
@@ -6,8 +6,8 @@
 
 **What it can do.** The money is really paid, it is credited once, and [the archive gives it one memo on every copy](one-payment-pays-two-invoices.md). Its proof shows no memo. Whoever holds that proof can choose the memo until the recipient has synced, which harms only the payer who chose the version.
 
-**Why no fix is possible.** A plan that 0.2.0 stored may be signed, written and posted at any later time. Its transaction and its note are then, byte for byte, what the cheat can send, and neither has a date. Refusing the note loses that honest payment, and dropping the memo leaves its invoice unpaid.
+**Why no fix is possible for a seed from before 0.5.0.** A plan that 0.2.0 stored may be signed, written and posted at any later time. Its transaction and its note are then, byte for byte, what the cheat can send, and neither has a date. Refusing the note loses that honest payment, and dropping the memo leaves its invoice unpaid.
 
-**Not built.** A wallet whose seed was made by this release has no such old payer, and could drop the memo. Nothing in a seed says when it was made, so restored copies would differ, and wallets from before would gain nothing.
+**Fix.** A seed made by 0.5.0 or later shows that it is new, on every copy. No honest payer can have planned such a payment to it, so it is credited with no memo.
 
-**Test.** `a_new_payment_cannot_choose_a_key_that_binds_no_memo`, in `crates/wallet/tests/wallet/ending_notes.rs`, is expected to fail.
+**Test.** `a_key_that_binds_no_memo_pays_a_new_seed_with_none`, in `crates/wallet/tests/wallet/ending_notes.rs`. `an_old_seed_gives_such_a_key_one_memo_on_every_copy` pins the limit.

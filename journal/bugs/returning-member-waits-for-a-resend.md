@@ -12,4 +12,4 @@ Resending only running reads left 17.5 round trips, since a long silence leaves 
 A budget does not separate the two: 4 round trips take about 14 urged checks a second, and at 20 the choked fleet's links stayed full of checks, also with the messages about stalls bounded.
 Nor does urging nothing for 20 s after a read that too few answered. That gave 4 round trips, but the choked fleet did not recover. It was tried only before that bound.
 
-**Test.** `two_that_fall_silent_as_two_others_return…`, in `crates/wallet/tests/wallet/round_trips.rs`, plays it and allows one resend. `nor_do_two_that_fall_silent…` allows none, and is expected to fail.
+**Test.** `two_that_fall_silent_as_two_others_return…`, in `crates/wallet/tests/wallet/round_trips.rs`, plays it in 8 worlds, and allows seven payments in eight one resend. The others wait for several: at worst 57.5 round trips in 0.4.0, and 82.5 since. `nor_do_two_that_fall_silent…` allows none, and is expected to fail.

@@ -154,7 +154,9 @@ async fn credit_by_log(wallet: &Wallet, received: &Received) -> Result<Finding, 
     if wallet.is_watch_only() {
         return Ok(Finding::Unknown);
     }
-    let arrival = Arrival::of(&received.coin, received.memo.clone(), wallet.unix_ms());
+    // No honest payer has made such a key since new seeds began.
+    let memo = if wallet.0.keys.is_new_seed { String::new() } else { received.memo.clone() };
+    let arrival = Arrival::of(&received.coin, memo, wallet.unix_ms());
     wallet.change(|books| books.log_later(Record::Received(Income::Loose(arrival))))?;
     wallet.client().timeout(STALL, wallet.await_archive()).await.transpose()?;
     wallet.coins_changed();

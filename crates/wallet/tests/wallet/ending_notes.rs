@@ -8,7 +8,7 @@ use thistle_store::MemoryStore;
 use crate::hostile::{loosen, post, write};
 use crate::junk::{LATER_VERSION, open_on, rubbish, visit};
 use crate::restoring::inbox;
-use crate::town::{Holder, Town, plain, settled};
+use crate::town::{Holder, OLD, Town, plain, settled};
 
 pub fn fresh_address(town: &mut Town, holder: &Holder) -> WalletAddress {
     let wallet = holder.wallet.clone();
@@ -104,23 +104,24 @@ fn pay_in_version_one(
     move |memo| delivery.note(assembled.output(0).unwrap().1, memo).unwrap()
 }
 
-/// Its bytes are those of a payment that release 0.2.0 left unfinished, whose memo must count.
 #[test]
-#[should_panic(expected = "an unbound memo counts")] // Known bug: new-payment-of-version-one
-fn a_new_payment_cannot_choose_a_key_that_binds_no_memo() {
+fn a_key_that_binds_no_memo_pays_a_new_seed_with_none() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let note = pay_in_version_one(&mut town, &payer, &shop);
     post(&mut town, &shop, vec![note("invoice:1")]);
     town.sync(&shop);
-    assert_ne!(shop.received(), ["invoice:1"], "an unbound memo counts");
+    for copy in [shop, town.restore(2)] {
+        assert_eq!((copy.received(), copy.wallet.balance()), (vec![String::new()], settled(100)));
+    }
 }
 
+/// Its bytes are those of a payment that release 0.2.0 left unfinished, whose memo must count.
 #[test]
-fn a_key_that_binds_no_memo_has_one_memo_on_every_copy() {
+fn an_old_seed_gives_such_a_key_one_memo_on_every_copy() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, first) = (town.create(1), town.create(2));
-    let second = open_on(&mut town, 0, MemoryStore::new());
+    let (payer, first) = (town.create(1), town.create(OLD));
+    let second = town.open(OLD, MemoryStore::new());
     let note = pay_in_version_one(&mut town, &payer, &first);
     for (copy, memo) in [(&first, "invoice:1"), (&second, "invoice:2")] {
         town.go_online(copy);
