@@ -10,6 +10,6 @@
 
 **Not taken.** Refusing version 1, or dropping its memo. Nothing tells a new note from one that 0.2.0 left uncollected or unposted, so either would lose old payments or their invoices.
 
-**Test.** `a_key_that_binds_no_memo_has_one_memo_on_every_copy` in `crates/wallet/tests/wallet/ending_notes.rs`.
+**Test.** `an_old_seed_gives_such_a_key_one_memo_on_every_copy` in `crates/wallet/tests/wallet/ending_notes.rs`.
 
 **Cost.** A payment of version 1 waits for a page: one or two round trips, or as long as the archive is out of reach. Until then a watch-only copy is not complete.

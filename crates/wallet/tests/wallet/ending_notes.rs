@@ -6,7 +6,7 @@ use thistle_money::{Amount, Delivery, Effect, Note, Source, Transaction, WalletA
 use thistle_store::MemoryStore;
 
 use crate::hostile::{loosen, post, write};
-use crate::junk::{LATER_VERSION, open_on, rubbish, visit};
+use crate::junk::{LATER_VERSION, rubbish, visit};
 use crate::restoring::inbox;
 use crate::town::{Holder, OLD, Town, plain, settled};
 

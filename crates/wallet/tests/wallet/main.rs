@@ -21,6 +21,7 @@ mod hostile;
 mod junk;
 mod many_addresses;
 mod memos;
+mod old_ids;
 mod orders;
 mod other_spenders;
 mod paying;

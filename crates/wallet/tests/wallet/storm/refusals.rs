@@ -9,7 +9,7 @@ use thistle_wallet::Payment;
 use thistle_world::Verdict;
 
 use super::{Copy, START_UNITS, STEPS, Storm, USUAL_SEEDS, for_each_seed};
-use crate::town::{named, plain, request, settled};
+use crate::town::{Town, named, plain, request, settled};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Told {
@@ -217,12 +217,19 @@ impl Refusals {
     }
 }
 
-fn run(mut storm: Storm) {
+fn run(storm: Storm) {
+    run_with(storm, |_, _| {});
+}
+
+fn run_with(mut storm: Storm, before_step: impl Fn(&mut Town, u32)) {
     let seed = storm.seed;
     storm.town.go_online(&storm.copies[1].holder);
     let (orders, latest, record) = Default::default();
     let mut refusals = Refusals { storm, orders, latest, record };
-    (0..STEPS).for_each(|step| refusals.step(step));
+    for step in 0..STEPS {
+        before_step(&mut refusals.storm.town, step);
+        refusals.step(step);
+    }
     // In a search, one seed in 400 can afford all its orders. None of the usual ones may.
     assert!(refusals.finish() || seed >= USUAL_SEEDS, "seed {seed} tests no refusal of its own");
 }
@@ -249,6 +256,22 @@ fn nor_among_three_copies_that_also_cancel_beside_a_home_that_may_be_silent() {
             _ => Verdict::Pass,
         });
         run(storm);
+    });
+}
+
+/// The stall is listed half way through it.
+#[test]
+fn nor_while_cells_stall_and_reopen() {
+    for_each_seed(|storm| {
+        let lost = storm.town.world.nodes()[2 + storm.seed as usize % 6..][..3].to_vec();
+        run_with(storm, |town, step| match step {
+            30..90 => {
+                lost.iter().for_each(|node| town.world.crash(*node));
+                town.world.run_for(Duration::from_secs(if step == 60 { 60 } else { 0 }));
+            }
+            90 => lost.iter().for_each(|node| town.world.restart(*node)),
+            _ => {}
+        });
     });
 }
 
