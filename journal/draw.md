@@ -96,5 +96,4 @@ the same position as in its previous try, so the jurors went on with that case a
 
 Someone must be the first to reveal a share, and from then on the draw can be neither replaced nor opened
 without its holders. That window used to be the joiner's absence. It is now the group's own write and one
-exchange, unless the group is stalled. `docs/tickets.md` lists the three cases. Publicly verifiable sharing would
-remove the one with bad shares.
+exchange, unless the group is stalled. [An escrow](draw-escrow.md) has since removed the two cases that took only 2 liars.

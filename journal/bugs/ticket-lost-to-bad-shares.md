@@ -13,7 +13,8 @@ A liar that accuses too many gives itself away, so at least 3 honest dealings st
 
 **Cost.** Two liars can bring a draw down to 3 dealings, where they could bring it to 5. It then goes stale when one dealer leaves before it is written, and is replaced.
 
-**What is left.** A liar can still cheat honest members whose answers come over 0.4 s after the fifth. With them, the group has more than 2 faults.
+**What is left.** A liar can still cheat honest members whose answers come over 0.4 s after the fifth. With them, the group has more than 2 faults. A draw is now [approved again](../draw-escrow.md) just before it is sent,
+so the third member must also go in the minute after that. `nor_if_those_two_were_too_slow_to_disapprove` has it go earlier.
 
 | Attempt, on paper | Outcome |
 |---|---|

@@ -1,8 +1,8 @@
-# Two liars can make a joiner lose its ticket (open)
+# Two liars could make a joiner lose its ticket (open for draws of 0.4.0 and earlier)
 
-**Found by** the draw's designer, by [argument](../draw.md#what-is-left). Its tests are in `crates/join/tests/join/churn.rs`, marked as expected to fail. [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
+**Found by** the draw's designer, by [argument](../draw.md#what-is-left). [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
-`liars_that_kept_a_stale_draw_cannot_block_its_replacement` and `nor_by_offering_it_as_a_record_to_copy`. The joiner stays away until the draw is stale, and signs another. The liars show both signatures to the first member that has the new one. The key burns before either is saved.
+**How it showed.** The joiner dies as it sends its draw, which only the liars get. It stays away until the draw is stale, and signs another. The liars show both signatures to the first member that has the new one. The key burns before either is saved.
 
 | Attempt | Outcome |
 |---|---|
@@ -13,4 +13,9 @@
 | Count a mark that was made before any rival was known | On paper, the liars need only be quicker than the third honest mark. |
 | A new draw key, once 5 members have signed that the last has no mark and will get none | Not built. It seems sound, but the liars can withhold their signatures once a single honest member has a mark. So it too leaves a case. |
 
-A full fix needs the group to agree on one of two draws, which is the consensus that the design does without. I have not shown that none is possible.
+**Fix.** Each of those attempts tried to make a leaked signature harmless. [An escrow](../draw-escrow.md) keeps it from leaking: liars get it only when the honest members do, and those then save and open the draw.
+Its tests are in `crates/join/tests/join/escrows.rs`, and the simulator's `late-escrow`.
+
+**What is left.** A draw that an earlier release has already sent. Its signature may be out, and nothing takes that back. `liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement` and
+`nor_by_offering_it_as_a_record_to_copy`, in `crates/join/tests/join/churn.rs`, show it by silencing the trustees, and are marked as expected to fail. The last attempt above would help most such draws, at the
+cost of a new rule about second picks, for joins that can no longer begin. It is not proved that no fix exists.

@@ -10,4 +10,4 @@ Why the simulator still expected progress of that network was not traced.
 
 **Fix.** None was tried.
 
-**Test.** `one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat`, in `lab/sim/tests/sim.rs`, replays the seed and is expected to fail.
+**Test.** `one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat`, in `crates/join/tests/join/stalls.rs`, sets that up directly and is expected to fail. The seed took another course once joins had an escrow.

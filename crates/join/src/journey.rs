@@ -4,10 +4,13 @@ use std::{cell::RefCell, collections::BTreeMap, fmt, time::Duration};
 
 use thistle_client::{Client, Error, Located, Reading};
 use thistle_crypto::SecretKey;
-use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Transaction, TxId};
-use thistle_protocol::{Refusal, Time};
+use thistle_money::{BurnProof, Compact, Input, OneTimeKey, Origin, Spend, Transaction, TxId};
+use thistle_protocol::{Peer, Refusal, Time};
 use thistle_store::{Store, StoreError};
-use thistle_ticket::{Admission, AdmissionError, Form, Ticket, check_coin, draw_secret, payment};
+use thistle_ticket::escrow::{Escrow, STEP};
+use thistle_ticket::{
+    Admission, AdmissionError, Draw, Form, Ticket, check_coin, draw_secret, payment,
+};
 use thistle_wallet::{SendError, Wallet};
 
 use crate::{
@@ -16,15 +19,15 @@ use crate::{
     orders::Orders,
     paying::{pay, send, withdraw},
     progress::{Funds, Order, Progress},
-    rounds,
+    rounds::{self, Stamps},
     stalls::{avoids_stalls, can_draw, while_clear},
 };
 
 /// How long the first attempt at a draw waits for the last members. Each further attempt waits
 /// that much longer, as liars may have answered in the place of slow honest members.
 const GRACE: Duration = Duration::from_millis(400);
-/// The wait before a stale draw is replaced. If any member has it, the others have copied it by
-/// then, and it is finished instead: with two, neither could be saved.
+/// The wait before a stale draw is replaced, once every escrow of it has lapsed. If any member has it,
+/// the others have copied it by then, and it is finished instead: with two, neither could be saved.
 const COPYING: Duration = Duration::from_secs(15);
 /// How long a burnt key is watched for a spend that was saved first.
 const MARKING: Duration = Duration::from_secs(120);
@@ -130,6 +133,26 @@ struct Journey<'a> {
     report: &'a mut dyn FnMut(Step),
     /// The draws that a majority has refused as stale, with when it first and last did.
     refused: RefCell<BTreeMap<TxId, (Time, Time)>>,
+    /// Of the draw that this run has just made, until it is used.
+    approval: RefCell<Option<Approval>>,
+}
+
+/// The members that hold good shares of a draw now.
+struct Approval {
+    draw: Draw,
+    group: Vec<Peer>,
+    stamps: Stamps,
+    at: Time,
+}
+
+/// What can be done with a draw that no member is known to have.
+enum Prospect {
+    /// It can be sent, through an escrow unless it is in the form of release 0.1.0.
+    Good(Option<Approval>),
+    /// Too few members answer to tell.
+    Unknown,
+    /// The present group could not open it with `f` members faulty.
+    Stale,
 }
 
 /// What a key's address shows.
@@ -148,7 +171,15 @@ impl<'a> Journey<'a> {
         report: &'a mut dyn FnMut(Step),
     ) -> Self {
         let orders = Orders::new(client, secret);
-        Self { client, secret, store, orders, report, refused: RefCell::default() }
+        Self {
+            client,
+            secret,
+            store,
+            orders,
+            report,
+            refused: RefCell::default(),
+            approval: RefCell::default(),
+        }
     }
 
     async fn run(
@@ -212,12 +243,15 @@ impl<'a> Journey<'a> {
     /// Gets the ticket saved, and then opens its draw. Each round starts from what the network shows.
     async fn buy(&mut self, funds: &Funds) -> Result<Admission, JoinError> {
         let (network, drawer) = (self.client.network().id(), draw_secret(self.secret));
+        let quorum = self.client.network().quorum();
         let (draw_key, payment) =
             (OneTimeKey(drawer.public()), payment(funds.coin, &drawer.public()));
         let paid = payment.id(network).map_err(AdmissionError::Ticket)?;
         let (mut backoff, mut grace, mut step) = (self.client.backoff(), GRACE, Step::Drawing);
         let (mut has_waited, mut burnt_since, mut is_paid) = (false, None, false);
+        let mut is_ticket_burnt = false;
         loop {
+            let mut approval = None;
             let key = if is_paid { draw_key } else { self.key() };
             let standing = match self.look(key, step).await? {
                 Standing::Pending(tx) if self.is_shown_only_by_liars(&tx) => Standing::Unsigned,
@@ -235,7 +269,7 @@ impl<'a> Journey<'a> {
                 }
                 // Marks do not show which spend of a burnt key was saved, but a draw that rests on it does.
                 Standing::Burnt(_) if is_apart && !is_paid => {
-                    is_paid = true;
+                    (is_paid, is_ticket_burnt) = (true, true);
                     continue;
                 }
                 // A saved mark can take a while to reach enough members to show.
@@ -250,14 +284,20 @@ impl<'a> Journey<'a> {
                 _ if is_apart && !is_paid => {
                     step = Step::Buying;
                     (self.report)(step);
-                    is_paid = self.write(payment.clone(), self.secret, &funds.origin).await?;
+                    is_paid = self
+                        .write(&self.sign(payment.clone(), self.secret, &funds.origin)?)
+                        .await?;
                     continue;
                 }
-                _ => match self.orders.latest() {
-                    Some(order) if self.is_fresh(order).await => order,
+                _ => match (self.orders.latest(), self.prospect().await) {
+                    (Some(order), Prospect::Good(approved)) => {
+                        approval = approved;
+                        order
+                    }
+                    (Some(_), Prospect::Unknown) => continue,
                     // A stale draw is not sent: a liar could use it to block the next one.
-                    Some(_) if !std::mem::replace(&mut has_waited, true) => {
-                        self.client.sleep(COPYING).await;
+                    (Some(_), Prospect::Stale) if !std::mem::replace(&mut has_waited, true) => {
+                        self.client.sleep(Escrow::lifetime(quorum) + COPYING).await;
                         continue;
                     }
                     _ => {
@@ -277,7 +317,17 @@ impl<'a> Journey<'a> {
                 Form::Apart => (&drawer, order.ticket.draw_origin()),
             };
             let origin = origin.map_err(AdmissionError::Ticket)?;
-            if is_saved || self.write(order.ticket.transaction(network), signer, &origin).await? {
+            let spend = self.sign(order.ticket.transaction(network), signer, &origin)?;
+            // No trustee takes the escrow of a burnt ticket, whose draw only gets its refusal.
+            if let Some(Approval { group, stamps, .. }) = approval.filter(|_| !is_ticket_burnt) {
+                let escrow = Escrow::new(signer, quorum, funds.coin, &spend, &stamps);
+                if !rounds::entrust(self.client, escrow, &group).await {
+                    (is_paid, has_waited) = (false, false);
+                    backoff.wait().await;
+                    continue;
+                }
+            }
+            if is_saved || self.write(&spend).await? {
                 step = Step::Opening;
                 (self.report)(step);
                 if let Some(admission) = rounds::open(self.client, order).await {
@@ -294,14 +344,38 @@ impl<'a> Journey<'a> {
         self.refused.borrow().get(draw).is_some_and(|(first, last)| *last - *first >= COPYING)
     }
 
-    async fn is_fresh(&self, order: &Order) -> bool {
-        let (draw, quorum) = (&order.ticket.draw, self.client.network().quorum());
-        loop {
-            if let Ok(Located { group, .. }) =
-                self.client.locate(OneTimeKey(draw.key).address()).await
-            {
-                return draw.is_fresh(&group, quorum);
+    /// Of the latest order. An approval that is not of this very moment is asked for again, since
+    /// a member that gave it may have gone, and left too few with good shares.
+    async fn prospect(&self) -> Prospect {
+        let Some(Order { ticket: Ticket { draw, form, .. }, .. }) = self.orders.latest() else {
+            return Prospect::Stale;
+        };
+        let quorum = self.client.network().quorum();
+        let Located { group, peers, .. } = loop {
+            if let Ok(located) = self.client.locate(OneTimeKey(draw.key).address()).await {
+                break located;
             }
+        };
+        if !draw.is_fresh(&group, quorum) {
+            return Prospect::Stale;
+        } else if *form == Form::Digest {
+            return Prospect::Good(None);
+        }
+        let is_current = |it: &Approval| {
+            it.draw == *draw && it.group == peers && self.client.now() - it.at < STEP / 4
+        };
+        if let Some(approval) = self.approval.take().filter(is_current) {
+            return Prospect::Good(Some(approval));
+        }
+        let all = draw.dealings.len();
+        let answers = rounds::approve(self.client, draw.clone(), &peers, all, GRACE).await;
+        if answers.counts.iter().all(|count| *count >= quorum.majority()) {
+            let (draw, stamps, at) = (draw.clone(), answers.stamps, self.client.now());
+            Prospect::Good(Some(Approval { draw, group: peers, stamps, at }))
+        } else if answers.stamps.len() >= quorum.majority() {
+            Prospect::Stale
+        } else {
+            Prospect::Unknown
         }
     }
 
@@ -318,30 +392,34 @@ impl<'a> Journey<'a> {
         else {
             return Ok(false);
         };
-        let Some(draw) = rounds::draw(self.client, key.0, &holders, grace).await else {
+        let Some((draw, stamps)) = rounds::draw(self.client, key.0, &holders, grace).await else {
             return Ok(false);
         };
+        let (group, at) = (holders.clone(), self.client.now());
+        self.approval.replace(Some(Approval { draw: draw.clone(), group, stamps, at }));
         let ticket = Ticket { draw, coin: funds.coin, form: Form::Apart };
         self.orders.propose(&Order { ticket, origin: funds.origin.clone(), holders }.encode()).await
     }
 
-    /// Returns whether the transaction is saved.
-    async fn write(
+    fn sign(
         &self,
         transaction: Transaction,
         signer: &SecretKey,
         origin: &Origin,
-    ) -> Result<bool, JoinError> {
-        let assembled =
-            transaction.assemble(self.client.network().id()).map_err(AdmissionError::Ticket)?;
-        let spend = assembled.spend(signer, origin.clone()).map_err(AdmissionError::Ticket)?;
+    ) -> Result<Spend, AdmissionError> {
+        Ok(transaction.assemble(self.client.network().id())?.spend(signer, origin.clone())?)
+    }
+
+    /// Returns whether it is saved.
+    async fn write(&self, spend: &Spend) -> Result<bool, JoinError> {
+        let tx = spend.signed().map_err(AdmissionError::Ticket)?.tx;
         let is_draw = spend.inputs()[0].is_of_draw();
-        match self.client.write(&spend).await {
+        match self.client.write(spend).await {
             // The next look at the key tells what follows from this.
             Err(Error::Burnt(_)) => Ok(false),
             Err(Error::Refused(Refusal::UnfitDraw)) => {
                 let now = self.client.now();
-                self.refused.borrow_mut().entry(assembled.id()).or_insert((now, now)).1 = now;
+                self.refused.borrow_mut().entry(tx).or_insert((now, now)).1 = now;
                 Ok(false)
             }
             // The ticket's saved mark has yet to reach a majority of its group.

@@ -1,5 +1,6 @@
 //! One attempt at each exchange with the drawing group. `None` means: try again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
@@ -7,6 +8,7 @@ use thistle_client::Client;
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_protocol::{Peer, Reply, Request};
+use thistle_ticket::escrow::{Escrow, Shares, Stamp};
 use thistle_ticket::{Admission, Dealing, Draw, DrawReply, DrawRequest, Opening};
 
 use crate::disputes::{Dispute, may_have_cheated};
@@ -56,7 +58,7 @@ pub(crate) async fn draw(
     key: PublicKey,
     group: &[Peer],
     grace: Duration,
-) -> Option<Draw> {
+) -> Option<(Draw, Stamps)> {
     let (network, quorum) = (client.network().id(), client.network().quorum());
     let keys: Vec<PublicKey> = group.iter().map(|peer| peer.key).collect();
     let mut dealings = Vec::new();
@@ -74,20 +76,9 @@ pub(crate) async fn draw(
         return None;
     }
 
-    let (mut approvals, mut disputes) = (vec![0; dealings.len()], Vec::new());
-    let request = DrawRequest::Approve(Draw { key, dealings: dealings.clone() });
-    gather(client, group, request, grace, |holder, reply| {
-        if let DrawReply::Approved(verdicts) = reply {
-            for ((count, dealing), is_good) in approvals.iter_mut().zip(&dealings).zip(verdicts) {
-                *count += usize::from(is_good);
-                disputes.extend(
-                    (!is_good).then_some(Dispute { holder: *holder, dealer: dealing.dealer }),
-                );
-            }
-        }
-        approvals.iter().filter(|&&count| count >= quorum.majority()).count() >= quorum.majority()
-    })
-    .await;
+    let asked = Draw { key, dealings: dealings.clone() };
+    let Approvals { counts: approvals, disputes, stamps } =
+        approve(client, asked, group, quorum.majority(), grace).await;
     let approved =
         dealings.into_iter().zip(approvals).filter(|(_, count)| *count >= quorum.majority());
     let mut dealings: Vec<_> = approved.map(|(dealing, _)| dealing).collect();
@@ -99,7 +90,57 @@ pub(crate) async fn draw(
     if dealings.iter().filter(|it| is_sure(it)).count() >= quorum.witnesses() {
         dealings.retain(is_sure);
     }
-    Some(Draw { key, dealings })
+    Some((Draw { key, dealings }, stamps))
+}
+
+/// The members that have just answered, each with the time by its own clock.
+pub(crate) type Stamps = BTreeMap<PublicKey, Stamp>;
+
+pub(crate) struct Approvals {
+    /// For each dealing, how many members have a good share.
+    pub counts: Vec<usize>,
+    disputes: Vec<Dispute>,
+    pub stamps: Stamps,
+}
+
+/// Asks `group` about `draw`, until `2f+1` approve each of `wanted` dealings.
+pub(crate) async fn approve(
+    client: &Client,
+    draw: Draw,
+    group: &[Peer],
+    wanted: usize,
+    grace: Duration,
+) -> Approvals {
+    let dealers = Vec::from_iter(draw.dealings.iter().map(|dealing| dealing.dealer));
+    let (mut counts, mut disputes, mut stamps) =
+        (vec![0; dealers.len()], Vec::new(), Stamps::new());
+    let majority = client.network().quorum().majority();
+    gather(client, group, DrawRequest::Approve(draw), grace, |holder, reply| {
+        if let DrawReply::Approved(verdicts, stamp) = reply {
+            stamps.insert(*holder, stamp);
+            for ((count, &dealer), is_good) in counts.iter_mut().zip(&dealers).zip(verdicts) {
+                *count += usize::from(is_good);
+                disputes.extend((!is_good).then_some(Dispute { holder: *holder, dealer }));
+            }
+        }
+        counts.iter().filter(|&&count| count >= majority).count() >= wanted
+    })
+    .await;
+    Approvals { counts, disputes, stamps }
+}
+
+/// Returns whether `2f+1` of `group` have taken `escrow`. The honest among them can then open it alone.
+pub(crate) async fn entrust(client: &Client, escrow: Escrow, group: &[Peer]) -> bool {
+    let is_trustee = |peer: &&Peer| escrow.trustees().any(|key| key == peer.key);
+    let trustees = Vec::from_iter(group.iter().filter(is_trustee).copied());
+    let (mut takers, majority) = (0, client.network().quorum().majority());
+    let request = DrawRequest::Entrust(escrow.into(), Shares::new());
+    gather(client, &trustees, request, Duration::ZERO, |_, reply| {
+        takers += usize::from(reply == DrawReply::Entrusted);
+        takers >= majority
+    })
+    .await;
+    takers >= majority
 }
 
 /// Gets a saved ticket's admission from its group, or else from the shares of its holders.

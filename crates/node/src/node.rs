@@ -16,7 +16,7 @@ use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Versio
 use thistle_protocol::{Fatal, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
-use crate::draws::Openings;
+use crate::draws::{Escrows, Openings};
 use crate::duties::{Duties, save_handover};
 use crate::holes::HoleList;
 use crate::inboxes::Inboxes;
@@ -102,6 +102,7 @@ impl Node {
             counters: Counters::default(),
             writes_in_flight: 0,
             reply_shares: Default::default(),
+            escrows: Escrows::new(Position::of(&secret.derive("thistle/node-run", &seed)).0),
             network,
             secret,
             payout,
@@ -476,6 +477,7 @@ impl Machine for Node {
             self.requests.next_deadline(),
             self.spends.next_deadline(),
             self.openings.next_deadline(),
+            self.shared.escrows.next_deadline(),
             self.holes.next_deadline(),
         ];
         deadlines.into_iter().flatten().min()

@@ -12,6 +12,7 @@ use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::replication::Word;
 use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
 
+use crate::draws::Escrows;
 use crate::outbox::{Asker, Outbox};
 use crate::pacer::Pacer;
 use crate::records::Records;
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub handover: Option<Handover>,
     pub outbox: Outbox,
     pub reply_shares: ReplyShares,
+    pub escrows: Escrows,
     /// For repair.
     pub pacer: Pacer,
     /// Where a long copy is under way, so that no seal is to be expected soon.

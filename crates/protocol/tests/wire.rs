@@ -13,6 +13,7 @@ use thistle_protocol::limits::MAX_MESSAGE_BYTES;
 use thistle_protocol::replication::{self, Answer, Chunk, Cursor, Entry, Item, Key, Kind, Query};
 use thistle_protocol::slot::{Ballot, Promise, Proposal, Slot};
 use thistle_protocol::*;
+use thistle_ticket::escrow::{Escrow, Shares, Stamp};
 use thistle_ticket::{DrawReply, DrawRequest};
 
 fn secret(index: u8) -> SecretKey {
@@ -137,7 +138,7 @@ impl Samples {
             Reply::NoteIds { ids: vec![NoteId([2; 16])], more: true, notes: vec![] },
             Reply::Notes(Vec::new()),
             Reply::Payout(None),
-            Reply::Draw(Box::new(DrawReply::Approved(vec![true]))),
+            Reply::Draw(Box::new(DrawReply::Approved(vec![true], Default::default()))),
             Reply::Scanned {
                 records: vec![scanned],
                 resume_after: Some(spend.address()),
@@ -313,6 +314,11 @@ impl Samples {
         messages.extend(self.hearsay().into_iter().map(Message::Replication));
         messages.push(Message::request(1, group, Request::SeatAt(Position(2))));
         messages.push(Message::Reply { id: 1, group, body: Reply::SeatAt(None) });
+        let stamps = [(secret(1).public(), Stamp { run: 2, milliseconds: 3 })].into();
+        let (quorum, coin) = (self.network.quorum(), self.spend.inputs()[0]);
+        let escrow = Escrow::new(&secret(10), quorum, coin, &self.spend, &stamps);
+        let entrust = Request::Draw(Box::new(DrawRequest::Entrust(escrow.into(), Shares::new())));
+        messages.push(Message::request(1, group, entrust));
         messages
     }
 }

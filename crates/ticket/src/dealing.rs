@@ -56,6 +56,17 @@ impl Dealing {
         draw_key: &PublicKey,
         group: &[PublicKey],
     ) -> Self {
+        Self::with_secret(secret, network, quorum, draw_key, group).0
+    }
+
+    /// The same, and the secret that it shares.
+    pub(crate) fn with_secret(
+        secret: &SecretKey,
+        network: NetworkId,
+        quorum: Quorum,
+        draw_key: &PublicKey,
+        group: &[PublicKey],
+    ) -> (Self, Share) {
         let (dealer, holders) = (secret.public(), sorted(group));
         // With another group comes another secret: the liars of two groups must not pool shares.
         let seed = secret.derive("thistle/draw/polynomial", &(network, draw_key, &holders));
@@ -72,7 +83,7 @@ impl Dealing {
         let commitments = polynomial.commitments();
         let mut dealing = Self { dealer, commitments, shares, signature: Signature([0; 64]) };
         dealing.signature = secret.sign(&dealing.digest(network, draw_key));
-        dealing
+        (dealing, polynomial.secret())
     }
 
     /// Whether a member of `group` dealt this, to that group, for `draw_key`. Only its holder can tell

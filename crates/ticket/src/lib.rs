@@ -7,7 +7,7 @@
 //!    that `2f+1` approve, as its [`Draw`]: `f` faulty members cannot stop them from opening.
 //! 3. **Pay.** The node key signs the [`payment`], which destroys the price and names the draw's key.
 //! 4. **Fix.** That key signs the draw, as a spend that holds no money: see [`Ticket`]. Members mark
-//!    it only if it is paid for and fair.
+//!    it only if it is paid for and fair. It reaches them through an [`escrow`].
 //! 5. **Reveal.** A member that knows the draw is saved gives up its shares. Each member collects
 //!    them in an [`Opening`], and keeps the [`Admission`]. The position is a hash of the secrets.
 //!
@@ -17,6 +17,7 @@
 mod admission;
 mod dealing;
 mod draw;
+pub mod escrow;
 mod member;
 mod sharing;
 mod ticket;

@@ -5,6 +5,7 @@ use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, NetworkId, TxId};
 use thistle_overlay::Quorum;
 
+use crate::escrow::{Escrow, Shares, Stamp};
 use crate::{Admission, Dealing, Draw, Share, Ticket};
 
 /// What a joiner asks of the group at its draw key's address.
@@ -19,6 +20,8 @@ pub enum DrawRequest {
     Approve(Draw),
     /// Asks for the member's shares, now that the draw is saved.
     Reveal(Ticket),
+    /// Asks a trustee to see that a sealed draw is written. Other trustees add the shares that they have.
+    Entrust(Box<Escrow>, Shares),
 }
 
 /// A member's answer. Lists follow the order of the request's dealings.
@@ -26,14 +29,16 @@ pub enum DrawRequest {
 pub enum DrawReply {
     /// The member's dealing.
     Dealt(Dealing),
-    /// Whether it holds a good share of each dealing.
-    Approved(Vec<bool>),
+    /// Whether it holds a good share of each dealing, and when it said so.
+    Approved(Vec<bool>, Stamp),
     /// Its good shares.
     Revealed(Vec<Option<Share>>),
     /// It will not answer.
     Refused(DrawRefusal),
     /// In place of shares: the draw has been opened, and the member keeps the result.
     Opened(Admission),
+    /// It has taken the escrow.
+    Entrusted,
 }
 
 /// Why a member takes no part.
@@ -51,6 +56,9 @@ pub enum DrawRefusal {
     /// The saved spend of the draw's key fixes another draw.
     #[error("the key was spent on something other than this draw")]
     OtherTicket,
+    /// The escrow is too old or not for this node, or its ticket is not known to be saved.
+    #[error("this node will not take the escrow now; ask again, or have the draw approved again")]
+    NotEntrusted,
 }
 
 /// What a node knows at [`DrawRequest::address`].
@@ -67,6 +75,8 @@ pub struct Member<'a> {
     /// The transaction that the node knows to be *saved* there. A pending one will not do: the
     /// joiner could learn its position, and then sign another draw.
     pub saved: Option<TxId>,
+    /// The node's clock.
+    pub now: Stamp,
 }
 
 impl DrawRequest {
@@ -74,6 +84,7 @@ impl DrawRequest {
     pub fn address(&self) -> Address {
         match self {
             Self::Deal { key } => Address::of(key),
+            Self::Entrust(escrow, _) => Address::of(&escrow.key()),
             Self::Approve(draw) | Self::Reveal(Ticket { draw, .. }) => Address::of(&draw.key),
         }
     }
@@ -81,14 +92,16 @@ impl DrawRequest {
 
 /// A member's answer. It costs a Diffie-Hellman for each member of the group, so limit its rate.
 pub fn answer(request: &DrawRequest, member: &Member) -> DrawReply {
-    let &Member { secret, network, quorum, group, saved } = member;
+    let &Member { secret, network, quorum, group, saved, now } = member;
     let reply = match request {
         DrawRequest::Deal { key } if group.contains(&secret.public()) => {
             Ok(DrawReply::Dealt(Dealing::new(secret, network, quorum, key, group)))
         }
         DrawRequest::Deal { .. } => Err(DrawRefusal::NotInGroup),
         DrawRequest::Approve(draw) => shares(draw, member)
-            .map(|shares| DrawReply::Approved(shares.iter().map(Option::is_some).collect())),
+            .map(|shares| DrawReply::Approved(shares.iter().map(Option::is_some).collect(), now)),
+        // It takes a memory, which only a node has.
+        DrawRequest::Entrust(..) => Err(DrawRefusal::NotEntrusted),
         DrawRequest::Reveal(ticket) => match saved {
             None => Err(DrawRefusal::NotSaved),
             Some(saved) if ticket.transaction(network).id(network) == Ok(saved) => {

@@ -51,6 +51,10 @@ impl Polynomial {
         self.0.iter().map(commit).collect()
     }
 
+    pub fn secret(&self) -> Share {
+        Share(self.0[0].to_bytes())
+    }
+
     pub fn share(&self, holder: usize) -> Share {
         let value =
             self.0.iter().rev().fold(Scalar::ZERO, |sum, next| sum * abscissa(holder) + next);

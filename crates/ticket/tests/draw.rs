@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
-use thistle_money::{Amount, Effect, Genesis, Input, OneTimeKey, Source, Transaction, TxId};
+use thistle_money::{Amount, Effect, Genesis, Input, OneTimeKey, Source, Spend, Transaction, TxId};
 use thistle_overlay::Quorum;
+use thistle_ticket::escrow::{Escrow, Shares, Stamp};
 use thistle_ticket::*;
 
 const PRICE: Amount = Amount(100);
@@ -40,7 +41,17 @@ impl Group {
 
     fn ask(&self, number: usize, request: &DrawRequest, saved: Option<TxId>) -> DrawReply {
         let (secret, network) = (&secret(number), GENESIS.id());
-        answer(request, &Member { secret, network, quorum: self.quorum, group: &self.keys, saved })
+        answer(
+            request,
+            &Member {
+                secret,
+                network,
+                quorum: self.quorum,
+                group: &self.keys,
+                saved,
+                now: Default::default(),
+            },
+        )
     }
 
     fn deal(&self, joiner: usize, dealers: impl IntoIterator<Item = usize>) -> Draw {
@@ -130,8 +141,8 @@ fn a_holder_does_not_approve_a_false_share() {
     victim.1[0] ^= 1;
     draw.dealings[2].commitments.swap(1, 2);
     let approve = |holder| group.ask(holder, &DrawRequest::Approve(draw.clone()), None);
-    assert_eq!(approve(4), DrawReply::Approved(vec![true, true, false]));
-    assert_eq!(approve(5), DrawReply::Approved(vec![true, false, false]));
+    assert_eq!(approve(4), DrawReply::Approved(vec![true, true, false], Default::default()));
+    assert_eq!(approve(5), DrawReply::Approved(vec![true, false, false], Default::default()));
 }
 
 #[test]
@@ -271,4 +282,50 @@ fn the_admission_of_another_ticket_opens_nothing() {
         Opening::new(ticket(&paid)).hear(&group.keys[0], reply, &GENESIS, group.quorum, PRICE)
     };
     assert_eq!((hear(&other), hear(&paid)), (None, group.open(&paid, 4..7)));
+}
+
+/// The escrow of the largest draw that `group` can make.
+fn escrow(group: &Group, run: u64) -> (Escrow, Spend) {
+    let (ticket, drawer) = (ticket(&group.deal(100, 0..group.keys.len())), secret(100));
+    let ticket =
+        Ticket { coin: Input { key: OneTimeKey(secret(101).public()), ..ticket.coin }, ..ticket };
+    let assembled = ticket.transaction(GENESIS.id()).assemble(GENESIS.id()).unwrap();
+    let spend = assembled.spend(&drawer, ticket.draw_origin().unwrap()).unwrap();
+    let stamps = group.keys.iter().map(|key| (*key, Stamp { run, milliseconds: 0 })).collect();
+    (Escrow::new(&drawer, group.quorum, ticket.coin, &spend, &stamps), spend)
+}
+
+fn released(escrow: &Escrow, trustee: usize, run: u64) -> Shares {
+    let (secret, now) = (secret(trustee), Stamp { run, milliseconds: 1 });
+    let share = escrow.release(&secret, GENESIS.id(), now, &Shares::new());
+    Shares::from_iter(share.map(|share| (secret.public(), share)))
+}
+
+#[test]
+fn an_escrow_opens_on_any_witnesses_shares_and_on_no_others() {
+    for faults in [1, 2, 3, 8] {
+        let group = Group::new(faults);
+        let ((escrow, spend), (earlier, _)) = (escrow(&group, 1), escrow(&group, 2));
+        assert!(escrow.is_well_formed(GENESIS.id(), group.quorum));
+        let mut shares = Shares::new();
+        for trustee in (0..group.keys.len()).rev().take(group.quorum.witnesses()) {
+            assert!(released(&escrow, trustee, 2).is_empty(), "another run's stamp counted");
+            escrow.take_shares(&mut shares, &released(&earlier, trustee, 2));
+            assert_eq!(escrow.open(&shares), None);
+            escrow.take_shares(&mut shares, &released(&escrow, trustee, 1));
+        }
+        assert_eq!(escrow.open(&shares), Some(spend));
+    }
+}
+
+#[test]
+fn no_part_of_an_escrow_can_be_changed() {
+    let group = Group::new(1);
+    let bytes = borsh::to_vec(&escrow(&group, 1).0).unwrap();
+    for place in (0..bytes.len()).step_by(7) {
+        let mut changed = bytes.clone();
+        changed[place] ^= 1;
+        let decoded = borsh::from_slice::<Escrow>(&changed);
+        assert!(!decoded.is_ok_and(|it| it.is_well_formed(GENESIS.id(), group.quorum)), "{place}");
+    }
 }

@@ -122,11 +122,14 @@ impl Scene<'_> {
     }
 }
 
-/// Approves every dealing, and then reveals false shares of them.
+/// Approves every dealing, takes escrows only to forget them, and then reveals false shares of them.
 fn false_draw(step: &DrawRequest) -> Option<DrawReply> {
     match step {
         DrawRequest::Deal { .. } => None,
-        DrawRequest::Approve(draw) => Some(DrawReply::Approved(vec![true; draw.dealings.len()])),
+        DrawRequest::Approve(draw) => {
+            Some(DrawReply::Approved(vec![true; draw.dealings.len()], Default::default()))
+        }
+        DrawRequest::Entrust(..) => Some(DrawReply::Entrusted),
         DrawRequest::Reveal(ticket) => {
             Some(DrawReply::Revealed(vec![Some(Share([1; 32])); ticket.draw.dealings.len()]))
         }

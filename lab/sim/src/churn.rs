@@ -81,7 +81,25 @@ impl Trial {
     fn after_start(&mut self, id: Id) {
         self.looked_at.remove(&id);
         if self.churn.retiring.contains(&id) {
-            self.world.retire(id);
+            self.retire_node(id);
+        }
+    }
+
+    /// Starts a node, on an empty disk and at a new address, on each seat whose node has left. That
+    /// is no loss, since the last one handed everything over.
+    pub fn seat_heirs(&mut self) {
+        let has_left = |id: &Id| self.shape.has_heirs && self.world.has_retired(*id);
+        for id in Vec::from_iter(self.churn.retiring.iter().copied().filter(has_left)) {
+            self.churn.retiring.remove(&id);
+            self.churn.backups.remove(&id);
+            self.oracle.absolve(id);
+            if let Some(seat) = self.world.roster().get(&self.world.peer(id).key) {
+                self.oracle.marks.note_empty_disk(id, seat.stage);
+            }
+            self.outcome.tally.add("heirs", 1);
+            self.world.inherit(id);
+            self.oracle.change_disk(id, self.world.node(id).expect("it has just started"));
+            self.after_start(id);
         }
     }
 
@@ -119,6 +137,7 @@ impl Trial {
 
     /// Restarts or resumes a node.
     pub fn revive(&mut self) -> Option<()> {
+        self.seat_heirs();
         let id =
             self.victim(|trial, id| !trial.world.is_running(id) || trial.world.is_paused(id))?;
         self.revive_node(id);
@@ -257,7 +276,7 @@ impl Trial {
 
     pub fn retire_node(&mut self, id: Id) {
         self.churn.retiring.insert(id);
-        self.world.retire(id);
+        if self.shape.has_heirs { self.world.leave(id) } else { self.world.retire(id) }
     }
 
     pub fn forgive_if_whole(&mut self) {

@@ -100,6 +100,9 @@ pub struct Args {
     /// The same, and have each incarnation make a date, so that left facts grow old and far ones end.
     #[arg(long)]
     pub aged: bool,
+    /// Have nodes leave where they would retire, and then give each seat to an empty disk elsewhere.
+    #[arg(long)]
+    pub heirs: bool,
     /// Print every fault and message on standard error. Use it on one seed.
     #[arg(long)]
     pub trace: bool,
@@ -162,6 +165,7 @@ fn run_seed(seed: u64, args: &Args) -> Option<Outcome> {
     shape.actions.retain(|(action, _)| !args.without.iter().any(|name| name == action.name));
     shape.has_recovery = !args.safety_only;
     shape.is_aged |= args.aged;
+    shape.has_heirs = args.heirs;
     shape.shelves = args.shelves || shape.is_aged;
     shape.checks_successors = !args.past_blind_successors;
     shape.standbys = args.standbys.map_or(shape.standbys, usize::from);

@@ -93,6 +93,7 @@ impl Trial {
         let remaining = |trial: &Self| REPAIR_LIMIT.saturating_sub(trial.world.now() - healed);
         self.wait_until("stuck", remaining(self), |trial| {
             while trial.join().is_some() {}
+            trial.seat_heirs();
             trial.unsettled().or_else(|| trial.tickets.unfinished())
         })?;
         self.require_spread(healed)?;

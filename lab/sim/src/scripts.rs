@@ -31,7 +31,7 @@ use crate::loss_scripts::{
 };
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
-    burnt_draw, forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw,
+    burnt_draw, forgotten_dealers, late_escrow, own_dealers, rival_draws, second_pick, stale_draw,
     unaware_holder, unpaid_draw,
 };
 use crate::trial::Trial;
@@ -124,6 +124,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "unaware-holder", cast: 6, liar: 1, play: unaware_holder },
     Script { name: "unpaid-draw", cast: 4, liar: 1, play: unpaid_draw },
     Script { name: "forgotten-dealers", cast: 7, liar: 1, play: forgotten_dealers },
+    Script { name: "late-escrow", cast: 4, liar: 1, play: late_escrow },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },

@@ -50,6 +50,8 @@ pub struct Shape {
     pub shelves: bool,
     /// Each incarnation makes a date.
     pub is_aged: bool,
+    /// Nodes leave where they would retire, and their seats are used again.
+    pub has_heirs: bool,
     pub steps: usize,
     /// Each with its share.
     pub actions: Vec<(Action, u32)>,
@@ -113,6 +115,7 @@ impl Shape {
             checks_successors: true,
             shelves: false,
             is_aged: false,
+            has_heirs: false,
             steps: random.random_range(40..=160),
             actions,
         };
@@ -140,6 +143,7 @@ impl Shape {
             quorum,
             founders: EXTRAS + script.cast,
             is_aged: script.cast == crate::age_scripts::CROWD,
+            has_heirs: false,
             liars: 1,
             duels: 1,
             ..Self::draw(1)

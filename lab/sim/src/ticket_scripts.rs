@@ -3,7 +3,8 @@
 //! The simulator holds every key, so it can open any draw. That makes its cheat stronger than a
 //! real one, which learns only what honest holders reveal.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use thistle_overlay::GroupId;
 use thistle_protocol::replication::{self, Item, Key};
 use thistle_protocol::{Held, Message, Record, Reply, Request};
 use thistle_store::Store;
+use thistle_ticket::escrow::{Escrow, STEP, Shares, Stamp};
 use thistle_ticket::{
     Admission, Dealing, Draw, DrawReply, DrawRequest, Form, Member, Opening, Ticket, answer,
     payment,
@@ -27,6 +29,8 @@ use crate::trial::Trial;
 
 /// Time enough to save a ticket, open it and vote on a seat.
 const SCENE: Duration = Duration::from_secs(15);
+/// Time enough for a round trip, and less than a trustee waits before it relays an escrow.
+const MOMENT: Duration = Duration::from_millis(400);
 
 struct Joiner {
     fare: Purse,
@@ -244,6 +248,34 @@ pub fn forgotten_dealers(trial: &mut Trial) -> Checked {
     trial.require_admission(&[next, second_next, third_next], &spend, &trial.open(&ticket))
 }
 
+/// Only the liar got a joiner's escrow. Too late, it gets nothing for it. Just in time, the one member
+/// that it shows it to carries the others along.
+pub fn late_escrow(trial: &mut Trial) -> Checked {
+    let group @ [one, liar, other, last] = trial.cast();
+    let joiner = trial.paid_joiner()?;
+    let ticket = trial.fair_ticket(&joiner, &group);
+    let (spend, honest) = (trial.sign_ticket(&joiner, &ticket), [one, other, last]);
+    trial.silence_liars();
+
+    let lapsed = trial.escrow(&joiner, &ticket, &honest, liar)?;
+    let (secret, network) = (trial.world.secret(liar), trial.world.network().id());
+    let share = lapsed.release(secret, network, Stamp::default(), &Shares::new());
+    let shares = Shares::from([(secret.public(), share.expect("it is a trustee"))]);
+    trial.run_for(2 * STEP + 2 * MOMENT)?;
+    trial.show_escrow(&joiner, one, &lapsed, &shares)?;
+    trial.run_for(SCENE)?;
+    for id in honest {
+        let held = trial.world.node(id).and_then(|node| record(node, spend.address()));
+        require!("lost_ticket", held.is_none(), "{id:?} has a draw whose escrow had lapsed");
+    }
+
+    let escrow = trial.escrow(&joiner, &ticket, &honest, liar)?;
+    trial.run_for(STEP - 3 * MOMENT)?;
+    trial.show_escrow(&joiner, one, &escrow, &Shares::new())?;
+    trial.run_for(SCENE)?;
+    trial.require_admission(&honest, &spend, &trial.open(&ticket))
+}
+
 fn is_about_draw(message: &Message) -> bool {
     matches!(message, Message::Request { body: Request::Draw(_), .. })
 }
@@ -318,7 +350,7 @@ impl Trial {
             DrawRequest::Reveal(ticket) => ticket.transaction(network).id(network).ok(),
             _ => None,
         };
-        answer(request, &Member { secret, network, quorum, group, saved })
+        answer(request, &Member { secret, network, quorum, group, saved, now: Default::default() })
     }
 
     fn deal(&self, joiner: &Joiner, dealer: &SecretKey, group: &[PublicKey]) -> Dealing {
@@ -373,6 +405,55 @@ impl Trial {
             effect: Effect::Draw(digest, bytes),
         };
         (self.sign(joiner, hidden, transaction), borsh::from_slice(&admission).expect("it decodes"))
+    }
+
+    /// Takes a [`MOMENT`].
+    fn escrow(
+        &mut self,
+        joiner: &Joiner,
+        ticket: &Ticket,
+        honest: &[Id],
+        liar: Id,
+    ) -> Checked<Escrow> {
+        let stamps = Rc::new(RefCell::new(BTreeMap::from([(liar, Stamp::default())])));
+        let heard = stamps.clone();
+        let listener = self.add_filter(move |envelope| {
+            if let Message::Reply { body: Reply::Draw(reply), .. } = &envelope.message
+                && let DrawReply::Approved(_, stamp) = **reply
+            {
+                heard.borrow_mut().insert(envelope.from, stamp);
+            }
+            Verdict::Pass
+        });
+        honest
+            .iter()
+            .for_each(|id| self.send_step(joiner, *id, DrawRequest::Approve(ticket.draw.clone())));
+        self.run_for(MOMENT)?;
+        self.lift(listener);
+        require!("script", stamps.borrow().len() > honest.len(), "a member did not approve");
+        let stamps = stamps.take().into_iter().map(|(id, stamp)| (self.world.peer(id).key, stamp));
+        let spend = self.sign_ticket(joiner, ticket);
+        Ok(Escrow::new(&joiner.drawer, self.shape.quorum, ticket.coin, &spend, &stamps.collect()))
+    }
+
+    /// The first showing has the member check the ticket.
+    fn show_escrow(
+        &mut self,
+        joiner: &Joiner,
+        id: Id,
+        escrow: &Escrow,
+        shares: &Shares,
+    ) -> Checked {
+        for _ in 0..2 {
+            self.send_step(joiner, id, DrawRequest::Entrust(escrow.clone().into(), shares.clone()));
+            self.run_for(MOMENT)?;
+        }
+        Ok(())
+    }
+
+    fn send_step(&mut self, joiner: &Joiner, id: Id, request: DrawRequest) {
+        let message = Message::request(0, GroupId::NONE, Request::Draw(Box::new(request)));
+        self.world.send(joiner.client, id, message);
     }
 
     fn deny_shares(&mut self, joiner: &Joiner, ticket: &Ticket, what: &str) -> Checked {

@@ -21,6 +21,7 @@ fn args(seeds: Range<u64>, script: Option<&str>) -> Args {
         past_blind_successors: false,
         shelves: false,
         aged: false,
+        heirs: false,
         trace: false,
     }
 }
@@ -55,6 +56,13 @@ fn no_promise_breaks_when_left_facts_go_straight_to_disk() {
     let report = run(Args { shelves: true, ..args(0..20, None) }).unwrap();
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
     assert!(report.events.0["roster_changes"] > 0);
+}
+
+#[test]
+fn no_promise_breaks_when_seats_pass_to_empty_disks() {
+    let report = run(Args { heirs: true, ..args(0..20, None) }).unwrap();
+    assert_eq!(report.violations, 0, "{:#?}", report.failures);
+    assert!(report.events.0["heirs"] > 0);
 }
 
 #[test]
@@ -169,13 +177,5 @@ fn so_does_one_that_was_choked_for_longer() {
 #[test]
 fn a_node_on_a_full_link_drops_a_cell_whose_members_return_while_it_awaits_them() {
     let report = search(9_710_710..9_710_711, None);
-    assert_eq!(report.violations, 0, "{:#?}", report.failures);
-}
-
-/// In this storm a joiner is copied before its ticket is accepted, and a stall keeps that from happening.
-#[test]
-#[should_panic(expected = "both run")] // Known bug: unseated-copies-both-run
-fn one_of_two_copies_of_a_joiner_stops_although_it_has_no_seat() {
-    let report = search(9_714_124..9_714_125, None);
     assert_eq!(report.violations, 0, "{:#?}", report.failures);
 }

@@ -306,6 +306,13 @@ impl World {
         self.wake_soon(id);
     }
 
+    /// Gives the seat of a node that has left to an empty disk at another address.
+    pub fn inherit(&mut self, id: Id) {
+        let directory = self.directory_mut(id);
+        (directory.has_retired, directory.disk) = (false, MemoryStore::new());
+        self.move_address(id);
+    }
+
     /// Tells a running node that the disk before its present one is lost for good.
     pub fn give_up_old_disk(&mut self, id: Id) {
         self.processes[id.0].node_mut().expect("the node runs").node_mut().give_up_old_disk();

@@ -13,18 +13,19 @@ use thistle_ticket::{
 };
 use thistle_world::{Id, Plan, Verdict};
 
+use crate::escrows::entrusted;
 use crate::operator::Operator;
 
 const LONG: Duration = Duration::from_secs(600);
 
-fn operator(seed: u64) -> Operator {
+pub fn operator(seed: u64) -> Operator {
     let mut config = thistle_node::Config::default();
     config.membership.grace = Duration::from_millis(2700);
     Operator::new(Plan { seed, nodes: 15, config, ..Plan::default() })
 }
 
 #[derive(Clone, Copy)]
-enum Exit {
+pub enum Exit {
     /// All at once.
     Retire,
     /// Without notice, each once the last has been replaced.
@@ -37,7 +38,7 @@ impl Operator {
     }
 
     /// Runs a join until it sends a spend of `key`, which only the closest `reached` members get,
-    /// and kills it.
+    /// and kills it. No trustee helps, as none did before release 0.5.0.
     fn stop_at(&mut self, key: OneTimeKey, reached: usize) -> Spend {
         let sent = Rc::new(RefCell::new(None));
         let (seen, machine, reached) =
@@ -51,6 +52,10 @@ impl Operator {
             }
             _ => Verdict::Pass,
         });
+        self.world.filter(move |envelope| match entrusted(&envelope.message) {
+            Some(_) if envelope.from != machine => Verdict::Drop,
+            _ => Verdict::Pass,
+        });
         let _task = self.start();
         assert!(self.world.run_until(LONG, |_| sent.borrow().is_some()));
         self.crash();
@@ -60,11 +65,11 @@ impl Operator {
     }
 
     /// Afterwards no node has a share of the draw, or remembers a group with one of its dealers.
-    fn replace_group(&mut self, exit: Exit) {
+    pub fn replace_group(&mut self, exit: Exit) {
         self.replace(self.group(), exit);
     }
 
-    fn replace(&mut self, group: Vec<Id>, exit: Exit) {
+    pub fn replace(&mut self, group: Vec<Id>, exit: Exit) {
         let stayers: Vec<Id> = self
             .world
             .nodes()
@@ -232,7 +237,14 @@ fn begin_as_first_release(operator: &mut Operator) -> (Spend, Ticket) {
     let keys: Vec<_> = holders.iter().map(|holder| holder.key).collect();
     let deal = |id: &Id| {
         let (secret, quorum) = (operator.world.secret(*id), network.quorum());
-        let member = Member { secret, network: network.id(), quorum, group: &keys, saved: None };
+        let member = Member {
+            secret,
+            network: network.id(),
+            quorum,
+            group: &keys,
+            saved: None,
+            now: Default::default(),
+        };
         match answer(&DrawRequest::Deal { key: node }, &member) {
             DrawReply::Dealt(dealing) => dealing,
             other => panic!("{other:?}"),
@@ -277,7 +289,7 @@ fn a_stale_draw_of_the_first_release_is_replaced() {
 
 impl Operator {
     /// Runs the join again, and requires that it ends with a seat.
-    fn assert_keeps_ticket(&mut self) -> Admitted {
+    pub fn assert_keeps_ticket(&mut self) -> Admitted {
         let mut task = self.start();
         let has_ended = self.world.run_until(Duration::from_secs(200), |_| task.is_finished());
         assert!(has_ended && task.try_take().is_some_and(|it| it.is_ok()), "the ticket is lost");
@@ -363,7 +375,7 @@ fn nor_does_one_that_it_has_kept_for_over_a_day() {
 
 #[test]
 #[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
-fn liars_that_kept_a_stale_draw_cannot_block_its_replacement() {
+fn liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement() {
     let mut operator = operator(4);
     let stale = operator.stop_at(operator.draw_key(), 0);
     operator.replace_group(Exit::Retire);
@@ -398,6 +410,15 @@ fn nor_by_offering_it_as_a_record_to_copy() {
 
 #[test]
 fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires() {
+    cheat_two_holders(false);
+}
+
+#[test]
+fn nor_if_those_two_were_too_slow_to_disapprove() {
+    cheat_two_holders(true);
+}
+
+fn cheat_two_holders(are_slow: bool) {
     let mut operator = operator(4);
     let (group, machine) = (operator.group(), operator.machine);
     let (liar, network) = (group[0], operator.world.network().clone());
@@ -409,6 +430,7 @@ fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires()
         quorum: network.quorum(),
         group: &keys,
         saved: None,
+        now: Default::default(),
     };
     let DrawReply::Dealt(mut dealing) = answer(&DrawRequest::Deal { key }, &member) else {
         panic!()
@@ -431,12 +453,24 @@ fn a_liar_that_cheats_two_holders_cannot_keep_a_draw_shut_when_a_third_retires()
         }
         _ => Verdict::Pass,
     });
+    let cheated = group[2..4].to_vec();
+    let slowness = operator.world.filter(move |envelope| match &envelope.message {
+        Message::Reply { body: Reply::Draw(reply), .. }
+            if are_slow
+                && cheated.contains(&envelope.from)
+                && matches!(**reply, DrawReply::Approved(..)) =>
+        {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
     let _task = operator.start();
     while operator.step.get() != Some(Step::Buying) {
         operator.world.step();
         intercepted.try_iter().for_each(|lie| operator.world.send(liar, machine, lie));
     }
     operator.crash();
+    operator.world.lift(slowness);
     operator.replace(vec![group[4]], Exit::Retire);
     group[..2].iter().for_each(|liar| operator.world.crash(*liar));
     operator.assert_keeps_ticket();

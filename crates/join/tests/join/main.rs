@@ -1,6 +1,7 @@
 //! Joins against production nodes on the virtual network.
 
 mod churn;
+mod escrows;
 mod operator;
 mod stalls;
 mod vacancies;
@@ -89,7 +90,7 @@ fn the_key_signs_nothing_until_enough_members_approve() {
     let mute = operator.group()[..3].to_vec();
     let filter = operator.world.filter(move |envelope| match &envelope.message {
         Message::Reply { body: Reply::Draw(reply), .. }
-            if matches!(**reply, DrawReply::Approved(_)) && mute.contains(&envelope.from) =>
+            if matches!(**reply, DrawReply::Approved(..)) && mute.contains(&envelope.from) =>
         {
             Verdict::Drop
         }
@@ -109,7 +110,7 @@ fn dealings_that_give_three_members_bad_shares_are_left_out() {
     operator.world.filter(move |envelope| {
         let mut message = envelope.message.clone();
         if let Message::Reply { body: Reply::Draw(reply), .. } = &mut message
-            && let DrawReply::Approved(verdicts) = &mut **reply
+            && let DrawReply::Approved(verdicts, _) = &mut **reply
             && cheated.contains(&envelope.from)
             && verdicts[0]
         {

@@ -186,7 +186,14 @@ impl Fleet {
         let ask = |number: usize, request: &DrawRequest, saved| {
             answer(
                 request,
-                &Member { secret: &secret(number), network, quorum, group: &group, saved },
+                &Member {
+                    secret: &secret(number),
+                    network,
+                    quorum,
+                    group: &group,
+                    saved,
+                    now: Default::default(),
+                },
             )
         };
         let deal = |number: &usize| match ask(*number, &DrawRequest::Deal { key: node }, None) {

@@ -3,14 +3,16 @@
 //! Shares stay with the members of one moment, so nothing that needs them is left to the joiner,
 //! who may be away for years. The admission that they yield is copied like any other record.
 
+mod escrows;
 mod openings;
 mod orphans;
 
 use thistle_money::{Address, Body, Compact, Effect, Spend, Transaction, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::{Held, Mark, Network, Record, Reply, position_of};
-use thistle_ticket::{Draw, DrawReply, DrawRequest, Member, Ticket};
+use thistle_ticket::{Draw, DrawRefusal, DrawReply, DrawRequest, Member, Ticket};
 
+pub(crate) use self::escrows::Escrows;
 pub(crate) use self::openings::Openings;
 pub(crate) use self::orphans::{hear_denial, is_unwanted};
 use crate::shared::Shared;
@@ -91,11 +93,17 @@ fn was_fair(shared: &mut Shared, address: &Address, draw: &Draw) -> Result<bool>
 
 /// A former member still reveals its shares, so no seal is needed.
 pub(crate) fn answer(
-    shared: &Shared,
+    shared: &mut Shared,
     spends: &mut Spends,
     address: &Address,
     request: &DrawRequest,
 ) -> Result<Reply> {
+    if let DrawRequest::Entrust(escrow, shares) = request {
+        return Ok(Reply::Draw(Box::new(match escrows::take(shared, spends, escrow, shares)? {
+            true => DrawReply::Entrusted,
+            false => DrawReply::Refused(DrawRefusal::NotEntrusted),
+        })));
+    }
     let (network, group) = (shared.network.id(), shared.roster().group(position_of(address)));
     let keys: Vec<_> = group.members().iter().map(|seat| seat.key).collect();
     let mut saved = None;
@@ -107,7 +115,7 @@ pub(crate) fn answer(
         }
         saved = spends.saved_ticket(shared, *address, tx)?;
     }
-    let quorum = shared.network.quorum();
-    let member = Member { secret: &shared.secret, network, quorum, group: &keys, saved };
+    let (quorum, now) = (shared.network.quorum(), shared.escrows.stamp(shared.now));
+    let member = Member { secret: &shared.secret, network, quorum, group: &keys, saved, now };
     Ok(Reply::Draw(Box::new(thistle_ticket::answer(request, &member))))
 }

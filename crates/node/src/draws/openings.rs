@@ -16,7 +16,7 @@ use thistle_protocol::{Message, Request, Time, position_of};
 use thistle_ticket::{DrawReply, DrawRequest, Opening};
 
 use super::orphans::{is_live, is_orphan};
-use super::{ticket_in, with_witness};
+use super::{escrows, ticket_in, with_witness};
 use crate::Result;
 use crate::shared::Shared;
 use crate::spends::Spends;
@@ -63,6 +63,7 @@ impl Openings {
     }
 
     pub fn advance(&mut self, shared: &mut Shared, spends: &mut Spends) -> Result {
+        escrows::advance(shared)?;
         for address in shared.records.take_new_tickets() {
             if !self.follow(shared, address)? {
                 self.finish(shared, &address);

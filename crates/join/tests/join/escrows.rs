@@ -1,0 +1,176 @@
+//! Joiners that die at the worst moment, beside two liars that keep all that they were sent.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use thistle_client::Reading;
+use thistle_protocol::{Message, Request};
+use thistle_ticket::DrawRequest;
+use thistle_ticket::escrow::{Escrow, STEP, Shares};
+use thistle_world::{Id, Verdict};
+
+use crate::churn::{Exit, operator};
+use crate::operator::Operator;
+
+const LONG: Duration = Duration::from_secs(600);
+
+pub fn entrusted(message: &Message) -> Option<(&Escrow, &Shares)> {
+    let Message::Request { body: Request::Draw(request), .. } = message else { return None };
+    let DrawRequest::Entrust(escrow, shares) = &**request else { return None };
+    Some((escrow, shares))
+}
+
+/// What two members that lie have got hold of.
+struct Liars {
+    ids: [Id; 2],
+    escrow: Escrow,
+    own: Shares,
+    /// Every share that any node has sent since.
+    overheard: Rc<RefCell<Shares>>,
+}
+
+impl Liars {
+    /// Kills a join when it sends its escrow, which only the liars get.
+    fn rob(operator: &mut Operator) -> Self {
+        let (sent, overheard) = (Rc::new(RefCell::new(None)), Rc::<RefCell<Shares>>::default());
+        let (seen, machine, key) = (sent.clone(), operator.machine, operator.draw_key());
+        let filter = operator.world.filter(move |envelope| match &envelope.message {
+            Message::Request { body: Request::Write { spend, .. }, .. } if spend.key == key => {
+                panic!("the draw was sent before any honest member had its escrow")
+            }
+            message => entrusted(message).map_or(Verdict::Pass, |(escrow, _)| {
+                seen.replace(Some(escrow.clone()));
+                Verdict::Drop
+            }),
+        });
+        let _task = operator.start();
+        assert!(operator.world.run_until(LONG, |_| sent.borrow().is_some()));
+        operator.crash();
+        operator.world.run_for(Duration::from_millis(5));
+        operator.world.lift(filter);
+
+        let (escrow, group): (Escrow, _) = (sent.take().unwrap(), operator.group());
+        let (ids, network) = ([group[0], group[1]], operator.world.network().id());
+        let own = ids.map(|id| {
+            let secret = operator.world.secret(id);
+            let stamp = escrow.stamp_of(&secret.public()).unwrap();
+            (secret.public(), escrow.release(secret, network, stamp, &Shares::new()).unwrap())
+        });
+        assert!(escrow.open(&own.into()).is_none());
+        let heard = overheard.clone();
+        // The liars' own nodes help no escrow.
+        operator.world.filter(move |envelope| match entrusted(&envelope.message) {
+            Some(_) if ids.contains(&envelope.to) && envelope.from != machine => Verdict::Drop,
+            Some((_, shares)) => {
+                heard.borrow_mut().extend(shares);
+                Verdict::Pass
+            }
+            None => Verdict::Pass,
+        });
+        Self { ids, escrow, own: own.into(), overheard }
+    }
+
+    /// Shows the escrow to `member`, with `count` of their shares.
+    fn show(&self, operator: &mut Operator, member: Id, count: usize) {
+        let shares = self.own.clone().into_iter().take(count).collect();
+        let body =
+            Request::Draw(Box::new(DrawRequest::Entrust(self.escrow.clone().into(), shares)));
+        let message = Message::request(1, thistle_overlay::GroupId::NONE, body);
+        // The first has the member check the ticket.
+        for _ in 0..2 {
+            operator.world.send(self.ids[0], member, message.clone());
+            operator.world.run_for(Duration::from_millis(50));
+        }
+    }
+
+    fn have_an_honest_share(&self) -> bool {
+        self.overheard.borrow().keys().any(|key| !self.own.contains_key(key))
+    }
+}
+
+fn is_saved(operator: &mut Operator) -> bool {
+    let (client, key) = (operator.world.client(operator.machine), operator.draw_key());
+    match operator.world.block_on(operator.machine, async move { client.read(key).await }) {
+        Ok(Reading::Valid(_)) => true,
+        Ok(Reading::Absent) => false,
+        other => panic!("the draw reads as {other:?}"),
+    }
+}
+
+/// Whenever they try, and with however many shares, either the draw is saved and opened at once, or
+/// they never get its signature.
+#[test]
+fn liars_that_alone_got_a_draw_can_neither_keep_it_nor_block_its_replacement() {
+    let margin = Duration::from_millis(800);
+    for count in 0..=2 {
+        let deadline = STEP * (count as u32 + 1);
+        for (delay, is_in_time) in [(deadline - margin, true), (deadline + margin, false)] {
+            let mut operator = operator(4);
+            let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
+            operator.world.run_for(delay);
+            liars.show(&mut operator, member, count);
+            operator.world.run_for(Duration::from_secs(60));
+            assert_eq!(is_saved(&mut operator), is_in_time, "{count} shares after {delay:?}");
+            assert!(is_in_time || !liars.have_an_honest_share());
+
+            // With three holders left, the draw could be saved and never opened.
+            let group = operator.group();
+            operator.replace(group[3..].to_vec(), Exit::Retire);
+            liars.show(&mut operator, member, 2);
+            operator.world.run_for(Duration::from_secs(10));
+            assert_eq!(is_saved(&mut operator), is_in_time);
+            assert!(is_in_time || !liars.have_an_honest_share());
+            operator.assert_keeps_ticket();
+        }
+    }
+}
+
+#[test]
+fn a_trustee_that_has_restarted_takes_no_escrow_from_before() {
+    let mut operator = operator(4);
+    let (liars, member) = (Liars::rob(&mut operator), operator.group()[2]);
+    operator.world.restart(member);
+    for _ in 0..30 {
+        operator.world.run_for(Duration::from_secs(2));
+        liars.show(&mut operator, member, 2);
+    }
+    assert!(!is_saved(&mut operator));
+}
+
+#[test]
+fn a_draw_that_is_sent_to_liars_alone_is_finished_by_its_trustees() {
+    let mut operator = operator(4);
+    let (sent, machine, key) = (Rc::new(RefCell::new(None)), operator.machine, operator.draw_key());
+    let seen = sent.clone();
+    let filter = operator.world.filter(move |envelope| match &envelope.message {
+        Message::Request { body: Request::Write { spend, .. }, .. }
+            if spend.key == key && envelope.from == machine =>
+        {
+            seen.replace(spend.signed().ok());
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let _task = operator.start();
+    assert!(operator.world.run_until(LONG, |_| sent.borrow().is_some()));
+    operator.crash();
+    // The liars say nothing more.
+    operator.group()[..2].iter().for_each(|liar| operator.world.crash(*liar));
+    operator.world.run_for(Duration::from_secs(20));
+    operator.world.lift(filter);
+    assert!(is_saved(&mut operator));
+    let rest = operator.group()[..5].to_vec();
+    operator.replace(rest, Exit::Vanish);
+    assert_eq!(operator.assert_keeps_ticket().tx, sent.take().unwrap().tx);
+}
+
+#[test]
+fn a_joiner_that_lives_costs_its_trustees_no_relay() {
+    let mut operator = operator(4);
+    let machine = operator.machine;
+    operator.world.filter(move |envelope| {
+        assert!(entrusted(&envelope.message).is_none() || envelope.from == machine);
+        Verdict::Pass
+    });
+    operator.join();
+    operator.world.run_for(Duration::from_secs(60));
+}

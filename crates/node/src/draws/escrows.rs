@@ -1,0 +1,146 @@
+//! A trustee's part in an [escrow](thistle_ticket::escrow).
+//!
+//! A joiner that lives writes its draw at once, and nothing here sends anything. Otherwise the
+//! trustees pool their shares, and write the draw for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use thistle_crypto::Hash;
+use thistle_money::Address;
+use thistle_overlay::GroupId;
+use thistle_protocol::pace::Retry;
+use thistle_protocol::{Message, Request, Time};
+use thistle_ticket::escrow::{Escrow, Shares, Stamp};
+use thistle_ticket::{DrawRequest, payment};
+
+use crate::Result;
+use crate::shared::Shared;
+use crate::spends::Spends;
+
+/// How long the joiner gets to write the draw itself, and the first pause between relays.
+const PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A joiner makes one escrow for each round of approvals, so this many of one draw key can be alive.
+const MAX_PER_KEY: usize = 8;
+/// Each draw key has cost the price of a ticket.
+const MAX_HELD: usize = 16 * MAX_PER_KEY;
+
+struct Held {
+    escrow: Escrow,
+    /// True ones, with this node's own among them unless there are enough without it.
+    shares: Shares,
+    request_id: u64,
+    retry: Retry,
+    expires: Time,
+}
+
+pub(crate) struct Escrows {
+    run: u64,
+    held: BTreeMap<(Address, Hash), Held>,
+}
+
+impl Escrows {
+    /// `run` tells this run of the process from every other.
+    pub fn new(run: u64) -> Self {
+        Self { run, held: BTreeMap::new() }
+    }
+
+    pub fn stamp(&self, now: Time) -> Stamp {
+        Stamp { run: self.run, milliseconds: (now - Time(0)).as_millis() as u64 }
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.held.values().map(|held| held.retry.due).min()
+    }
+}
+
+/// Returns whether this node now sees to it that the draw is written.
+pub(super) fn take(
+    shared: &mut Shared,
+    spends: &mut Spends,
+    escrow: &Escrow,
+    shown: &Shares,
+) -> Result<bool> {
+    let (network, quorum) = (shared.network.id(), shared.network.quorum());
+    let (address, now) = (Address::of(&escrow.key()), shared.escrows.stamp(shared.now));
+    let place = (address, escrow.digest(network));
+    if let Some(held) = shared.escrows.held.get_mut(&place) {
+        held.escrow.take_shares(&mut held.shares, shown);
+        return Ok(true);
+    }
+    let age = escrow.stamp_of(&shared.key).and_then(|stamp| stamp.age(now));
+    let Some(left) = age.and_then(|age| Escrow::lifetime(quorum).checked_sub(age)) else {
+        return Ok(false);
+    };
+    let held = &shared.escrows.held;
+    if held.len() >= MAX_HELD
+        || held.keys().filter(|(at, _)| *at == address).count() >= MAX_PER_KEY
+        || !escrow.is_well_formed(network, quorum)
+        || !is_paid(shared, spends, escrow)?
+    {
+        return Ok(false);
+    }
+    let mut shares = Shares::new();
+    escrow.take_shares(&mut shares, shown);
+    if shares.len() < quorum.witnesses() {
+        let Some(own) = escrow.release(&shared.secret, network, now, &shares) else {
+            return Ok(false);
+        };
+        shares.insert(shared.key, own);
+    }
+    let (escrow, request_id, expires) = (escrow.clone(), shared.request_id(), shared.now + left);
+    let retry = Retry::new(shared.now, PAUSE, LONGEST_PAUSE);
+    shared.escrows.held.insert(place, Held { escrow, shares, request_id, retry, expires });
+    Ok(true)
+}
+
+/// The node asks the ticket's group, and knows by the next try.
+fn is_paid(shared: &Shared, spends: &mut Spends, escrow: &Escrow) -> Result<bool> {
+    let ticket = payment(escrow.coin, &escrow.key()).id(shared.network.id());
+    match ticket {
+        Ok(tx) if escrow.coin.amount >= shared.network.rules().ticket_price => {
+            Ok(spends.saved_ticket(shared, escrow.coin.key.address(), tx)? == Some(tx))
+        }
+        _ => Ok(false),
+    }
+}
+
+pub(super) fn advance(shared: &mut Shared) -> Result {
+    let now = shared.now;
+    let due = shared.escrows.held.iter().filter(|(_, held)| held.retry.due <= now);
+    for place in Vec::from_iter(due.map(|(place, _)| *place)) {
+        let Some(mut held) = shared.escrows.held.remove(&place) else { continue };
+        // A draw that a member has recorded spreads by itself.
+        if shared.records.spend_version(&place.0)?.is_none() && held.push(shared) {
+            held.retry.fires(now);
+            shared.escrows.held.insert(place, held);
+        }
+    }
+    Ok(())
+}
+
+impl Held {
+    /// Writes the draw, or shows the escrow to the other trustees. Returns whether it has time left.
+    fn push(&self, shared: &mut Shared) -> bool {
+        if self.expires + LONGEST_PAUSE < shared.now {
+            return false;
+        }
+        if self.shares.len() < shared.network.quorum().witnesses() {
+            let relay = DrawRequest::Entrust(self.escrow.clone().into(), self.shares.clone());
+            let body = Request::Draw(relay.into());
+            let own = shared.key;
+            for key in self.escrow.trustees().filter(|key| *key != own) {
+                let Some(peer) = shared.roster().get(&key).map(|seat| seat.peer()) else {
+                    continue;
+                };
+                let message = Message::request(self.request_id, GroupId::NONE, body.clone());
+                shared.outbox.send_now(peer, message);
+            }
+        } else if let Some(spend) = self.escrow.open(&self.shares) {
+            // An id names one request, and the relays have had this one.
+            shared.pass_on(self.request_id.wrapping_add(1), &Request::write(Box::new(spend)));
+        }
+        true
+    }
+}
