@@ -3,8 +3,10 @@
 //! A roster forgets its past at a restart, and a seal ends the debt to an old view. But the members
 //! of an old group may still be the only ones that can vouch for a saved mark.
 
+use std::collections::BTreeSet;
+
 use thistle_crypto::Hash;
-use thistle_overlay::{Group, ListedView, Position, View};
+use thistle_overlay::{Group, ListedView, Position, Stage, View};
 use thistle_store::StoreExt;
 
 use crate::Result;
@@ -70,6 +72,18 @@ impl Past {
     pub fn before(&self, position: Position, present: Hash) -> impl Iterator<Item = &(Hash, View)> {
         let around = self.0.iter().filter(move |(_, view)| view.scope().contains(position));
         around.take_while(move |(digest, _)| *digest != present)
+    }
+
+    /// The members of the views around `position` that came before `view`, and had left by then in its scope.
+    pub fn gone_by(&self, position: Position, view: Option<Hash>) -> BTreeSet<(Position, Stage)> {
+        let Some((digest, view)) = self.0.iter().find(|(digest, _)| Some(*digest) == view) else {
+            return BTreeSet::new();
+        };
+        let members = self.before(position, *digest).flat_map(|(_, earlier)| earlier.members());
+        let is_gone = |(member, stage): &&(Position, Stage)| {
+            view.scope().contains(*member) && view.stage(*member) != *stage
+        };
+        members.filter(is_gone).copied().collect()
     }
 
     /// Their groups from the view `first` on, or none if this node has not had that view.

@@ -4,16 +4,17 @@
 //! is sure of just one honest word on it, perhaps at second hand. So words are copied like any item,
 //! and their spend is denied only in a view before which it is known not to have been saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
 use thistle_money::Address;
 use thistle_protocol::ShortId;
 use thistle_protocol::replication::{Item, Key, Kind, Word};
 use thistle_store::{StoreExt, decode};
 
-use super::{HEARSAY, ITEMS, Records, encode, misfiled, row};
+use super::{HEARSAY, ITEMS, PARTINGS, Records, encode, misfiled, row};
 use crate::Result;
 
 /// The most spends that wait to be asked about, in one question. A reader that is turned away comes again.
@@ -116,6 +117,51 @@ impl Records {
             self.store.delete(HEARSAY, &encode(spend));
         }
         Ok(is_over)
+    }
+
+    pub fn parting<T: BorshDeserialize>(
+        &self,
+        spend: &SpendName,
+        leaver: &PublicKey,
+    ) -> Result<Option<T>> {
+        self.store.load(PARTINGS, &encode(&(spend, leaver)))
+    }
+
+    pub fn save_parting(
+        &mut self,
+        spend: &SpendName,
+        leaver: &PublicKey,
+        it: &impl BorshSerialize,
+    ) {
+        self.store.save(PARTINGS, &encode(&(spend, leaver)), it);
+    }
+
+    fn parting_rows(&self, spend: &SpendName) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let (prefix, mut rows) = (encode(spend), Vec::new());
+        self.store.scan(PARTINGS, &prefix, &mut |key, value| {
+            if !key.starts_with(&prefix) {
+                return ControlFlow::Break(());
+            }
+            rows.push((key.to_vec(), value.to_vec()));
+            ControlFlow::Continue(())
+        })?;
+        Ok(rows)
+    }
+
+    pub fn partings<T: BorshDeserialize>(
+        &self,
+        spend: &SpendName,
+    ) -> Result<BTreeMap<PublicKey, T>> {
+        let read = |(key, value): (Vec<u8>, Vec<u8>)| {
+            let (_, leaver): (SpendName, _) = decode(PARTINGS, &key)?;
+            Ok((leaver, decode(PARTINGS, &value)?))
+        };
+        self.parting_rows(spend)?.into_iter().map(read).collect()
+    }
+
+    pub fn forget_partings(&mut self, spend: &SpendName) -> Result {
+        self.parting_rows(spend)?.iter().for_each(|(key, _)| self.store.delete(PARTINGS, key));
+        Ok(())
     }
 
     /// Whether a spend at `address` that is unmarked here may have been saved before `view`. Those

@@ -55,6 +55,8 @@ pub(crate) const PAST_VIEWS: Table = Table(7);
 pub(crate) const KEPT_SPENDS: Table = Table(8);
 pub(crate) const STRAYS: Table = Table(12);
 const HEARSAY: Table = Table(13);
+/// What leavers have said of their groups, by spend and leaver.
+const PARTINGS: Table = Table(15);
 
 /// An address, a kind and an id.
 const INBOX_KEY_BYTES: usize = 32 + 1 + 16;

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_overlay::{Group, Seat, Stage};
+use thistle_overlay::{Group, Position, Roster, Seat, Stage};
 use thistle_protocol::position_of;
 use thistle_protocol::replication::{Question, Recollection};
 
@@ -12,7 +13,6 @@ use crate::records::Case;
 use crate::shared::Shared;
 
 /// What one node has answered.
-#[derive(Clone)]
 struct Account {
     /// The first incarnation of the disk that it came from.
     since: Option<Stage>,
@@ -22,6 +22,13 @@ struct Account {
 }
 
 impl Account {
+    fn new(roster: &Roster, since: Option<Stage>, answer: Recollection, has_list: bool) -> Self {
+        let seat = |&(position, stage): &(_, _)| Some(Seat { stage, ..*roster.at(position)? });
+        let groups =
+            answer.groups.iter().map(|it| Group::new(it.iter().filter_map(seat).collect()));
+        Self { since, suspects: has_list.then(|| groups.collect()), answer }
+    }
+
     fn is_from_disk_of(&self, seat: &Seat) -> bool {
         self.since.is_some_and(|since| since <= seat.stage)
     }
@@ -31,12 +38,13 @@ impl Account {
 ///
 /// That view was in use, so no group of the leaver was followed by a later one. Its list of groups therefore
 /// holds for good. What it says of marks and words does not.
-#[derive(Clone)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Parting {
     /// The stage that said that it had left.
     pub left: Stage,
     question: Question,
-    account: Account,
+    since: Option<Stage>,
+    groups: Vec<Vec<(Position, Stage)>>,
 }
 
 /// What is known of one spend in one view.
@@ -47,10 +55,13 @@ pub(super) struct Inquest {
     history: Vec<Hash>,
     /// The groups of which it takes the rulings of `f+1` members.
     trusted: Vec<Group>,
+    /// The members of its earlier views that had left by the one that it has come to.
+    gone: BTreeSet<(Position, Stage)>,
     /// It has had the view that it has come to, so its own account starts early enough.
     can_rule: bool,
     accounts: BTreeMap<PublicKey, Account>,
-    partings: BTreeMap<PublicKey, Parting>,
+    /// The leavers' lists, each with the stage that said that it had left.
+    partings: BTreeMap<PublicKey, (Stage, Account)>,
 }
 
 impl Inquest {
@@ -76,19 +87,29 @@ impl Inquest {
             age(question.unsaved_before) <= age(unsaved_before)
                 && age(Some(question.view)).is_some()
         });
+        let list_only = |(key, Parting { left, since, groups, .. })| {
+            let answer = Recollection {
+                is_marked: false,
+                unsaved_before: None,
+                speakers: Vec::new(),
+                groups,
+            };
+            (key, (left, Account::new(roster, since, answer, true)))
+        };
         Self {
             question: Question { spend, view, unsaved_before },
             group,
             history,
-            partings,
+            partings: partings.into_iter().map(list_only).collect(),
             trusted,
+            gone: past.gone_by(position, unsaved_before.filter(|_| can_rule)),
             can_rule,
             accounts: BTreeMap::new(),
         }
     }
 
     fn suspects(&self) -> impl Iterator<Item = &Group> {
-        let accounts = self.accounts.values().chain(self.partings.values().map(|it| &it.account));
+        let accounts = self.accounts.values().chain(self.partings.values().map(|(_, it)| it));
         accounts.filter_map(|account| account.suspects.as_ref()).flatten()
     }
 
@@ -108,8 +129,9 @@ impl Inquest {
 
     /// What one of the [leavers](Self::leavers) has said, if it has named its groups.
     pub fn parting(&self, leaver: &Seat) -> Option<Parting> {
-        let account = self.accounts.get(&leaver.key).filter(|it| it.suspects.is_some())?.clone();
-        Some(Parting { left: leaver.stage, question: self.question, account })
+        let account = self.accounts.get(&leaver.key).filter(|it| it.suspects.is_some())?;
+        let (since, groups) = (account.since, account.answer.groups.clone());
+        Some(Parting { left: leaver.stage, question: self.question, since, groups })
     }
 
     /// Those whose answers count.
@@ -124,21 +146,23 @@ impl Inquest {
         since: Option<Stage>,
         mut answer: Recollection,
     ) {
-        let (roster, named) = (shared.roster(), std::mem::take(&mut answer.groups));
-        let is_complete =
-            answer.unsaved_before == Some(self.question.view) || (1..=KEPT).contains(&named.len());
+        let is_complete = answer.unsaved_before == Some(self.question.view)
+            || (1..=KEPT).contains(&answer.groups.len());
         // Nobody seals in a short group.
-        let whole = named.iter().filter(|it| it.len() == roster.quorum().size());
-        let seat = |&(position, stage): &(_, _)| Some(Seat { stage, ..*roster.at(position)? });
-        let groups = whole.map(|it| Group::new(it.iter().filter_map(seat).collect()));
-        let suspects = (self.can_rule && is_complete).then(|| groups.collect());
-        self.accounts.insert(from, Account { since, answer, suspects });
+        answer.groups.retain(|it| it.len() == shared.network.quorum().size());
+        // It may be stored, and a node that needs no list can send any.
+        answer.groups.truncate(KEPT);
+        let account = Account::new(shared.roster(), since, answer, self.can_rule && is_complete);
+        self.accounts.insert(from, account);
     }
 
     /// A later view than `known` before which the spend is now known not to have been saved.
     pub fn finding(&self, shared: &Shared, known: Option<Hash>) -> Option<Hash> {
-        let found =
-            if self.is_ruled_out(shared) { self.question.view } else { self.seconded(shared)? };
+        let named = self.suspects().flat_map(Group::members).map(|it| (it.position, it.stage));
+        let gone = BTreeSet::from_iter(named.filter(|member| self.gone.contains(member)));
+        let is_ruled_out = self.is_ruled_out(shared, &BTreeSet::new())
+            || !gone.is_empty() && self.is_ruled_out(shared, &gone);
+        let found = if is_ruled_out { self.question.view } else { self.seconded(shared)? };
         (self.age(Some(found)) > self.age(known)).then_some(found)
     }
 
@@ -167,16 +191,29 @@ impl Inquest {
     /// This node may have missed groups. But `f+1` honest members of each group that was in use had the
     /// next. So each suspect also needs a majority that name only suspects of which all this holds.
     /// A farewell names none. A liar that invents one does no more than by silence.
-    fn is_ruled_out(&self, shared: &Shared) -> bool {
+    ///
+    /// One that missed the view which this node has come to names earlier groups too. Those with a member that
+    /// is `gone` need no ruling: each later view has that fact, unless one between was too narrow to carry it.
+    fn is_ruled_out(&self, shared: &Shared, gone: &BTreeSet<(Position, Stage)>) -> bool {
+        let is_earlier = |group: &Group| {
+            group.members().iter().any(|it| gone.contains(&(it.position, it.stage)))
+        };
+        let address = position_of(&self.question.spend.0);
+        let shared_bits = |position: Position| position.distance(address).leading_zeros();
+        let carries_on = |group: &Group| {
+            let depth = group.members().iter().map(|seat| shared_bits(seat.position)).min();
+            gone.iter().all(|(position, _)| Some(shared_bits(*position)) >= depth)
+        };
         let has_majority = |group: &Group, counts: &dyn Fn(&Seat) -> bool| {
             group.members().iter().filter(|seat| counts(seat)).count()
                 >= shared.network.quorum().majority()
         };
         let mut cleared = BTreeMap::from_iter(self.suspects().map(|group| (group.id(), group)));
+        cleared.retain(|_, group| carries_on(group));
         cleared.retain(|_, group| has_majority(group, &|seat| !self.may_have_marked(shared, seat)));
         loop {
             let is_cleared = |suspects: &Vec<Group>| {
-                suspects.iter().all(|group| cleared.contains_key(&group.id()))
+                suspects.iter().all(|group| cleared.contains_key(&group.id()) || is_earlier(group))
             };
             let accounts = self.accounts.iter();
             let closed = accounts.filter(|(_, it)| it.suspects.as_ref().is_some_and(is_cleared));
@@ -185,13 +222,13 @@ impl Inquest {
                 return false;
             }
             let told = self.partings.iter();
-            let told = told.filter(|(_, it)| it.account.suspects.as_ref().is_some_and(is_cleared));
+            let told = told.filter(|(_, (_, it))| it.suspects.as_ref().is_some_and(is_cleared));
             let told = BTreeMap::from_iter(told);
             let names_no_other = |seat: &Seat| {
                 closed.contains(&seat.key) && self.accounts[&seat.key].is_from_disk_of(seat)
                     || told
                         .get(&seat.key)
-                        .is_some_and(|it| seat.stage < it.left && it.account.is_from_disk_of(seat))
+                        .is_some_and(|(left, it)| seat.stage < *left && it.is_from_disk_of(seat))
             };
             let count = cleared.len();
             cleared.retain(|_, group| has_majority(group, &names_no_other));

@@ -24,25 +24,20 @@ struct Debt {
 
 #[derive(Default)]
 pub(super) struct Partings {
-    kept: BTreeMap<SpendName, BTreeMap<PublicKey, Parting>>,
     debts: BTreeMap<PublicKey, Debt>,
 }
 
 impl Partings {
-    pub fn of(&self, spend: &SpendName) -> BTreeMap<PublicKey, Parting> {
-        self.kept.get(spend).cloned().unwrap_or_default()
-    }
-
     /// Notes which leavers an inquest in the present view has heard, and which it has not.
-    pub fn note(&mut self, shared: &Shared, inquest: &Inquest) {
-        let spend = inquest.question.spend;
-        for leaver in inquest.leavers(shared) {
-            let kept = self.kept.entry(spend).or_default();
-            if kept.get(&leaver.key).is_some_and(|it| it.left == leaver.stage) {
+    pub fn note(&mut self, shared: &mut Shared, inquest: &Inquest) -> Result {
+        let (spend, leavers) = (inquest.question.spend, inquest.leavers(shared));
+        for leaver in leavers {
+            let kept = shared.records.parting::<Parting>(&spend, &leaver.key)?;
+            if kept.is_some_and(|it| it.left == leaver.stage) {
                 continue;
             }
             if let Some(parting) = inquest.parting(&leaver) {
-                kept.insert(leaver.key, parting);
+                shared.records.save_parting(&spend, &leaver.key, &parting);
                 self.settle(&leaver.key, &spend);
             } else {
                 let new =
@@ -54,6 +49,7 @@ impl Partings {
                 debt.spends.insert(spend);
             }
         }
+        Ok(())
     }
 
     fn settle(&mut self, leaver: &PublicKey, spend: &SpendName) {
@@ -64,20 +60,10 @@ impl Partings {
         }
     }
 
-    pub fn forget(&mut self, spend: &SpendName) {
-        if self.kept.remove(spend).is_some() {
-            self.debts.retain(|_, debt| !debt.spends.remove(spend) || !debt.spends.is_empty());
-        }
-    }
-
-    /// Forgets the spends whose cases are gone.
-    pub fn prune(&mut self, shared: &Shared) -> Result {
-        for spend in Vec::from_iter(self.kept.keys().copied()) {
-            if shared.records.case(spend)?.is_none() {
-                self.forget(&spend);
-            }
-        }
-        Ok(())
+    /// No ruling on `spend` needs a leaver any more.
+    pub fn forget(&mut self, shared: &mut Shared, spend: &SpendName) -> Result {
+        self.debts.retain(|_, debt| !debt.spends.remove(spend) || !debt.spends.is_empty());
+        shared.records.forget_partings(spend)
     }
 
     /// The leavers that are held. One that is never heard is let go in the end.

@@ -103,9 +103,6 @@ impl Rulings {
     /// Moves the pass on: closes the cases that are over, and asks about those that are open.
     fn step(&mut self, shared: &mut Shared) -> Result {
         let first = self.resume_at.take();
-        if first.is_none() {
-            self.partings.prune(shared)?;
-        }
         let is_waiting = |key| shared.handover.as_ref().is_some_and(|it| it.is_handing_over(key));
         if self.partings.awaited(shared.now).any(is_waiting) {
             self.pause = Duration::ZERO;
@@ -123,14 +120,15 @@ impl Rulings {
         let mut open = Vec::new();
         for case in cases {
             let address = &case.spend.0;
-            if !shared.records.close_case(&case.spend)?
+            let is_over = shared.records.close_case(&case.spend)?;
+            if !is_over
                 && is_open(shared, &case)
                 && shared.records.spend_version(address)?.is_some()
             {
                 self.is_pass_clean &= !shared.is_member(address);
                 open.push(case);
-            } else if !shared.is_member(address) || shared.sealed_group(address).is_some() {
-                self.partings.forget(&case.spend);
+            } else if is_over || is_settled(shared, address) {
+                self.partings.forget(shared, &case.spend)?;
             }
         }
         let is_sealed =
@@ -154,8 +152,10 @@ impl Rulings {
         }
         shared.pacer.charge(shared.now, COST * cases.len());
         let past = Past::load(shared)?;
-        let open = |case: &Case| Inquest::new(shared, *case, &past, self.partings.of(&case.spend));
-        let inquests = Vec::from_iter(cases.iter().map(open));
+        let open = |case: &Case| {
+            Ok(Inquest::new(shared, *case, &past, shared.records.partings(&case.spend)?))
+        };
+        let inquests: Vec<_> = cases.iter().map(open).collect::<Result<_>>()?;
         let questions = Vec::from_iter(inquests.iter().map(|inquest| inquest.question));
         let (id, (since, own)) = (shared.request_id(), recall(shared, &questions)?);
         let (inquests, asked) =
@@ -185,17 +185,23 @@ impl Rulings {
             } else if let Some(found) = inquest.finding(shared, case.unsaved_before) {
                 shared.records.save_case(Case { spend, unsaved_before: Some(found) });
                 if place.take_if(|_| found == view).is_some() {
-                    self.partings.forget(&spend);
+                    self.partings.forget(shared, &spend)?;
                 }
             }
             if let Some(inquest) = place.as_ref().filter(|_| case.unsaved_before != Some(view)) {
-                self.partings.note(shared, inquest);
+                self.partings.note(shared, inquest)?;
             }
         }
         round.ask_new_witnesses(shared);
         self.rounds.retain(|round| round.inquests.iter().any(Option::is_some));
         Ok(())
     }
+}
+
+/// Whether this node is sealed at `address`, or has no part there. A copied store may turn out to have one.
+fn is_settled(shared: &Shared, address: &Address) -> bool {
+    shared.sealed_group(address).is_some()
+        || !shared.is_member(address) && !shared.records.is_provisional
 }
 
 /// Whether this node has more to learn about `case`.

@@ -138,7 +138,10 @@ fn two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them() {
 
 /// The first `markers` of a group of 7 mark a spend. Gives the group too.
 fn lone_marks(nodes: usize, markers: usize) -> (Scene, Spend, Vec<Id>) {
-    let mut scene = Scene::new(nodes);
+    mark_alone(Scene::new(nodes), markers)
+}
+
+fn mark_alone(mut scene: Scene, markers: usize) -> (Scene, Spend, Vec<Id>) {
     let spend = scene.paid(100).pay(101).0;
     let members = scene.world.group(spend.address());
     scene.hush(&members[..markers]);
@@ -249,12 +252,65 @@ fn lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_reti
 }
 
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
 fn and_although_all_others_have_restarted_before_it_is_back() {
     let (mut scene, spend, absent) = retirements_in_an_outage(2, 1, 3);
     let mut nodes = scene.world.nodes();
     nodes.retain(|id| scene.world.node(*id).is_some());
     assert_unsaved_after_restarts(&mut scene, spend, &[nodes, absent].concat());
+}
+
+/// A fleet that evicts nobody within a test.
+fn unhurried(nodes: usize) -> Scene {
+    let mut plan = Plan { nodes, outputs: Purse::outputs(16), ..Plan::default() };
+    plan.config.membership.grace = 30 * SOON;
+    Scene::patient(plan)
+}
+
+/// `markers` mark a spend. While `down` members are away, the nearest `count` of 12 newcomers enter.
+fn joins_in_an_outage(markers: usize, down: usize, count: usize) -> (Scene, Spend, Vec<Id>) {
+    let mut scene = unhurried(7);
+    let mut tickets = Vec::from_iter((1..=12).map(|index| {
+        let (id, purchase) = scene.world.buy_ticket(scene.client, scene.world.purse(index));
+        (id, scene.world.finish(purchase))
+    }));
+    let (mut scene, spend, members) = mark_alone(scene, markers);
+    members[markers..][..down].iter().for_each(|absent| scene.world.crash(*absent));
+    let center = position_of(&spend.address());
+    tickets.sort_by_key(|(_, admission)| admission.position().distance(center));
+    for (id, admission) in tickets.into_iter().take(count) {
+        scene.world.start_with(id, admission);
+        scene.world.run_for(3 * SOON);
+    }
+    (scene, spend, members)
+}
+
+#[test]
+#[should_panic(expected = "it stays undecided")] // Known bug: leavers-take-the-ruling-along
+fn and_although_the_three_had_been_displaced_before_they_retired() {
+    let (mut scene, spend, members) = joins_in_an_outage(1, 2, 3);
+    let leavers = &members[4..];
+    assert!(scene.world.group(spend.address()).iter().all(|id| !leavers.contains(id)));
+    leavers.iter().for_each(|leaver| replace(&mut scene, *leaver));
+    assert_unsaved_after_restarts(&mut scene, spend, &members[1..3]);
+}
+
+/// Two members sleep through the view in which the mark is given, and so name an earlier group too.
+/// Three of that one retired when no ruling needed them.
+#[test]
+fn a_lone_mark_is_ruled_out_with_the_help_of_members_that_missed_its_view() {
+    let mut scene = unhurried(16);
+    let spend = scene.paid(100).pay(101).0;
+    let first = scene.world.group(spend.address());
+    let (marker, lost, sleepers) = (first[0], first[1], &first[2..4]);
+    sleepers.iter().for_each(|sleeper| scene.world.crash(*sleeper));
+    first[4..].iter().for_each(|leaver| replace(&mut scene, *leaver));
+    scene.hush(&[marker]);
+    scene.offer(marker, &spend);
+    scene.world.run_for(SOON);
+    let leaver = *scene.world.group(spend.address()).last().unwrap();
+    replace(&mut scene, leaver);
+    scene.world.crash(lost);
+    assert_unsaved_after_restarts(&mut scene, spend, sleepers);
 }
 
 #[test]
@@ -292,12 +348,12 @@ fn lone_marks_are_ruled_out_although_the_answers_of_three_leavers_are_lost_for_a
     assert_unsaved_after_restarts(&mut scene, spend, &[]);
 }
 
+/// This pins a limit: the three could have saved the spend with two liars, and all would answer the same.
 #[test]
-#[should_panic(expected = "it stays undecided")] // Known bug: evicted-marker-counts-as-a-denier
-fn two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good() {
+fn two_lone_marks_stay_undecided_if_a_third_member_is_lost_for_good() {
     let (mut scene, spend, _) = lone_marks_and_an_eviction(2);
     scene.world.run_for(12 * SOON);
-    assert_all_unsaved(&mut scene, &[spend]);
+    assert_eq!(read(&mut scene, &spend), Ok(Reading::Undecided(spend.compact())));
 }
 
 /// Two lone marks, after a member has retired and its farewell has reached all or all but one.
