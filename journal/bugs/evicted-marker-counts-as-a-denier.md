@@ -20,6 +20,12 @@ A write that reaches the group ends that, unless a parent is burnt. A wallet who
 Members now rule after each seal, and never again on a group that they have ruled out. `one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another` and the mutant `late-ruling` show that.
 It costs a question to each member for every 64 such spends, at each change of view.
 
-**What is left cannot be fixed.** If the markers and the members lost from one group are `f+1`, the survivors hold just what they would if those had saved the spend with `f` liars.
+**What is left cannot be fixed while vouches are unsigned.** If the markers and the members lost from one group are `f+1`, the survivors hold just what they would if those had saved the spend with `f` liars.
 `two_lone_marks_are_ruled_out_only_once_the_evicted_member_has_denied_them` pins that answer, and `two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good` is expected to fail.
 [Asking former members](newcomers-abstain-for-good.md) does not help, since those who could tell are gone.
+
+**Checked** by a model that did not write the proof, and found too wide. It is right about the past: in the second run the markers and the lost members are the spend's `f+1` honest acknowledgers, so "not saved" is wrong.
+"Saved" is wrong if the markers are liars. But the group need not learn the past. It could mark the spend now, if an honest marker could *prove* that the parents had passed. If members kept signed vouches until
+the mark has spread, an honest survivor would bring all others to mark, and a word with no proof could be ignored. That would leave only markers that are silent or lost themselves.
+
+It was not built. Every parent check would need signatures, a mark would keep 5 for each parent, and words would have to carry them through a handover. So this stays a known issue, and is no limit.

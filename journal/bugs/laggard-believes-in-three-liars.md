@@ -20,4 +20,14 @@ that is drawn in were honest. There they must seal and serve, however long the n
 
 So the premise has to speak of the groups that honest nodes see, as [the manual](../../docs/membership.md#limits) does.
 
+**Checked** by a model that did not write the proof. It holds for facts that were made at about the same time, and for those only. A node that has been away for a month can be fed that month's departures alone,
+or a liar's join without an earlier liar's departure. Nothing makes that unavoidable, so this is a known issue, and no limit. These ways to close it were worked through on paper, and none was built:
+
+| Idea | What stands in its way |
+|---|---|
+| Sign the zone's view into each fact, and otherwise take a whole zone on 3 equal digests | After a power cut a group's 5 honest members can each hold another subset. No 3 digests are equal and no certificate fits, so none ever adopts anything. Going back to single facts after a time lets liars wait for that. Jurors with different views also cannot sign one fact. |
+| Adopt the facts that 3 members hold, all in one step | Two liars choose which facts of one honest member reach 3. |
+| Trust for a seal only the witnesses of the node's own base | A node that was long away finds none of them. It also leaves the groups that a node asks about parents. |
+| Have each signer and holder name its zone's members, and adopt a fact together with all that `f+1` of them name | It asks for inclusion, and not equality, so it cannot deadlock in that way. It is the likeliest. But it changes certificates, holders' words and bulletins, since a far zone's false group can vouch for a parent. And [a fact that few can prove](lone-roster-fact.md) would hold up every later one that names it. |
+
 **Test.** `a_node_that_learns_true_facts_in_a_false_order_saves_no_second_spend` in `crates/handover/tests/handover/excuses.rs`, marked as expected to fail.

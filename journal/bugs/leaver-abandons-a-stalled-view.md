@@ -6,12 +6,19 @@
 
 **Cause.** The leaver had never sealed there, so it held nothing, and it waited only two minutes for a release. The survivors owed the view that it had been in, which was then a voice short.
 
-**Fix.** A leaver stays for as long as a cell that has not released it owes a view that names it. `status` lists that cell.
+**Fix.** A leaver stays until every cell that it follows has released it. `status` lists the others.
+
+At first it stayed only for cells that it knew to owe a view with it. But a view can be owed by a sleeping member alone: an eviction draws the leaver into a group, the sleeper reports in that view,
+and all others hear of the eviction and the return at once. No answer that the leaver can get tells this from a stall that does not need it, so the two minutes are gone.
 
 A farewell without a release would not do. It counts in every later view, so two successors could each hear the old view through it, and neither would learn of the other.
 
-**Test.** `a_leaver_stays_for_a_stalled_cell_that_owes_a_view_with_it` in `crates/handover`.
+**Tests.** `a_leaver_stays_for_a_stalled_cell_that_owes_a_view_with_it` and `a_leaver_stays_for_a_stalled_cell_although_only_a_sleeper_owes_a_view_with_it`, in `crates/handover`.
 
-**Cost.** Such a node cannot finish retiring while the cell is stalled, as its other members could not before.
+**Cost.** No node within 4 bits of a stalled cell, or in a fleet of up to 56, can finish retiring until that reopens. Beside a dead cell its operator must stop it, and keep its directory.
 
-**What remains.** A view that only an unreachable node owes is unknown to the leaver. It matters only if no later view has been sealed there, and the leaver hears none of its members for two minutes.
+| Considered | Why not |
+|---|---|
+| Stay only while too few of the present group answer | Evictions fill that group with nodes that answer, and know nothing of the sleeper's view. |
+| Stay only where it is among the nearest dozen | A laggard's view can reach further, as the search has shown. |
+| A farewell without a release, which counts only if the leaver's last view is heard from live nodes | It looks safe on paper. But it is a second kind of voice in the closure rule, and fails once three of that view have gone. |

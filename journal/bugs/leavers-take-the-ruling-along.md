@@ -10,12 +10,15 @@ One mark, two members down and three retirements in a row do the same.
 **Cause.** No ruling is possible while the member is down, and the leavers are released after 15 s all the same. A ruling needs 5 of the old group to list the groups that they have had.
 A farewell lists none, and what the leavers had answered is not kept.
 
-**Fix.** A sealed member keeps each leaver's list, in `crates/node/src/replication/partings.rs`, and later rulings count it. The view of that answer was in use, so the leaver's groups had no later successor.
+**Fix.** A sealed member stores each leaver's list, in `crates/node/src/replication/partings.rs`, and later rulings count it. The view of that answer was in use, so the leaver's groups had no later successor.
 What an answer says of marks and words is not kept: an old "no word" beside a new farewell could clear a marker. A longer wait alone would only have moved the limit.
 
-**Tests.** `lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired`. No mutant takes out the conditions under which a list is kept.
+**Tests.** `lone_marks_are_ruled_out_once_a_member_is_back_that_was_down_while_three_retired`, and `and_although_all_others_have_restarted_before_it_is_back`. No mutant takes out the conditions under which a list is kept.
 
-**Cost.** Memory for one answer for each leaver and open case. No format changes.
+**Cost.** A row for each leaver and open case, of 112 bytes for each group that it lists.
 
-**What is left.** The lists are not on disk, so a restart before the ruling loses them: `and_although_all_others_have_restarted_before_it_is_back` is expected to fail. Storing them takes a new table.
-A leaver that goes unheard for 130 s leaves none. Nor does a member that is displaced first and retires later.
+**What is left.** A leaver that goes unheard for 130 s leaves no list, and counts as [lost](evicted-marker-counts-as-a-denier.md).
+
+And joins can do the same as retirements. A newcomer never had the view that a ruling starts from, so it cannot rule, and takes the ruling of 3 others. If a member that is down holds the ruling up until fewer than 3 of the
+old group are left that can rule, none follows. `and_although_the_three_had_been_displaced_before_they_retired` is expected to fail. Holding a displaced member for its list when it retires was built, and changed nothing there:
+only one stayer was there to keep the lists. A fix would let a newcomer rule from the lists of `f+1` old members in place of its own. That has not been worked out.

@@ -1,4 +1,4 @@
-# A liar could keep a stalled cell shut (fixed in part)
+# A liar could keep a stalled cell shut (fixed in part; the rest is a limit)
 
 **Found by** reading the manual, which stated it. A test then showed it.
 
@@ -12,8 +12,8 @@
 
 **Cost.** After a long stall, the seal waits for the third member that could seal, and not the first.
 
-**Still open.** If liars belong to the base, and their voices are just those that it lacks, they can report in each view and never bind themselves. Honest members then rightly see that they could seal.
-`nor_does_one_that_offers_the_deciding_voice_and_never_binds_it` shows it, and is marked as expected to fail. It takes a group with more than `f` members down or lying for the length of the stall.
+**The limit.** If liars belong to the base, and their voices are just those that it lacks, they can report in each view and never bind themselves. Honest members then rightly see that they could seal.
+`one_that_offers_the_deciding_voice_and_never_binds_it_can_keep_the_cell_shut` pins it. It takes a group with more than `f` members down or lying for the length of the stall.
 
 **Why the rest cannot be fixed.** A view that may have been in use, and has lost `f+1` members for good, can never be ruled out. The test's views all end so. The only way out is for none of them to be one that may have been in use.
 
@@ -25,3 +25,7 @@
 |---|---|
 | Those who failed to bind themselves go first from then on | One such view is enough, and step 2 still works. |
 | Hear each view in the next one, and then forget it | It takes `2f+1` members of that view. With one of them away and the next gone, as in the test, there are too few. |
+
+**Checked** by a model that did not write the proof. Step 2 does not depend on today's rounds. However many are added, the honest liar's run has a first moment at which enough members may acknowledge, and all
+that the survivors have heard by then, they can have heard in the other run too: the liar shows its last messages to the passers only, and theirs to the survivors are lost. It needs `f+1` of a view's members to be lost later, beside
+a stall, so it is a case of a view that loses 3 disks. A passer that retires is no loss, since [it stays](leaver-abandons-a-stalled-view.md).

@@ -23,5 +23,4 @@ A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the 
 
 **Test.** `a_lone_mark_on_a_settle_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail.
 
-**A seed that may be of this kind.** In seed 9734686, at `8773fc62` and `bbdd250f`, `balance` fails after a machine is lost. The amounts are right, and the wallet stays incomplete while it asks after one key in a group with a silent liar.
-Whether that is this limit, which the oracle then fails to excuse, or another bug, was not traced.
+Seed 9734686 looked the same, and had [another cause](missed-view-leaves-a-spend-undecided.md).

@@ -1,4 +1,4 @@
-# Evictions can draw silent liars into a view that stays owed (open: no fix is possible)
+# Evictions can draw silent liars into a view that stays owed (a limit)
 
 **Found by** reading the manual, which states it. A test shows it.
 
@@ -10,4 +10,7 @@
 must work once its members have reported, and the `f+1` save a spend with those liars. The honest nodes that are left hear the same in both runs. If they reopened the cell in the first, they would
 in the second, and save a rival. Withholding their reports until the others have answered does not help, since liars can answer once and then fall silent.
 
-**Test.** `a_cell_reopens_when_the_machine_whose_eviction_drew_in_silent_liars_returns` in `crates/handover`, marked as expected to fail.
+**Checked** by a model that did not write the proof. In the second run the `f+1` and the `f` liars are a majority, so they need nothing of the honest members but the reports. Those must be given, or no group could take over from a lost machine.
+The run has a group with `f+1` liars, so it is outside the premise too. Nothing is lost if one of them answers again.
+
+**Test.** `a_cell_stays_shut_if_evictions_once_drew_in_silent_liars_until_one_of_them_answers` in `crates/handover` pins it.

@@ -138,11 +138,6 @@ impl Asking {
         })
     }
 
-    /// Whether this node is leaving, has no farewell for `patch`, and may have a voice that it needs.
-    pub fn awaits_leaver(&self, quorum: Quorum, patch: &Patch, seat: Position) -> bool {
-        patch.left.is_some() && !patch.has_parted() && self.names(quorum, patch, seat)
-    }
-
     /// Whether binding claims would let this node seal some of `patch`.
     pub fn could_seal(&self, patch: &Patch) -> bool {
         patch.is_member

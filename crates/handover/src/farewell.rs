@@ -14,7 +14,6 @@ use thistle_protocol::Time;
 use thistle_protocol::handover::{Farewell, Message};
 use thistle_protocol::limits::MAX_CELLS;
 
-use crate::asking::Asking;
 use crate::closure::Debt;
 use crate::scopes::narrowest;
 use crate::territory::{Patch, Territory};
@@ -23,8 +22,7 @@ use crate::{Action, Context, Me};
 /// How many farewells a node keeps. An old one is not missed: by then its views are excused.
 const MAX_KEPT: usize = 64;
 const RESEND: Duration = Duration::from_millis(500);
-/// How long a leaver waits for cells that are not known to need it, and then for the neighbours there.
-/// A cell that keeps it waiting is stalled or cut off, and those are the ones that may need it.
+/// How long a leaver waits for the members of other cells than its own to keep its farewell.
 const COURTESY: Duration = Duration::from_secs(120);
 /// After this long it leaves a farewell for the other cells, in case it is stopped while it waits.
 const FIRST_DRAFT: Duration = Duration::from_secs(10);
@@ -184,7 +182,6 @@ impl Farewells {
         context: Context,
         me: Me,
         territory: &Territory,
-        asking: &Asking,
         actions: &mut VecDeque<Action>,
     ) {
         let now = context.now;
@@ -212,10 +209,8 @@ impl Farewells {
             leaving.resend_at = now + RESEND;
         }
         let (has_parted, waited) = (patches.iter().all(Patch::has_parted), now - leaving.since);
-        let is_awaited =
-            |it: &Patch| asking.awaits_leaver(context.roster.quorum(), it, me.position);
-        let is_spared = || waited >= COURTESY && !patches.iter().any(is_awaited);
-        let is_last = !leaving.is_last && (has_parted || is_spared());
+        // A cell that does not release it is stalled, and a member that is away may owe a view with it there.
+        let is_last = !leaving.is_last && has_parted;
         let is_new = is_last || leaving.farewell.is_none() && waited >= FIRST_DRAFT;
         if is_new {
             let since = me.since.unwrap_or(left);

@@ -224,7 +224,7 @@ impl Handover {
             self.sealed_at = context.now;
         }
         self.answering.advance(context, *me, territory, &self.asking, self.sealed_at, actions);
-        farewells.advance(context, *me, territory, &self.asking, actions);
+        farewells.advance(context, *me, territory, actions);
         // The reports just made do not count the drop that the caller is about to note.
         self.is_stirred = self.actions.contains(&Action::Released { was_custodian: true });
     }
@@ -370,7 +370,7 @@ impl Handover {
         let status = |patch: &Patch| {
             let is_named = patch.group.members().iter().any(|it| it.position == self.me.position);
             let is_missed = self.wants_old_disk(patch) || is_named && !patch.is_member;
-            let is_awaited = self.asking.awaits_leaver(self.quorum, patch, self.me.position);
+            let is_awaited = patch.left.is_some() && !patch.has_parted();
             let is_listed = patch.is_member || patch.duty.is_custodian || is_missed || is_awaited;
             is_listed.then(|| status::of(now, self.quorum, patch, &self.asking, is_missed))
         };

@@ -348,12 +348,12 @@ fn lone_marks_are_ruled_out_although_the_answers_of_three_leavers_are_lost_for_a
     assert_unsaved_after_restarts(&mut scene, spend, &[]);
 }
 
-/// This pins a limit: the three could have saved the spend with two liars, and all would answer the same.
 #[test]
-fn two_lone_marks_stay_undecided_if_a_third_member_is_lost_for_good() {
+#[should_panic(expected = "it stays undecided")] // Known bug: evicted-marker-counts-as-a-denier
+fn two_lone_marks_are_ruled_out_although_a_member_is_lost_for_good() {
     let (mut scene, spend, _) = lone_marks_and_an_eviction(2);
     scene.world.run_for(12 * SOON);
-    assert_eq!(read(&mut scene, &spend), Ok(Reading::Undecided(spend.compact())));
+    assert_all_unsaved(&mut scene, &[spend]);
 }
 
 /// Two lone marks, after a member has retired and its farewell has reached all or all but one.
