@@ -32,6 +32,18 @@ No observer can tell a dead node from one that is paused or cut off: both are si
 
 So two processes can hold one key, and only one runs on. What an operator can lose is a node that it thought it had, and that node exits with a message.
 
+## Measured
+
+Once, with 12 real processes on one 32-core VM under a load of about 30. Release 0.4.0 founded 9 seats, bought one, and was killed in two more joins. After the upgrade those two were finished, and all were kept.
+Then 18 nodes were replaced, each seat at least once, by `leave` and by a kill with the loss of the directory in turn. Each successor had a new address. The audit found the same 3 tickets as before, and all 18 payments arrived.
+
+| From the order to go | Until `join` has the seat | Then until the successor is a sealed member |
+|---|---|---|
+| `leave` | 4.9 to 5.6 s | 2.4 to 6.6 s |
+| Killed | 9.3 to 12.4 s | 2.1 to 7.7 s |
+
+`thistle-lab sim --heirs --seeds 1000..1500` passed 535 seats to empty disks, with no violation.
+
 ## Left out
 
 The keyring has no passphrase, as `node.key` has none. `retire`, `keep` and `seats` therefore need no wallet to be opened.

@@ -88,7 +88,10 @@ pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let home = home_of(directory, node.peer().address)?;
     let register = async |client| thistle_join::register(&client, node.secret(), &home).await;
     let tenancy = online(&network, register)?;
-    keyring.add(&KeptSeat::of(&node, network.id(), position, admission)?)?;
+    // Root may run this for a service's directory, and must not take the file from the wallet's user.
+    if kept.is_none() {
+        keyring.add(&KeptSeat::of(&node, network.id(), position, admission)?)?;
+    }
     Lease::write(&node, &keyring, tenancy)?;
     format.print(
         &json!({"key": key, "position": position, "keyring": keyring.path()}),
