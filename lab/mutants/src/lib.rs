@@ -47,8 +47,27 @@ struct Hunt {
 
 #[derive(Serialize, Deserialize)]
 struct Failure {
-    seed: u64,
+    /// A scripted test has none.
+    seed: Option<u64>,
     check: String,
+}
+
+/// The programs that have every mutant in them.
+struct Programs {
+    simulator: PathBuf,
+    log_tests: PathBuf,
+}
+
+/// The part of one of cargo's messages that matters here.
+#[derive(Deserialize)]
+struct Artifact {
+    target: Target,
+    executable: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct Target {
+    name: String,
 }
 
 /// Hunts each mutant, and says how that went on standard error.
@@ -57,15 +76,19 @@ pub fn run(args: Args) -> Result<Report> {
     for name in &args.names {
         ensure!(mutants.iter().any(|mutant| mutant.name == *name), "there is no mutant {name}");
     }
-    let simulator = build(&args.source, &mutants)?;
+    let programs = build(&args.source, &mutants)?;
     mutants.retain(|mutant| args.names.is_empty() || args.names.contains(&mutant.name));
 
     let mut verdicts = Vec::new();
     for mutant in mutants {
-        let caught = catch(&simulator, &mutant)?;
+        let caught = match &mutant.log_test {
+            Some(test) => catch_by_test(&programs.log_tests, test, &mutant)?,
+            None => catch(&programs.simulator, &mutant)?,
+        };
         match &caught {
             Some(Failure { seed, check }) => {
-                eprintln!("caught   {}: {check}, seed {seed}", mutant.name)
+                let seed = seed.map(|seed| format!(", seed {seed}")).unwrap_or_default();
+                eprintln!("caught   {}: {check}{seed}", mutant.name)
             }
             None => eprintln!("SURVIVED {}: nothing missed \"{}\"", mutant.name, mutant.rule),
         }
@@ -75,8 +98,7 @@ pub fn run(args: Args) -> Result<Report> {
     Ok(Report { violations, mutants: verdicts })
 }
 
-/// Builds the simulator with every mutant in it, and returns the program's path.
-fn build(source: &Path, mutants: &[Mutant]) -> Result<PathBuf> {
+fn build(source: &Path, mutants: &[Mutant]) -> Result<Programs> {
     ensure!(
         source.join("lab/mutants").is_dir(),
         "{} is not Thistle's source tree: name it with --source",
@@ -84,16 +106,36 @@ fn build(source: &Path, mutants: &[Mutant]) -> Result<PathBuf> {
     );
     let root = std::path::absolute(source.join("target/mutants"))?;
     copy::write(&root, &copy::mutated(source, mutants)?)?;
-    let status = Command::new("cargo")
+    let output = Command::new("cargo")
         .args(["build", "--release", "--package", "thistle-sim", "--example", "sim"])
+        .args(["--package", "thistle-log", "--test", "log"])
+        .arg("--message-format=json-render-diagnostics")
         .env("CARGO_TARGET_DIR", root.join("target"))
         .env("CARGO_PROFILE_RELEASE_LTO", "false")
         .env("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16")
         .current_dir(&root)
-        .status()
+        .stderr(Stdio::inherit())
+        .output()
         .context("cannot run cargo")?;
-    ensure!(status.success(), "the mutated copy in {} does not build", root.display());
-    Ok(root.join("target/release/examples/sim"))
+    ensure!(output.status.success(), "the mutated copy in {} does not build", root.display());
+    let messages = str::from_utf8(&output.stdout)?;
+    let program = |name: &str| {
+        let artifacts = messages.lines().filter_map(|line| serde_json::from_str(line).ok());
+        let mut named = artifacts.filter(|artifact: &Artifact| artifact.target.name == name);
+        named.next().map(|it| it.executable).with_context(|| format!("cargo built no {name}"))
+    };
+    Ok(Programs { simulator: program("sim")?, log_tests: program("log")? })
+}
+
+/// A failure with expected words, of a test that passes once the mutant is switched off.
+fn catch_by_test(tests: &Path, test: &str, mutant: &Mutant) -> Result<Option<Failure>> {
+    let run = |active| Command::new(tests).args(["--exact", test]).env(SWITCH, active).output();
+    let report = String::from_utf8(run(mutant.name.as_str())?.stdout)?;
+    let Some(check) = mutant.caught_by.iter().find(|words| report.contains(*words)) else {
+        return Ok(None);
+    };
+    ensure!(run("")?.status.success(), "{test} fails without mutant {} too", mutant.name);
+    Ok(Some(Failure { seed: None, check: check.clone() }))
 }
 
 /// A failure of an expected kind, whose seed passes once the mutant is switched off.
@@ -114,11 +156,11 @@ fn catch(simulator: &Path, mutant: &Mutant) -> Result<Option<Failure>> {
     let Some(failure) = failures.find(|failure| mutant.caught_by.contains(&failure.check)) else {
         return Ok(None);
     };
-    arguments.extend(["--seeds".to_owned(), format!("{}..{}", failure.seed, failure.seed + 1)]);
+    let seed = failure.seed.context("the simulator named no seed")?;
+    arguments.extend(["--seeds".to_owned(), format!("{seed}..{}", seed + 1)]);
     ensure!(
         hunt("", &arguments)?.is_empty(),
-        "seed {} fails without mutant {} too: fix that first",
-        failure.seed,
+        "seed {seed} fails without mutant {} too: fix that first",
         mutant.name
     );
     Ok(Some(failure))

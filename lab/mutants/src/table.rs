@@ -17,8 +17,11 @@ pub struct Mutant {
     /// The rule that is missing while the mutant is active.
     pub rule: String,
     /// The arguments of `sim` that must catch it.
+    #[serde(default)]
     pub hunt: Vec<String>,
-    /// The checks that count as catching it. A failure of any other kind does not.
+    /// Or else the one of the log's tests that must.
+    pub log_test: Option<String>,
+    /// The checks, or words of the test's failure, that count as catching it. A failure of any other kind does not.
     pub caught_by: Vec<String>,
     #[serde(rename = "edit")]
     pub edits: Vec<Edit>,

@@ -95,11 +95,24 @@ fn a_head_that_one_member_holds_is_open_until_a_leader_has_it_decided() {
 }
 
 #[test]
+fn a_head_that_one_home_holds_is_open() {
+    let world = &mut small_world();
+    let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
+    lose(world, |sent| sent.home == Some(if sent.is_peek() { 1 } else { 2 }));
+    copy.confirm(world).unwrap();
+    lose(world, |sent| sent.home == Some(1));
+    copy.log.append(entry(0, 8)).unwrap();
+    world.run_for(millis(100));
+    let reading = watcher.read(world);
+    assert_eq!(reading, Ok(Reading { open: vec![entry(0, 8)] }), "an open entry was folded");
+}
+
+#[test]
 fn the_highest_head_is_adopted_and_not_the_longest() {
     let world = &mut small_world();
     let (first, second, third) = (Copy::new(world), Copy::new(world), Copy::new(world));
     stop_copying(world);
-    let (holder, _) = strand(world, &first, &[entry(0, 8), entry(1, 8)]);
+    let (holder, _) = strand(world, &first, &[entry(0, 300), entry(1, 300)]);
     world.crash(first.id);
     steer(world, &second, holder, false);
     second.append(world, entry(2, 8));

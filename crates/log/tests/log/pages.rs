@@ -23,7 +23,7 @@ fn a_restore_fetches_pages_side_by_side_and_about_once() {
     let (reading, took) = watcher.timed(world, async |log| log.read().await);
     println!("{took:?} {}", peeks.get());
     assert!(reading == Ok(Reading::default()) && watcher.entries() == copy.entries());
-    assert!(took < millis(2000) && peeks.take() < 650);
+    assert!(took < millis(2000) && peeks.take() < 650, "pages came one by one, or twice");
     watcher.read(world).unwrap();
     assert_eq!(peeks.get(), 0);
 }
@@ -54,7 +54,7 @@ fn no_head_names_a_page_that_only_one_cell_has() {
     let stall = lose(world, move |sent| sent.home.is_none() && sent.quarter() != only);
     let stream = copy.stream(world, 0..10, 1100, millis(50));
     world.run_for(millis(20_000));
-    assert_eq!(copy.entries().len(), 4, "the rest do not fit in a head");
+    assert_eq!(copy.entries().len(), 4, "a head named a page too soon");
     world.lift(stall);
     lose(world, move |sent| sent.quarter() == only);
     watcher.read(world).unwrap();
@@ -93,7 +93,7 @@ fn a_page_that_no_cell_gives_is_never_skipped() {
     world.lift(note);
     world.finish(copy.stream(world, 4..6, 1100, millis(50)));
     let stall = lose(world, move |sent| hidden.borrow().contains(&sent.request.address()));
-    assert_eq!(restored.read(world), Err(Error::Unavailable));
+    assert_eq!(restored.read(world), Err(Error::Unavailable), "a page was skipped");
     assert_eq!(restored.confirm(world), Err(Error::Unavailable));
     assert_eq!(restored.entries().len(), 3);
     world.lift(stall);
@@ -110,7 +110,7 @@ fn the_largest_entry_is_stored_before_its_copy_bids() {
     let stall = lose(world, |sent| sent.home.is_none());
     let appending = copy.log.append(large.clone()).unwrap();
     world.run_for(millis(300));
-    assert_eq!(bids.get(), 0);
+    assert_eq!(bids.get(), 0, "it bid too soon");
     world.lift(stall);
     copy.timed(world, async move |_| appending.outcome().await.unwrap());
     watcher.read(world).unwrap();

@@ -19,7 +19,7 @@ fn a_fresh_command_loses_no_time_to_any_one_stalled_quarter() {
             // It fetches the other's page, and stores one.
             let copy = &mut copies[number as usize % 2];
             let took = copy.append(world, entry(number, 1500)) + copy.finish(world);
-            assert!(took < millis(180), "{took:?} in run {number}");
+            assert!(took < millis(180), "it waited for a stalled cell: {took:?} in run {number}");
             copy.restart(world);
         }
     }
@@ -34,7 +34,8 @@ fn a_leader_goes_on_when_the_members_of_a_home_die() {
         world.run_for(millis(1000));
         members(world, home).into_iter().for_each(|member| world.crash(member));
         let times = world.finish(stream);
-        assert!(longest(&times[50..]) < millis(150) && longest(&times[150..]) < millis(20));
+        assert!(longest(&times[50..]) < millis(150), "it waited for a dead home");
+        assert!(longest(&times[150..]) < millis(20), "it kept asking a dead home");
         assert_eq!(watcher.read(world), Ok(Reading::default()));
         assert_eq!(watcher.entries().len(), 400);
     }
@@ -48,7 +49,7 @@ fn with_two_homes_stalled_all_is_unknown_until_one_is_back() {
     let stall = lose(world, |sent| sent.home.is_some_and(|home| home > 0));
     let appending = copy.log.append(entry(1, 8)).unwrap();
     world.run_for(millis(1100));
-    assert!(!copy.log.is_leading());
+    assert!(!copy.log.is_leading(), "it leads in an outage");
     for copy in [&copy, &other] {
         let (results, took) = copy
             .timed(world, async |log| futures_util::future::join(log.read(), log.confirm()).await);
@@ -72,13 +73,13 @@ fn each_home_has_a_head_within_a_second_and_when_a_command_finishes() {
         [0, 1, 2].map(|home| count(world, move |it| it.is_accept() && it.home == Some(home)));
     let all_had_one = || heads.each_ref().map(|count| count.take() > 0) == [true; 3];
     world.finish(copy.stream(world, 0..10, 8, millis(100)));
-    assert!(all_had_one(), "under a steady load");
+    assert!(all_had_one(), "a home was left out under a steady load");
     copy.append(world, entry(10, 8));
     world.run_for(millis(1000));
-    assert!(all_had_one(), "when idle");
+    assert!(all_had_one(), "a home was left out when idle");
     copy.append(world, entry(11, 8));
     copy.finish(world);
-    assert!(all_had_one(), "at the end");
+    assert!(all_had_one(), "a home was left out at the end");
 }
 
 #[test]
@@ -86,7 +87,7 @@ fn the_homes_of_any_log_lie_in_three_quarters() {
     for seed in 0..50u8 {
         let keys = thistle_log::Keys { secret: thistle_crypto::Hash([seed; 32]), ..keys(false) };
         let [first, second, third] = keys.homes().map(|home| quarter(&home));
-        assert!(first != second && second != third && first != third);
+        assert!(first != second && second != third && first != third, "two share a quarter");
     }
 }
 

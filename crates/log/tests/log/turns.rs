@@ -41,14 +41,13 @@ fn longest_wait(round_trip: u64, clocks: [Clock; 3]) -> Duration {
     let (world, copies) = &mut copies(round_trip, clocks);
     let tasks =
         [0, 1, 2].map(|it| keep_busy(world, &copies[it], (it as u64) << 32, millis(30_000)));
-    let wait = longest(&tasks.map(|task| world.finish(task)));
-    wait
+    longest(&tasks.map(|task| world.finish(task)))
 }
 
 #[test]
 fn none_of_three_busy_copies_waits_5_s() {
     for round_trip in [20, 120, 250] {
-        assert!(longest_wait(round_trip, [TRUE; 3]) < millis(5000));
+        assert!(longest_wait(round_trip, [TRUE; 3]) < millis(5000), "a copy starved");
     }
 }
 
@@ -67,7 +66,7 @@ fn none_of_three_copies_with_streams_of_pages_waits_5_s() {
 
 #[test]
 fn far_copies_still_get_their_turns() {
-    assert!(longest_wait(600, [TRUE; 3]) < millis(12_000));
+    assert!(longest_wait(600, [TRUE; 3]) < millis(12_000), "a copy starved");
 }
 
 #[test]
@@ -80,7 +79,7 @@ fn wrong_clocks_starve_nobody() {
         [TRUE, TRUE, |ms| EPOCH_MS + ms * 10],
     ];
     for (case, clocks) in clocks.into_iter().enumerate() {
-        assert!(longest_wait(100, clocks) < millis(5000), "case {case}");
+        assert!(longest_wait(100, clocks) < millis(5000), "a copy starved in case {case}");
     }
 }
 
