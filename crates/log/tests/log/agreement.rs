@@ -168,6 +168,16 @@ fn members_that_were_handed_a_head_after_a_promise_have_not_voted_for_it() {
 }
 
 #[test]
+fn a_leader_that_was_outbid_decides_nothing() {
+    let world = &mut small_world();
+    let (first, second) = (Copy::new(world), Copy::new(world));
+    first.confirm(world).unwrap();
+    second.append(world, entry(0, 8));
+    first.append(world, entry(1, 8));
+    assert_eq!(first.entries(), [entry(0, 8), entry(1, 8)], "the copies differ");
+}
+
+#[test]
 fn an_entry_that_a_rival_adopted_is_not_proposed_again() {
     let world = &mut small_world();
     let (first, second) = (Copy::new(world), Copy::new(world));

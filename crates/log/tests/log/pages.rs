@@ -1,15 +1,13 @@
 //! Storing and fetching pages.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use thistle_log::{Error, MAX_ENTRY_BYTES, Reading};
 use thistle_protocol::Request;
 use thistle_world::{Plan, Width};
 
 use crate::stage::{
-    Copy, count, entry, keys, longest, lose, millis, quarter, set_round_trip, world,
+    Copy, count, entry, keys, longest, lose, millis, page_slots, quarter, set_round_trip, world,
 };
 
 #[test]
@@ -26,6 +24,23 @@ fn a_restore_fetches_pages_side_by_side_and_about_once() {
     assert!(took < millis(2000) && peeks.take() < 650, "pages came one by one, or twice");
     watcher.read(world).unwrap();
     assert_eq!(peeks.get(), 0);
+}
+
+#[test]
+fn a_reader_holds_only_so_many_pages_while_it_waits_for_an_early_one() {
+    let world = &mut world(Plan { nodes: 7, ..Plan::default() });
+    let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
+    let mut first = BTreeSet::new();
+    lose(world, move |sent| {
+        let address = sent.request.address();
+        first.extend((sent.home.is_none() && first.len() < 3).then_some(address));
+        sent.is_peek() && first.contains(&address)
+    });
+    world.finish(copy.stream(world, 0..1000, 1100, millis(25)));
+    let slots = page_slots(world);
+    assert_eq!(watcher.read(world), Err(Error::Unavailable));
+    let asked = slots.take().len();
+    assert!((100..600).contains(&asked), "it asked {asked} slots, for 1,000 pages");
 }
 
 #[test]
@@ -82,17 +97,12 @@ fn a_page_that_no_cell_gives_is_never_skipped() {
     let (copy, restored) = (Copy::new(world), Copy::new(world));
     world.finish(copy.stream(world, 0..3, 1100, millis(50)));
     world.run_for(millis(1000));
-    let slots = Rc::new(RefCell::new(BTreeSet::new()));
-    let hidden = Rc::clone(&slots);
-    let note = lose(world, move |sent| {
-        slots.borrow_mut().extend(sent.home.is_none().then(|| sent.request.address()));
-        false
-    });
+    let slots = page_slots(world);
     copy.append(world, entry(3, 1100));
     world.run_for(millis(1000));
-    world.lift(note);
+    let hidden = slots.take();
     world.finish(copy.stream(world, 4..6, 1100, millis(50)));
-    let stall = lose(world, move |sent| hidden.borrow().contains(&sent.request.address()));
+    let stall = lose(world, move |sent| hidden.contains(&sent.request.address()));
     assert_eq!(restored.read(world), Err(Error::Unavailable), "a page was skipped");
     assert_eq!(restored.confirm(world), Err(Error::Unavailable));
     assert_eq!(restored.entries().len(), 3);

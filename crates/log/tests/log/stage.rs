@@ -1,6 +1,7 @@
 //! Copies of one log in a world, and what they have folded.
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -237,6 +238,17 @@ pub fn count(world: &mut World, counts: impl Fn(Sent<'_>) -> bool + 'static) -> 
         false
     });
     total
+}
+
+/// The pages' slots that clients write or read from now on.
+pub fn page_slots(world: &mut World) -> Rc<RefCell<BTreeSet<Address>>> {
+    let slots = Rc::new(RefCell::new(BTreeSet::new()));
+    let own = Rc::clone(&slots);
+    lose(world, move |sent| {
+        own.borrow_mut().extend(sent.home.is_none().then(|| sent.request.address()));
+        false
+    });
+    slots
 }
 
 /// Keeps members from copying each other's records, so that a script decides who holds what.

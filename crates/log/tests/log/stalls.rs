@@ -1,10 +1,12 @@
 //! Cells that do not answer.
 
+use thistle_client::Holes;
 use thistle_log::{Error, Outcome, Reading};
 use thistle_world::Plan;
 
 use crate::stage::{
-    Copy, count, entry, keys, longest, lose, members, millis, quarter, set_round_trip, world,
+    Copy, count, entry, keys, longest, lose, members, millis, page_slots, quarter, set_round_trip,
+    world,
 };
 
 #[test]
@@ -31,7 +33,7 @@ fn a_leader_goes_on_when_the_members_of_a_home_die() {
         let world = &mut world(Plan { nodes: 60, ..Plan::default() });
         let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
         let stream = copy.stream(world, 0..400, 100, millis(10));
-        world.run_for(millis(1000));
+        world.run_for(millis(1150));
         members(world, home).into_iter().for_each(|member| world.crash(member));
         let times = world.finish(stream);
         assert!(longest(&times[50..]) < millis(150), "it waited for a dead home");
@@ -39,6 +41,24 @@ fn a_leader_goes_on_when_the_members_of_a_home_die() {
         assert_eq!(watcher.read(world), Ok(Reading::default()));
         assert_eq!(watcher.entries().len(), 400);
     }
+}
+
+#[test]
+fn pages_keep_out_of_a_listed_cell_and_a_restore_works_beside_it() {
+    let world = &mut world(Plan { nodes: 40, ..Plan::default() });
+    let home = keys(false).homes()[0];
+    members(world, 0)[..3].iter().for_each(|member| world.crash(*member));
+    world.run_for(millis(120_000));
+    let (copy, restored) = (Copy::new(world), Copy::new(world));
+    copy.confirm(world).unwrap();
+    let holes = Holes::clone(&world.client(copy.id).holes());
+    assert!(holes.contains(&home));
+    let slots = page_slots(world);
+    world.finish(copy.stream(world, 0..20, 1100, millis(50)));
+    world.run_for(millis(1000));
+    assert!(slots.take().len() > 55, "pages were sent to a listed cell");
+    restored.confirm(world).unwrap();
+    assert!(restored.entries() == copy.entries());
 }
 
 #[test]
