@@ -32,7 +32,7 @@ use crate::loss_scripts::{
 use crate::owners::scripts::{lost_collector, lost_teller, rival_copies};
 use crate::recovery::REPAIR_LIMIT;
 use crate::ticket_scripts::{
-    burnt_draw, forgotten_dealers, own_dealers, rival_draws, second_pick, stale_draw,
+    burnt_draw, forgotten_dealers, late_escrow, own_dealers, rival_draws, second_pick, stale_draw,
     unaware_holder, unpaid_draw,
 };
 use crate::trial::Trial;
@@ -128,6 +128,7 @@ pub const SCRIPTS: &[Script] = &[
     Script { name: "wallet-rivals", cast: 4, liar: 3, play: rival_copies },
     Script { name: "wallet-lost-teller", cast: 4, liar: 3, play: lost_teller },
     Script { name: "wallet-lost-collector", cast: 4, liar: 3, play: lost_collector },
+    Script { name: "late-escrow", cast: 4, liar: 1, play: late_escrow },
     Script { name: "long-stall", cast: 8, liar: 7, play: long_stall },
     Script { name: NARROW_DETOUR, cast: 9, liar: 6, play: narrow_detour },
     Script { name: "old-certificates", cast: CROWD, liar: 3, play: old_certificates },

@@ -99,11 +99,24 @@ fn a_head_that_one_member_holds_is_open_until_a_leader_has_it_decided() {
 }
 
 #[test]
+fn a_head_that_one_home_holds_is_open() {
+    let world = &mut small_world();
+    let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
+    lose(world, |sent| sent.home == Some(if sent.is_peek() { 1 } else { 2 }));
+    copy.confirm(world).unwrap();
+    lose(world, |sent| sent.home == Some(1));
+    copy.log.append(entry(0, 8)).unwrap();
+    world.run_for(millis(100));
+    let reading = watcher.read(world);
+    assert_eq!(reading, Ok(Reading { open: vec![entry(0, 8)] }), "an open entry was folded");
+}
+
+#[test]
 fn the_highest_head_is_adopted_and_not_the_longest() {
     let world = &mut small_world();
     let (first, second, third) = (Copy::new(world), Copy::new(world), Copy::new(world));
     stop_copying(world);
-    let (holder, _) = strand(world, &first, &[entry(0, 8), entry(1, 8)]);
+    let (holder, _) = strand(world, &first, &[entry(0, 300), entry(1, 300)]);
     world.crash(first.id);
     steer(world, &second, holder, false);
     second.append(world, entry(2, 8));
@@ -160,6 +173,16 @@ fn members_that_were_handed_a_head_after_a_promise_have_not_voted_for_it() {
     world.resume(second.id);
     second.timed(world, async move |_| appending.outcome().await.unwrap());
     assert_eq!(second.entries(), [entry(1, 8)]);
+}
+
+#[test]
+fn a_leader_that_was_outbid_decides_nothing() {
+    let world = &mut small_world();
+    let (first, second) = (Copy::new(world), Copy::new(world));
+    first.confirm(world).unwrap();
+    second.append(world, entry(0, 8));
+    first.append(world, entry(1, 8));
+    assert_eq!(first.entries(), [entry(0, 8), entry(1, 8)], "the copies differ");
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! Cells that do not answer.
 
+use thistle_client::Holes;
 use thistle_log::{Error, Outcome, Reading};
 use thistle_world::Plan;
 
 use crate::stage::{
-    Copy, count, entry, keys, longest, lose, members, millis, quarter, set_round_trip, world,
+    Copy, count, entry, keys, longest, lose, members, millis, page_slots, quarter, set_round_trip,
+    world,
 };
 
 #[test]
@@ -19,7 +21,7 @@ fn a_fresh_command_loses_no_time_to_any_one_stalled_quarter() {
             // It fetches the other's page, and stores one.
             let copy = &mut copies[number as usize % 2];
             let took = copy.append(world, entry(number, 1500)) + copy.finish(world);
-            assert!(took < millis(180), "{took:?} in run {number}");
+            assert!(took < millis(180), "it waited for a stalled cell: {took:?} in run {number}");
             copy.restart(world);
         }
     }
@@ -31,13 +33,32 @@ fn a_leader_goes_on_when_the_members_of_a_home_die() {
         let world = &mut world(Plan { nodes: 60, ..Plan::default() });
         let (copy, watcher) = (Copy::new(world), Copy::watcher(world));
         let stream = copy.stream(world, 0..400, 100, millis(10));
-        world.run_for(millis(1000));
+        world.run_for(millis(1150));
         members(world, home).into_iter().for_each(|member| world.crash(member));
         let times = world.finish(stream);
-        assert!(longest(&times[50..]) < millis(150) && longest(&times[150..]) < millis(20));
+        assert!(longest(&times[50..]) < millis(150), "it waited for a dead home");
+        assert!(longest(&times[150..]) < millis(20), "it kept asking a dead home");
         assert_eq!(watcher.read(world), Ok(Reading::default()));
         assert_eq!(watcher.entries().len(), 400);
     }
+}
+
+#[test]
+fn pages_keep_out_of_a_listed_cell_and_a_restore_works_beside_it() {
+    let world = &mut world(Plan { nodes: 40, ..Plan::default() });
+    let home = keys(false).homes()[0];
+    members(world, 0)[..3].iter().for_each(|member| world.crash(*member));
+    world.run_for(millis(120_000));
+    let (copy, restored) = (Copy::new(world), Copy::new(world));
+    copy.confirm(world).unwrap();
+    let holes = Holes::clone(&world.client(copy.id).holes());
+    assert!(holes.contains(&home));
+    let slots = page_slots(world);
+    world.finish(copy.stream(world, 0..20, 1100, millis(50)));
+    world.run_for(millis(1000));
+    assert!(slots.take().len() > 55, "pages were sent to a listed cell");
+    restored.confirm(world).unwrap();
+    assert!(restored.entries() == copy.entries());
 }
 
 #[test]
@@ -48,7 +69,7 @@ fn with_two_homes_stalled_all_is_unknown_until_one_is_back() {
     let stall = lose(world, |sent| sent.home.is_some_and(|home| home > 0));
     let appending = copy.log.append(entry(1, 8)).unwrap();
     world.run_for(millis(1100));
-    assert!(!copy.log.is_leading());
+    assert!(!copy.log.is_leading(), "it leads in an outage");
     for copy in [&copy, &other] {
         let (results, took) = copy
             .timed(world, async |log| futures_util::future::join(log.read(), log.confirm()).await);
@@ -72,13 +93,13 @@ fn each_home_has_a_head_within_a_second_and_when_a_command_finishes() {
         [0, 1, 2].map(|home| count(world, move |it| it.is_accept() && it.home == Some(home)));
     let all_had_one = || heads.each_ref().map(|count| count.take() > 0) == [true; 3];
     world.finish(copy.stream(world, 0..10, 8, millis(100)));
-    assert!(all_had_one(), "under a steady load");
+    assert!(all_had_one(), "a home was left out under a steady load");
     copy.append(world, entry(10, 8));
     world.run_for(millis(1000));
-    assert!(all_had_one(), "when idle");
+    assert!(all_had_one(), "a home was left out when idle");
     copy.append(world, entry(11, 8));
     copy.finish(world);
-    assert!(all_had_one(), "at the end");
+    assert!(all_had_one(), "a home was left out at the end");
 }
 
 #[test]
@@ -86,7 +107,7 @@ fn the_homes_of_any_log_lie_in_three_quarters() {
     for seed in 0..50u8 {
         let keys = thistle_log::Keys { secret: thistle_crypto::Hash([seed; 32]), ..keys(false) };
         let [first, second, third] = keys.homes().map(|home| quarter(&home));
-        assert!(first != second && second != third && first != third);
+        assert!(first != second && second != third && first != third, "two share a quarter");
     }
 }
 
