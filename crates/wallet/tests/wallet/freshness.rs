@@ -256,10 +256,10 @@ fn an_idle_sync_and_a_complete_balance_cost_the_same_with_ten_coins_and_with_tho
         town.sync(&shop);
         let requests = Rc::new(Cell::new(0));
         let mut shop = town.run_again(&shop);
-        let (count, nodes) = (Rc::clone(&requests), town.world.nodes());
+        let (count, others) = (Rc::clone(&requests), [town.world.nodes(), vec![payer.id]].concat());
         town.world.filter(move |it| {
             let is_work = request(it).is_some_and(|it| !matches!(it, Request::Locate(_)));
-            count.update(|count| count + u32::from(is_work && !nodes.contains(&it.from)));
+            count.update(|count| count + u32::from(is_work && !others.contains(&it.from)));
             Verdict::Pass
         });
         // Two inboxes, and the homes: all three at first, and then the two that answered.

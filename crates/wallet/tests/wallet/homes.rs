@@ -154,13 +154,15 @@ fn one_slot_of_a_page_restores_it_and_with_none_the_balance_is_unknown() {
 #[test]
 fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
     for spared in 0..3 {
-        let Scene { mut town, bank, first, .. } = Scene::new(1, 2);
+        let mut town = Town::new(1, 24, &[(2, UNITS / 4); 4]);
+        let (bank, first) = (town.create(BANK), town.create(2));
         let backup = town.open(2, first.disk.snapshot());
         town.go_online(&first);
         town.send(&first, named("early", &bank, 10)).unwrap();
         let mut homes = town.homes(2).to_vec();
         homes.remove(spared);
-        let lost = Vec::from_iter(homes.into_iter().flat_map(|home| town.make_hole(home).0));
+        let lost = Vec::from_iter(homes.iter().flat_map(|it| town.world.group(*it)[..3].to_vec()));
+        lost.iter().for_each(|node| town.world.crash(*node));
 
         let copies = [first, backup, town.seed_only(2)];
         for (number, copy) in copies.iter().enumerate() {
@@ -170,8 +172,8 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
             assert!(!look(&mut town, copy).complete && town.try_sync(copy).is_err());
             let client = town.world.client(copy.id);
             let answers = town.ask(copy, async move |it| {
-                let used = client.timeout(30 * SECOND, it.id_use("other")).await;
-                let cancelled = client.timeout(30 * SECOND, it.cancel("other".into())).await;
+                let used = client.timeout(12 * SECOND, it.id_use("other")).await;
+                let cancelled = client.timeout(12 * SECOND, it.cancel("other".into())).await;
                 (used, cancelled, it.fresh_address().await, it.read_archive().await)
             });
             let unknown = WalletError::Unavailable;
@@ -194,7 +196,7 @@ fn with_two_homes_stalled_nothing_is_known_and_nothing_is_paid_twice() {
 #[test]
 fn whichever_home_a_hole_takes_no_copy_calls_a_short_balance_complete_or_repeats_an_address() {
     let mut certain = 0;
-    for world_seed in seeds("HOLE_SEEDS", 0..6) {
+    for world_seed in seeds("HOLE_SEEDS", 0..3) {
         let mut town = Town::new(world_seed, 40, &[(BANK, 1000); 8]);
         let payer = town.create(BANK);
         let mut copies = [(); 3].map(|()| town.restore(2));

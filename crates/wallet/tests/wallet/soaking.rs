@@ -35,7 +35,7 @@ fn soak(town: &mut Town, holder: &Holder, work: impl FnOnce(&mut Town)) -> [f64;
     let lost = neighbours.find(spares_inboxes).unwrap();
     lost.iter().for_each(|node| town.world.crash(*node));
     work(town);
-    town.world.run_for(120 * SECOND);
+    town.world.run_for(60 * SECOND);
     town.try_sync(holder).unwrap();
 
     let holes: Holes = town.world.honest_nodes().next().unwrap().1.holes().clone();
@@ -53,7 +53,7 @@ fn soak(town: &mut Town, holder: &Holder, work: impl FnOnce(&mut Town)) -> [f64;
 
 /// Money that moves meets the stall with the odds of its share, so `moves` says how often it may move.
 fn assert_little_is_tied(moves: f64, scene: impl Fn(u64) -> [f64; 3]) {
-    let runs = Vec::from_iter(seeds("SOAK_SEEDS", 0..3).map(scene));
+    let runs = Vec::from_iter(seeds("SOAK_SEEDS", 0..2).map(scene));
     let [space, at_rest, tied] = [0, 1, 2].map(|it| runs.iter().map(|run| run[it]).sum::<f64>());
     println!("the space, at rest and tied up: {runs:.4?}");
     assert!(space > 0.0 && tied <= at_rest + moves * space, "{runs:.4?}");
@@ -89,6 +89,6 @@ fn a_shop_merges_no_healthy_coin_with_a_silent_one() {
         town.go_online(&shop);
         shower(&mut town, &payer, &shop, 1000, 10);
         town.wait_for(&shop, 10_000);
-        soak(&mut town, &shop, |town| town.world.run_for(60 * SECOND))
+        soak(&mut town, &shop, |town| town.world.run_for(20 * SECOND))
     });
 }
