@@ -100,8 +100,11 @@ def test_a_stalled_cell_is_blamed_only_beside_a_fault_that_can_stop_a_group(
 ) -> None:
     rivals = Rivals()
     rivals.record[:] = [entry for entry in rivals.record if entry["kind"] != "fault"]
+    rivals.killed["about"]["released"] = True
     refused = rivals.payout("c", 1, VEILED)
     assert "late_takeover" in rivals.rules()
     fault = rivals.add("fault", {"fault": kind, "nodes": [], "no_quorum": no_quorum}, None)
     fault["start_s"] = refused["start_s"]
     assert ("late_takeover" not in rivals.rules()) == can_stall
+    del rivals.killed["about"]["released"]
+    assert "late_takeover" in rivals.rules()

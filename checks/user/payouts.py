@@ -50,7 +50,7 @@ def corrections(books: Books) -> Violations:
     for entry in _runs(books):
         for name in corrected(entry["error"]) if _is_takeover(entry) else []:
             runs = [run for run in _runs(books, entry) if run["start_s"] < entry["end_s"]]
-            blamed = [run for run in runs if _may_be_called(books, run, name, entry)]
+            blamed = [run for run in runs if _may_be_called(run, name)]
             sheets = {_rows(run) for run in blamed if not _rows(run) & _rows(entry)}
             payouts = [[run for run in blamed if _rows(run) == sheet] for sheet in sheets]
             payouts = [own for own in payouts if _payees(own[0]) & _payees(entry)]
@@ -61,10 +61,10 @@ def corrections(books: Books) -> Violations:
 
 
 def veils(books: Books) -> Violations:
-    """A stalled cell is blamed only while there can be one."""
-    for entry in _runs(books):
-        if VEILED in entry["error"] and not _may_meet_a_stall(books, entry):
-            yield Violation("late_takeover", f"{name_of(entry)} blames a stalled cell, and there is none")
+    """A stalled cell is blamed only while there can be one, and only for a payout of an earlier release."""
+    for entry in (entry for entry in _runs(books) if VEILED in entry["error"]):
+        if not _may_meet_a_stall(books, entry) or not any(map(_is_released, _runs(books, entry))):
+            yield Violation("late_takeover", f"{name_of(entry)} blames a stalled cell that can hide nothing")
 
 
 def wages(books: Books) -> Violations:
@@ -78,11 +78,13 @@ def wages(books: Books) -> Violations:
             yield Violation("row_unpaid", f"{name_of(entry)} lacks {lacking} rows")
 
 
-def _may_be_called(books: Books, run: Entry, name: str, refused: Entry) -> bool:
-    """A payout's name is forgotten if an earlier release ran it, or a stalled cell hides its booking."""
-    if name == FORGOTTEN:
-        return bool(run["about"].get("released")) or _may_meet_a_stall(books, refused)
-    return id_in(run["arguments"]) == name
+def _may_be_called(run: Entry, name: str) -> bool:
+    """A payout's name is forgotten only if an earlier release ran it."""
+    return _is_released(run) if name == FORGOTTEN else id_in(run["arguments"]) == name
+
+
+def _is_released(run: Entry) -> bool:
+    return bool(run["about"].get("released"))
 
 
 def _may_meet_a_stall(books: Books, run: Entry) -> bool:
@@ -91,7 +93,7 @@ def _may_meet_a_stall(books: Books, run: Entry) -> bool:
 
 
 def _done_s(payout: list[Entry]) -> float:
-    """A run that had something to remark may not have reached the archive."""
+    """A run that had something to remark may not have logged its report."""
     return min((run["end_s"] for run in payout if not run["code"] and not run["error"]), default=math.inf)
 
 

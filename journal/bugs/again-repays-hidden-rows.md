@@ -1,6 +1,6 @@
 # again-repays-hidden-rows
 
-**Found by** an independent tester (a model) of fixes. **Fixed for what this release books. Open for bookings of 0.3.0, and for one race.**
+**Found by** an independent tester (a model) of fixes. **Fixed** in part in 0.4.0, and [wholly by the log](#the-rest).
 
 **How it shows.** A payout finishes, perhaps with a late row in a second run. Its folder is lost, and a cell stalls with the pages of a booking and of the record of its payment.
 A restored copy runs the same `--id` with one more late row, and `--ignore-unfinished` if it is told to. Earlier rows are paid a second time, in some runs with no refusal first.
@@ -35,13 +35,22 @@ The older guard that it had reached is now tested by `a_file_that_is_booked_in_p
 **Cost.** Each `--id` leaves up to seven small slots for good, and takes two more round trips. Earlier releases never look at them. Beside any unread place, even an empty one, late rows need a new `--id`.
 So does a file that was edited after a run claimed the name and was killed. Beside two unread places every new payout needs `--again`. An `--id` with four stalled slots books nothing.
 
-## What is left
+## What 0.4.0 left
 
 **Bookings of 0.3.0.** It claimed no names. If all its bookings of an `--id` are hidden, that looks unused, and causes 1 and 2 remain, with `--again`. The older guards stay for this case.
 A restored copy then sees just what it would if another `--id` had paid the same rows, which `--again` must pay. So only a refusal of all payouts would be safe.
-`again_pays_no_row_twice_whose_booking_and_record_are_hidden` and `again_does_not_take_a_hidden_late_row_for_another_payout`, in `crates/wallet-cli/src/payout/tests.rs`, are expected to fail.
+`again_pays_no_row_twice_whose_booking_and_record_are_hidden` and `again_does_not_take_a_hidden_late_row_for_another_payout`, in `crates/wallet-cli/src/payout/tests.rs`, were expected to fail.
 
 **A race, found by reading and never seen on real processes.** One copy claims a name while the archive's next place is stalled. Before it books, the cell reopens, and a second copy books another file of that name in that place.
 The first still takes the place for stalled, and books in the one after, before the second has written there. Neither has seen the other.
-`two_files_of_one_name_do_not_book_unseen_by_each_other_as_a_cell_reopens`, in `crates/wallet/tests/wallet/unread_pages.rs`, is expected to fail.
+`two_files_of_one_name_do_not_book_unseen_by_each_other_as_a_cell_reopens`, in `crates/wallet/tests/wallet/unread_pages.rs`, was expected to fail.
 No fix was tried. A second look at the claim would come after the booking, which any later run of that file pays, so it would also need a way to withdraw one.
+
+## The rest
+
+[Payouts are now booked in the wallet's log](../payouts-in-the-log.md), which no one stalled cell hides. A booking counts only if no other came between it and its checks, which ends the race. The names' slots are gone.
+Beside an unread page of an earlier release no row is booked, whatever `--again` and `--ignore-unfinished` say. That is the refusal of all payouts which the last section found to be the only safe one.
+It can now be afforded, since only pages from before the upgrade can be hidden, and their owner can waive them once.
+
+**Tests.** `no_option_books_a_row_beside_a_gap` and `of_two_bookings_that_saw_the_same_past_only_the_first_counts` in `crates/wallet/src/payout`, and
+`no_option_pays_a_row_again_under_its_id_beside_a_stalled_home` and `beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver` in `crates/thistle/tests/commands/stalled_payouts.rs`. They replace those named above.

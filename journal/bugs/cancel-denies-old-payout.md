@@ -1,4 +1,4 @@
-# `cancel` said that a payout of 0.1.0 or 0.2.0 had not paid (open in part)
+# `cancel` said that a payout of 0.1.0 or 0.2.0 had not paid
 
 **Found by** an independent tester (a model) of upgrades.
 
@@ -11,14 +11,17 @@ If that release had been killed with a batch waiting, `cancel` at another copy s
 all there confirms or refutes the name. Its batches then count like booked ones. If some are missing, the cancel stops the id alone, and answers `MayBeOldPayout`. The command's own guard is gone.
 At first [a paid file of the name hid that doubt](cancel-says-all-else-is-stopped.md).
 
-**Still open.** A batch that waits on another folder's disk has left nothing on the network. One that paid and was not archived has left amounts, and an id that cannot be derived without the rows.
+**Left open in 0.4.0.** A batch that waits on another folder's disk has left nothing on the network. One that paid and was not archived has left amounts, and an id that cannot be derived without the rows.
 No copy can find either from the name, and the old order looks at no name before it pays. The command's answer says so, and the changelog has the step. The API's and the library's "not paid" cannot say it:
 to fail instead, every cancel of every wallet would have to fail.
 
-**Tests.** `crates/wallet/tests/wallet/old_payouts.rs`, where `a_cancel_at_another_copy_stops_the_batch_that_waits` is marked as expected to fail, and
-`a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits` in `crates/thistle/tests/commands/upgrade.rs`. That replaces a test which asked that the same cancel should fail and name the batch.
+**The rest of the fix.** Such a batch does show in one place: its coins. Before it answers, a cancel in a wallet of an earlier release now has the log say of each coin that it is spent or free.
+A free coin kills the batch that waits elsewhere. A spent one brings its rows, or a payment with no payee, beside which the cancel fails. Wallets with new seeds skip this.
 
-**Cost.** Each cancel reads the receipts of the wallet's payouts twice, and a run [keeps the unbooked rows in memory](cancels-freeze-an-upgraded-server.md). An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
+**Tests.** `a_cancel_at_another_copy_stops_the_batch_that_0_2_0_left_waiting` and `a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits` in `crates/thistle/tests/commands/upgrade.rs`, on what 0.2.0 really left,
+and those of payouts with no booking in `crates/wallet/tests/wallet/payouts.rs`.
+
+**Cost.** Each cancel reads the unbooked rows, and in an old wallet that has not synced in this run it also lists the inboxes. An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
 which looks the same. A cancel then fails unless this copy has ordered the id as a payment, although the id is stopped. That exception is wrong if the id is also that payout's name.
 
 **Not chosen.** Ending the doubt once the payout's first missing batch is cancelled. A repeat of a cancel that had said "too late" would then say "not paid".

@@ -24,7 +24,7 @@
 
 **Test.** `a_takeover_does_not_record_a_payout_as_cut_short_whose_last_page_is_hidden` in `crates/thistle/tests/commands/stalled_payouts.rs`.
 
-## After a kill in this copy, and open
+## After a kill in this copy
 
 The run `savers-stalls` of `checks/run --long` broke the rule `late_takeover` once at `7279629`. During a stall, a payout was killed in one copy, and finished with exit 0 in another.
 The first copy then ran a new file for the same address with `--ignore-unfinished`. It refused the rows as repeats, and said that 8 payments "that were under way are now paid".
@@ -35,7 +35,7 @@ It did so even if the archive, which it had just read, showed that batch as paid
 
 **A fix that was undone.** The run left such a batch alone. But any copy's sync archives a payment, so [a correction was paid beside a row that no run had reported](synced-copy-disarms-takeover.md).
 
-**Why it is open.** The archive is the same whether the other copy reported the rows or only synced. To tell them apart, a run would have to record its report, which is a new kind of page. Until then the refusal is the safe answer.
+**Fix.** The archive was the same whether the other copy had reported the rows or only synced. A run now records its report [in the log](../payouts-in-the-log.md), and only a batch with no report counts as cut short.
+No one stalled cell hides that record, so the section above no longer applies.
 
-**Test.** `a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short` in `crates/thistle/tests/commands/interrupted_payouts.rs` is expected to fail. It needs no fault but the kill.
-The rule `late_takeover` still counts this refusal as a fault, so a run of `checks/run` that meets it fails.
+**Tests.** `a_killed_payout_that_another_copy_has_finished_is_not_taken_for_cut_short` and `a_row_that_only_the_sync_of_another_copy_has_seen_paid_is_not_paid_again_corrected` in `crates/thistle/tests/commands/interrupted_payouts.rs`.

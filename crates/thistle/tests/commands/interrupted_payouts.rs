@@ -8,10 +8,12 @@ use thistle_embed::{Error, Handle, Pay};
 use thistle_money::Amount;
 
 use crate::holder::Scene;
+use crate::old_files::copy;
 use crate::support::{Folder, TOKEN};
 
 /// Far more than a payout of one batch makes.
 const MAX_SYNCS: u64 = 40;
+const EVERY_SYNC: u64 = 0;
 
 pub fn build_shim(folder: &Folder) {
     folder.write("shim.c", include_str!("signal_at_sync.c"));
@@ -39,12 +41,17 @@ fn interrupt(folder: &Folder, arguments: &str, signal: Signal, sync: u64) -> Opt
     command.env("LD_PRELOAD", folder.path("shim.so")).stdout(Stdio::null());
     command.env("SIGNAL", signal.as_raw().to_string()).env("AT_SYNC", sync.to_string());
     let mut child = command.spawn().unwrap();
-    let options = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
-    if waitid(WaitId::Pid(Pid::from_child(&child)), options).unwrap().unwrap().exited() {
+    if !is_hit(&child) {
         assert!(child.wait().unwrap().success());
         return None;
     }
     Some(child)
+}
+
+/// Waits until it is stopped or killed, or else has ended.
+fn is_hit(child: &Child) -> bool {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
+    !waitid(WaitId::Pid(Pid::from_child(child)), options).unwrap().unwrap().exited()
 }
 
 /// Kills a payout at each sync in turn, calls `look` with its arguments, and then finishes it.
@@ -161,31 +168,21 @@ fn a_payout_that_began_before_a_cancel_does_not_pay_the_cancelled_batch() {
     let scene = scene();
     let folder = &scene.folder;
     scene.rebuild("restore", "office", "wallet --dir alice seed-words");
-    let cancellable = |round| {
-        let owed = save(&scene, "pay.csv", round, 1);
-        let arguments = format!("pay.csv --id r{round}");
-        interrupt(folder, &arguments, Signal::KILL, round).unwrap().wait().unwrap();
-        let history = folder.run("wallet --dir alice history --csv");
-        let waiting = history.lines().filter(|line| line.contains("waiting"));
-        let id = waiting.flat_map(|line| line.split(',')).find(|it| it.starts_with("payout-"));
-        let command = format!("wallet --dir alice payout {arguments}");
-        let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
-        lock.lock().unwrap();
-        let mut late = folder.start(&command, &format!("late{round}.log"));
-        late.wait_for_line("Waiting for another command");
-        let cancel = |id| folder.output(&format!("wallet --dir office cancel {id}"));
-        let is_cancelled = id.is_some_and(|id| cancel(id).status.success());
-        let before = folder.synced_balance("bob");
-        drop(lock);
-        assert_ne!(late.end().success(), is_cancelled, "{}", late.log());
-        if is_cancelled {
-            assert_eq!(folder.synced_balance("bob"), before, "it paid after the cancel");
-            folder.run(&command);
-            assert_eq!(folder.synced_balance("bob"), before + owed);
-        }
-        is_cancelled
-    };
-    assert!((1..MAX_SYNCS).any(cancellable));
+    let owed = save(&scene, "pay.csv", 1, 1);
+    leave_waiting(folder, "pay.csv --id march");
+    let history = folder.json("wallet --dir alice history");
+    let id = history.as_array().unwrap().last().unwrap()["id"].as_str().unwrap();
+    let command = "wallet --dir alice payout pay.csv --id march";
+    let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
+    lock.lock().unwrap();
+    let mut late = folder.start(command, "late.log");
+    late.wait_for_line("Waiting for another command");
+    folder.run(&format!("wallet --dir office cancel {id}"));
+    drop(lock);
+    assert!(!late.end().success(), "{}", late.log());
+    assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
+    folder.run(command);
+    assert_eq!(folder.synced_balance("bob"), owed);
 }
 
 #[test]
@@ -218,13 +215,21 @@ fn a_payout_tells_of_a_waiting_send_that_it_has_had_refused() {
     assert_ne!(String::from_utf8_lossy(&told).contains("NOT PAID"), is_waiting);
 }
 
-/// Kills Alice's payout as soon as it has an order on disk. A run that finds its rows booked makes fewer
-/// syncs before that, so each round starts from the first.
+/// Kills Alice's payout at the sync that stores its order. Which one that is depends on timing, so the run is
+/// paused at each, and a copy of its folder is looked at.
 pub fn leave_waiting(folder: &Folder, arguments: &str) {
-    assert!((1..MAX_SYNCS).flat_map(|last| 1..=last).any(|sync| {
-        interrupt(folder, arguments, Signal::KILL, sync).unwrap().wait().unwrap();
-        folder.run("wallet --dir alice history").contains("waiting")
-    }));
+    let mut run = interrupt(folder, arguments, Signal::STOP, EVERY_SYNC).unwrap();
+    loop {
+        let _ = std::fs::remove_dir_all(folder.path("paused"));
+        copy(&folder.path("alice"), &folder.path("paused"));
+        if folder.run("wallet --dir paused history").contains("waiting") {
+            break;
+        }
+        kill_process(Pid::from_child(&run), Signal::CONT).unwrap();
+        assert!(is_hit(&run), "it stored no order");
+    }
+    run.kill().unwrap();
+    run.wait().unwrap();
 }
 
 /// Leaves Alice's payout "march", of 30 and 40 tokens to Bob, waiting. The office is a copy of her wallet.
@@ -243,14 +248,7 @@ fn a_row_that_only_the_sync_of_another_copy_has_seen_paid_is_not_paid_again_corr
     let folder = &scene.folder;
     save(&scene, "first.csv", 1, 1);
     leave_waiting(folder, "first.csv --id first");
-    let mut copy = Command::new("cp");
-    assert!(
-        copy.args(["-a", "alice", "office"])
-            .current_dir(folder.path(""))
-            .status()
-            .unwrap()
-            .success()
-    );
+    scene.copy("alice", "office");
     folder.run("wallet --dir office sync");
     save(&scene, "second.csv", 2, 2);
     let correction = "wallet --dir alice payout second.csv --id second --ignore-unfinished";

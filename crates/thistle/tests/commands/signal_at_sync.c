@@ -1,4 +1,4 @@
-// Preloaded into a command, this raises the signal SIGNAL as its sync number AT_SYNC begins.
+// Preloaded into a command, this raises the signal SIGNAL as its sync number AT_SYNC begins, or as each does if that is 0.
 #define _GNU_SOURCE
 #include <signal.h>
 #include <stdatomic.h>
@@ -8,7 +8,8 @@
 
 int fdatasync(int file) {
     static atomic_int count;
-    if (++count == atoi(getenv("AT_SYNC"))) {
+    int wanted = atoi(getenv("AT_SYNC"));
+    if (++count == wanted || wanted == 0) {
         raise(atoi(getenv("SIGNAL")));
     }
     return syscall(SYS_fdatasync, file);

@@ -287,3 +287,26 @@ fn a_cancel_of_another_name_spares_the_batch_that_0_2_0_left_waiting() {
     assert_eq!(folder.json("wallet --dir alice payout pay.csv --id march")["already_paid"], 1);
     assert_eq!(folder.synced_balance("bob"), 33 * TOKEN);
 }
+
+/// `payroll` has paid February, of 8 and 16 tokens, and was killed with March booked.
+#[test]
+fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
+    let (_, folder, _) = &resume("0.4.0-unfinished");
+    let statuses = |copy: &str, id: &str, option: &str| {
+        let report = folder.json(&format!("wallet --dir {copy} payout pay.csv --id {id} {option}"));
+        Vec::from_iter(report["results"].as_array().unwrap().iter().map(|it| it["status"].clone()))
+    };
+    assert_eq!(statuses("payroll", "february", "--dry-run"), ["already_paid"; 2]);
+    assert_eq!(statuses("payroll", "march", "--dry-run"), ["unknown"; 2]);
+    folder.write("words", &folder.run("wallet --dir payroll seed-words"));
+    let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
+    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    folder.refuses("wallet --dir again payout pay.csv --id slip", "paid a second time");
+    folder.refuses("wallet --dir again payout pay.csv --id april", "is unfinished");
+    folder.refuses("wallet --dir again cancel february", "too late");
+    folder.run("wallet --dir again cancel march");
+    assert_eq!(folder.synced_balance("payroll"), 76 * TOKEN, "it paid after the cancel");
+    assert_eq!(statuses("again", "march", "--timeout 60"), ["paid"; 2]);
+    assert_eq!(statuses("payroll", "march", "--timeout 60"), ["already_paid"; 2]);
+    assert_eq!(folder.synced_balance("payroll"), 52 * TOKEN);
+}

@@ -13,6 +13,7 @@ use super::rules::{self, Leave};
 use super::tests::{IGNORE, NETWORK, rows};
 use crate::books::{Books, IdState};
 use crate::keyring::Keyring;
+use crate::migrate::OldDoubts;
 use crate::order::{Life, Refusal};
 use crate::payment::Order;
 
@@ -209,6 +210,29 @@ fn a_late_row_does_not_make_a_payout_of_0_2_0_younger() {
     import(books, 2, &OldPage::Bookings(vec![february]));
     let refusal = draft(books, "2027-03", &[(1, 11)], Leave::default());
     assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
+}
+
+/// An earlier release booked "bonus" at place 5 and was killed. It paid the same address at `place`, with no
+/// booking that can be read.
+fn rerun_beside_a_gap(place: u64) -> Result<(), Objection> {
+    let books = &mut books();
+    import(books, 5, &OldPage::Bookings(vec![first_batch("bonus", &[(1, 5)]).0]));
+    import_paid(books, place, &first_batch("rent", &[(1, 10)]).1);
+    let doubts = OldDoubts { unread: 1, gaps: 1, ..OldDoubts::default() };
+    let (rows, past) =
+        (rows(&[(1, 5)]), Past::beside(&doubts, books, NETWORK, Some("bonus")).unwrap());
+    let file = File::new(&rows, Some("bonus"));
+    rules::check(&file, &Plan::new(&file, &past), &past, Leave::default()).map(drop)
+}
+
+#[test]
+fn the_first_killed_payout_since_0_2_0_is_finished_beside_an_unread_place() {
+    assert_eq!(rerun_beside_a_gap(2), Ok(()));
+}
+
+#[test]
+fn a_row_that_0_3_0_took_over_is_not_paid_beside_a_hidden_correction() {
+    assert!(matches!(rerun_beside_a_gap(7), Err(Objection::Repeats { .. })));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::months::Month;
 use super::register::{IN_THE_LOG, Knowledge};
 use super::rows::{Booking, Name};
 use crate::books::Books;
+use crate::migrate::OldDoubts;
 
 /// All earlier payouts.
 #[derive(Default)]
@@ -43,7 +44,15 @@ pub struct Past {
 impl Past {
     /// `id` is the one given now, by which payouts of 0.2.0 may be recognised.
     pub fn load(books: &Books, network: NetworkId, id: Option<&str>) -> Result<Past, StoreError> {
-        let doubts = books.old_doubts()?;
+        Past::beside(&books.old_doubts()?, books, network, id)
+    }
+
+    pub fn beside(
+        doubts: &OldDoubts,
+        books: &Books,
+        network: NetworkId,
+        id: Option<&str>,
+    ) -> Result<Past, StoreError> {
         let mut past = Past { gaps: doubts.gaps, lost_plans: doubts.lost_plans, ..Past::default() };
         past.has_doubts = doubts.are_any();
         let months = id.and_then(Month::of).map(|it| [it.before(), it.rest_of_cycle()].concat());

@@ -518,15 +518,6 @@ fn no_option_books_a_row_beside_a_payment_whose_plan_is_lost() {
 }
 
 #[test]
-fn the_first_killed_payout_since_0_2_0_is_finished_beside_an_unread_place() {
-    let mut treasury = Treasury::default();
-    treasury.pay_as_0_2_0("rent", &[(1, 10)], 1);
-    treasury.run("bonus", &[(1, 5)], Leave::default(), 0).unwrap();
-    treasury.add_gap();
-    assert_eq!(treasury.pay("bonus", &[(1, 5)]), 1);
-}
-
-#[test]
 fn a_killed_payout_is_finished_beside_an_unread_place_and_what_0_2_0_paid() {
     for raise in [0, 1] {
         let mut treasury = Treasury::default();
