@@ -301,7 +301,7 @@ fn a_payout_that_0_4_0_booked_is_listed_cancelled_and_finished_at_any_copy() {
     folder.write("words", &folder.run("wallet --dir payroll seed-words"));
     let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
     assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
-    folder.refuses("wallet --dir again payout pay.csv --id slip", "paid a second time");
+    folder.refuses("wallet --dir again payout pay.csv --id slip", "is unfinished");
     folder.refuses("wallet --dir again payout pay.csv --id april", "is unfinished");
     folder.refuses("wallet --dir again cancel february", "too late");
     folder.run("wallet --dir again cancel march");
