@@ -22,6 +22,7 @@ mod junk;
 mod many_addresses;
 mod memos;
 mod old_ids;
+mod old_wallets;
 mod orders;
 mod other_spenders;
 mod paying;

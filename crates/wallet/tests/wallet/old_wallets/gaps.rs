@@ -1,0 +1,164 @@
+//! Old slots in a stalled cell.
+
+use thistle_client::{Holes, spare_inbox};
+use thistle_money::{Address, Amount, Coin};
+use thistle_wallet::{Payment, SendError};
+use thistle_world::Id;
+
+use super::earlier::{ALL, Earlier, addresses, attached, bytes, granted};
+use super::{ALICE, pay_one, scene, takings};
+use crate::restoring::{watch_only, watch_only_on};
+use crate::town::{Holder, Town, named, settled, value};
+
+const NODES: usize = 60;
+
+struct Scene {
+    town: Town,
+    alice: Earlier,
+    coins: [Coin; 2],
+    bob: Holder,
+}
+
+impl Scene {
+    /// The first world in which a stall at `target` spares all else that these tests use.
+    fn with_room_for(target: impl Fn(&Earlier) -> Address) -> Self {
+        let fits = |world_seed| {
+            let (town, alice, coins, bob) = scene(world_seed, NODES);
+            let lost = town.world.group(target(&alice))[..3].to_vec();
+            let own = alice.keys.view().address(town.world.network().id());
+            let mut used = Vec::from_iter((0..4).map(|place| alice.place(place)));
+            used.extend(alice.flags().map(|flag| Address::of(&flag.public())));
+            used.extend(coins.iter().map(|coin| coin.input.key.address()));
+            for inbox in [own.inbox_key(), bob.wallet.address().inbox_key()] {
+                used.extend([inbox, spare_inbox(&inbox).1].each_ref().map(Address::of));
+            }
+            used.extend(bob.wallet.coins().unwrap().iter().map(|coin| coin.key.address()));
+            used.retain(|it| *it != target(&alice));
+            let is_hit =
+                |it: &Address| lost.iter().all(|node| town.world.group(*it).contains(node));
+            (!used.iter().any(is_hit)).then_some(Self { town, alice, coins, bob })
+        };
+        (1..).find_map(fits).unwrap()
+    }
+
+    /// The second of three pages has a coin, an address and a value.
+    fn with_three_pages() -> Self {
+        let mut scene = Self::with_room_for(|alice| alice.place(1));
+        let Self { town, alice, coins, .. } = &mut scene;
+        alice.page(town, 0, &[granted(&coins[0], "invoice:a")], ALL);
+        alice.page(town, 1, &[granted(&coins[1], ""), addresses(1), attached("a", 1)], ALL);
+        alice.page(town, 2, &[attached("b", 2)], ALL);
+        scene
+    }
+
+    fn hide_place(&mut self, place: u64) -> (Vec<Id>, Holes) {
+        self.town.make_hole(self.alice.place(place))
+    }
+}
+
+#[test]
+fn a_wallet_with_a_gap_pays_and_receives_and_is_complete_only_once_that_is_read() {
+    let mut scene = Scene::with_three_pages();
+    let given = scene.alice.keys.view().receiver(1).address(scene.town.world.network().id());
+    let (lost, _) = scene.hide_place(1);
+    let Scene { town, bob, .. } = &mut scene;
+    town.send(bob, Payment::to(given, Amount(5))).unwrap();
+    let copy = town.restore(ALICE);
+    let balance = copy.wallet.balance();
+    assert_eq!(
+        (balance.spendable.0, balance.complete, balance.has_stalled_records),
+        (605, false, true)
+    );
+    assert_eq!((value(&copy, "a"), value(&copy, "b")), (None, Some(2)));
+    let lines = ["invoice:a", "invoice:new"].map(|name| copy.wallet.old_lines(name).unwrap());
+    assert_eq!(lines, [None, Some(Vec::new())]);
+    pay_one(town, &copy, bob);
+    assert_ne!(town.ask(&copy, async |it| it.fresh_address().await).unwrap(), given);
+
+    town.reopen(&lost);
+    town.drain(&copy, 1004);
+    assert_eq!((value(&copy, "a"), copy.wallet.old_gaps()), (Some(1), Ok(0)));
+}
+
+#[test]
+fn no_new_address_is_one_that_a_gap_may_have_given_out() {
+    let mut scene = Scene::with_three_pages();
+    scene.hide_place(1);
+    let copy = scene.town.restore(ALICE);
+    for number in [2, 3] {
+        let fresh = scene.town.ask(&copy, async |it| it.fresh_address().await).unwrap();
+        assert_eq!(copy.wallet.address_at(number), Ok(Some(fresh)));
+    }
+}
+
+#[test]
+fn a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy() {
+    let mut scene = Scene::with_three_pages();
+    scene.hide_place(1);
+    let Scene { town, alice, coins, .. } = &mut scene;
+    let values = [("a", 1), ("b", 2)];
+    let early = town.restore(ALICE);
+    // A watcher of 0.3.0 also kept values that had lost, so only that one cannot go by its store.
+    let watchers =
+        [1, 2].map(|format| watch_only_on(town, ALICE, alice.store(format, 3, coins, &values)));
+    watchers.iter().for_each(|watcher| _ = town.sync(watcher));
+    assert_eq!(watchers.each_ref().map(|it| it.wallet.balance().complete), [false, true]);
+    assert_eq!(watchers.each_ref().map(|it| value(it, "a")), [None, Some(1)]);
+
+    let upgraded = town.open(ALICE, alice.store(1, 3, coins, &values));
+    let later = [town.seed_only(ALICE), watch_only(town, ALICE)];
+    for copy in [&upgraded, &early].into_iter().chain(&later).chain(&watchers) {
+        town.sync(copy);
+        assert_eq!((copy.wallet.balance(), value(copy, "a")), (settled(1000), Some(1)));
+        assert_eq!(copy.history().len(), 2);
+    }
+}
+
+#[test]
+fn a_watcher_of_the_first_format_with_no_values_needs_no_page_again() {
+    let mut scene = Scene::with_room_for(|alice| alice.place(0));
+    let Scene { town, alice, coins, .. } = &mut scene;
+    alice.page(town, 0, &[granted(&coins[0], "")], ALL);
+    town.make_hole(alice.place(0));
+    let watcher = watch_only_on(town, ALICE, alice.store(1, 1, &coins[..1], &[]));
+    town.sync(&watcher);
+    assert_eq!(watcher.wallet.balance(), settled(600));
+}
+
+#[test]
+fn a_closed_place_is_no_gap_unless_a_flag_says_that_a_page_went_there() {
+    for has_page in [false, true] {
+        let mut scene = Scene::with_room_for(|alice| alice.place(1));
+        let Scene { town, alice, coins, .. } = &mut scene;
+        alice.page(town, 0, &[granted(&coins[0], ""), bytes(&(10_u8, 1_u64))], ALL);
+        if has_page {
+            alice.prepare(town, alice.flags()[0].clone(), 1);
+            alice.page(town, 1, &[granted(&coins[1], "")], ALL);
+        }
+        town.make_hole(alice.place(1));
+        assert_eq!(town.restore(ALICE).wallet.balance().complete, !has_page);
+    }
+}
+
+#[test]
+fn a_stalled_slot_of_an_id_is_never_taken_for_empty_and_freezes_only_its_intents_coin() {
+    let id_slot = |alice: &Earlier| Address::of(&alice.id_slot("rent").public());
+    let Scene { mut town, alice, coins, bob } = Scene::with_room_for(id_slot);
+    alice.page(&mut town, 0, &[granted(&coins[0], ""), granted(&coins[1], "")], ALL);
+    alice.propose(
+        &mut town,
+        &alice.intent(&coins[..1], "rent", bob.wallet.address(), 30),
+        &[ALL; 2],
+    );
+    let (lost, _) = town.make_hole(id_slot(&alice));
+    let copy = town.restore(ALICE);
+    let balance = copy.wallet.balance();
+    assert_eq!((balance.spendable.0, balance.frozen.0, balance.complete), (400, 600, false));
+    assert_eq!(town.send(&copy, named("rent", &bob, 30)), Err(SendError::IdStalled));
+    pay_one(&mut town, &copy, &bob);
+    assert!(takings(&mut town, &bob).is_empty());
+
+    town.reopen(&lost);
+    town.drain(&copy, 969);
+    assert_eq!(takings(&mut town, &bob), ["rent"]);
+}
