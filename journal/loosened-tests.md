@@ -27,7 +27,7 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | The checker's `finality`, of which a part became `denial` | Stricter. Of 88 forms of a proof's answer the old rule flags 10, and the new ones flag all of those. |
 | `a_flagged_page_that_does_not_answer…`, which lost its guard | As strict. It fails if a reading passes over a silent page. |
 | `terms_that_a_rebuilt_store_offers_again…`, `a_deposit_follows_its_terms…` and `a_store_that_is_rebuilt_beside_hidden_terms…`, whose events came only after the stall | Restored by [the fix](bugs/empty-place-stops-events.md). They come during it. |
-| `a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it` and `a_part_that_came_before_the_hidden_page_counts_toward_the_cover`, which now wait for a summary | Looser, and [they must be](bugs/empty-place-stops-events.md#what-is-open): the copy sees the same if the hidden page has completed the invoice. Their fixer (a model) gave this verdict. |
+| `a_copy_that_lacks_a_page_chronicles_an_invoice_as_soon_as_its_parts_cover_it` and `a_part_that_came_before_the_hidden_page_counts_toward_the_cover`, which now wait for a summary | Looser, and [they must be](bugs/empty-place-stops-events.md#what-040-left-open): the copy sees the same if the hidden page has completed the invoice. Their fixer (a model) gave this verdict. |
 | The other tests that lost lines | As strict (read). They went with tips, guards or the guess `may_have_narrowed`, follow a renamed type or version, or moved. `late_children.rs` and the script `late-child` ask what the tests of parked and borrowed vouches did. |
 
 ## Changed in earlier releases
@@ -64,7 +64,7 @@ A second reviewer (a model) then checked the doubtful ones by experiment, mostly
 | It said | Verdict |
 |---|---|
 | A partition sets off no evictions | Not kept, and it cannot be beside quick eviction. To its jurors, a node that is cut off is one that has died. The script `forced-out` evicts nodes by cuts alone. |
-| Beside a hidden page, an invoice that is made and then paid in full waits for no time, and deposits wait only for the invoice | Kept if the page has a summary without a payment to it. Otherwise [it cannot be](bugs/empty-place-stops-events.md#what-is-open), beside events that are the same on all copies. |
+| Beside a hidden page, an invoice that is made and then paid in full waits for no time, and deposits wait only for the invoice | Kept if the page has a summary without a payment to it. Otherwise [it cannot be](bugs/empty-place-stops-events.md#what-040-left-open), beside events that are the same on all copies. |
 | A backup cannot bring a retired seat back | Restored for every backup from before `retire`, and for an empty disk: `a_backup_from_before_a_retirement_stays_out_of_a_fleet_below_one_group`. Only a disk that was retiring fills a short fleet. |
 | Once the network is whole, no answer is 503 | Not kept. In 5 virtual fleets of 30, a client's reads in a listed cell failed until 3.1 s after its members returned, which was up to 1.3 s after they had sealed. The checker's 20 s are those of 0.3.0. |
 

@@ -1,5 +1,7 @@
 # One busy copy kept the other out of the archive
 
+Fixed in 0.5.0: in [one log](../events-without-an-order.md), each turn goes to the copy that has waited longest. At a shop the test is `no_copy_is_kept_from_billing_by_others_that_never_rest`. The rest is the account of 0.4.0.
+
 **Found by.** An independent tester (a model) of shops.
 
 **How it showed.** While one copy paid 12 times a second, the other could make no invoice, was never `complete`, and archived none of its payments.

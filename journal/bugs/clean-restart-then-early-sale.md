@@ -1,6 +1,6 @@
 # After a clean restart, a sale at a stall's onset stops all of a shop's events
 
-Open. It is one more trigger of [the empty place that stops events](empty-place-stops-events.md). The events come when the cell reopens.
+Fixed in 0.5.0, with [the empty place that stops events](empty-place-stops-events.md), of which it was one more trigger. Its test has such a sale. The rest is the account of 0.4.0.
 
 **Found by** an independent tester (a model) of that bug's fixes, on real processes.
 

@@ -1,6 +1,8 @@
 # A stalled cell with an empty place of the archive stops all of a shop's events
 
-It came with [the fix of events that differed beside a stall](overpaid-beside-a-stall.md). The cases that were found are fixed, and [others are open](#what-is-open).
+Fixed in 0.5.0: [events wait for no order](../events-without-an-order.md). The test is `beside_a_stalled_home_every_server_bills_and_tells_of_each_sale_whatever_it_has_been_through`, in `lab/thistle-lab/tests/shop/holes.rs`. The rest is the account of 0.4.0.
+
+It came with [the fix of events that differed beside a stall](overpaid-beside-a-stall.md).
 
 **Found by** an independent tester (a model) of that fix, on real processes.
 
@@ -26,7 +28,7 @@ Against wrong events: `another_copy_leaves_every_place_empty…`, `a_backup_of_a
 **Cost.** Another copy or run that follows a server writes two empty pages on average, not one, each a lasting slot and a round trip or two. A start after a kill writes three, without being asked, and a start that finds no lease writes one.
 A summary takes 4 bytes more, and 8 more for each invoice that is made.
 
-## What is open
+## What 0.4.0 left open
 
 The place is still unread, and all events wait, if no run that can answer for it has leased it:
 

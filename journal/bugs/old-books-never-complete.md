@@ -1,6 +1,9 @@
 # Old books that have a payment and lack its invoice get no event that completes it
 
-**Open.**
+Fixed in 0.5.0, as far as a server can. Such books add a `matched` event that completes the invoice, under the id of the payment's own event, so every list has one completion with one id.
+A shop that heard the main server skips it. One that heard only the standby must look at `completes_invoice` before it skips a known id: the argument below shows that no event can suit both otherwise.
+Upgraded books also log each completion that the old pages do not show. Events that 0.3.0 gave two meanings keep them. See [the decision](../events-without-an-order.md#old-invoices).
+The tests are `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice` and `a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_restored_books`. The rest is the account of 0.4.0.
 
 **Found by** an independent tester (a model) of upgrades.
 

@@ -1,6 +1,6 @@
 # A shop that is restarted early in a stall gets no invoice's event
 
-Fixed for a clean stop. **Open** after a kill.
+Fixed in 0.5.0, with [the empty place that stops events](empty-place-stops-events.md). Its test has both kinds of restart. The rest is the account of 0.4.0.
 
 **Found by** an independent tester (a model) of fixes. It is one more trigger of [the empty place that stops events](empty-place-stops-events.md).
 
@@ -17,7 +17,7 @@ In two runs of the tester's script, 0 of 29 paid shops were then silent after a 
 
 **Rejected on paper.** Giving the place up as empty. The page may have been decided, and another copy may have made events of it while the server was stopped.
 
-**After a kill** the store cannot be told from a backup of a server that went on, so [no rule helps](empty-place-stops-events.md#what-is-open).
+**After a kill** the store cannot be told from a backup of a server that went on, so [no rule helps](empty-place-stops-events.md#what-040-left-open).
 
 **Tests.** `a_server_that_is_stopped_while_its_page_hangs_in_a_stall_tells_of_that_sale`, and against wrong events `a_server_closes_no_place_whose_page_another_copy_has_followed`.
 After a kill the store is that of `a_server_that_lay_dead_when_a_stall_began_tells_of_a_new_sale`, which is expected to fail.

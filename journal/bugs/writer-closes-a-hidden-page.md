@@ -1,6 +1,6 @@
 # A writer closed a place that hid a page, and a backed-up invoice got 404
 
-Fixed, but for [one case](#what-is-open).
+Fixed in 0.5.0 by [one log](../events-without-an-order.md), which has no places to close. The test is `a_standby_that_was_away_for_one_stall_denies_no_invoice_in_the_next`, in `lab/thistle-lab/tests/shop/holes.rs`. The rest is the account of 0.4.0.
 
 **Found by** an independent tester (a model) of shops, on real processes.
 
@@ -17,7 +17,7 @@ That still took [a silent flag](cut-link-closes-a-hidden-page.md) as unraised, w
 
 **Cost.** Such a page takes a round trip more. A copy that is restored beside a stalled flag leaves each stalled place unread, so [its events wait](empty-place-stops-events.md) from the first one on. The wallet's store has one more value.
 
-## What is open
+## What 0.4.0 left open
 
 Any other store takes a stalled flag as unraised. It is wrong if it did not run during the first stall, as a standby or a backup, and that flag is the only one that the other copy could raise.
 `neither_does_one_that_was_away_while_that_flag_was_raised` is expected to fail.

@@ -18,7 +18,7 @@ struct Till {
 impl Till {
     fn serve(folder: &Folder, name: &str) -> Self {
         let line = format!("--supervised wallet --dir {name} serve --listen 127.0.0.1:0");
-        let mut server = Process::start(folder.command(&line), folder.path(&format!("{name}.log")));
+        let mut server = Process::start(folder.command(&line), folder.path(format!("{name}.log")));
         server.wait_for_line("Tokens:");
         let log = server.log();
         let address = log.lines().find_map(|line| line.strip_prefix("Serving on http://"));

@@ -1,10 +1,13 @@
 //! Every copy of a shop, and every rebuild of its books, gives the same events.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use serde_json::{Value, json};
 use thistle_bench::{Api, Served};
+use thistle_money::Amount;
+use thistle_wallet::Payment;
 
 use crate::market::{Market, address, copy_folder};
 
@@ -150,6 +153,84 @@ fn a_store_that_comes_back_from_a_backup_behind_its_books_loses_no_event() {
     market.await_balance(&market.shop, 7);
     let amounts = market.events(&market.shop.full, 3).into_iter().map(|mut it| it["amount"].take());
     assert_eq!(Value::from_iter(amounts), json!([1, 2, 4]));
+}
+
+#[test]
+fn no_copy_is_kept_from_billing_by_others_that_never_rest() {
+    let market = Market::open(None);
+    let (to, is_over) = (address(&market.shop), AtomicBool::new(false));
+    market.pay("logs the coin", &to, 1, "");
+    let others = ["second", "third", "billing"].map(|name| market.restore(0, name));
+    let paid = [0; 3].map(AtomicU64::new);
+    thread::scope(|scope| {
+        let payers = [&market.customer, &others[0], &others[1]].into_iter().zip(&paid);
+        for (copy, (payer, count)) in payers.enumerate() {
+            let (api, to, is_over) = (&payer.full, &to, &is_over);
+            scope.spawn(move || {
+                while !is_over.load(Ordering::Relaxed) {
+                    let id = format!("{copy} {}", count.load(Ordering::Relaxed));
+                    let status =
+                        api.call("/v1/payments", Some(&json!({ "id": id, "to": to, "amount": 1 })));
+                    count.fetch_add(
+                        u64::from(status.is_ok_and(|it| it.0 == 200)),
+                        Ordering::Relaxed,
+                    );
+                }
+            });
+        }
+        // A panic must not leave the payers running.
+        let billing = scope.spawn(|| {
+            for number in 0..3 {
+                let before = paid.each_ref().map(|it| it.load(Ordering::Relaxed));
+                market.wait_until("each of the others has paid again", || {
+                    paid.iter()
+                        .zip(before)
+                        .all(|(now, before)| now.load(Ordering::Relaxed) > before)
+                });
+                bill(&others[2].full, &number.to_string(), 5);
+            }
+        });
+        let billed = billing.join();
+        is_over.store(true, Ordering::Relaxed);
+        billed.expect("it was kept out");
+    });
+}
+
+#[test]
+fn steady_trade_on_many_coins_leaves_a_balance_complete_and_a_restore_whole() {
+    const COINS: u64 = 3000;
+    let market = Market::open(None);
+    let to = address(&market.shop);
+    market.pay("logs the coin", &address(&market.customer), 1, "");
+    let recipient = Payment::to(to.as_str().unwrap().parse().unwrap(), Amount(1)).recipients;
+    market.run_copy(0, async |wallet| {
+        wallet.sync().await.unwrap();
+        for _ in 0..COINS / 1000 {
+            wallet
+                .send(Payment { id: None, recipients: vec![recipient[0].clone(); 1000] })
+                .await
+                .unwrap();
+        }
+    });
+    market.await_balance(&market.shop, COINS);
+    let total = |balance: &Value| {
+        ["spendable", "pending"].map(|it| balance[it].as_u64().unwrap()).iter().sum::<u64>()
+    };
+    let mut complete = 0;
+    for sold in 1..=10 {
+        market.pay(&sold.to_string(), &to, 1, "");
+        let balance = market.shop.full.get("/v1/balance").unwrap();
+        assert!(balance["complete"] == false || total(&balance) == COINS + sold, "{balance}");
+        complete += u32::from(balance["complete"] == true);
+    }
+    // A busy machine may miss the patience now and then.
+    assert!(complete > 5, "only {complete} of 10 balances are complete");
+    let balance = market.run_copy(1, async |wallet| {
+        wallet.sync().await.unwrap();
+        assert!(!wallet.is_restoring());
+        wallet.balance()
+    });
+    assert_eq!(balance.spendable.0 + balance.pending.0, COINS + 10);
 }
 
 #[test]

@@ -216,3 +216,23 @@ fn with_two_homes_stalled_a_server_tells_of_sales_and_says_that_all_else_is_unkn
     assert_fails(&shop.full, &proof, None, 404, "no payment");
     assert_eq!(completions(&market, &market.restore(wallet, "restored"), 1), told);
 }
+
+#[test]
+fn beside_a_stalled_inbox_a_server_still_knows_which_invoices_and_proofs_it_has() {
+    let market = Market::with_nodes(30, None);
+    let scene = (2..=u8::MAX).find_map(|wallet| {
+        let lost = three_at(&market, inboxes(&market, wallet)[0]);
+        (count_stalled(&market, &homes(&market, wallet), &lost) == 0).then_some((wallet, lost))
+    });
+    let (wallet, lost) = scene.unwrap();
+    market.fleet.strike(FaultKind::Kill, &lost).unwrap();
+    let shop = market.restore(wallet, "shop");
+    market.wait_until("the hole is listed", || {
+        shop.full.get("/v1/balance").unwrap()["has_stalled_records"] == true
+    });
+    bill(&shop, "new");
+    assert_eq!(shop.full.get("/v1/invoices/new").unwrap()["status"], "unknown");
+    assert_fails(&shop.full, "/v1/invoices/never", None, 404, "no invoice");
+    let proof = format!("/v1/proofs/{}", SecretKey::from_seed(&[1; 32]).public());
+    assert_fails(&shop.full, &proof, None, 404, "no payment");
+}

@@ -3,12 +3,8 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use thistle_bench::Served;
-use thistle_embed::local::unix_ms;
-use thistle_fleet::Side;
 use thistle_money::Amount;
-use thistle_store::MemoryStore;
-use thistle_wallet::{Clock, Config, Payment, Receipt, Wallet};
+use thistle_wallet::{Payment, Receipt};
 
 use crate::market::{Market, address};
 
@@ -20,16 +16,11 @@ fn pay_and_vanish() -> (Market, Receipt) {
     market.await_balance(&market.shop, 20);
     let mut receipt = None;
     market.reopen_shop(None, |market| {
-        let (mut driver, mut host) = market.fleet.connect(Side::Main).unwrap();
-        let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
-        let disk = Box::new(MemoryStore::new());
-        let wallet = Wallet::open(host.client(), disk, &Served::seed(1), config).unwrap();
-        let pay = async {
+        receipt = Some(market.run_copy(1, async |wallet| {
             wallet.sync().await.unwrap();
-            wallet.send(Payment { id: Some("w".into()), ..Payment::to(to, Amount(7)) }).await
-        };
-        receipt = Some(driver.block_on(&mut host, pay).unwrap().unwrap());
-        wallet.close();
+            let payment = Payment { id: Some("w".into()), ..Payment::to(to, Amount(7)) };
+            wallet.send(payment).await.unwrap()
+        }));
     });
     market.await_balance(&market.shop, 13);
     (market, receipt.unwrap())

@@ -7,9 +7,12 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use thistle_bench::{Api, Served};
-use thistle_fleet::{Fleet, Plan};
+use thistle_embed::local::unix_ms;
+use thistle_fleet::{Fleet, Plan, Side};
 use thistle_history::FaultKind;
 use thistle_money::Amount;
+use thistle_store::MemoryStore;
+use thistle_wallet::{Clock, Config, Wallet};
 
 pub const LIMIT: Duration = Duration::from_secs(120);
 
@@ -61,6 +64,17 @@ impl Market {
         let folder = self.folder.path().join(name);
         std::fs::create_dir_all(folder.join("shop")).unwrap();
         Served::start(&self.fleet, wallet, &folder, None).unwrap()
+    }
+
+    /// Runs `work` in a copy of a wallet that has only its seed, and that is then gone with its disk.
+    pub fn run_copy<T>(&self, wallet: u8, work: impl AsyncFnOnce(&Wallet) -> T) -> T {
+        let (mut driver, mut host) = self.fleet.connect(Side::Main).unwrap();
+        let config = Config { clock: Clock::Wall(unix_ms), restoring: true, ..Config::default() };
+        let (disk, seed) = (Box::new(MemoryStore::new()), Served::seed(wallet));
+        let wallet = Wallet::open(host.client(), disk, &seed, config).unwrap();
+        let result = driver.block_on(&mut host, work(&wallet)).unwrap();
+        wallet.close();
+        result
     }
 
     /// Does something to three of the seven nodes, which is one too many for a quorum.
