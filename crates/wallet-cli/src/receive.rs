@@ -103,11 +103,8 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
     batches.tell_unpaid(session, |_| true)?;
     format.print(&value, text)?;
     tell_unpaid(session, &earlier)?;
-    ensure!(
-        synced?.unfinished == 0,
-        "part of the network did not answer, so some coins or payments are unfinished. \
-         Nothing is lost, and the rest can be spent; run `sync` again later"
-    );
+    let unfinished = synced?.unfinished;
+    // Such a payment is unfinished too, but to sync again will not help it.
     if let Some(order) = session.wallet.orders()?.iter().find(|it| it.waiting == Waiting::Stalled) {
         bail!(
             "the payment with the id {:?} is not finished, and waits for a stalled cell. It goes on \
@@ -115,6 +112,11 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
             order.id
         );
     }
+    ensure!(
+        unfinished == 0,
+        "part of the network did not answer, so some coins or payments are unfinished. \
+         Nothing is lost, and the rest can be spent; run `sync` again later"
+    );
     ensure!(!balance.has_stalled_records, report::STALLED_RECORDS);
     ensure!(
         balance.complete,
