@@ -10,6 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from copies import runs as copies
 from history.check import check
 from history.events import History, HistoryError
 from lab import runs
@@ -17,6 +18,7 @@ from user import drive
 from verdict import Verdict
 
 EXAMPLES_PER_RULE = 3
+Job = runs.Run | drive.Session | copies.Story
 
 
 def report(name: str, verdict: Verdict) -> bool:
@@ -28,11 +30,13 @@ def report(name: str, verdict: Verdict) -> bool:
     return not verdict.violations
 
 
-def play(job: runs.Run | drive.Session, programs: Path, released: Path | None, seed: int) -> bool:
+def play(job: Job, programs: Path, released: Path | None, seed: int) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"thistle-check-{job.name}-"))
     start_s = time.monotonic()
     if isinstance(job, runs.Run):
         verdict = runs.play(job, programs / "thistle-lab", folder, seed)
+    elif isinstance(job, copies.Story):
+        verdict = copies.play(job, programs / "thistle", folder, seed)
     else:
         verdict = drive.play(job, programs / "thistle", released, folder, seed)
     verdict.counts["seconds"] = round(time.monotonic() - start_s)
@@ -64,8 +68,8 @@ def main() -> bool:
     options = parser.parse_args()
     if options.history:
         return check_file(options.history)
-    short: list[runs.Run | drive.Session] = [*drive.SHORT, *runs.SHORT]
-    every: list[runs.Run | drive.Session] = [*drive.LONG, *drive.SHORT, *runs.LONG]
+    short: list[Job] = [*drive.SHORT, *runs.SHORT]
+    every: list[Job] = [*drive.LONG, *drive.SHORT, *copies.LONG, *runs.LONG]
     released = options.released.resolve() if options.released else None
     every += [drive.UPGRADE] if released else []
     jobs = every if options.long else short

@@ -221,6 +221,12 @@ class Fleet:
             time.sleep(for_s)
         self.settle()
 
+    def cells(self) -> dict[str, set[int]]:
+        """Each cell's name, and its members."""
+        numbers = {key: number for number, key in self._keys.items()}
+        cells = (cell for number in self._nodes for cell in self._status(number)["cells"])
+        return {cell["name"]: {numbers[member["key"]] for member in cell["members"]} for cell in cells}
+
     def too_many(self) -> list[int]:
         """One member more than some group can spare."""
         self.settle()
