@@ -108,7 +108,11 @@ fn a_head_that_one_home_holds_is_open() {
     copy.log.append(entry(0, 8)).unwrap();
     world.run_for(millis(100));
     let reading = watcher.read(world);
-    assert_eq!(reading, Ok(Reading { open: vec![entry(0, 8)] }), "an open entry was folded");
+    assert_eq!(
+        reading,
+        Ok(Reading { open: vec![entry(0, 8)], is_ahead: false }),
+        "an open entry was folded"
+    );
 }
 
 #[test]
