@@ -59,5 +59,7 @@ This says what holds each of their promises now. The tests are in `crates/wallet
 | `unread_pages.rs`, `missed_pages.rs`: 21 | A stalled page makes no short balance `complete`, hides no address, repeats none, and changes no name's value | `homes.rs`, where one cell hides nothing, and two homes make everything unknown |
 | `unread_pages.rs`: 6 of the register and of names; `old_payouts.rs`: 6; `cancels.rs`: 2 | Payouts are booked once, and cancelled by name | `payouts.rs`, `src/payout`, and `stalled_payouts.rs` and `upgrade.rs` of the commands' tests |
 | `hidden_pages.rs`: 30; `chronicle.rs`: 5 | Copies agree on which payment completes an invoice, and a stall stops no event | Events need no order: `crates/serve/src/books/tests.rs` and `lab/thistle-lab/tests/shop/holes.rs`. Leases and closed places are gone |
-| `chronicle.rs`: 7 of old stores | An upgrade loses no payment or value | `upgrade.rs` of the commands' tests, on stores that the releases wrote |
+| `chronicle.rs`: 7 of old stores | An upgrade loses no payment or value | `upgrade.rs` of the commands' tests, on stores that the releases wrote, and `old_wallets/`, which also has old pages beside a stall |
+| `an_old_watch_only_store_keeps_a_value_whose_page_is_stalled` (expected to fail), `…without_values_needs_no_page_again` | An upgraded watcher is complete beside a page that it had read | `a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy`, `a_watcher_of_the_first_format_with_no_values_needs_no_page_again` |
+| `a_repeat_that_recalls_a_payment_archives_its_payee` | A repeat gives a lost plan's payee to every copy | `a_repeat_recalls_whom_a_lost_plan_paid_for_every_copy` |
 | `a_copy_knows_of_another_writer_only_while_its_pages_come` | None: the call is gone | |

@@ -8,6 +8,6 @@
 
 **Fix.** Both go through `take_format`, before any other write. The format is 4.
 
-**Test.** `every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses` in `crates/thistle/tests/commands/upgrade.rs`.
+**Test.** `every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse` in `crates/thistle/tests/commands/upgrade.rs`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The format is 2. A store of format 1 opens as it is, and takes the new number with its first write.
 
-**Test.** `every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses` in `crates/thistle/tests/commands/upgrade.rs`.
+**Test.** `every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse` in `crates/thistle/tests/commands/upgrade.rs`.
 
 **Cost.** A wallet cannot go back to an earlier release.

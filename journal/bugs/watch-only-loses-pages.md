@@ -1,6 +1,6 @@
 # The upgrade made a watch-only wallet forget pages that a stalled cell cannot give back
 
-**Open** for a store that has archived values or bookings, or a payment to an invoice that is not its own. Fixed for all others.
+Fixed.
 
 **Found by** an independent tester (a model) of upgrades.
 
@@ -10,11 +10,12 @@
 
 **An attempt that was undone.** A store with no archived value kept its pages up to its first booking. It then [skipped a payment](upgraded-watcher-skips-a-payment.md) in plain use, which is worse.
 
-**Fix.** Earlier releases took in undecided pages, but went past a place only once its page was decided. So a store with no archived value or booking has all that those pages hold. It still reads the archive again, but
-takes a stalled place that it had read as closed, and reads it when it reopens. All its payments go into the chronicle at the upgrade, so none is skipped. A payment to another's invoice needs its page's place, so a store with one gets none of this.
+**A first fix.** Earlier releases went past a place only once its page was decided. So a store with no archived value has all that those pages hold, and takes a stalled place that it had read as known.
 
-**Why no fix works for the rest.** 0.3.0 kept a name's first value at a place. So it left the same store whether a value came from the page that won, or from one that lost to a page with other terms. Only the page tells.
-To keep the value while that is stalled would bring back a false `paid`, so the answer is unknown. Nor does the store say in which order the pages have an invoice's payments, so such a server's invoice events
-[wait for the cell](overpaid-beside-a-stall.md).
+**Why the store alone can do no more.** 0.3.0 kept a name's first value at a place. So it left the same store whether a value came from the page that won, or from one that lost to a page with other terms.
+To keep the value while that page is stalled would bring back a false `paid`.
 
-**Tests.** `an_old_watch_only_store_without_values_needs_no_page_again` and `an_old_watch_only_store_chronicles_a_payment_to_anothers_invoice_only_from_its_page`. `an_old_watch_only_store_keeps_a_value_whose_page_is_stalled` is expected to fail.
+**Fix.** The page is not the only witness. The copy that wrote it has its facts, and [now logs them](../importing-old-wallets.md) when it is upgraded. The watcher reads them there, and is complete while the cell is still stalled.
+If no folder with the seed had read the page, the answer stays unknown, as for any [gap](../../docs/upgrading.md#beside-a-stalled-cell).
+
+**Tests.** `a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy` and `a_watcher_of_the_first_format_with_no_values_needs_no_page_again`.

@@ -1,13 +1,13 @@
 //! A shop that release 0.4.0 left goes on with its events, and completes each invoice once.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 
 use serde_json::{Value, json};
 
 use crate::operator::http;
 use crate::support::{Folder, Process, wait_until};
-use crate::upgrade::resume;
+use crate::upgrade::{restore, resume};
 
 struct Till {
     _server: Process,
@@ -76,9 +76,7 @@ fn old_books_keep_their_events_and_every_copy_completes_each_invoice_under_one_i
         json!([["received", "paid"], ["matched", "uncollected"], ["matched", "underpaid"]])
     );
 
-    folder.write("words", made["seed_words"].as_str().unwrap());
-    let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
-    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    restore(folder, "till", "again");
     drop(till);
     fs::remove_dir_all(folder.path("till/shop/books")).unwrap();
     for name in ["till", "again", "watcher"] {

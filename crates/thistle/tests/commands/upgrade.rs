@@ -48,6 +48,15 @@ fn resume_with(release: &str, later: Option<&str>) -> (Vec<Process>, Folder, Fil
     (nodes, folder, turn)
 }
 
+/// Restores a recorded wallet from its words, in the folder `to`.
+pub fn restore(folder: &Folder, wallet: &str, to: &str) {
+    let made = folder.read(&format!("{wallet}.json")).parse::<Value>().unwrap();
+    folder.write("words", made["seed_words"].as_str().unwrap());
+    let mut restore =
+        folder.command(&format!("wallet --dir {to} restore --network launch/network.toml"));
+    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+}
+
 fn goes_on(release: &str) {
     let (_, folder, _) = &resume(release);
     let made = |name: &str| folder.read(&format!("{name}.json")).parse::<Value>().unwrap();
@@ -62,9 +71,7 @@ fn goes_on(release: &str) {
     let rent = format!("send {bob} 30 --memo March --id rent");
 
     // The words alone lead to the archive, the id, the fresh address and its uncollected note.
-    folder.write("words", made("alice")["seed_words"].as_str().unwrap());
-    let mut restore = folder.command("wallet --dir again restore --network launch/network.toml");
-    assert!(restore.stdin(File::open(folder.path("words")).unwrap()).status().unwrap().success());
+    restore(folder, "alice", "again");
     for wallet in ["again", "alice"] {
         assert_eq!(folder.run(&format!("wallet --dir {wallet} address")).trim(), alice);
         assert_eq!(folder.json(&format!("wallet --dir {wallet} {rent}"))["repeated"], true);
@@ -104,19 +111,75 @@ fn a_network_of_0_4_0_goes_on() {
     goes_on("0.4.0");
 }
 
+/// `released/record-unfinished` says what each wallet was doing. All pay one payee, each another power of 2.
+#[test]
+fn what_0_4_0_left_under_way_ends_as_it_would_have() {
+    let (_, folder, _) = &resume("0.4.0-unfinished");
+    let payee = folder.run("wallet --dir payee address");
+    let send =
+        |wallet: &str, rest: &str| format!("wallet --dir {wallet} send {} {rest}", payee.trim());
+    assert_eq!(folder.run("wallet --dir waiting history").matches("waiting").count(), 2);
+    for (wallet, left) in
+        [("waiting", 68), ("proposed", 99), ("decided", 98), ("saved", 96), ("payroll", 52)]
+    {
+        assert_eq!(folder.synced_balance(wallet), left * TOKEN, "{wallet}");
+    }
+    assert_eq!(folder.synced_balance("payee"), 87 * TOKEN);
+    restore(folder, "waiting", "again");
+    for wallet in ["waiting", "again"] {
+        for id in ["closed", "cancelled"] {
+            folder.refuses(&send(wallet, &format!("64 --id {id}")), "can never pay");
+        }
+        assert_eq!(folder.json(&send(wallet, "32 --id waits --memo waits"))["repeated"], true);
+    }
+    folder.refuses(&send("again", "64 --id refused"), "Nothing was paid");
+    assert_eq!(folder.json("wallet --dir payroll payout pay.csv --id march")["already_paid"], 2);
+    assert_eq!(folder.synced_balance("payee"), 87 * TOKEN);
+}
+
+#[test]
+fn the_words_alone_repeat_nothing_that_0_4_0_left_under_way() {
+    let (_, folder, _) = &resume("0.4.0-unfinished");
+    let payee = folder.run("wallet --dir payee address");
+    // The first was never signed, and a restore need not see the two members that have it.
+    for (wallet, tokens) in [("proposed", 1), ("decided", 2), ("saved", 4)] {
+        let again = format!("{wallet}-again");
+        restore(folder, wallet, &again);
+        let send = format!("send {} {tokens} --id rent --memo {wallet}", payee.trim());
+        let receipt = folder.json(&format!("wallet --dir {again} {send}"));
+        assert!(wallet == "proposed" || receipt["repeated"] == true, "{wallet}");
+        for copy in [wallet, &again] {
+            assert_eq!(folder.synced_balance(copy), (100 - tokens) * TOKEN);
+        }
+    }
+    restore(folder, "payroll", "again");
+    for (month, already_paid) in [("february", 2), ("march", 0)] {
+        let told = folder.json(&format!("wallet --dir again payout pay.csv --id {month}"));
+        assert_eq!(told["already_paid"], already_paid);
+    }
+    assert_eq!(folder.synced_balance("payroll"), 52 * TOKEN);
+    assert_eq!(folder.synced_balance("payee"), 55 * TOKEN);
+}
+
 /// An earlier release refuses a number above its own, and takes rows that it cannot read for damage.
 #[test]
-fn every_store_that_this_release_writes_bears_a_format_that_0_3_0_refuses() {
+fn every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse() {
     let format = |folder: &Folder, owner: &str| {
         let store = DiskStore::open(folder.path(owner).join("store")).unwrap();
         store.load::<u32>(Table(0), b"format").unwrap()
     };
     let folder = Folder::new();
     copy(&Path::new(RELEASED).join("0.3.0"), &folder.path("old"));
+    copy(&Path::new(RELEASED).join("0.4.0/alice"), &folder.path("last"));
     let [node, wallet] = ["old/n1", "old/alice"].map(|owner| format(&folder, owner));
 
     folder.run("wallet --dir old/alice history");
     assert!(format(&folder, "old/alice") > wallet, "an opened wallet keeps the old format");
+    let wallet = format(&folder, "last");
+    folder.run("wallet --dir last history");
+    for opened in ["old/alice", "last"] {
+        assert!(format(&folder, opened) > wallet, "0.4.0 would take {opened}");
+    }
     found(&folder, 7);
     assert!(format(&folder, "n0") > node, "a founder that never ran has no format");
     assert!(format(&folder, "launch/treasury") > wallet);

@@ -115,12 +115,12 @@ impl Wallet {
         for (place, Found { content, is_decided }) in places {
             let is_proven = place < last_page && flagged.is_some_and(|flagged| flagged <= place);
             let content = match content {
-                Content::Page(items) if self.is_watch_only() && !is_decided && !is_proven => {
+                Content::Page(mut items) if self.is_watch_only() && !is_decided && !is_proven => {
                     // Its payments are true even if the log will not have it. Its values may not be.
-                    let (values, facts): (Vec<_>, _) =
-                        items.into_iter().partition(|it| matches!(it, Item::Attachment(..)));
-                    records.push(Record::Facts(facts));
-                    if values.is_empty() { Content::Empty } else { Content::Hidden }
+                    let is_gap = items.iter().any(|item| item.needs_its_place(self.view_keys()));
+                    items.retain(|item| !matches!(item, Item::Attachment(..)));
+                    records.push(Record::Facts(items));
+                    if is_gap { Content::Hidden } else { Content::Empty }
                 }
                 content => content,
             };

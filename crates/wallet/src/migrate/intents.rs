@@ -13,7 +13,7 @@ use thistle_store::StoreError;
 
 use super::record::{Reader, Record};
 use super::slots::{Intent, Lasting, Pointer, Shown, Unknown, Value};
-use crate::books::Books;
+use crate::books::{Books, Fate};
 use crate::order::Life;
 use crate::plan::{Built, Plan};
 use crate::transfer::Author;
@@ -158,6 +158,9 @@ impl Wallet {
                 books.log_intent(&built);
                 built.plan.orders.iter().try_for_each(|order| books.fold_paid_order(order))
             })?;
+        } else if certainty == Certainty::Decided {
+            // Other software may have burnt a coin since, which frees no id.
+            return self.write(|books| books.log_ids(&built));
         } else {
             return Ok(());
         }
@@ -176,7 +179,7 @@ impl Wallet {
         let built = self.build(plan)?;
         self.close_transfer(&built.id(), false)?;
         self.write(|books| {
-            if books.fate(&built.id())? != Some(crate::books::Fate::Paid) {
+            if books.fate(&built.id())? != Some(Fate::Paid) {
                 books.record_sent(&built, true)?;
             }
             for (position, order) in built.plan.orders.iter().enumerate() {

@@ -3,6 +3,7 @@
 //! The store did not note which page told it what. So it logs all that it has and the log lacks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use thistle_crypto::Hash;
 use thistle_money::{Amount, Coin, TxId};
 use thistle_store::{StoreError, StoreExt, Table};
 
@@ -92,7 +93,7 @@ impl Books {
         &mut self,
         id: Option<&str>,
         posting: &Posting,
-    ) -> Result<Option<thistle_crypto::Hash>, StoreError> {
+    ) -> Result<Option<Hash>, StoreError> {
         let Some(id) = id else { return Ok(None) };
         let Some((order, receipt)) = self.receipt(id)? else { return Ok(None) };
         if receipt.outputs == [posting.output] && receipt.origins.is_empty() {

@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_client::Inbox;
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Coin, Note, OneTimeKey, TxId};
+use thistle_money::{Coin, Note, OneTimeKey, TxId, ViewKeys};
 
 use super::invoices::Summary;
+use crate::INVOICE_PREFIX;
 use crate::history::Posting;
 use crate::log::{Arrival, Income, TightArrival, TightPlan};
 use crate::plan::Plan;
@@ -72,6 +73,12 @@ pub(crate) struct Letter {
 }
 
 impl Item {
+    /// Whether what it means depends on its page being decided: a value, an address, or an invoice's line.
+    pub fn needs_its_place(&self, view: &ViewKeys) -> bool {
+        matches!(self, Self::Attachment(..) | Self::PlacedAddress)
+            || self.income().is_some_and(|it| it.arrival(view).memo.starts_with(INVOICE_PREFIX))
+    }
+
     pub fn income(&self) -> Option<Income> {
         Some(match self {
             Self::Settled(arrival) => Income::Loose(arrival.clone()),

@@ -245,16 +245,11 @@ impl Wallet {
         paid.retain(|output| change.iter().all(|coin| coin.input.key != output.key));
         let has_plan = self.0.transfers.get(&id).is_some();
         self.write(|books| {
-            if reader == Reader::Fold {
-                if books.is_coin_used(&inputs[0].key)? {
-                    return Ok(());
-                }
+            // What follows is true even if the log has the coin already, since the spends show it.
+            if reader == Reader::Fold && !books.is_coin_used(&inputs[0].key)? {
                 inputs.iter().for_each(|input| books.log_use(&input.key));
-                books.store.save(
-                    KNOWN,
-                    &id.0.0,
-                    &Known { is_saved: !is_burnt, ..books.known(&id)? },
-                );
+                let known = Known { is_saved: !is_burnt, ..books.known(&id)? };
+                books.store.save(KNOWN, &id.0.0, &known);
                 if is_burnt {
                     books.log_burn(&id);
                 } else if !paid.is_empty() {
