@@ -13,7 +13,7 @@ use crate::payment::{Line, Order};
 const VERSION: Table = Table(80);
 /// [`Date`] to [`Booking`].
 const BOOKINGS: Table = Table(81);
-/// A booked id to its payout's [`Name`], and the place of its booking.
+/// A booked id to where it is [`Filed`].
 const BATCHES: Table = Table(82);
 /// An `--id`, or any id that was cancelled by name, to its [`Standing`].
 const NAMES: Table = Table(83);
@@ -69,6 +69,9 @@ pub(super) enum OldPage {
 
 /// The place of an earlier release's page, or [`IN_THE_LOG`], and then the order of folding.
 pub(super) type Date = (u64, u64);
+
+/// A batch's payout, and the place of its booking.
+type Filed = (Name, u64);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Standing {
@@ -267,18 +270,17 @@ impl Books {
     }
 
     pub fn payout_of(&self, id: &str) -> Result<Option<Name>, StoreError> {
-        Ok(self.store.load::<(Name, u64)>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
+        Ok(self.store.load::<Filed>(BATCHES, id.as_bytes())?.map(|(payout, _)| payout))
     }
 
     /// The payout that has booked some batch of this file.
     pub(super) fn payout_of_file(&self, digest: Digest) -> Result<Option<Name>, StoreError> {
-        let first = self.range::<(Name, u64)>(BATCHES, digest.batch_id(0).as_bytes(), 1)?.pop();
+        let first = self.range::<Filed>(BATCHES, digest.batch_id(0).as_bytes(), 1)?.pop();
         let is_its = |id: &[u8]| str::from_utf8(id).ok().and_then(Digest::in_id) == Some(digest);
         Ok(first.filter(|(id, _)| is_its(id)).map(|(_, (payout, _))| payout))
     }
 
-    /// Each with its payout, and the place of its booking.
-    pub(super) fn booked_ids(&self) -> Result<Vec<(String, (Name, u64))>, StoreError> {
+    pub(super) fn booked_ids(&self) -> Result<Vec<(String, Filed)>, StoreError> {
         Ok(self.range(BATCHES, &[], usize::MAX)?.into_iter().map(with_text_key).collect())
     }
 
