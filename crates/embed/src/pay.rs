@@ -128,14 +128,13 @@ impl Handle {
             let Some(found) = client.timeout(patience, wallet.cancel_by_name(&id)).await else {
                 return Err(unfinished(&wallet, &id).await?);
             };
-            let answer = match found.map_err(unstopped)? {
-                Cancelled::Unpaid { .. } => return Ok(false),
-                Cancelled::MayMissBatches => return Err(unstopped(WalletError::UnreadPages)),
-                Cancelled::MayBeOldPayout => return Err(Error::MayBeOldPayout),
+            match found.map_err(unstopped)? {
+                Cancelled::Unpaid { .. } => Ok(false),
                 Cancelled::Paid => Ok(true),
+                Cancelled::MayMissBatches => Err(unstopped(WalletError::UnreadPages)),
+                Cancelled::MayBeOldPayout => Err(Error::MayBeOldPayout),
                 Cancelled::PayoutPaid { paid, batches } => Err(Error::PayoutPaid { paid, batches }),
-            };
-            answer
+            }
         })
     }
 
