@@ -30,6 +30,8 @@ Beside a gap in an earlier release's archive nothing new is booked, where `--aga
 
 - 8,000 random interleavings of runs and cancels go over the real fold, with every booking repeated (`races.rs`).
 - Three copies run payouts, takeovers and cancels on simulated nodes, with 3% loss, kills and old backups. CI runs 8 seeds. `PAYOUT_SEEDS=0..150` also passed.
+- 40,000 rows on `devnet --nodes 12`, on 32 idle cores, four runs each in turn: 4.07 to 4.45 s in 0.4.0 (median 4.28), and 4.33 to 4.41 s here (median 4.40). A repeat takes 0.35 and 0.33 s.
+  Checking the plan again after its booking takes about 0.05 s of that, and stays: it is how a run learns that its entry has counted.
 
 The testers' scripts for payouts pass, but for two. `late-row-blocks-next-month` fails as it did in 0.4.0: the manual asks for `--again` there.
 `takeover-taken-back-pays-twice` fails in its set-up. It kills a run one sync later each time, and steps over the one between a booking and its intent, since a run that finds its work half done now makes fewer.

@@ -108,7 +108,7 @@ impl<'s> Printer<'s> {
         if rehearsal.is_covered && rehearsal.obstacle.is_none() {
             return self.print(&report, &report.results, summary);
         }
-        Ok(self.format.print(&report, self.listing(&report.results)? + &summary)?)
+        self.format.print(&report, self.listing(&report.results)? + &summary)
     }
 
     /// Reports which rows are final.

@@ -197,7 +197,9 @@ impl<'a> Payout<'a> {
             // Someone may have used the id for another payment.
             let ours = || Order::new(&batch.payment(), self.wallet.0.keys.network).ok();
             let is_ours = |digest: &Hash| {
-                !batch.is_whole() || ours().is_some_and(|it| it.digest() == *digest)
+                is_new(batch)
+                    || !batch.is_whole()
+                    || ours().is_some_and(|it| it.digest() == *digest)
             };
             let keys = saved.filter(|(digest, _)| is_ours(digest)).map(|(_, keys)| keys);
             let first = results.rows.len();
