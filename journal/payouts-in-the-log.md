@@ -40,17 +40,16 @@ The project's own `leave_waiting` had the same flaw, and now pauses the run at e
 
 ## Tests that were replaced
 
-Those of a healthy network moved to `crates/wallet/src/payout` unchanged.
+Those of a healthy network moved to `crates/wallet/src/payout` unchanged. Those that need a real hidden page are in `old_wallets/payouts.rs`.
 
 | Old | New |
 |---|---|
-| Of hidden bookings, names, dates and late rows, in the command's `tests.rs`: each with `hidden`, `unread` or `may_lack`/`may_hide` in its name, and `a_readable_late_row_…`, `again_…` | `no_option_books_a_row_beside_a_gap`, which refuses all that they refused, and `a_page_that_is_read_late_keeps_its_place`. Four that still apply keep their names |
+| Of hidden bookings, names, dates and late rows, in the command's `tests.rs`: each with `hidden`, `unread` or `may_lack`/`may_hide` in its name, and `a_readable_late_row_…`, `again_…` | `no_option_books_a_row_beside_a_gap`, which refuses all that they refused, and `a_page_that_is_read_late_keeps_its_place`. Those that still apply keep their names |
 | `amounts_that_an_unknown_copy_paid_…` | `no_option_books_a_row_beside_a_payment_whose_plan_is_lost` |
 | `the_marker_alone_shows_…`, `a_marked_file_is_finished_only_…` | `no_row_is_skipped_of_a_file_that_0_2_0_may_have_begun`, and the tests of 0.2.0's payout in `upgrade.rs`, which read no marker |
 | `of_two_bookings_of_one_id_the_one_that_was_paid_counts` | None. The first booking of an id holds, and rows that differ from what the id paid are `unknown` |
 | `a_page_of_the_register_keeps_its_encoding` | `entries_and_old_pages_keep_their_encodings` |
 | The wallet's tests of the register and of names' slots | `of_two_bookings_that_saw_the_same_past_only_the_first_counts`, `a_takeover_closes_and_books_together_or_does_neither`, `a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid` |
-| `a_cancel_stops_a_payout_whose_booking_was_hidden_once_its_cell_reopens` | `a_cancel_stops_what_an_earlier_release_booked_in_a_gap_once_that_is_read` |
 | `old_payouts.rs` | Paid batches: the two tests of payouts with no booking in the wallet's `payouts.rs`. Waiting ones: the three cancels of 0.2.0's payout in `upgrade.rs` |
 | `a_takeover_counts_a_stalled_batch_as_paid_and_does_not_wait_for_it` | `a_takeover_counts_a_silent_batch_as_paid_and_closes_it`, `a_takeover_ends_a_batch_that_waits_for_a_stalled_cell_and_does_not_wait_for_it` |
 | `a_cancel_does_not_claim_to_have_stopped_…`, `a_cancel_does_not_take_a_hidden_payout_…` | `beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver`, `a_stalled_home_hides_no_booking_from_a_cancel_or_a_takeover` |

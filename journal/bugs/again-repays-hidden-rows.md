@@ -52,5 +52,6 @@ No fix was tried. A second look at the claim would come after the booking, which
 Beside an unread page of an earlier release no row is booked, whatever `--again` and `--ignore-unfinished` say. That is the refusal of all payouts which the last section found to be the only safe one.
 It can now be afforded, since only pages from before the upgrade can be hidden, and their owner can waive them once.
 
-**Tests.** `no_option_books_a_row_beside_a_gap` and `of_two_bookings_that_saw_the_same_past_only_the_first_counts` in `crates/wallet/src/payout`, and
-`no_option_pays_a_row_again_under_its_id_beside_a_stalled_home` and `beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver` in `crates/thistle/tests/commands/stalled_payouts.rs`. They replace those named above.
+**Tests.** `again_pays_no_row_twice_whose_booking_and_record_are_hidden` now passes on simulated nodes, in `crates/wallet/tests/wallet/old_wallets/payouts.rs`. So do
+`no_option_books_a_row_beside_a_gap` and `of_two_bookings_that_saw_the_same_past_only_the_first_counts` in `crates/wallet/src/payout`, and
+`no_option_pays_a_row_again_under_its_id_beside_a_stalled_home` and `beside_a_gap_no_cancel_says_unpaid_and_no_option_books_a_row_but_the_waiver` in `crates/thistle/tests/commands/stalled_payouts.rs`. They replace the others named above.

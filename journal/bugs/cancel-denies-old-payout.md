@@ -19,7 +19,7 @@ to fail instead, every cancel of every wallet would have to fail.
 A free coin kills the batch that waits elsewhere. A spent one brings its rows, or a payment with no payee, beside which the cancel fails. Wallets with new seeds skip this.
 
 **Tests.** `a_cancel_at_another_copy_stops_the_batch_that_0_2_0_left_waiting` and `a_cancel_by_name_stops_a_payout_of_0_2_0_that_waits` in `crates/thistle/tests/commands/upgrade.rs`, on what 0.2.0 really left,
-and those of payouts with no booking in `crates/wallet/tests/wallet/payouts.rs`.
+and those of payouts with no booking in `payouts.rs` and `old_wallets/payouts.rs` of `crates/wallet/tests/wallet`.
 
 **Cost.** Each cancel reads the unbooked rows, and in an old wallet that has not synced in this run it also lists the inboxes. An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
 which looks the same. A cancel then fails unless this copy has ordered the id as a payment, although the id is stopped. That exception is wrong if the id is also that payout's name.

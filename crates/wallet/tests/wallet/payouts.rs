@@ -22,7 +22,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(60);
 const TAKE_OVER: Leave = Leave { again: false, ignore_unfinished: true };
 
-type Outcome = Result<(Results, Option<Failure>), PayoutError>;
+pub type Outcome = Result<(Results, Option<Failure>), PayoutError>;
 
 fn now_ms(town: &Town) -> u64 {
     town.world.now().as_millis() as u64
@@ -48,7 +48,7 @@ fn scene(world_seed: u64, nodes: usize) -> (Town, [Holder; 3]) {
     (town, [first, second, shop])
 }
 
-fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) -> Vec<Row> {
+pub fn rows(payments: impl IntoIterator<Item = (WalletAddress, u64, String)>) -> Vec<Row> {
     let row = |(line, (address, units, memo))| Row { line, address, amount: Amount(units), memo };
     (2..).zip(payments).map(row).collect()
 }
@@ -57,7 +57,7 @@ fn wages(shop: &Holder) -> Vec<Row> {
     rows([(shop.wallet.address(), 30, "wages".to_owned())])
 }
 
-async fn run(wallet: Wallet, rows: Vec<Row>, id: String, leave: Leave, began: u64) -> Outcome {
+pub async fn run(wallet: Wallet, rows: Vec<Row>, id: String, leave: Leave, began: u64) -> Outcome {
     let mut payout = Payout::new(&wallet, &rows, Some(&id), leave, began)?;
     payout.vet().await?;
     wallet.sync().await?;
@@ -74,7 +74,7 @@ fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
     town.world.block_on(copy.id, run)
 }
 
-fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled {
+pub fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled {
     town.ask(holder, async move |wallet| wallet.cancel_by_name(name).await).unwrap()
 }
 

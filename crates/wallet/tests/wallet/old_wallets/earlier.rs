@@ -32,7 +32,7 @@ pub struct Earlier {
     id: Id,
 }
 
-/// One order of one line, whose memo is its id.
+/// One order of one line, whose memo is its id unless one is given.
 pub struct Intent {
     pub id: String,
     pub coins: Vec<Coin>,
@@ -155,14 +155,24 @@ impl Earlier {
     }
 
     pub fn intent(&self, coins: &[Coin], id: &str, to: WalletAddress, units: u64) -> Intent {
+        self.intent_with_memo(coins, id, (to, units, id))
+    }
+
+    pub fn intent_with_memo(
+        &self,
+        coins: &[Coin],
+        id: &str,
+        line: (WalletAddress, u64, &str),
+    ) -> Intent {
+        let (to, units, memo) = line;
         let (entropy, amount) = (hash("entropy", &(id, coins[0].input)), Amount(units));
         let inputs = Vec::from_iter(coins.iter().map(|coin| coin.input));
         let change = Amount(inputs.iter().map(|input| input.amount.0).sum::<u64>() - units);
-        let payees = [Payee::Wallet { address: to, amount, memo: id.into() }, Payee::Own(change)];
+        let payees = [Payee::Wallet { address: to, amount, memo: memo.into() }, Payee::Own(change)];
         let steering = Steering::default();
         let payment =
             self.keys.view().pay_steered(self.network, coins, &payees, &entropy, &steering);
-        let lines = vec![(0_u8, to.keys_on(self.network).unwrap(), amount, id)];
+        let lines = vec![(0_u8, to.keys_on(self.network).unwrap(), amount, memo)];
         let (counters, orders) = (steering.to_bytes().unwrap(), vec![(Some(id), &lines)]);
         let plan = bytes(&(entropy, 2_u64, 0_u32, counters, inputs, orders, vec![change]));
         let (digest, coins) = (hash("thistle/order", &lines), coins.to_vec());

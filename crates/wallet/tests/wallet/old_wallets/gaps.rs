@@ -12,16 +12,16 @@ use crate::town::{Holder, Town, named, settled, value};
 
 const NODES: usize = 60;
 
-struct Scene {
-    town: Town,
-    alice: Earlier,
-    coins: [Coin; 2],
-    bob: Holder,
+pub struct Scene {
+    pub town: Town,
+    pub alice: Earlier,
+    pub coins: [Coin; 2],
+    pub bob: Holder,
 }
 
 impl Scene {
     /// The first world in which a stall at `target` spares all else that these tests use.
-    fn with_room_for(target: impl Fn(&Earlier) -> Address) -> Self {
+    pub fn with_room_for(target: impl Fn(&Earlier) -> Address) -> Self {
         let fits = |world_seed| {
             let (town, alice, coins, bob) = scene(world_seed, NODES);
             let lost = town.world.group(target(&alice))[..3].to_vec();

@@ -4,6 +4,7 @@ mod earlier;
 mod gaps;
 mod intents;
 mod pages;
+mod payouts;
 
 use thistle_money::{Amount, Coin};
 use thistle_wallet::{Kind, Payment};

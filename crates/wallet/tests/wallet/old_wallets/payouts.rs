@@ -1,0 +1,137 @@
+//! Payouts that an earlier release booked or paid.
+
+use thistle_crypto::hash;
+use thistle_money::{Amount, Coin};
+use thistle_wallet::payout::{Digest, Leave, Objection, PayoutError, Row, Status};
+use thistle_wallet::{Cancelled, Payment, SendError};
+
+use super::earlier::{ALL, Bytes, Earlier, Intent, bytes, granted};
+use super::gaps::Scene;
+use super::{ALICE, scene, takings};
+use crate::payouts::{cancel, rows, run};
+use crate::town::{Holder, Town, recipient};
+
+const NAME: &str = "run-17";
+const EVERY_LEAVE: Leave = Leave { again: true, ignore_unfinished: true };
+
+/// The one batch of the payout, which pays Bob 30 for "wages".
+fn batch(alice: &Earlier, coin: &Coin, bob: &Holder) -> Intent {
+    let to = bob.wallet.address();
+    let id = Digest::of(Some(NAME), &[(to, Amount(30), "wages")]).batch_id(0);
+    alice.intent_with_memo(std::slice::from_ref(coin), &id, (to, 30, "wages"))
+}
+
+/// The item of a page that books it.
+fn booked(batch: &Intent, bob: &Holder) -> Bytes {
+    let payee = *hash("thistle/payout-payee", &bob.wallet.address()).0.first_chunk::<12>().unwrap();
+    let memo = *hash("thistle/payout-memo", &"wages").0.first_chunk::<4>().unwrap();
+    let booking = (0_u8, NAME, &batch.id, vec![(payee, 30_u64, memo, 2_u32)]);
+    bytes(&(13_u8, bytes(&(0_u8, vec![booking]))))
+}
+
+fn wages(bob: &Holder) -> Vec<Row> {
+    rows([(bob.wallet.address(), 30, "wages".to_owned())])
+}
+
+fn pay(
+    town: &mut Town,
+    copy: &Holder,
+    rows: &[Row],
+    id: &str,
+    leave: Leave,
+) -> Result<Vec<Status>, Objection> {
+    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), leave, u64::MAX);
+    match town.world.block_on(copy.id, run) {
+        Ok((results, _)) => Ok(results.rows.iter().map(|row| row.status).collect()),
+        Err(PayoutError::Refused(objection)) => Err(objection),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+/// The payout is booked on the second of three pages, which also has its payment if it `is_paid`.
+fn with_a_booking_at_place_one(is_paid: bool) -> (Scene, Intent) {
+    let mut scene = Scene::with_room_for(|alice| alice.place(1));
+    let Scene { town, alice, coins, bob } = &mut scene;
+    let batch = batch(alice, &coins[1], bob);
+    let mut page = vec![granted(&coins[1], ""), booked(&batch, bob)];
+    if is_paid {
+        alice.pay(town, &batch);
+        alice.post(town, &batch);
+        page.push(batch.sent());
+    }
+    alice.page(town, 0, &[granted(&coins[0], "")], ALL);
+    alice.page(town, 1, &page, ALL);
+    alice.page(town, 2, &[], ALL);
+    (scene, batch)
+}
+
+#[test]
+fn again_pays_no_row_twice_whose_booking_and_record_are_hidden() {
+    let (Scene { mut town, alice, bob, .. }, _) = with_a_booking_at_place_one(true);
+    let (town, late) = (&mut town, (bob.wallet.address(), 30, "wages"));
+    let carol = town.create(3);
+    let longer =
+        rows([late, (carol.wallet.address(), 5, "late")].map(|it| (it.0, it.1, it.2.into())));
+    let (lost, _) = town.make_hole(alice.place(1));
+    let copy = town.restore(ALICE);
+    for (id, leave) in [(NAME, Leave::default()), (NAME, EVERY_LEAVE), ("slip", EVERY_LEAVE)] {
+        assert_eq!(pay(town, &copy, &longer, id, leave), Err(Objection::UnreadPages));
+    }
+    town.reopen(&lost);
+    let statuses = pay(town, &copy, &longer, NAME, EVERY_LEAVE);
+    assert_eq!(statuses, Ok(vec![Status::AlreadyPaid, Status::Paid]));
+    assert_eq!(takings(town, &bob), ["wages"]);
+}
+
+#[test]
+fn a_cancel_stops_a_payout_whose_booking_was_hidden_once_its_cell_reopens() {
+    let (Scene { mut town, alice, bob, .. }, batch) = with_a_booking_at_place_one(false);
+    let town = &mut town;
+    let (lost, _) = town.make_hole(alice.place(1));
+    let canceller = town.restore(ALICE);
+    assert_eq!(cancel(town, &canceller, NAME), Cancelled::MayMissBatches);
+    town.crash(&canceller);
+    town.reopen(&lost);
+    let other = town.restore(ALICE);
+    let recipients = vec![recipient(bob.wallet.address(), 30, "wages")];
+    let answer = town.send(&other, Payment { id: Some(batch.id), recipients });
+    assert_eq!(answer, Err(SendError::Withdrawn), "the cancelled batch was paid");
+    assert_eq!(cancel(town, &other, NAME), Cancelled::Unpaid { batches: 1 });
+}
+
+#[test]
+fn a_batch_that_paid_unrecorded_stops_other_files_and_cancels_until_its_own_file_is_run() {
+    for is_booked in [false, true] {
+        let (mut town, alice, coins, bob) = scene(1, 7);
+        let (town, batch) = (&mut town, batch(&alice, &coins[0], &bob));
+        let mut page = Vec::from(coins.each_ref().map(|coin| granted(coin, "")));
+        page.extend(is_booked.then(|| booked(&batch, &bob)));
+        alice.page(town, 0, &page, ALL);
+        alice.pay(town, &batch);
+        alice.post(town, &batch);
+        let copy = town.open(ALICE, alice.store(1, 0, &[], &[]));
+        let expected = match is_booked {
+            true => Cancelled::PayoutPaid { paid: 1, batches: 1 },
+            false => Cancelled::MayBeOldPayout,
+        };
+        assert_eq!(cancel(town, &copy, NAME), expected);
+        assert!(pay(town, &copy, &wages(&bob), "slip", Leave::default()).is_err());
+        let statuses = pay(town, &copy, &wages(&bob), NAME, Leave::default());
+        assert_eq!(statuses, Ok(vec![Status::AlreadyPaid]));
+        let refusal = pay(town, &copy, &wages(&bob), "slip", Leave::default());
+        assert!(matches!(refusal, Err(Objection::Repeats { .. })), "{refusal:?}");
+        assert_eq!(takings(town, &bob), ["wages"]);
+        assert_eq!(pay(town, &copy, &wages(&bob), "run-18", EVERY_LEAVE), Ok(vec![Status::Paid]));
+    }
+}
+
+#[test]
+fn no_cancel_denies_a_batch_that_0_2_0_had_decided_in_another_folder() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let (town, batch) = (&mut town, batch(&alice, &coins[0], &bob));
+    alice.page(town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
+    alice.propose(town, &batch, &[ALL, ALL]);
+    let copy = town.open(ALICE, alice.store(1, 1, &coins, &[]));
+    assert_eq!(cancel(town, &copy, NAME), Cancelled::PayoutPaid { paid: 1, batches: 1 });
+    assert_eq!(takings(town, &bob), ["wages"]);
+}
