@@ -63,7 +63,7 @@ pub(crate) struct Turns {
     /// The wall clock is read once, so that one that steps or races cannot cut others' turns short.
     started: (Time, u64),
     holder: Option<Holder>,
-    /// The term in which this copy began to wait, until it has written something.
+    /// The term in which this copy began to wait, until it has written something or had time to.
     waits_since: Option<u32>,
 }
 
@@ -75,6 +75,7 @@ impl Turns {
 
     pub fn see(&mut self, now: Time, bid: Bid, stage: Option<Stage>) {
         if self.holder.is_none_or(|holder| bid > holder.bid) {
+            self.end_wasted_turn(self.term(now).max(bid.term));
             // A leap is a difference of clocks, and no time that was waited.
             let leap = bid.term.saturating_sub(self.term(now));
             if leap > STARTING_TERMS {
@@ -103,9 +104,20 @@ impl Turns {
         self.waits_since = None;
     }
 
+    /// A copy that had its time to start and wrote nothing waits anew. Otherwise two on bad links would
+    /// outrank all others for ever, and pass the turn between them.
+    fn end_wasted_turn(&mut self, term: u32) {
+        let is_wasted =
+            |it: Holder| it.is_own && term.saturating_sub(it.bid.term) >= STARTING_TERMS;
+        if self.holder.is_some_and(is_wasted) {
+            self.stop_waiting();
+        }
+    }
+
     /// A bid above all that were seen, if it is this copy's turn.
     pub fn bid(&mut self, now: Time, random: u64) -> Option<Bid> {
         let term = self.term(now);
+        self.end_wasted_turn(term);
         let since = *self.waits_since.get_or_insert(term);
         let rank_in = |term: u32| u8::try_from(term.saturating_sub(since)).unwrap_or(u8::MAX);
         let tag = (self.unix_ms(now) % 1000) << RANDOM_BITS;
@@ -158,6 +170,25 @@ mod tests {
         assert_eq!((BID.ballot(0x0d0e_0f10), Bid::of(ballot)), (ballot, BID));
         let cursor = borsh::to_vec(&Cursor { last_bid: Some(BID), ..Cursor::default() }).unwrap();
         assert_eq!(hex::encode(cursor), "00".repeat(40) + "0104030201050c0b0a0908070600");
+    }
+
+    #[test]
+    fn copies_that_win_and_never_write_keep_the_turn_only_once_each() {
+        let mut copies = [(); 3].map(|()| Turns::new(Time(0), 0, None));
+        let (mut holder, mut winners) = (None, Vec::new());
+        for tick in 0..300 {
+            let now = Time(0) + std::time::Duration::from_millis(100 * tick);
+            for number in (0..3).filter(|number| tick >= 10 * *number as u64) {
+                if holder != Some(number)
+                    && let Some(bid) = copies[number].bid(now, tick)
+                {
+                    copies.iter_mut().for_each(|copy| copy.see(now, bid, None));
+                    holder = Some(number);
+                }
+            }
+            winners.extend(holder.filter(|it| winners.last() != Some(it)));
+        }
+        assert_eq!(winners, [0, 1, 2, 0, 1, 2, 0, 1, 2, 0]);
     }
 
     #[test]
