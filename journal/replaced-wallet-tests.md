@@ -15,6 +15,8 @@ This says what holds each of their promises now. The tests are in `crates/wallet
 | A wait for a value that an earlier run had offered never ended | The wait has it logged | `a_value_that_an_earlier_run_offered_is_logged_for_whoever_waits_for_it` |
 | A payer of small coins made one transaction for each round trip, and fell behind for good | It asks after coins ahead | `a_busy_payer_with_only_small_coins_keeps_up` |
 | Each payment of a burst cut 16 coins | A burst cuts 8 rungs at a time | `a_busy_payer_with_one_coin_soon_stops_waiting_for_change` |
+| Commands cut no rung, so 50 tiny sends in a row beside an unlisted stall of 6% tied up the whole balance | They cut rungs too | `a_script_that_runs_one_command_after_another_moves_only_small_coins` |
+| A server that took its turn back left a killed command's recipient untold for up to 10 minutes | It finishes what the turn brought | `a_server_that_takes_its_turn_back_finishes_what_a_killed_command_left` |
 
 ## Weaker than in 0.4.0
 

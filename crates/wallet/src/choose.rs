@@ -1,7 +1,7 @@
 //! Which coins pay, and how the change is cut.
 //!
-//! Each payment moves its coins to new keys, any of which may lie in a cell that has just stalled. So an
-//! online wallet moves as little as it can: it pays from the smallest coin that suffices, and cuts a coin
+//! Each payment moves its coins to new keys, any of which may lie in a cell that has just stalled. So a
+//! wallet moves as little as it can: it pays from the smallest coin that suffices, and cuts a coin
 //! that is far too large into a rung of smaller ones.
 
 use thistle_money::{Amount, MAX_INPUTS, MAX_OUTPUTS, OneTimeKey};

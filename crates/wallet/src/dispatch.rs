@@ -304,7 +304,7 @@ impl Wallet {
         let mut pieces = 1;
         if may_split {
             // Until the first rungs are back, every payment of a burst would cut one more.
-            let wants_rung = self.is_online() && self.expected_change().0 < MAX_READY_COINS;
+            let wants_rung = self.expected_change().0 < MAX_READY_COINS;
             let rung = if wants_rung { choose::rung(left, batch.units) } else { 1 };
             pieces = rung.max(1 + self.coins_wanted(&batch, typical)?);
         }

@@ -61,6 +61,8 @@ impl Wallet {
         let id = built.id();
         self.0.pool.borrow_mut().conclude(&id);
         self.finish_transfer(&id, telling);
+        // A copy that had lost its turn unawares has only now caught up.
+        self.finish_transfers();
         self.coins_changed();
         let counts =
             self.0.transfers.get(&id).is_some() || self.read(|books| books.fate(&id))?.is_some();

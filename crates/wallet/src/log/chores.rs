@@ -172,6 +172,9 @@ impl Wallet {
             }
             wallet.change(|books| books.drop_chores(end))?;
             wallet.0.progress.notify_all();
+            if wallet.is_online() {
+                wallet.finish_transfers();
+            }
             // A note that stays is listed again one day, and comes back here.
             join_all(notes.iter().map(|(number, notes)| wallet.clear_notes(*number, notes))).await;
             wallet.0.chores.batches.update(|count| count - 1);

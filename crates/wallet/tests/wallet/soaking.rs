@@ -10,7 +10,7 @@ use thistle_wallet::Payment;
 use crate::completeness::inboxes;
 use crate::freshness::shower;
 use crate::orders::SECOND;
-use crate::town::{Holder, Town, seeds};
+use crate::town::{Holder, Town, plain, seeds};
 use crate::troubling_notes::unheard_of;
 
 const UNITS: u64 = 1_000_000_000;
@@ -90,5 +90,25 @@ fn a_shop_merges_no_healthy_coin_with_a_silent_one() {
         shower(&mut town, &payer, &shop, 1000, 10);
         town.wait_for(&shop, 10_000);
         soak(&mut town, &shop, |town| town.world.run_for(20 * SECOND))
+    });
+}
+
+#[test]
+fn a_script_that_runs_one_command_after_another_moves_only_small_coins() {
+    assert_little_is_tied(0.5, |world_seed| {
+        let mut town = Town::new(world_seed, 100, &[(1, UNITS)]);
+        let (mut payer, shop) = (town.create(1), town.create(2));
+        let mut pay = |town: &mut Town, count| {
+            for _ in 0..count {
+                payer = town.run_again(&payer);
+                let (client, payment) = (town.world.client(payer.id), plain(&shop, 1));
+                town.ask(&payer, async move |it| client.timeout(SECOND, it.send(payment)).await);
+            }
+            payer.wallet.flush().unwrap();
+            payer.disk.clone()
+        };
+        let disk = pay(&mut town, 8);
+        let before = town.open(1, disk.snapshot());
+        soak(&mut town, &before, |town| drop(pay(town, 50)))
     });
 }

@@ -83,3 +83,19 @@ fn any_later_run_of_any_copy_finishes_the_telling() {
         }
     }
 }
+
+#[test]
+fn a_server_that_takes_its_turn_back_finishes_what_a_killed_command_left() {
+    let mut town = Town::new(1, 7, &[(1, 100), (1, 10)]);
+    let (server, command, shop) = (town.create(1), town.restore(1), town.create(2));
+    town.go_online(&server);
+    town.world.run_for(5 * SECOND);
+    let filter = mute_inboxes(&mut town, &shop);
+    ask_and_give_up(&mut town, &command, named("rent", &shop, 30));
+    town.crash(&command);
+    town.world.lift(filter);
+    server.wallet.attach("name".into(), vec![1]).unwrap();
+    town.world.run_for(5 * SECOND);
+    town.crash(&server);
+    town.drain(&shop, 30);
+}
