@@ -21,6 +21,12 @@ The design had no last rule, and without it the log would have made a new bug of
 A merge of 16 coins, each with a key and a parent, meets a stall of 3% with a chance of 62%, and would tie up all 16 in an intent that cannot be taken back.
 A command asks for its single coin too, since that goes beside its Prepare. A running wallet does not: it would cost each payment the round trip that the log saves, to protect one small coin.
 
+## What is left
+
+A coin of under 256 times the payment moves whole, so the loss is the stalled share times up to 256 times what is paid before the stall is listed.
+A running wallet with 4,000 payments' worth paid 300 of them in 30 s, beside a stall of 6%. In two simulated runs 4% of its money was at rest there, and 18 and 23% were tied up.
+A lower bound than 256 would cut that, and leave more dust to merge.
+
 ## What was not done
 
 Merging only dust. A shop's equal coins would then never be merged, and its first large payment would wait for all the merges.

@@ -7,6 +7,7 @@ This says what holds each of their promises now. The tests are in `crates/wallet
 
 | Fault | Fix | Test |
 |---|---|---|
+| A payment was lost with a disk. A batch of chores waited only for its last entry, which equalled another copy's in that place. So a note was cleared whose `Received` was not logged. One storm of about 1,800 showed it. | A batch waits for each entry, and for the batches before it | `a_note_is_not_cleared_because_another_copy_has_logged_an_entry_equal_to_a_later_one` |
 | A cancel lied. A copy that still believed that it led proposed a refusal for a place where another copy had logged the same bytes, and took that for its own. An order that had followed the earlier refusal then paid. | `Stopped` has a nonce | `a_refusal_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier` |
 | A look with the seed was `complete` beside a decided intent that it saw as open | Only a watch-only copy goes by an unsaved spend | `a_copy_that_pays_is_found_out_wherever_it_is_killed` |
 | A watcher stayed in doubt after a sync with the seed, which had folded the entry and so wrote nothing | A sync closes every head that a watcher would doubt | `a_sync_with_the_seed_lifts_a_promise_that_hides_the_last_entry_from_a_watcher` |

@@ -133,7 +133,8 @@ impl Log {
     }
 
     /// Queues the entry now, and has it decided however long that takes. One copy's entries first appear
-    /// in the order of these calls. Equal entries that are under way together may appear only once.
+    /// in the order of these calls. But an entry that equals another copy's may be taken for it, even if that
+    /// was decided before this call, or ahead of this copy's earlier ones. A nonce rules that out.
     pub fn append(&self, entry: Vec<u8>) -> Result<Appending, Error> {
         self.check_writable()?;
         if entry.len() > MAX_ENTRY_BYTES {

@@ -2,7 +2,7 @@
 //!
 //! Chores go in order, ahead of any other record of this copy, or by themselves when they are due.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -10,7 +10,6 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::{join, join_all};
 use thistle_client::NoteId;
-use thistle_log::Appending;
 use thistle_money::ViewKeys;
 use thistle_protocol::Time;
 use thistle_store::{StoreError, StoreExt, Table};
@@ -40,7 +39,6 @@ pub(crate) enum Chore {
 pub(crate) struct Chores {
     /// This run has given the log the chores before this one.
     sent: Cell<u64>,
-    last_sent: RefCell<Option<Appending>>,
     /// Batches whose notes are not cleared yet.
     batches: Cell<u64>,
     due_at: Cell<Option<Time>>,
@@ -149,13 +147,14 @@ impl Wallet {
 
     fn send_batch(&self, serials: Range<u64>) -> Result<(), WalletError> {
         let chores = &self.0.chores;
-        let (end, mut notes) = (serials.end, BTreeMap::<u32, Vec<NoteId>>::new());
+        let Range { start, end } = serials;
+        let (mut appended, mut notes) = (Vec::new(), BTreeMap::<u32, Vec<NoteId>>::new());
         for serial in serials {
             let load = |books: &Books| books.store.load(CHORES, &serial.to_be_bytes());
             match self.read(|books| load(books)?.ok_or_else(|| missing("chores")))? {
                 Chore::Log(record) => {
                     if !self.read(|books| books.has_logged(&record, self.view_keys()))? {
-                        chores.last_sent.replace(Some(self.0.log.append(record.encode())?));
+                        appended.push(self.0.log.append(record.encode())?);
                     }
                 }
                 Chore::Clear { address_number, note } => {
@@ -165,11 +164,12 @@ impl Wallet {
         }
         chores.sent.set(end);
         chores.batches.update(|count| count + 1);
-        let last = chores.last_sent.borrow().clone();
         self.spawn(async move |wallet| {
-            if let Some(last) = last {
-                last.outcome().await?;
+            // The last says nothing of the others, since it may equal another copy's entry.
+            for entry in appended {
+                entry.outcome().await?;
             }
+            wallet.until(|| wallet.read(|books| Ok(books.totals.first_chore >= start))).await?;
             wallet.change(|books| books.drop_chores(end))?;
             wallet.0.progress.notify_all();
             if wallet.is_online() {

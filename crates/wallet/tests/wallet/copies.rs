@@ -10,6 +10,7 @@ use thistle_protocol::{Held, Message, Reply, Request};
 use thistle_wallet::Kind;
 use thistle_world::{Links, PATIENCE, Verdict};
 
+use crate::freshness::drop_requests;
 use crate::town::{Holder, ROUND_TRIP, Town, named, plain, request, settled};
 
 /// More than the messages of any operation below. Each test fails if its last run is still cut short.
@@ -326,4 +327,24 @@ fn the_history_has_what_a_reading_of_the_archive_has_just_found() {
         wallet.history(0, 100).unwrap()
     });
     assert!(history.iter().any(|it| matches!(it.kind, Kind::Sent { .. })), "the history lacks it");
+}
+
+#[test]
+fn a_note_is_not_cleared_because_another_copy_has_logged_an_entry_equal_to_a_later_one() {
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, stale, other) = (town.create(1), town.create(2), town.restore(2));
+    town.go_online(&stale);
+    town.attach(&stale, "turn", 1);
+    town.send(&payer, plain(&stale, 30)).unwrap();
+    town.wait_for(&stale, 30);
+    // Its receipt and then the value are proposed for the two places that the other copy fills.
+    drop_requests(&mut town, &stale, |it| matches!(it, Request::Accept { .. }));
+    stale.wallet.attach("same".into(), vec![1]).unwrap();
+    town.world.run_for(ROUND_TRIP);
+    town.attach(&other, "own", 1);
+    town.attach(&other, "same", 1);
+    town.read_archive(&stale).unwrap();
+    town.world.run_for(Duration::from_secs(5));
+    town.crash(&stale);
+    assert_eq!(town.restore(2).wallet.balance(), settled(30));
 }
