@@ -113,8 +113,11 @@ impl Books {
         } else if claim.archived {
             self.log_later(Record::Dropped(id));
         }
-        self.store.delete(PARKED, &id.0);
-        self.store.delete(PARKED_SINCE, &id.0);
+        // Most claims end at once. A deletion for each would pile up in the table that every look scans.
+        if self.store.get(PARKED, &id.0)?.is_some() {
+            self.store.delete(PARKED, &id.0);
+            self.store.delete(PARKED_SINCE, &id.0);
+        }
         Ok(None)
     }
 
