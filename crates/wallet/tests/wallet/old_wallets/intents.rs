@@ -1,5 +1,8 @@
 //! What earlier releases left in the slots of coins and ids.
 
+use std::ops::Range;
+
+use thistle_money::{Coin, OneTimeKey};
 use thistle_store::{Store, StoreExt, Table};
 use thistle_wallet::{OrderState, SendError};
 use thistle_world::Verdict;
@@ -7,15 +10,15 @@ use thistle_world::Verdict;
 use super::earlier::{ALL, CLOSED, Earlier, REFUSED, bytes, granted};
 use super::{ALICE, pay_one, scene, spendings, takings};
 use crate::restoring::watch_only;
-use crate::town::{Holder, Town, named, settled};
+use crate::town::{Holder, ROUND_TRIP, Town, named, settled};
 
-fn grant_both(town: &mut Town, alice: &Earlier, coins: &[thistle_money::Coin; 2]) {
+fn grant_both(town: &mut Town, alice: &Earlier, coins: &[Coin; 2]) {
     alice.page(town, 0, &[granted(&coins[0], ""), granted(&coins[1], "")], ALL);
 }
 
-/// Each slot is held by the first `members` of its group. This copy never hears the first two.
-fn deafen(town: &mut Town, copy: &Holder, key: thistle_money::OneTimeKey) {
-    let (id, unheard) = (copy.id, town.world.group(key.address())[..2].to_vec());
+/// A value that two members hold is with the first two. The copy never hears those at these `positions`.
+fn deafen(town: &mut Town, copy: &Holder, key: OneTimeKey, positions: Range<usize>) {
+    let (id, unheard) = (copy.id, town.world.group(key.address())[positions].to_vec());
     town.world.filter(move |it| {
         if it.to == id && unheard.contains(&it.from) { Verdict::Drop } else { Verdict::Pass }
     });
@@ -33,7 +36,7 @@ fn copies_that_see_different_parts_of_an_intent_agree_on_it() {
             &members,
         );
         let copies = [(); 3].map(|()| town.seed_only(ALICE));
-        deafen(&mut town, &copies[case / 27], coins[0].input.key);
+        deafen(&mut town, &copies[case / 27], coins[0].input.key, 0..2);
         let [first, second] = [0, 1].map(|at| copies[at].wallet.clone());
         let synced = town.world.spawn(copies[0].id, async move { first.sync().await });
         let cancel =
@@ -207,5 +210,45 @@ fn a_draft_with_no_order_is_paid_unless_another_copy_has_taken_its_coin_for_free
         assert_eq!(takings(&mut town, &bob).is_empty(), is_overtaken);
         assert_eq!(copy.wallet.refused_orders().unwrap().len(), usize::from(is_overtaken));
         assert_eq!(copy.wallet.orders().unwrap().len(), 0);
+    }
+}
+
+#[test]
+fn a_backup_looks_at_its_own_coins_and_at_the_change_on_later_pages() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    let to = bob.wallet.address();
+    grant_both(&mut town, &alice, &coins);
+    let rent = alice.intent(&coins[..1], "rent", to, 30);
+    alice.pay(&mut town, &rent);
+    alice.post(&mut town, &rent);
+    alice.page(&mut town, 1, &[rent.sent()], ALL);
+    for (coin, id) in [(rent.change(), "tea"), (coins[1].clone(), "wine")] {
+        alice.propose(&mut town, &alice.intent(&[coin], id, to, 10), &[ALL; 2]);
+    }
+    let backup = town.open(ALICE, alice.store(2, 1, &coins, &[]));
+    pay_one(&mut town, &backup, &bob);
+    town.drain(&backup, 949);
+    assert_eq!(takings(&mut town, &bob), ["rent", "tea", "wine"]);
+}
+
+/// A takeover closes a batch on the strength of such a look.
+#[test]
+fn a_batch_that_one_copy_has_found_unpaid_is_not_finished_by_one_that_sees_more() {
+    let batch = format!("payout-{}-0", "ab".repeat(16));
+    for (id, is_paid) in [("rent".to_owned(), true), (batch, false)] {
+        let (mut town, alice, coins, bob) = scene(1, 7);
+        grant_both(&mut town, &alice, &coins);
+        alice.propose(
+            &mut town,
+            &alice.intent(&coins[..1], &id, bob.wallet.address(), 30),
+            &[ALL, 2],
+        );
+        let copies = [town.seed_only(ALICE), town.seed_only(ALICE)];
+        deafen(&mut town, &copies[0], coins[0].input.key, 0..2);
+        deafen(&mut town, &copies[1], coins[0].input.key, 5..7);
+        assert_eq!(town.ask(&copies[0], async move |it| it.may_be_paid(&id).await), Ok(false));
+        town.world.run_for(ROUND_TRIP * 4);
+        town.sync(&copies[1]);
+        assert_eq!(takings(&mut town, &bob).len(), usize::from(is_paid));
     }
 }
