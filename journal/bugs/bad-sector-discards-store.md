@@ -11,6 +11,8 @@ differs is damage. Anything else is a failing disk, which keeps the store. While
 
 Calling every short read a failing disk would have left a table that really is cut short to stop its node at each start. Only reading the file again would have condemned a store whose error had passed.
 
+Two small files of a wallet had the same fault. An unreadable `first-notes.txt` was skipped, and for an unreadable record of a cancel the advice was to delete it. Both are now plain read errors.
+
 **Test.** `crates/store/tests/bad_sector.rs` makes each page of each file unreadable in turn, once and for good.
 
 **Cost.** After such an error, one reading of that table, or of all tables if it came in a merge or at the opening.

@@ -20,8 +20,10 @@ pub(crate) fn keep(wallet: &Wallet, directory: &Directory) -> Result<()> {
         let entry = entry?;
         if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
             let path = entry.path();
-            let name =
-                fs::read_to_string(&path).ok().filter(|it| entry.file_name() == *file_of(it));
+            // A failing disk is no reason to delete the file.
+            let bytes =
+                fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            let name = String::from_utf8(bytes).ok().filter(|it| entry.file_name() == *file_of(it));
             wallet.recall_cancel(&name.with_context(|| {
                 format!(
                     "cannot read {}, which records a `cancel` that got no answer. Delete the file, \

@@ -182,9 +182,9 @@ impl Session {
         };
         home::bind(directory.path(), network.id())?;
         cancels::keep(&wallet, &directory)?;
-        if wallet.last_sequence() == 0
-            && let Ok(notes) = fs::read_to_string(directory.first_notes())
-        {
+        if wallet.last_sequence() == 0 && directory.first_notes().try_exists()? {
+            let notes = fs::read_to_string(directory.first_notes())
+                .context("cannot read the wallet's first-notes.txt")?;
             for note in notes.lines() {
                 wallet.import(&note.parse().context("the wallet's first-notes.txt is damaged")?)?;
             }
