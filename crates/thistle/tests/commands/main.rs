@@ -22,8 +22,8 @@ mod interrupted_payouts;
 mod joining;
 mod keyring;
 mod late_sends;
-#[cfg(target_os = "linux")]
 mod links;
+#[cfg(target_os = "linux")]
 mod machines;
 mod old_files;
 mod old_shops;

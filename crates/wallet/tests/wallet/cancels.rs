@@ -102,6 +102,27 @@ fn a_server_that_is_cut_off_proposes_only_its_first_order_and_can_cancel_both() 
 }
 
 #[test]
+fn an_order_that_checks_first_proposes_nothing_in_an_outage() {
+    for heard_by in [0, 4] {
+        let (mut town, [payer, _, shop, _]) = scene();
+        town.go_online(&payer);
+        let id = payer.wallet.new_id().unwrap();
+        town.world.run_for(SECOND);
+        town.world.partition(&[payer.id], &town.world.nodes()[heard_by..]);
+        payer.wallet.check_before_paying();
+        ask_and_give_up(&mut town, &payer, named(&id, &shop, 30));
+        let waiting = payer.wallet.orders().unwrap()[0].waiting;
+        assert_eq!(waiting, thistle_wallet::Waiting::Network, "it had been proposed");
+        let wallet = payer.wallet.clone();
+        let cancel = town.world.spawn(payer.id, async move { wallet.cancel(id).await });
+        town.world.run_for(SECOND);
+        town.world.heal();
+        assert_eq!(town.world.finish(cancel), Ok(false));
+        assert_shop_has(&mut town, &[&payer], &shop, 0);
+    }
+}
+
+#[test]
 fn a_request_made_just_before_a_cancel_elsewhere_is_refused() {
     let (mut town, [first, second, shop, _]) = scene();
     town.world.isolate(first.id);

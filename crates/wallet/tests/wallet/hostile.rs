@@ -216,9 +216,9 @@ fn rubbish_and_empty_promises_cost_little_and_delay_nobody() {
     assert_eq!(inbox(&mut town, &shop), []);
 }
 
-#[test]
-fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
-    let mut town = Town::new(1, 7, &[(1, 90), (1, 100)]);
+/// Alice has coins of `burnt` and of 100, and other software has signed twice with the first.
+fn burn_a_coin(burnt: u64) -> (Town, Holder, Holder) {
+    let mut town = Town::new(1, 7, &[(1, burnt), (1, 100)]);
     let (alice, shop) = (town.create(1), town.create(2));
     let keys = thistle_money::WalletKeys::from_seed(&seed(1).0);
     let (input, origin) = town.world.genesis().output(0).unwrap();
@@ -227,9 +227,29 @@ fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
     let loose = Loose { secret: keys.secret(&coin), coin };
     let spends = [0, 1].map(|variant| loose.promise(&town, &shop, variant).0);
     assert_eq!(spends.map(|spend| write(&mut town, spend)), [true, false]);
+    (town, alice, shop)
+}
+
+fn has_lost(holder: &Holder, units: u64) -> bool {
+    holder.history().iter().any(|entry| entry.kind == Kind::Lost && entry.amount == Amount(units))
+}
+
+#[test]
+fn a_coin_burnt_by_other_software_is_reported_and_blocks_no_other() {
+    let (mut town, alice, shop) = burn_a_coin(90);
     town.send(&alice, plain(&shop, 40)).unwrap();
-    assert!(
-        alice.history().iter().any(|entry| entry.kind == Kind::Lost && entry.amount == Amount(90))
-    );
+    assert!(has_lost(&alice, 90));
+    town.drain(&alice, 60);
+}
+
+/// This pins a limit: no sync asks after a coin.
+#[test]
+fn one_that_no_payment_has_chosen_counts_until_one_does() {
+    let (mut town, alice, shop) = burn_a_coin(900);
+    town.send(&alice, plain(&shop, 40)).unwrap();
+    town.sync(&alice);
+    assert_eq!(alice.wallet.balance(), settled(960));
+    assert!(town.send(&alice, plain(&shop, 500)).unwrap_err().is_refusal());
+    assert!(has_lost(&alice, 900));
     town.drain(&alice, 60);
 }

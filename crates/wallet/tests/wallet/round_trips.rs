@@ -199,7 +199,7 @@ fn two_that_fall_silent_as_two_others_return_make_most_wait_for_one_resend() {
         Vec::from_iter((1..=8).flat_map(|it| pay_beside_each_silent_pair(it, Duration::ZERO)));
     let longest_resend = in_round_trips(Duration::from_millis(1200));
     let slow = times.iter().filter(|it| **it > 3.5 + longest_resend).count();
-    assert!(slow * 8 <= times.len(), "{times:?}");
+    assert!(slow * 8 <= times.len() && slowest(&times) <= 80.0, "{times:?}");
 }
 
 #[test]

@@ -3,6 +3,8 @@
 mod earlier;
 mod gaps;
 mod intents;
+mod nameless_batches;
+mod notes;
 mod pages;
 mod payouts;
 
