@@ -40,7 +40,7 @@ use self::witnesses::Witnesses;
 use crate::Result;
 
 /// The layout of all of a node's tables.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 pub(crate) const META: Table = Table(0);
 const ITEMS: Table = Table(1);
@@ -102,8 +102,8 @@ fn take_format(store: &mut dyn Store) -> Result {
     match store.load::<u32>(META, b"format")? {
         Some(FORMAT) => return Ok(()),
         Some(1) => migration::name_doubts_by_spend(store)?,
-        // The rows of formats 2 and 3 are read as they are.
-        None | Some(2 | 3) => {}
+        // The rows of formats 2 to 4 are read as they are.
+        None | Some(2..=4) => {}
         Some(found) => return Err(StoreError::Format { found, supported: FORMAT }),
     }
     store.save(META, b"format", &FORMAT);

@@ -171,7 +171,8 @@ fn every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse(
     let folder = Folder::new();
     copy(&Path::new(RELEASED).join("0.3.0"), &folder.path("old"));
     copy(&Path::new(RELEASED).join("0.4.0/alice"), &folder.path("last"));
-    let [node, wallet] = ["old/n1", "old/alice"].map(|owner| format(&folder, owner));
+    copy(&Path::new(RELEASED).join("0.4.0/n1"), &folder.path("last-node"));
+    let [node, wallet] = ["last-node", "old/alice"].map(|owner| format(&folder, owner));
 
     folder.run("wallet --dir old/alice history");
     assert!(format(&folder, "old/alice") > wallet, "an opened wallet keeps the old format");
@@ -181,7 +182,7 @@ fn every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse(
         assert!(format(&folder, opened) > wallet, "0.4.0 would take {opened}");
     }
     found(&folder, 7);
-    assert!(format(&folder, "n0") > node, "a founder that never ran has no format");
+    assert!(format(&folder, "n0") > node, "0.4.0 would take a founder that never ran");
     assert!(format(&folder, "launch/treasury") > wallet);
 }
 
