@@ -203,6 +203,10 @@ fn serve<H: Hooks>(
             break;
         }
     }
+    // A backup of this run then shows even if it is written back in place.
+    if is_marked {
+        directory.mark_store()?;
+    }
     tracing::info!("stopped");
     Ok(Exit::Stopped)
 }

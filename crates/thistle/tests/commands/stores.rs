@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::operator::{NETWORK, found, start, start_all};
@@ -116,6 +117,22 @@ fn copied_stores_wait_for_their_operators_word_if_a_group_needs_them() {
     nodes.drain(1..3);
     pay(2);
     assert_eq!(folder.synced_balance("alice"), 2 * TOKEN);
+}
+
+#[test]
+fn a_backup_of_the_last_run_is_noticed_although_it_is_written_back_in_place() {
+    let folder = Folder::new();
+    found(&folder, 7);
+    let mut nodes = start_all(&folder, 7);
+    // So that the backup is of one moment.
+    nodes[0].signal(Signal::STOP);
+    copy(&folder, "n0/store", "backup");
+    nodes[0].signal(Signal::CONT);
+    nodes[0].signal(Signal::TERM);
+    assert!(nodes[0].end().success());
+    copy(&folder, "backup/.", "n0/store");
+    nodes[0] = start(&folder, "n0");
+    nodes[0].wait_for_line("the store is a copy");
 }
 
 #[test]
