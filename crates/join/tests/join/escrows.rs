@@ -3,10 +3,11 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use thistle_client::Reading;
-use thistle_protocol::{Message, Request};
+use thistle_money::Spend;
+use thistle_protocol::{Held, Message, Record, Request, replication};
 use thistle_ticket::DrawRequest;
 use thistle_ticket::escrow::{Escrow, STEP, Shares};
-use thistle_world::{Id, Verdict};
+use thistle_world::{Filter, Id, Verdict};
 
 use crate::churn::{Exit, operator};
 use crate::operator::Operator;
@@ -173,4 +174,69 @@ fn a_joiner_that_lives_costs_its_trustees_no_relay() {
     });
     operator.join();
     operator.world.run_for(Duration::from_secs(60));
+}
+
+/// Starts a join, and loses every write of its draw until the filter is lifted. Gives that draw too.
+fn hold_back_a_draw(operator: &mut Operator) -> (Spend, Filter) {
+    let (sent, key) = (Rc::new(RefCell::new(None)), operator.draw_key());
+    let seen = sent.clone();
+    let filter = operator.world.filter(move |envelope| match &envelope.message {
+        Message::Request { body: Request::Write { spend, .. }, .. } if spend.key == key => {
+            seen.replace(Some((**spend).clone()));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let _task = operator.start();
+    assert!(operator.world.run_until(LONG, |_| sent.borrow().is_some()));
+    operator.crash();
+    (sent.take().unwrap(), filter)
+}
+
+/// `gone` holders retire while the joiner is away, and one more while a liar sits on its next escrow.
+fn retire_a_holder_as_the_draw_is_sent(gone: usize) {
+    let mut operator = operator(4);
+    let holders = operator.group();
+    Liars::rob(&mut operator);
+    operator.replace(holders[7 - gone..].to_vec(), Exit::Retire);
+    let liars = Liars::rob(&mut operator);
+    operator.world.retire(holders[4]);
+    operator.world.run_for(STEP / 2);
+    assert!(!operator.group().contains(&holders[4]));
+    let (leaked, liar) = (Rc::new(RefCell::new(None)), holders[0]);
+    let seen = leaked.clone();
+    operator.world.filter(move |envelope| {
+        if let Message::Request { body: Request::Write { spend, .. }, .. } = &envelope.message
+            && envelope.to == liar
+        {
+            seen.replace(spend.signed().ok());
+        }
+        Verdict::Pass
+    });
+    liars.show(&mut operator, holders[2], 1);
+    operator.world.run_for(Duration::from_secs(60));
+    let rival = Some(leaked.take().expect("the trustees write the draw"));
+    if !is_saved(&mut operator) {
+        let (next, delay) = hold_back_a_draw(&mut operator);
+        let tx = next.signed().unwrap().tx;
+        let record = Record { tx, held: Held::Bare(next.compact()), rival };
+        let offer = replication::Message::Query(1, replication::Query::Keep(vec![record]));
+        for member in operator.group().into_iter().filter(|it| *it != liar) {
+            operator.world.send(liar, member, Message::Replication(offer.clone()));
+        }
+        operator.world.run_for(Duration::from_millis(100));
+        operator.world.lift(delay);
+    }
+    operator.assert_keeps_ticket();
+}
+
+#[test]
+fn a_holder_that_retires_as_the_draw_is_sent_costs_no_ticket() {
+    retire_a_holder_as_the_draw_is_sent(1);
+}
+
+#[test]
+#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
+fn nor_does_one_that_is_the_third_to_go_since_it_was_dealt() {
+    retire_a_holder_as_the_draw_is_sent(2);
 }
