@@ -4,7 +4,7 @@
 [five](bugs/late-juror-never-asked.md) passed each other, and those that then took writes [voided the real stores](bugs/old-disks-void-the-real-ones.md). The proof that no protocol can help
 assumes that the node sees the same disk in both runs. With restored *files* it does not: the file system knows that they are new.
 
-**What tells a copy.** `store/origin` holds the birth times of itself and of the head, and is made anew at each start.
+**What tells a copy.** `store/origin` holds the birth times of itself and of the head, and is made anew at each start and stop.
 
 | Tried on paper | Why not |
 |---|---|
@@ -30,4 +30,4 @@ expose a backup that is passed off as moved.
 **Checked** in the simulator, with a passing patch that made a quarter of all restarts copies. In 200 seeds they were held back, and said to be moved when the storm ended: no check failed.
 In 300 more they were left to take new incarnations: no safety check failed, and 25 seeds made no progress, since the oracle had not counted those disks as lost. With them counted, 300 passed. So a move without the command costs a group as much as a lost disk.
 
-**Cost.** Two fsyncs at each start. A move to another file system without `thistle node moved` costs a new incarnation, and three at once in one group stall it until one is given that command.
+**Cost.** Two fsyncs at each start and stop. A move to another file system without `thistle node moved` costs a new incarnation, and three at once in one group stall it until one is given that command.

@@ -44,3 +44,15 @@ it, beside an honest joiner. Giving that joiner another draw gives the other one
 
 With 2 liars, 3 vanished holders are enough for the same argument. It does not cover liars that cheat 2 slow members while a third goes in that minute: publicly verifiable shares would save that ticket.
 That group has had 5 faults.
+
+## Checked
+
+An independent reviewer (a model) tried to find a fix, and read the escrow's code.
+
+**The proof holds** for any design in which only these 7 members ever hold shares, and safety assumes nothing about time. Both ways around it give one of those up. With time-locked dealings anyone could open a saved draw,
+but a joiner with faster hardware could then look first. Sharing the secrets in more groups makes the loss take more faults, and the same argument then applies to all the holders together.
+
+**No second draw was found.** An escrow's shares are dealt under a subject that no draw can have, it releases no share of a draw, and what it opens is written like any other spend.
+
+**A way to lose a ticket is left, which the proof does not cover.** A resumed draw is sent while it has 5 holders, with none to spare. If one more goes just then, honest members refuse it as stale, and a liar has its signature.
+That takes one liar, whose own departure would do. It is [a known issue](bugs/ticket-lost-to-liars.md), as is the case of the 2 slow members above.

@@ -29,3 +29,5 @@ It costs a question to each member for every 64 such spends, at each change of v
 the mark has spread, an honest survivor would bring all others to mark, and a word with no proof could be ignored. That would leave only markers that are silent or lost themselves.
 
 It was not built. Every parent check would need signatures, a mark would keep 5 for each parent, and words would have to carry them through a handover. So this stays a known issue, and is no limit.
+
+An independent reviewer (a model) agrees, and found no cheaper fix. Checking the parents again fails in the one case that matters, where a parent has burnt since.

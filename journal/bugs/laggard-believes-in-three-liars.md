@@ -30,4 +30,7 @@ or a liar's join without an earlier liar's departure. Nothing makes that unavoid
 | Trust for a seal only the witnesses of the node's own base | A node that was long away finds none of them. It also leaves the groups that a node asks about parents. |
 | Have each signer and holder name its zone's members, and adopt a fact together with all that `f+1` of them name | It asks for inclusion, and not equality, so it cannot deadlock in that way. It is the likeliest. But it changes certificates, holders' words and bulletins, since a far zone's false group can vouch for a parent. And [a fact that few can prove](lone-roster-fact.md) would hold up every later one that names it. |
 
+An independent reviewer (a model) agrees. The two juries share an honest member, which could name one fact in its vote on the other. But it may have voted for the eviction first, so the group with 3 liars
+stays possible whenever the facts overlap in time. The other cases have no proof.
+
 **Test.** `a_node_that_learns_true_facts_in_a_false_order_saves_no_second_spend` in `crates/handover/tests/handover/excuses.rs`, marked as expected to fail.

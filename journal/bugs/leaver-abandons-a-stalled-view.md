@@ -22,3 +22,5 @@ A farewell without a release would not do. It counts in every later view, so two
 | Stay only while too few of the present group answer | Evictions fill that group with nodes that answer, and know nothing of the sleeper's view. |
 | Stay only where it is among the nearest dozen | A laggard's view can reach further, as the search has shown. |
 | A farewell without a release, which counts only if the leaver's last view is heard from live nodes | It looks safe on paper. But it is a second kind of voice in the closure rule, and fails once three of that view have gone. |
+
+**Checked** by an independent reviewer (a model), by reading. A leaver now only stays longer, so no farewell counts that did not before. The fix claims no limit, and its cost beside a dead cell is not proved to be unavoidable.

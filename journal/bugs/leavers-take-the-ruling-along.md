@@ -22,3 +22,6 @@ What an answer says of marks and words is not kept: an old "no word" beside a ne
 And joins can do the same as retirements. A newcomer never had the view that a ruling starts from, so it cannot rule, and takes the ruling of 3 others. If a member that is down holds the ruling up until fewer than 3 of the
 old group are left that can rule, none follows. `and_although_the_three_had_been_displaced_before_they_retired` is expected to fail. Holding a displaced member for its list when it retires was built, and changed nothing there:
 only one stayer was there to keep the lists. A fix would let a newcomer rule from the lists of `f+1` old members in place of its own. That has not been worked out.
+
+**Checked** by an independent reviewer (a model), by reading. Nothing here proves that the rest has no fix, so it stays a known issue. A stored list keeps no marks or words, and is used only for views that the node has had.
+Passing over a group with a member that is gone is safe only because the views that were in use form a chain. No fault was found, and no mutant tests that rule.

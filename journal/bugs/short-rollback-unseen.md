@@ -23,6 +23,9 @@ Saving every stamp at once would expose only disks from the 5 s before `a` and `
 The run has five faulty members of seven. With two rollbacks the promises hold. When `f` or `g` returns with a later stamp, it [exposes the three](late-juror-never-asked.md).
 
 **Checked** by a model that did not write the proof. It holds wherever the node sees the same in both runs, which restored files do not give it. That leaves snapshots of a disk or a machine,
-backups made before 0.5.0, a backup of a running node that is written back in place before its next start, and files that get their old inodes on a file system with no birth times.
+backups made before 0.5.0, a backup of a running node that is written back in place after that run has crashed, and files that get their old inodes on a file system with no birth times.
+
+An independent reviewer (a model) checked it again, and it holds. Witnesses outside the group cannot help, since a network of seven has none, and a client's certificate can only burn the key afterwards.
+The proof does not cover files that are written back in place. A node now marks its store again as it stops, which leaves only a run that has crashed. Marking it every minute would narrow that too, and was not built.
 
 **Tests.** In `crates/node`, `copied_stores::three_backups_that_lack_only_the_last_write_save_no_rival`. `old_disks::three_snapshots_of_whole_disks_cannot_be_told_from_a_write_that_was_never_sent` pins the limit.

@@ -1,4 +1,4 @@
-# Two liars could make a joiner lose its ticket (open for draws of 0.4.0 and earlier)
+# Two liars could make a joiner lose its ticket (open for some resumed joins)
 
 **Found by** the draw's designer, by [argument](../draw.md#what-is-left). [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
@@ -19,3 +19,10 @@ Its tests are in `crates/join/tests/join/escrows.rs`, and the simulator's `late-
 **What is left.** A draw that an earlier release has already sent. Its signature may be out, and nothing takes that back. `liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement` and
 `nor_by_offering_it_as_a_record_to_copy`, in `crates/join/tests/join/churn.rs`, show it by silencing the trustees, and are marked as expected to fail. The last attempt above would help most such draws, at the
 cost of a new rule about second picks, for joins that can no longer begin. It is not proved that no fix exists.
+
+So is a draw that is resumed after some of its holders have gone, which an independent reviewer (a model) found. It is sent as long as it is fresh. With 2 holders gone, one more departure between its approval
+and its write makes it stale, and one liar then has the signature: `nor_does_one_that_is_the_third_to_go_since_it_was_dealt`, in `escrows.rs`, is expected to fail. With 1 gone, the two liars could step out themselves.
+
+The likely fix is to replace a draw as soon as any holder has gone. That is safe only if it has never been sent without an escrow, so it needs a new kind of order. Those joins would wait 57 s more.
+
+Two liars can also still cheat 2 slow members, if a third goes within the same minute. That is 5 faults in one group, and [publicly verifiable shares](../draw-escrow.md#what-no-design-can-save) would end it.
