@@ -58,7 +58,9 @@ impl Wallet {
         }
         let tried = self.0.transfers.all();
         if result.is_ok() {
-            self.merge_some_dust().await?;
+            // An idle sync costs the same however many coins there are.
+            let merges = if self.entries_made() > first_sequence { MAX_MERGES } else { 0 };
+            self.merge_some_dust(merges).await?;
             result = self.archive().await;
         }
         if result.is_ok() && search.has_left_notes() {
@@ -127,11 +129,11 @@ impl Wallet {
     }
 
     /// One round only, so that a sync takes no longer however many coins there are.
-    async fn merge_some_dust(&self) -> Result<(), WalletError> {
+    async fn merge_some_dust(&self, merges: usize) -> Result<(), WalletError> {
         if self.is_watch_only() {
             return Ok(());
         }
-        self.merge_dust(MAX_MERGES)?;
+        self.merge_dust(merges)?;
         if self.0.pool.borrow().merges == 0 {
             return Ok(());
         }

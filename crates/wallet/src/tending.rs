@@ -64,7 +64,7 @@ impl Wallet {
     pub(crate) fn merge_dust(&self, merges: usize) -> Result<(), WalletError> {
         let coins = self.read(|books| Ok(books.usable_coins()))?;
         let excess = usize::try_from(coins.saturating_sub(MAX_COINS_AT_REST)).unwrap_or(usize::MAX);
-        if excess > 0 && self.0.pool.borrow().merges == 0 {
+        if excess > 0 && merges > 0 && self.0.pool.borrow().merges == 0 {
             let limit = excess.div_ceil(MAX_INPUTS - 1).min(merges) * MAX_INPUTS;
             let mut dust = self.usable_coins(End::Smallest, 0, limit)?;
             dust.reverse();

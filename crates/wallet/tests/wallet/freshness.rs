@@ -311,15 +311,21 @@ fn stuck_merges_that_wrote_no_spend_add_up_over_syncs_and_lower_no_balance() {
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 3600, 1);
     town.sync(&shop);
-    drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));
-    let stuck_merges = [(); 3].map(|()| {
+    let coins = shop.wallet.coins().unwrap().len();
+    town.sync(&shop);
+    assert_eq!(shop.wallet.coins().unwrap().len(), coins, "an idle sync has merged");
+    drop_requests(&mut town, &shop, |it| {
+        let is_settle = |it: &thistle_money::Transaction| it.inputs.len() == 1;
+        matches!(it, Request::Write { spend, .. } if !spend.transaction().is_some_and(is_settle))
+    });
+    let stuck_merges = [1, 2].map(|round| {
+        shower(&mut town, &payer, &shop, 1, 1);
         let unfinished = town.try_sync(&shop).unwrap().unfinished;
-        assert_eq!(shop.wallet.balance(), settled(3600));
+        assert_eq!(shop.wallet.balance(), settled(3600 + round));
         unfinished
     });
-    // One sync begins at most 64 merges, of 16 coins each. The second one's Prepares queue behind the
-    // lost Accepts, so any number of its merges may be left to the third.
-    assert!(stuck_merges[0] <= 64 && stuck_merges[2] >= 128, "{stuck_merges:?}");
+    // One sync begins at most 64 merges, of 16 coins each.
+    assert!(stuck_merges[0] <= 64 && stuck_merges[1] >= 128, "{stuck_merges:?}");
 }
 
 #[test]
