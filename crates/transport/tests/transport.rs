@@ -558,7 +558,7 @@ fn sealed_in(version: u8, frames: &[u8]) -> Vec<u8> {
 
 #[test]
 fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
-    for (version, bytes) in [(1, 1), (2, 1_387), (3, 100), (5, 100)] {
+    for (version, bytes) in [(1, 1), (2, 1_387), (3, 100), (4, 100), (6, 100)] {
         let (mut node, datagram) = (Host::node(2), sealed_in(version, &vec![1; bytes]));
         for _ in 0..100 {
             assert_eq!(node.receive(address(1), &datagram), Err(ReceiveError::Version(version)));
@@ -566,13 +566,13 @@ fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
         let answers = node.output();
         assert_eq!(answers.len(), 4);
         for (to, answer) in answers {
-            assert_eq!((to, answer[0], answer.len()), (address(1), 4, 65));
+            assert_eq!((to, answer[0], answer.len()), (address(1), 5, 65));
             assert_eq!(Host::client(1).receive(node.address, &answer), Ok(()));
         }
         assert!(node.take().is_empty());
     }
     let mut node = Host::node(2);
-    assert_eq!(node.receive(address(1), &sealed_in(5, &[])), Err(ReceiveError::Version(5)));
+    assert_eq!(node.receive(address(1), &sealed_in(6, &[])), Err(ReceiveError::Version(6)));
     assert!(node.output().is_empty(), "two versions would answer each other for ever");
 }
 
@@ -583,7 +583,7 @@ fn a_client_greets_only_a_silent_peer_in_the_old_versions() {
     for tenth in 0..100 {
         client.now = tenth * SECOND / 10;
         let datagrams = client.datagrams_for(&node, b"request");
-        greetings.extend(datagrams.into_iter().filter(|it| it[0] != 4).map(|it| (tenth, it)));
+        greetings.extend(datagrams.into_iter().filter(|it| it[0] != 5).map(|it| (tenth, it)));
     }
     let sent: Vec<_> = greetings.iter().map(|(tenth, datagram)| (*tenth, datagram[0])).collect();
     assert_eq!(sent, [(10, 1), (10, 2), (30, 1), (30, 2), (70, 1), (70, 2)]);
@@ -603,12 +603,12 @@ fn the_wire_format_is_pinned() {
     let challenge = node.datagrams_for(&client, b"reply").remove(0);
     assert_eq!(
         hex::encode(&challenge),
-        "046f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a00000000099caeba8485eb089d05807554d778561d83afeec8e31ebc6e2bab2430c5c23475c0e81"
+        "056f14c3d349fe1f9e6725a0e39f5832179f82a5d3480372a839a2b157e5df404141e093bf88b513915da886a00000000045020378a46b631e246e4c716a430688421c31855a9638997fce303c5ee1483e45d4b1"
     );
     client.receive(node.address, &challenge).unwrap();
     let proof_and_fragments = client.datagrams_for(&node, &[5; 2_000]);
     assert_eq!(
         hash("pin", &proof_and_fragments).to_string(),
-        "e8d4dec79e62a3b6cef70ee6a668ba9bad437f17e6fc53e0de49c52134330c9d"
+        "8d66ccccf71b3687241797aa45a561be642e56233fde76cb2539309efc6e53ea"
     );
 }
