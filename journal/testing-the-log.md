@@ -1,0 +1,76 @@
+# Testing the log on real processes
+
+An independent tester (a model), which wrote none of the wallet, tried to refute four claims of [one log](one-log.md). It ran the unchanged programs as processes on one
+machine of 32 cores. They were debug builds with optimisation, and other work kept the load average between 30 and 65, so the times are upper bounds.
+
+## Method
+
+`checks/copies` holds the [three runs](../docs/promises.md#copies). Its rules take the payee's last history for the truth, and hold every answer against it.
+To aim a stall, it derives a wallet's homes and inboxes from the view key, picks three nodes to kill, and makes wallets until one has the wanted places in their cells.
+That the aim is right shows in `copies-two-homes`, where no request gets an answer. The nodes return at the end, so that the money can be counted exactly.
+
+## One home, and two
+
+| Run, on 32 nodes | Result |
+|---|---|
+| One home or none, before and after the listing: 3 runs of 8 wallets | Every cancel and invoice was answered, within 4.0 s. After the listing so was every payment and payout, both servers had each completing event, and all three copies were restored at once and went on. The first run had [find 1](#finds). |
+| The inbox, the spare, or the inbox and a home: 1 run | The same, but that a restore is not `complete`, as the manual says. |
+| Each pair of homes: 3 runs | Every answer was unknown, and nothing paid twice. |
+
+## Three copies at once
+
+Five runs of `copies-race` made 20,793 requests. They paid 3,341 ids, 34,772 rows and 310 invoices, and cancelled 1,634 ids. No rule was broken, and the slowest
+cancel or invoice outside an outage took 2.7 s. The first two runs had no watch-only copy, and no rule for balances under way. These variants ran once each, and passed:
+
+| Variant | Slowest cancel or invoice |
+|---|---|
+| Round trips of 40 to 120 ms | 3.6 s |
+| Clocks 400 days ahead, an hour behind and 2 s ahead | 1.1 s |
+| Joins, retirements, wiped and old disks, in place of liars | 2.5 s |
+| A home stalls a third of the way through | 2.0 s |
+
+Three copies that asked for 90 payments with money for 70 made exactly 70, in 6 of 6 tries. Backups of a paying server, and a payout of 30,000 rows that was killed 12 times
+and restored each time, paid nothing twice.
+
+## Telling, and a small stall
+
+With the inbox's 7 nodes paused for 6 s, 16 of 16 sends succeeded only after the pause, and the recipient then had the money. Four sends that timed out after paying were
+told by the next `send` of an older backup.
+
+One server paid 100 tiny amounts a second on 100 nodes, and 3 neighbours were killed, which stalled 3.1 to 3.5% of the space. In six runs **6.9, 4.9, 0.7, 83.7, 5.4 and 3.4%** of
+the balance stayed frozen or pending. 0.4.0 had 21, 80 and 95%.
+
+The outlier is most likely money at rest. All coins of a [rung](coins-beside-a-stall.md) have one parent, and freeze together if that is in the cell. As a control,
+48 wallets paid 15 times a second beside stalls of 6 and 9%. Half of them stopped just before the kill:
+
+| Wallets | Mean share tied up | Over 95% |
+|---|---|---|
+| Went on paying | 17% | 2 of 24 |
+| Had stopped | 30% | 6 of 24 |
+
+So paying added nothing that this could measure, but cutting a coin does not spread its risk.
+
+## Ten coins and 100,000
+
+A server received 100,000 coins in 80 s, and a trickle of payments kept it from merging. Each figure is the median of 9, with the datagrams that the wallet sent.
+
+| | 10 coins | 100,000 coins |
+|---|---|---|
+| A server's `complete` balance | 10 ms, 19 | 25 ms, 20 |
+| `balance` | 41 ms, 20 | 86 ms, 20 |
+| `sync` | 48 ms, 20 | 661 ms, 4,155 |
+
+The balance asks the same of the network. **The sync does not:** it merges 1,024 coins each time, and took about 100 runs to be back at 20 datagrams.
+
+## Finds
+
+| | What happened | Cause | Fix |
+|---|---|---|---|
+| 1 | Beside a payment that waits for a stalled cell, `sync` and `restore` only advised to sync again. | Such a payment also counts as unfinished, which was tested first. | They name it. `copies-one-home` requires that. |
+| 2 | Two copies lost 40% of their datagrams each way. A healthy third waited 11, 11, 22 and 25 s for its turn, in four runs. Beside one such copy it waited 2.8 s, and at 20% loss 2.1 s. | A copy's rank grew until it had written, so the two outranked it for ever. | A copy that has wasted its 3 terms waits anew. The longest waits are now 3.9, 5.6 and 5.9 s: 3 s for each such copy, so still over 5 s with two. |
+
+## Left open
+
+- Beside another copy's payout of 30,000 rows to one address, killed again and again, a server's payments took up to 4.7, 8.0 and 10.2 s in three runs. It was not traced whether they waited for the turn.
+- The lab's liar processes do not play `Tactic::Replay`, so only simulated nodes have replayed old heads.
+- A cancel of a payment that waits for a stalled cell was not tried. By the code it answers `paid: true`, though the recipient may never get the money.
