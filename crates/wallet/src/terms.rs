@@ -131,7 +131,8 @@ impl Wallet {
     /// payment. A shop knows every payment's id, so that event cannot have it deliver again.
     pub fn share_completion(&self, memo: &str, completion: Completion) -> Result<(), WalletError> {
         match self.past_of_invoice(memo)? {
-            Past::Completed(Completion::Payment(_)) => Ok(()),
+            // A store that fills a gap only guesses at the pages' order.
+            Past::Completed(Completion::Payment(_)) if !self.has_filled_gaps() => Ok(()),
             Past::Completed(known) if known == completion => Ok(()),
             _ => {
                 let value = borsh::to_vec(&completion).expect("memory takes any encoding");

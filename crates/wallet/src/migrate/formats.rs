@@ -208,4 +208,5 @@ fn the_importers_records_keep_their_encodings() {
         Record::Waived,
     ]);
     assert_eq!(pin(&records), "591cff6b95362d94");
+    assert_eq!(borsh::to_vec(&Keepsake::Terms("a".into())).unwrap(), [5, 1, 0, 0, 0, b'a']);
 }

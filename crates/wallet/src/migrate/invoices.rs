@@ -1,4 +1,7 @@
 //! The order in which old pages have an invoice's terms and payments, which said what event completed it.
+//!
+//! A store that stands in for a hidden page does not know that order. Its terms count as first and its payments
+//! as last, so that a payment completes the invoice: a shop knows that event's id, and does not deliver again.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -10,6 +13,7 @@ use thistle_store::{StoreError, StoreExt, Table, decode};
 
 use super::page::Item;
 use crate::books::Books;
+use crate::history::Posting;
 use crate::{INVOICE_PREFIX, Wallet, WalletError};
 
 /// The hash of a name, a place and a position there, to the line.
@@ -89,8 +93,24 @@ impl Books {
         Ok(())
     }
 
+    pub(super) fn index_kept_terms(&mut self, name: &str) {
+        self.store.save(LINES, &prefix_of(name), &OldLine::Terms);
+    }
+
+    pub(super) fn index_kept_payment(&mut self, Posting { unix_ms, output, memo, .. }: &Posting) {
+        if memo.starts_with(INVOICE_PREFIX) {
+            let (last, date) = (u64::MAX.to_be_bytes(), unix_ms.to_be_bytes());
+            let key = [&prefix_of(memo)[..], &last, &date, &output.key.0.0].concat();
+            self.store.save(
+                LINES,
+                &key,
+                &OldLine::Payment { key: output.key, amount: output.amount },
+            );
+        }
+    }
+
     fn old_lines(&self, name: &str) -> Result<Option<Vec<OldLine>>, StoreError> {
-        if !self.import.is_done() {
+        if !self.import.is_done() || self.gaps_being_filled().next().is_some() {
             return Ok(None);
         }
         let (prefix, mut found) = (prefix_of(name), Vec::new());

@@ -13,7 +13,7 @@ use crate::attachments::{ATTACHMENTS, Attachment};
 use crate::books::{Books, IdState, PARKED_SINCE};
 use crate::history::{Cause, Posting};
 use crate::sync::STALL;
-use crate::{MAX_ADDRESSES, Wallet, WalletError, log};
+use crate::{INVOICE_PREFIX, MAX_ADDRESSES, Wallet, WalletError, log};
 
 /// Place to page, as earlier releases kept the register of payouts.
 const REGISTER: Table = Table(41);
@@ -34,6 +34,8 @@ pub(crate) enum Keepsake {
     },
     /// A transaction that paid somebody, and whose plan the store never had.
     LostPlan(TxId),
+    /// A hidden page has the terms of the invoice with this name.
+    Terms(String),
 }
 
 impl Books {
@@ -50,6 +52,12 @@ impl Books {
         let placed = self.address_numbers()?.into_iter().filter(|number| *number >= MAX_ADDRESSES);
         kept.extend(placed.map(Keepsake::Address));
         let mut items = self.unlogged_items()?;
+        kept.extend(items.iter().filter_map(|item| match item {
+            Item::Attachment(name, _) if name.starts_with(INVOICE_PREFIX) => {
+                Some(Keepsake::Terms(name.clone()))
+            }
+            _ => None,
+        }));
         self.visit_postings(self.import.read.last_sequence, |books, posting| {
             match &posting.cause {
                 Cause::Received { .. } if !books.is_income_logged(&posting.output.key)? => {
@@ -122,8 +130,7 @@ impl Wallet {
             return Ok(());
         }
         self.write(|books| {
-            let import = &books.import;
-            let places = Vec::from_iter(import.logged.gaps().filter(|it| import.read.has(*it)));
+            let places = Vec::from_iter(books.gaps_being_filled());
             if !places.is_empty() {
                 books.keep_facts(places)?;
             }
@@ -140,6 +147,7 @@ impl Wallet {
             Keepsake::Received(posting) => self.write(|books| {
                 let key = posting.output.key;
                 books.log_income(&key);
+                books.index_kept_payment(&posting);
                 if books.is_credited(&key)? { Ok(()) } else { books.post_income(posting) }
             }),
             Keepsake::Coin(coin) => self.write(|books| books.add_coin(&coin, true).map(drop)),
@@ -148,6 +156,7 @@ impl Wallet {
                 self.take_items(vec![Item::Register(page)], Some(place), Reader::Fold)
             }
             Keepsake::LostPlan(transaction) => self.write(|it| it.log_lost_plan(&transaction)),
+            Keepsake::Terms(name) => self.change(|books| books.index_kept_terms(&name)),
         }
     }
 }

@@ -138,6 +138,14 @@ impl Books {
         counted.take(self.import.gaps().count()).chain(placed).collect()
     }
 
+    /// The places that this store has read, and whose facts are on their way to the log.
+    pub(super) fn gaps_being_filled(&self) -> impl Iterator<Item = u64> {
+        self.import
+            .logged
+            .gaps()
+            .filter(|place| !self.is_watch_only && self.import.read.has(*place))
+    }
+
     /// It rests only on what the fold has written.
     pub(crate) fn old_doubts(&self) -> Result<OldDoubts, StoreError> {
         let logged = &self.import.logged;
@@ -158,7 +166,13 @@ impl Wallet {
 
     /// How many places a stalled cell hides that may hold a page of an earlier release.
     pub fn old_gaps(&self) -> Result<usize, WalletError> {
-        self.read(|books| Ok(books.import.gaps().count()))
+        self.read(|books| Ok(books.import.gaps().chain(books.gaps_being_filled()).count()))
+    }
+
+    /// Whether a store's facts stand in for a page that is still hidden.
+    pub(crate) fn has_filled_gaps(&self) -> bool {
+        let logged = &self.0.books.borrow().import.logged;
+        !logged.hidden.is_disjoint(&logged.replaced)
     }
 
     pub(crate) fn has_gaps(&self) -> bool {

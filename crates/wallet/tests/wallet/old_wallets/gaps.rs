@@ -2,7 +2,8 @@
 
 use thistle_client::{Holes, spare_inbox};
 use thistle_money::{Address, Amount, Coin};
-use thistle_wallet::{Payment, SendError};
+use thistle_store::{Store, StoreExt, Table};
+use thistle_wallet::{Completion, Past, Payment, SendError, Terms};
 use thistle_world::Id;
 
 use super::earlier::{ALL, Earlier, addresses, attached, bytes, granted};
@@ -111,6 +112,30 @@ fn a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy() {
         town.sync(copy);
         assert_eq!((copy.wallet.balance(), value(copy, "a")), (settled(1000), Some(1)));
         assert_eq!(copy.history().len(), 2);
+    }
+}
+
+#[test]
+fn an_invoice_that_a_hidden_page_completed_keeps_its_event_when_a_store_fills_the_gap() {
+    const NAME: &str = "invoice:a";
+    let terms =
+        Terms { amount: Some(Amount(600)), lifetime_s: None, created_unix_ms: 1 }.to_bytes();
+    for hidden in [0, 1] {
+        let mut scene = Scene::with_room_for(|alice| alice.place(hidden));
+        let Scene { town, alice, coins, .. } = &mut scene;
+        alice.page(town, 0, &[bytes(&(6_u8, NAME, &terms))], ALL);
+        alice.page(town, 1, &[granted(&coins[0], NAME)], ALL);
+        town.make_hole(alice.place(hidden));
+        let mut store = alice.store(2, 2, &coins[..1], &[]);
+        store.save(Table(8), &1_u64.to_be_bytes(), &(1_u64, coins[0].input, NAME, 0_u8, 0_u32));
+        store.save(Table(30), NAME.as_bytes(), &(NAME, &terms, true));
+        store.sync().unwrap();
+
+        let completed = Past::Completed(Completion::Payment(coins[0].input.key));
+        for copy in [town.open(ALICE, store), town.seed_only(ALICE), watch_only(town, ALICE)] {
+            town.sync(&copy);
+            assert_eq!(copy.wallet.past_of_invoice(NAME), Ok(completed), "page {hidden} is hidden");
+        }
     }
 }
 
