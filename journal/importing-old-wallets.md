@@ -42,11 +42,18 @@ Each state was then taken up by that release and by this one: from the words, fr
 |---|---|---|---|
 | 7, a command | 415 | 415 | 387 |
 | 7, online | 340 | 340 | 306 |
+| 7, with 2 liars and 3% loss after the kill | 162 | 162 | 148 |
 
-That compares the balance, the history with its ids, and the value. In the other 62 a restore left unpaid an intent that some of its slots lacked, which 0.4.0 would go on to propose there.
+That compares the balance, the history with its ids, and the value. In the other 76 a restore left unpaid a send that had not been reported or signed, which 0.4.0 went on with.
 In every run no key signed twice, each id paid at most once, all reported payments and cancels held, and all copies ended with the same money and history.
+
+Sixty kills on 48 nodes, with three neighbours down during the upgrade, ended the same way once the cell reopened. In 179 of their 180 upgrades the wallet paid beside the stall, and the other had nothing spendable.
+A second such series found the first fault below. `checks/run --only upgrade` kept every promise from 0.3.0 and from 0.4.0.
+
+Twelve rules were taken out by hand, one at a time. Three went unnoticed, and now have tests. These mutants are not in the lab's list, which runs no wallet test.
 
 ## Wrong guesses
 
+- Earlier releases spent change before it was saved. Counting it beside what it became was taken to last a moment, but a stall made it last: a `complete` balance had 983 units too many frozen. Such change is now left out.
 - The design put the importer at 800 lines. It has about 2,700: the old encodings, two formats of store, lost plans and watch-only copies had been left out of the count.
 - A recorded store of 0.2.0 had collected a payment that its recorded nodes never saw. That showed only when payments stopped taking the largest coin.

@@ -60,12 +60,13 @@ impl Wallet {
             let plan = &proposal.built.plan;
             let held = plan.inputs.iter().map(|input| input.amount.0).sum();
             shares.at_hand = shares.at_hand.saturating_sub(held);
-            shares.expect(plan);
+            shares.expect(plan, plan.change_units());
         }
         for transfer in self.0.transfers.unsaved() {
+            let change = transfer.change_to_come(&books);
             match transfer.is_stuck(&books.frost.holes) {
-                true => shares.frozen += transfer.built.plan.change_units(),
-                false => shares.expect(&transfer.built.plan),
+                true => shares.frozen += change,
+                false => shares.expect(&transfer.built.plan, change),
             }
         }
         shares
@@ -96,8 +97,8 @@ impl Shares {
         self.at_hand.saturating_add(self.merging).saturating_add(self.returning)
     }
 
-    fn expect(&mut self, plan: &Plan) {
+    fn expect(&mut self, plan: &Plan, change: u64) {
         let share = if plan.orders.is_empty() { &mut self.merging } else { &mut self.returning };
-        *share = share.saturating_add(plan.change_units());
+        *share = share.saturating_add(change);
     }
 }

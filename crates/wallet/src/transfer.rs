@@ -68,6 +68,13 @@ impl Transfer {
         self.telling.borrow().upgrade().is_some_and(|it| it.is_told(position, line))
     }
 
+    /// The change that is still to come. Earlier releases spent some before it was saved.
+    pub fn change_to_come(&self, books: &Books) -> u64 {
+        let is_old = self.author == Author::EarlierRelease;
+        let is_to_come = |it: &&Coin| !is_old || books.knows_coin(&it.input.key) == Ok(false);
+        self.built.change.iter().filter(is_to_come).map(|coin| coin.input.amount.0).sum()
+    }
+
     /// Whether a stalled cell keeps its spends from being saved.
     pub fn is_stuck(&self, holes: &Holes) -> bool {
         !holes.is_empty() && !self.is_saved() && self.places.iter().any(|it| holes.contains(it))

@@ -138,6 +138,11 @@ impl Books {
         Ok(())
     }
 
+    /// Whether the books have the coin, or have had it.
+    pub fn knows_coin(&self, key: &OneTimeKey) -> Result<bool, StoreError> {
+        Ok(self.state(key)?.is_some())
+    }
+
     /// Forgets a coin that is not money yet, unless it has been used.
     pub fn forget_unspent(&mut self, key: &OneTimeKey) -> Result<(), StoreError> {
         if self.unspent(key)?.is_some() {

@@ -252,3 +252,22 @@ fn a_batch_that_one_copy_has_found_unpaid_is_not_finished_by_one_that_sees_more(
         assert_eq!(takings(&mut town, &bob).len(), usize::from(is_paid));
     }
 }
+
+#[test]
+fn change_that_was_spent_before_it_was_saved_is_not_counted_beside_what_it_became() {
+    let (mut town, alice, coins, bob) = scene(1, 7);
+    grant_both(&mut town, &alice, &coins);
+    let rent = alice.intent(&coins[..1], "rent", bob.wallet.address(), 30);
+    let tea = alice.intent(&[rent.change()], "tea", bob.wallet.address(), 5);
+    let mut disk = alice.store(2, 1, &[coins[1].clone(), tea.change()], &[]);
+    for intent in [&rent, &tea] {
+        alice.propose(&mut town, intent, &[ALL; 2]);
+        disk.save(Table(1), &intent.coins[0].input.key.0.0, &(1_u8, Some(&intent.coins[0])));
+        disk.put(Table(6), &intent.payment.assembled.id().0.0, [&[0], &intent.plan[..]].concat());
+    }
+    disk.sync().unwrap();
+    let upgraded = town.open(ALICE, disk);
+    assert_eq!(upgraded.wallet.funds().0, 965);
+    town.drain(&upgraded, 965);
+    assert_eq!(takings(&mut town, &bob), ["rent", "tea"]);
+}
