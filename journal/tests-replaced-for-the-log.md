@@ -10,7 +10,7 @@ An independent reviewer (a model), who wrote none of the changes, compared every
 | An upgraded store's unposted and waiting notes are not lost | `old_wallets/notes.rs` | Passed |
 | A cancel does not deny a batch of 0.2.0 whose name cannot be checked | `old_wallets/nameless_batches.rs` | Passed |
 | An order is not proposed into an outage. That now takes `check_first` | `an_order_that_checks_first_proposes_nothing_in_an_outage` | Passed |
-| The last release refuses a node's store. The test still compared with 0.3.0 | `every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse` | Had not raised its format. It has now |
+| The last release refuses a node's store. The test still compared with 0.3.0 | `every_store_that_this_release_writes_bears_a_format_that_earlier_ones_refuse` | Had not raised its format, as a tester (a model) also found. It has now |
 
 ## Looser, because the design gives something up
 
@@ -30,6 +30,7 @@ An independent reviewer (a model), who wrote none of the changes, compared every
 | `an_intent_that_another_copy_has_overtaken…`, whose orders were swapped | Run in the old order, no intent loses its coin, since the smallest coin is now chosen. The swap restores the scene |
 | `a_run_that_is_ending_waits_for_its_turn…`, which no longer requires a wait of over 5 s | No turn now takes that long |
 | `other_spenders.rs`, `holder.rs`, `freshness.rs`, `stalls.rs`, `holes.rs` | They require the true amount where they took "not complete". A head that two homes lack is excused, as an undecided slot was |
+| `stuck_merges_that_wrote_no_spend…`, which drops the merges' writes | An idle sync no longer merges. It requires the same 128 stuck merges, in two syncs for three |
 | The tests of pages, flags, leases and the chronicle | `homes.rs` and `old_wallets/` ask the same of homes and of old pages |
 | `stalled_payouts.rs`, `leave_waiting` | A takeover needs no `--again` only where the log shows that the batch has no intent. The kill now lands on the sync that stores the order |
 | `neither_a_refused_run_nor_a_status_finishes_a_killed_payout` | Its file gained a line break, so that it is still refused for its funds |

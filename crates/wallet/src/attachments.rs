@@ -28,7 +28,7 @@ pub struct Attachment {
     pub name: String,
     /// The wallet does not look into it.
     pub value: Vec<u8>,
-    /// The seed restores it. Only a watch-only wallet shows values that are not archived.
+    /// The seed restores it. Only a watch-only wallet shows values that are not logged.
     pub is_archived: bool,
 }
 
@@ -114,7 +114,7 @@ impl Wallet {
         Ok(attachment.filter(|it| it.is_archived || self.is_watch_only()))
     }
 
-    /// Waits until `name` is archived, for as long as the network is unavailable.
+    /// Waits until the log has `name`, for as long as the network is unavailable.
     pub async fn await_archived(&self, name: &str) -> Result<(), WalletError> {
         self.0.keys.spending()?;
         if self.attachment(name)?.is_none() {

@@ -20,7 +20,7 @@ async fn store_all(client: Client) {
     assert!(outcomes.iter().all(|it| *it == Ok(Accepted::Decided)), "some were given up");
 }
 
-/// As a wallet reads its archive: a few, and then all the rest, with two short tries each.
+/// As a wallet reads many pages: a few, and then all the rest, with two short tries each.
 async fn peek_all(client: Client) {
     for (slots, patience_s) in [(0..4, 15), (4..SLOTS, 2)] {
         let client = client.with_patience(Duration::from_secs(patience_s));

@@ -1,6 +1,6 @@
 //! How much room for notes and slots the saved spends account for.
 //!
-//! A payment leaves slots that last for ever: its wallets' archive pages, and its id. Were they all
+//! A payment leaves slots that last for ever: the pages of its wallets' logs. Were they all
 //! counted against a fixed quota, honest history alone would one day make the toll unpayable.
 
 use thistle_store::{Store, StoreExt};

@@ -241,11 +241,11 @@ fn a_restore_knows_whom_an_answered_payment_paid() {
     let pay = Pay::new("rent", bob.address(), Amount::TOKEN).memo("March");
     let began = Instant::now();
     let key = alice.pay(pay).wait().unwrap().outputs[0].key;
-    // On a machine this slow the reply may have given up on the archive, as it is allowed to.
+    // On a machine this slow the reply may have given up on the log, as it is allowed to.
     if began.elapsed() >= Duration::from_secs(2) {
         alice.run(async |wallet, _| wallet.await_archive().await).wait().unwrap().unwrap();
     }
-    // The first copy is not closed, and would archive by itself only after 40 s.
+    // The first copy is not closed.
     let restored = scene.restore("again", &words).unwrap();
     assert_eq!(spendable(&restored), 999 * TOKEN);
     let history = restored.history(0, 10).wait().unwrap();

@@ -83,7 +83,7 @@ fn send_all_with_an_id_is_a_repeat_at_a_copy_that_finds_no_record_of_it() {
     let scene = Scene::new();
     let Scene { folder, bob, .. } = &scene;
     let send = |wallet| format!("wallet --dir {wallet} send {bob} all --id sweep");
-    // It ends before it archives the payment.
+    // It ends before it has told of the payment.
     unheard(folder, &send("alice"));
     scene.rebuild("restore", "again", "wallet --dir alice seed-words");
     let repeat = folder.json(&send("again"));

@@ -230,7 +230,7 @@ impl<'a> Payout<'a> {
                     past.add_silent(id.clone());
                 }
             }
-            // Any copy's sync archived a payment, so that does not show that this folder's run has ended.
+            // Earlier releases archived a payment in any sync, so that does not show that this folder's run has ended.
             for id in &self.waiting {
                 if books.knowledge_of(id)? == Some(Knowledge::Archived) {
                     past.add_unreported(id.clone());

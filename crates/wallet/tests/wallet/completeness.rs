@@ -133,7 +133,7 @@ fn so_does_a_stalled_spare() {
     assert!(!has_all_receipts(&mut town, &command));
 }
 
-/// A copy settles a payment and is lost before it archives. Then the cell of one of the payment's keys
+/// A copy settles a payment and is lost before it logs that. Then the cell of one of the payment's keys
 /// stalls: 0 is the parent, 1 the paid key, and 2 the settle's. Returns a copy that has not met the note.
 fn stall_a_final_payment(which: usize) -> (Town, Holder) {
     let mut town = Town::new(1, 100, &[(1, 1000)]);

@@ -235,7 +235,7 @@ fn two_online_copies_settle_the_same_notes_and_agree() {
     let results = tasks.map(|task| town.world.finish(task));
     assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "{results:?}");
     town.drain(&copies[0], 200);
-    // With no sync, the other copy learns of it from the archive.
+    // With no sync, the other copy learns of it from the log.
     let caught_up = town
         .world
         .run_until(Duration::from_secs(700), |_| copies[1].wallet.balance() == settled(0));

@@ -176,7 +176,7 @@ fn a_restore_tries_a_note_that_another_copy_archives_meanwhile() {
         let mut town = Town::new(1, 7, &[(1, 1000)]);
         let (payer, shop) = (town.create(1), town.create(2));
         let note = loosen(&mut town, &payer, 100).promise(&town, &shop, 0).1;
-        // The restored copy has this to archive, and so reads the archive once more.
+        // The restored copy has this to log, and so reads the log once more.
         town.send(&payer, plain(&shop, 70)).unwrap();
         let (restored, other) = (town.seed_only(2), shop.wallet.clone());
         let wallet = restored.wallet.clone();

@@ -108,7 +108,7 @@ fn so_is_one_whose_spend_is_seen_before_the_archive_names_its_id() {
     });
     town.start(&second, named("shared", &shop, 10));
     town.world.run_for(SECOND);
-    // The other copy pays with a coin that the proposal does not have, and archives nothing.
+    // The other copy pays with a coin that the proposal does not have.
     town.send(&bank, plain(&first, 1000)).unwrap();
     town.sync(&first);
     town.send(&first, named("shared", &shop, 10)).unwrap();

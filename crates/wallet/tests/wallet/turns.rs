@@ -1,4 +1,4 @@
-//! Whoever wants the archive gets it soon, however busy its other users are.
+//! Whoever wants the log gets it soon, however busy its other users are.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -10,7 +10,7 @@ use thistle_world::Verdict;
 use crate::town::{Holder, ROUND_TRIP, Town};
 
 impl Town {
-    /// Returns how long it took until the archive had the name, or 30 s.
+    /// Returns how long it took until the log had the name, or 30 s.
     pub fn attach(&mut self, copy: &Holder, name: &str, value: u8) -> Duration {
         let start = self.world.now();
         copy.wallet.attach(name.into(), vec![value]).unwrap();
@@ -30,7 +30,7 @@ impl Town {
         copy
     }
 
-    /// Has the copy archive one value after another for good, and keeps the longest that one took.
+    /// Has the copy log one value after another for good, and keeps the longest that one took.
     pub fn keep_busy(&mut self, copy: &Holder) -> Rc<Cell<Duration>> {
         let (wallet, client, id) = (copy.wallet.clone(), self.world.client(copy.id), copy.id);
         let longest = Rc::<Cell<Duration>>::default();
