@@ -270,10 +270,6 @@ fn an_idle_sync_and_a_complete_balance_cost_the_same_with_ten_coins_and_with_tho
             assert_eq!(requests.take(), 7 * (2 + homes), "with {coins} coins");
             assert!(town.world.now() - start < ROUND_TRIP * (2 * homes + 1) / 2);
         }
-        // A sync that has dust to merge is not idle.
-        while shop.wallet.coins().unwrap().len() > 192 {
-            town.sync(&shop);
-        }
         shop = town.run_again(&shop);
         town.sync(&shop);
         let (start, _) = (town.world.now(), requests.take());
