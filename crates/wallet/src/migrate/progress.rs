@@ -185,6 +185,8 @@ impl Wallet {
         self.0.keys.spending()?;
         self.run(async |wallet| {
             wallet.lead().await?;
+            // A copy that has lost its turn unawares lacks later doubts, and would take an earlier waiver for this.
+            wallet.persist(async |_| wallet.catch_up(log::Interest::Everything).await).await?;
             let doubts = wallet.read(Books::old_doubts)?;
             if doubts.gaps + doubts.lost_plans > 0 {
                 wallet.record(&log::Record::Old(Record::Waived)).await?;

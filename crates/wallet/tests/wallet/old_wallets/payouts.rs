@@ -1,5 +1,7 @@
 //! Payouts that an earlier release booked or paid.
 
+use std::time::Duration;
+
 use thistle_crypto::hash;
 use thistle_money::{Amount, Coin};
 use thistle_wallet::payout::{Digest, Leave, Objection, PayoutError, Row, Status};
@@ -134,4 +136,26 @@ fn no_cancel_denies_a_batch_that_0_2_0_had_decided_in_another_folder() {
     let copy = town.open(ALICE, alice.store(1, 1, &coins, &[]));
     assert_eq!(cancel(town, &copy, NAME), Cancelled::PayoutPaid { paid: 1, batches: 1 });
     assert_eq!(takings(town, &bob), ["wages"]);
+}
+
+#[test]
+fn a_waiver_is_not_taken_for_an_equal_one_that_another_copy_logged_earlier() {
+    let Scene { mut town, alice, coins, bob } = Scene::with_room_for(|alice| alice.place(1));
+    let (town, unrecorded) = (&mut town, batch(&alice, &coins[0], &bob));
+    alice.page(town, 0, &coins.each_ref().map(|coin| granted(coin, "")), ALL);
+    alice.page(town, 2, &[], ALL);
+    alice.pay(town, &unrecorded);
+    town.make_hole(alice.place(1));
+    let waive = |town: &mut Town, copy: &Holder| {
+        town.ask(copy, async |wallet| wallet.waive_old_doubts().await).unwrap();
+    };
+    let [idle, other] = [(); 2].map(|()| town.open(ALICE, alice.store(1, 0, &[], &[])));
+    // It still believes that it has the turn, and so proposes for the place that the other has filled.
+    town.attach(&idle, "turn", 1);
+    town.world.run_for(Duration::from_secs(5));
+    waive(town, &other);
+    let bonus = rows([(bob.wallet.address(), 7, "bonus".to_owned())]);
+    assert_eq!(pay(town, &other, &bonus, "bonus", Leave::default()), Err(Objection::LostPlans));
+    waive(town, &idle);
+    assert_eq!(pay(town, &idle, &bonus, "bonus", Leave::default()), Ok(vec![Status::Paid]));
 }
