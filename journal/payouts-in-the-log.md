@@ -26,6 +26,11 @@ The wallet has three entries for payouts, and the command keeps the file, the op
 A killed payout that only `sync` has finished stays unreported, so a row with no memo to one of its addresses needs `--again` until the file is run once more.
 Beside a gap in an earlier release's archive nothing new is booked, where `--again` used to pass. `--waive-old-records` is the owner's way out, and can pay hidden rows twice.
 
+**Equal entries.** A copy that has lost its turn unawares takes another's equal entry, in the place that it proposed for, for its own. A cancel has a nonce, so none is equal.
+A booking's writer asks the fold again, and a report says the same whenever it was made. A waiver covers only the doubts before it, so it could succeed and leave a later one: it now reads the log first.
+
+**Clocks.** A run told a new cancel from an old one by the time at which this copy folded it. With the clock set back meanwhile, it booked again and paid. It now also counts the cancels.
+
 ## Checks
 
 - 8,000 random interleavings of runs and cancels go over the real fold, with every booking repeated (`races.rs`).
@@ -47,7 +52,7 @@ Those of a healthy network moved to `crates/wallet/src/payout` unchanged. Those 
 | Of hidden bookings, names, dates and late rows, in the command's `tests.rs`: each with `hidden`, `unread` or `may_lack`/`may_hide` in its name, and `a_readable_late_row_…`, `again_…` | `no_option_books_a_row_beside_a_gap`, which refuses all that they refused, and `a_page_that_is_read_late_keeps_its_place`. Those that still apply keep their names |
 | `amounts_that_an_unknown_copy_paid_…` | `no_option_books_a_row_beside_a_payment_whose_plan_is_lost` |
 | `the_marker_alone_shows_…`, `a_marked_file_is_finished_only_…` | `no_row_is_skipped_of_a_file_that_0_2_0_may_have_begun`, and the tests of 0.2.0's payout in `upgrade.rs`, which read no marker |
-| `of_two_bookings_of_one_id_the_one_that_was_paid_counts` | None. The first booking of an id holds, and rows that differ from what the id paid are `unknown` |
+| `of_two_bookings_of_one_id_the_one_that_was_paid_counts` | `the_first_booking_of_an_id_holds`, which is another rule. Rows that differ from what the id paid are `unknown` |
 | `a_page_of_the_register_keeps_its_encoding` | `entries_and_old_pages_keep_their_encodings` |
 | The wallet's tests of the register and of names' slots | `of_two_bookings_that_saw_the_same_past_only_the_first_counts`, `a_takeover_closes_and_books_together_or_does_neither`, `a_stalled_home_keeps_no_copy_from_booking_cancelling_or_knowing_what_was_paid` |
 | `old_payouts.rs` | Paid batches: the two tests of payouts with no booking in the wallet's `payouts.rs`. Waiting ones: the three cancels of 0.2.0's payout in `upgrade.rs` |

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan, total};
-use super::register::{Knowledge, Record};
+use super::register::{Knowledge, Record, Standing};
 use super::rows::{Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
 use crate::log::{self, Interest};
@@ -35,6 +35,8 @@ pub struct Payout<'a> {
     id: Option<&'a str>,
     pub(super) leave: Leave,
     began_unix_ms: u64,
+    /// How many cancels of its name this copy had folded. A clock that is set back cannot show the later ones.
+    known_cancels: u64,
     /// The batches of any payout that this copy had under way when the run began.
     pub(super) waiting: BTreeSet<String>,
     /// For each id that this run has stopped, the refusal that it follows.
@@ -95,12 +97,15 @@ impl<'a> Payout<'a> {
             return Err(Objection::LongName.into());
         }
         let ids = wallet.orders()?.into_iter().map(|order| order.id);
+        let file = File::new(rows, id);
+        let standing = wallet.read(|books| books.standing(&Name::new(id, file.digest)))?;
         Ok(Payout {
             wallet: wallet.clone(),
-            file: File::new(rows, id),
+            file,
             id,
             leave,
             began_unix_ms,
+            known_cancels: standing.cancels,
             waiting: ids.filter(|id| Digest::in_id(id).is_some()).collect(),
             own_refusals: HashMap::new(),
             consulted: HashMap::new(),
@@ -208,8 +213,10 @@ impl<'a> Payout<'a> {
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>, PayoutError> {
         let rivals = rules::check(&self.file, plan, past, self.leave)?;
-        let heard_unix_ms = self.wallet.read(|books| books.standing(&plan.payout))?.heard_unix_ms;
-        if heard_unix_ms > Some(self.began_unix_ms) && plan.unpaid().next().is_some() {
+        let Standing { cancels, heard_unix_ms, .. } =
+            self.wallet.read(|books| books.standing(&plan.payout))?;
+        let is_news = cancels > self.known_cancels || heard_unix_ms > Some(self.began_unix_ms);
+        if is_news && plan.unpaid().next().is_some() {
             // A clock that has been set back must not refuse the next run too.
             let heard_unix_ms = heard_unix_ms.min(Some(self.wallet.unix_ms()));
             self.wallet.write(|books| {

@@ -114,9 +114,60 @@ fn the_payments_and_cancels_of_others_void_no_booking() {
     let other = book(books, "march", &[(1, 10)]);
     let bonus = draft(books, "bonus", &[(2, 5)], Leave::default()).unwrap();
     take(books, &other);
+    books.fold_paid_order(&first_batch("march", &[(1, 10)]).1).unwrap();
     cancel(books, "order-7", 1);
     fold(books, &bonus);
     assert_eq!(names(books, None), [given("march"), given("bonus")]);
+}
+
+#[test]
+fn a_booking_is_void_once_an_earlier_releases_payment_or_takeover_has_come_to_light() {
+    let (_, order) = first_batch("march", &[(1, 10)]);
+    let takeover = OldPage::TakenOver(vec![(order.id.clone().unwrap(), true)]);
+    let findings: [&dyn Fn(&mut Books); 3] = [
+        &|books| import_paid(books, 1, &order),
+        &|books| books.fold_paid_order(&order).unwrap(),
+        &|books| import(books, 1, &takeover),
+    ];
+    for find in findings {
+        let books = &mut books();
+        let unaware = draft(books, "slip", &[(1, 10)], Leave::default()).unwrap();
+        find(books);
+        fold(books, &unaware);
+        assert!(!names(books, None).contains(&given("slip")));
+    }
+}
+
+#[test]
+fn a_booking_that_only_lifts_a_cancel_voids_the_takeover_that_had_not_seen_it() {
+    let books = &mut books();
+    let id = book(books, "march", &[(1, 10)]);
+    cancel(books, "march", 1);
+    let takeover = draft(books, "fix", &[(1, 11)], IGNORE).unwrap();
+    fold(books, &draft(books, "march", &[(1, 10)], Leave::default()).unwrap());
+    fold(books, &takeover);
+    assert_eq!(books.payout_bar(&id).unwrap(), None);
+}
+
+#[test]
+fn the_first_booking_of_an_id_holds() {
+    let (books, (first, _)) = (&mut books(), first_batch("march", &[(1, 10)]));
+    let second = Booking { id: first.id.clone(), ..first_batch("march", &[(2, 20)]).0 };
+    import(books, 0, &OldPage::Bookings(vec![first.clone()]));
+    import(books, 1, &OldPage::Bookings(vec![second]));
+    let rows = Past::load(books, NETWORK, None).unwrap().bookings.into_iter().map(|it| it.rows);
+    assert_eq!(Vec::from_iter(rows), [first.rows]);
+    assert_eq!(books.standing(&given("march")).unwrap().batches, [(first.id, 0)]);
+}
+
+#[test]
+fn a_cancel_that_may_not_close_its_id_stops_the_payout_all_the_same() {
+    let books = &mut books();
+    let id = book(books, "march", &[(1, 10)]);
+    let cancel = Cancel { name: "march".to_owned(), nonce: [1; 16], closes_id: false };
+    books.fold_payout(Record::Cancel(cancel), 1).unwrap();
+    assert_eq!(books.payout_bar(&id).unwrap(), Some(Refusal::Withdrawn));
+    assert!(books.admits_order("march", Life::FIRST).unwrap());
 }
 
 #[test]
@@ -197,6 +248,7 @@ fn a_payout_of_0_2_0_is_named_by_a_guess_also_if_its_rows_come_one_by_one() {
     assert_eq!(names(books, Some("2027-03")), [given("2027-02")]);
     assert!(matches!(names(books, Some("bonus"))[..], [Name::Forgotten(_)]));
     import_paid(books, 5, &order);
+    books.fold_old_rows(6, &booking.id, &order.lines[..1], false).unwrap();
     assert_eq!(Past::load(books, NETWORK, None).unwrap().bookings[0].rows.len(), 2);
 }
 

@@ -12,7 +12,7 @@ use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
 };
-use thistle_wallet::{Cancelled, Clock, Config, Kind, Payment, Wallet, address_of};
+use thistle_wallet::{Cancelled, Clock, Config, Kind, Payment, SendError, Wallet, address_of};
 use thistle_world::Links;
 
 use crate::orders::{ask_and_give_up, assert_shop_has};
@@ -171,6 +171,61 @@ fn a_run_that_had_not_heard_of_a_cancel_pays_nothing_and_the_next_one_pays() {
 }
 
 #[test]
+fn a_run_heeds_a_cancel_although_its_clock_has_been_set_back_since_it_began() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 0 });
+    let began = now_ms(&town) + 3_600_000;
+    let run = run(first.wallet.clone(), wages(&shop), "wages".into(), Leave::default(), began);
+    let outcome = town.world.block_on(first.id, run);
+    assert!(matches!(outcome, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{outcome:?}");
+    assert_shop_has(&mut town, &[&first], &shop, 0);
+}
+
+/// Books "wages" with no reading of the log, as a run does that has been paused since its last.
+fn book_wages(town: &mut Town, copy: &Holder, shop: &Holder) -> Result<(), PayoutError> {
+    town.world.run_for(Duration::from_millis(2));
+    let (rows, began) = (wages(shop), now_ms(town));
+    town.ask(copy, async move |wallet| {
+        Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began)?.book().await.map(drop)
+    })
+}
+
+/// The first copy then still believes that it has the turn, and proposes for a place that the other fills.
+fn scene_with_an_idle_leader() -> (Town, [Holder; 3]) {
+    let (mut town, holders) = scene(1, 7);
+    town.attach(&holders[0], "turn", 1);
+    town.world.run_for(5 * SECOND);
+    (town, holders)
+}
+
+#[test]
+fn a_cancel_is_not_taken_for_one_of_the_same_name_that_another_copy_logged_earlier() {
+    let (mut town, [idle, second, shop]) = scene_with_an_idle_leader();
+    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 0 });
+    book_wages(&mut town, &second, &shop).unwrap();
+    assert_eq!(cancel(&mut town, &idle, "wages"), Cancelled::Unpaid { batches: 1 });
+    let payment = batch_of_wages(&shop);
+    assert_eq!(town.send(&second, payment), Err(SendError::Withdrawn));
+}
+
+#[test]
+fn a_booking_that_equals_another_copys_does_not_undo_the_cancel_that_followed_that() {
+    let (mut town, [idle, second, shop]) = scene_with_an_idle_leader();
+    book_wages(&mut town, &second, &shop).unwrap();
+    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 1 });
+    let refusal = book_wages(&mut town, &idle, &shop);
+    assert!(matches!(refusal, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{refusal:?}");
+    assert_eq!(town.send(&idle, batch_of_wages(&shop)), Err(SendError::Withdrawn));
+}
+
+/// The one batch of the payout "wages".
+fn batch_of_wages(shop: &Holder) -> Payment {
+    let to = shop.wallet.address();
+    let id = Digest::of(Some("wages"), &[(to, Amount(30), "wages")]).batch_id(0);
+    Payment { id: Some(id), recipients: vec![recipient(to, 30, "wages")] }
+}
+
+#[test]
 fn an_inbox_that_is_out_of_reach_hides_no_other_rows_result() {
     let (mut town, [payer, other, shop]) = scene(1, 7);
     let absent = town.create(3);
@@ -257,6 +312,18 @@ fn a_payout_with_no_booking_that_is_paid_in_part_is_never_said_to_be_unpaid() {
         assert_eq!(cancel(&mut town, &second, "rent"), Cancelled::Unpaid { batches: 0 });
     }
     assert_shop_has(&mut town, &[&first, &second], &shop, ROWS_PER_BATCH as u64);
+}
+
+#[test]
+#[should_panic(expected = "a payout that has paid is called unpaid")] // Known bug: cancel-takes-old-payout-for-a-payment
+fn nor_if_this_copy_has_ordered_a_payment_under_its_name() {
+    let (mut town, [first, second, shop]) = scene(1, 7);
+    town.send(&first, unbooked_batches("march", ROWS_PER_BATCH + 1, &shop).remove(0)).unwrap();
+    town.world.isolate(second.id);
+    ask_and_give_up(&mut town, &second, named("march", &shop, 30));
+    let second = kill(&mut town, &second);
+    let is_denied = matches!(cancel(&mut town, &second, "march"), Cancelled::Unpaid { .. });
+    assert!(!is_denied, "a payout that has paid is called unpaid");
 }
 
 /// What the copies' users were told.
