@@ -1,9 +1,16 @@
 # Old books that have a payment and lack its invoice get no event that completes it
 
-Fixed in 0.5.0, as far as a server can. Such books add a `matched` event that completes the invoice, under the id of the payment's own event, so every list has one completion with one id.
-A shop that heard the main server skips it. One that heard only the standby must look at `completes_invoice` before it skips a known id: the argument below shows that no event can suit both otherwise.
-Upgraded books also log each completion that the old pages do not show. Events that 0.3.0 gave two meanings keep them. See [the decision](../events-without-an-order.md#old-invoices).
-The tests are `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice` and `a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_restored_books`. The rest is the account of 0.4.0.
+Since 0.5.0 such books add a `matched` event that completes the invoice, under the id of the payment's own event, so every list has exactly one completion.
+Upgraded books also log each completion that the old pages do not show. See [the decision](../events-without-an-order.md#old-invoices).
+
+Two limits stay. In each, earlier releases have given one id two meanings, no server knows which of them its reader has heard, and so whatever suits one shop has another deliver twice.
+
+| Limit | Pinned by |
+|---|---|
+| That id is twice in the standby's list. A shop that heard only the standby, and skips every known id, still does not deliver. | `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice` |
+| Books that 0.3.0 upgraded may have completed an invoice by `matched`, where other copies do so by the payment's event. A shop that hears one of those first delivers twice, unless it goes by the reference. | `a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_restored_books`, and `old_books_tell_other_copies_of_their_completion_unless_the_pages_name_a_payment` |
+
+The rest is the account of 0.4.0, with the argument for each.
 
 **Found by** an independent tester (a model) of upgrades.
 
@@ -20,8 +27,6 @@ The other had it from the standby, and has not. A server does not record who rea
 
 Books that are rebuilt after the main server's upgrade have the main server's event. The manual says so.
 
-**Test.** `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice`, which is expected to fail.
-
 ## Related cases
 
 An invoice that is not `backed_up` is in no page, since a watch-only server has no key to write one. Another copy sees the same whether or not it exists, and gives the payment's id with no invoice.
@@ -33,4 +38,4 @@ Release 0.3.0 archived those terms with no date and no `Past`, and a name's firs
 No rule suits every shop, since the released versions have already given the payment's id two meanings. Release 0.2.0 gave it with no invoice, and a restore of 0.3.0 gave it as the completion.
 Those are the two shops of the case above: they know the same ids, and only one has delivered.
 The upgraded books could archive a mark that has restored copies make their `matched` event. That would help a shop that heard 0.2.0 and changes copies before it has read that event. It would have a shop that heard
-the restore deliver twice. The archive does not say which a shop has heard, so this was rejected on paper. `books_that_went_through_each_release_complete_an_invoice_as_restored_ones_do` is expected to fail.
+the restore deliver twice. The archive does not say which a shop has heard, so this was rejected on paper.

@@ -185,7 +185,10 @@ fn books_that_have_an_old_payment_get_an_event_that_completes_its_invoice() {
         }
         // Under another id, a shop that had heard the first server would deliver again.
         assert_eq!(completions(&books), [["matched", &id_of(0)]], "no event completes it");
-        assert_eq!(field(&books.page(0, 9, true).unwrap(), "amount"), json!([10, 0]));
+        let page = books.page(0, 9, true).unwrap();
+        assert_eq!(field(&page, "amount"), json!([10, 0]));
+        // So a shop that heard only these books, and skips every id that it knows, never delivers.
+        assert_eq!(field(&page, "id"), json!([id_of(0), id_of(0)]));
     }
 }
 
@@ -250,10 +253,14 @@ fn a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_re
         assert_eq!(completions(&books).len(), 1);
         books.events(0, 9).unwrap()
     });
-    let mut known = std::collections::BTreeSet::new();
-    let facts = lists.iter().flatten().map(|event| event.facts().unwrap());
-    let new = facts.filter(|event| known.insert(event.id.clone()));
-    assert_eq!(new.filter(|event| event.completes_invoice).count(), 1);
+    let deliveries = |heard: [usize; 2]| {
+        let mut known = std::collections::BTreeSet::new();
+        let facts = heard.iter().flat_map(|it| &lists[*it]).map(|event| event.facts().unwrap());
+        facts.filter(|event| known.insert(event.id.clone()) && event.completes_invoice).count()
+    };
+    assert_eq!(deliveries([0, 1]), 1);
+    // A stated limit: 0.3.0 gave out both completions, at an upgrade and at a restore.
+    assert_eq!(deliveries([1, 0]), 2);
 }
 
 #[test]

@@ -39,6 +39,8 @@ mod seats;
 mod served;
 #[cfg(target_os = "linux")]
 mod stalled_payouts;
+#[cfg(target_os = "linux")]
+mod stalled_shops;
 mod stores;
 mod support;
 mod treasurer;

@@ -9,14 +9,14 @@ use crate::operator::http;
 use crate::support::{Folder, Process, wait_until};
 use crate::upgrade::{restore, resume};
 
-struct Till {
+pub struct Till {
     _server: Process,
     address: String,
     token: String,
 }
 
 impl Till {
-    fn serve(folder: &Folder, name: &str) -> Self {
+    pub fn serve(folder: &Folder, name: &str) -> Self {
         let line = format!("--supervised wallet --dir {name} serve --listen 127.0.0.1:0");
         let mut server = Process::start(folder.command(&line), folder.path(format!("{name}.log")));
         server.wait_for_line("Tokens:");
@@ -26,17 +26,23 @@ impl Till {
         Self { address: address.unwrap().to_owned(), _server: server, token }
     }
 
-    /// All of them, once there are `count`.
-    fn events(&self, count: usize) -> Vec<Value> {
+    pub fn ask(&self, method_and_path: &str, body: &str) -> Value {
         let request = format!(
-            "GET /v1/events HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
-             Authorization: Bearer {}\r\n\r\n",
-            self.token
+            "{method_and_path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\
+             Authorization: Bearer {}\r\nContent-Type: application/json\r\n\
+             Content-Length: {}\r\n\r\n{body}",
+            self.token,
+            body.len()
         );
+        let response = http(&self.address, request.as_bytes());
+        response.split_once("\r\n\r\n").unwrap().1.parse().unwrap()
+    }
+
+    /// All of them, once there are `count`.
+    pub fn events(&self, count: usize) -> Vec<Value> {
         let mut events = Vec::new();
         wait_until("the events are there", || {
-            let response = http(&self.address, request.as_bytes());
-            let mut page: Value = response.split_once("\r\n\r\n").unwrap().1.parse().unwrap();
+            let mut page = self.ask("GET /v1/events", "");
             events = serde_json::from_value(page["events"].take()).unwrap();
             events.len() >= count
         });
@@ -45,7 +51,7 @@ impl Till {
 }
 
 /// The amount of each event, by its id, with the invoice that it completes.
-fn meanings(events: &[Value]) -> BTreeMap<String, Value> {
+pub fn meanings(events: &[Value]) -> BTreeMap<String, Value> {
     let meaning = |event: &Value| {
         let completed =
             (event["completes_invoice"] == true).then(|| &event["invoice"]["reference"]);

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use thistle_client::{Client, Host, Inbox};
-use thistle_crypto::{PublicKey, SecretKey, hash};
+use thistle_client::{Ballot, Client, Host, Inbox};
+use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
 use thistle_embed::{Cursor, Error, Handle, Pay};
@@ -40,9 +40,9 @@ enum Hidden {
     OldPlace,
 }
 
-struct Stall {
+pub struct Stall {
     _devnet: Process,
-    folder: Folder,
+    pub folder: Folder,
     network: NetworkId,
     link: RefCell<(Driver, Host)>,
     processes: BTreeMap<PublicKey, Pid>,
@@ -60,9 +60,12 @@ impl Payer {
     }
 
     /// An earlier release's, in the encoding that the wallet's `migrate/formats.rs` pins.
+    fn tweak(&self, slot: impl borsh::BorshSerialize) -> Hash {
+        self.0.view().derive("thistle/lasting-slot", &(self.1, slot))
+    }
+
     fn slot(&self, slot: impl borsh::BorshSerialize) -> PublicKey {
-        let tweak = self.0.view().derive("thistle/lasting-slot", &(self.1, slot));
-        self.0.view().public().spend.tweaked(&tweak).unwrap()
+        self.0.view().public().spend.tweaked(&self.tweak(slot)).unwrap()
     }
 
     fn id(&self, id: &str) -> PublicKey {
@@ -80,7 +83,7 @@ fn samples() -> impl Iterator<Item = PublicKey> {
 }
 
 impl Stall {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let folder = Folder::new();
         build_shim(&folder);
         let mut devnet = folder.start(&format!("devnet --nodes {NODES} --dir net --json"), "log");
@@ -186,8 +189,31 @@ impl Stall {
         self.seeds(hidden).find_map(attempt).unwrap()
     }
 
+    /// Writes the first pages of the wallet of [`Stall::begin_with_a_gap`], as an earlier release did.
+    pub fn write_old_pages(&self, pages: &[Vec<u8>]) {
+        let (_, payer) = self.seeds(Hidden::OldPlace).next().unwrap();
+        for (place, page) in (0u64..).zip(pages) {
+            let owner = payer.0.secret_of(0, &payer.tweak((1u8, place)));
+            let cipher = payer.0.view().derive("thistle/slot-cipher", &(payer.1, owner.public()));
+            let value = sealed::seal(&cipher, &[&[1], &page[..]].concat());
+            let ballot = Ballot { generation: 0, round: 1, nonce: 1 };
+            self.ask(async |client| client.accept(&owner, ballot, &value).await).unwrap();
+        }
+    }
+
+    /// Brings the lost nodes back, for as long as the result is kept.
+    pub fn end(&self) -> Vec<Process> {
+        let is_lost = |index: &usize| {
+            control::status(&self.folder.path(format!("net/nodes/{index}"))).is_err()
+        };
+        let start = |index| {
+            self.folder.start(&format!("node run --dir net/nodes/{index}"), &format!("{index}.log"))
+        };
+        (0..NODES).filter(is_lost).map(start).collect()
+    }
+
     /// Begins the stall, and then makes `office`, of a wallet whose first old place it hides.
-    fn begin_with_a_gap(&self) -> WalletAddress {
+    pub fn begin_with_a_gap(&self) -> WalletAddress {
         let (seed, _) = self.seeds(Hidden::OldPlace).next().unwrap();
         let is_spared = |number: &u32| {
             let seed = Seed::generate(hash("donor", number).0);

@@ -3,6 +3,7 @@
 mod earlier;
 mod gaps;
 mod intents;
+mod invoices;
 mod nameless_batches;
 mod notes;
 mod pages;
