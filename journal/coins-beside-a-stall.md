@@ -13,7 +13,7 @@ The loss is about the stalled share times the value that moves, so move little.
 | Rule | Why |
 |---|---|
 | Pay from the smallest coin that suffices | The large ones stay at rest |
-| Cut change of over 256 times the payment into 16 | A wallet with one coin has small ones after a few payments. In a model of the tester's load the loss fell from 98% to 0.15%, or to 6% if the stall came before the first payment |
+| Cut change of over 64 times the payment into 16 | A wallet with one coin has small ones after a few payments. With a bound of 256, in a model of the tester's load the loss fell from 98% to 0.15%, or to 6% if the stall came before the first payment |
 | Spend change only once it is saved | No descendants. It costs a chain of change 3 round trips a link, where it took 1 |
 | Read each input's key and parents before a transaction of several | See below |
 
@@ -23,9 +23,15 @@ A command asks for its single coin too, since that goes beside its Prepare. A ru
 
 ## What is left
 
-A coin of under 256 times the payment moves whole, so the loss is the stalled share times up to 256 times what is paid before the stall is listed.
-A running wallet with 4,000 payments' worth paid 300 of them in 30 s, beside a stall of 6%. In two simulated runs 4% of its money was at rest there, and 18 and 23% were tied up.
-A lower bound than 256 would cut that, and leave more dust to merge.
+A coin of under 64 times the payment moves whole, so the loss is the stalled share times up to 64 times what is paid before the stall is listed.
+The design's bound was 256. A running wallet with 40 coins of 250 payments each paid 500 beside a stall of 5 to 6%, in four simulated runs:
+
+| Bound | Tied up beyond what was at rest there, % of the balance |
+|---|---|
+| 256 | 6.2 to 12.5 |
+| 64, and also 32 | 1.2 to 2.1 |
+
+A lower bound leaves more dust to merge, which was not measured.
 
 ## What was not done
 

@@ -12,7 +12,7 @@ use crate::{MAX_RECIPIENTS, Wallet, WalletError};
 /// The most change coins of one transaction.
 const MAX_CHANGE: usize = MAX_OUTPUTS - MAX_RECIPIENTS;
 /// Change of more than this many times the payment is cut into a rung.
-const RUNG_FROM: u64 = 256;
+const RUNG_FROM: u64 = 64;
 const RUNG_COINS: usize = 16;
 
 /// An amount in units, and the coin that holds it.

@@ -112,3 +112,15 @@ fn a_script_that_runs_one_command_after_another_moves_only_small_coins() {
         soak(&mut town, &before, |town| drop(pay(town, 50)))
     });
 }
+
+#[test]
+fn a_payer_whose_coins_are_a_few_hundred_payments_each_moves_little_more() {
+    assert_little_is_tied(0.5, |world_seed| {
+        let mut town = Town::new(world_seed, 100, &[(1, 250_000); 40]);
+        let (payer, shop) = (town.create(1), town.create(2));
+        town.go_online(&payer);
+        pay_steadily(&mut town, &payer, &shop, 1000, 100);
+        town.world.run_for(SECOND);
+        soak(&mut town, &payer, |town| pay_steadily(town, &payer, &shop, 1000, 500))
+    });
+}
