@@ -131,11 +131,21 @@ impl Wallet {
             let is_paid = wallet.decide_cancel(&id, Some(stop)).await?;
             if is_paid {
                 wallet.finish_payment(&id).await?;
+                wallet.await_spends(&id).await?;
             }
             wallet.durable().await?;
             Ok(is_paid)
         })
         .await
+    }
+
+    /// Waits, however long, for the spends of a payment that a cancel came too late for. Until then it has
+    /// not paid, and in a stalled cell it may never.
+    async fn await_spends(&self, id: &str) -> Result<(), WalletError> {
+        if let IdState::Taken { transaction, .. } = self.read(|books| books.id_state(id))? {
+            self.await_saved(&transaction).await;
+        }
+        Ok(())
     }
 
     /// Gives a payment that the log has under this id, from any copy, some time to end.

@@ -272,3 +272,20 @@ fn an_id_that_no_payment_can_have_is_unpaid_and_stays_out_of_the_log() {
     }
     assert!(payer.logged() == before);
 }
+
+#[test]
+fn a_cancel_that_is_too_late_says_paid_only_once_the_spends_are_saved() {
+    let (mut town, [payer, _, shop, _]) = scene();
+    let unwritten = crate::freshness::drop_requests(&mut town, &payer, |request| {
+        matches!(request, Request::Write { .. })
+    });
+    ask_and_give_up(&mut town, &payer, named("rent", &shop, 30));
+    let (plain, by_name) = (payer.wallet.clone(), payer.wallet.clone());
+    let plain = town.world.spawn(payer.id, async move { plain.cancel("rent".into()).await });
+    let by_name = town.world.spawn(payer.id, async move { by_name.cancel_by_name("rent").await });
+    town.world.run_for(60 * SECOND);
+    assert!(!plain.is_finished() && !by_name.is_finished());
+    town.world.lift(unwritten);
+    assert_eq!(town.world.finish(plain), Ok(true));
+    assert_eq!(town.world.finish(by_name), Ok(thistle_wallet::Cancelled::Paid));
+}
