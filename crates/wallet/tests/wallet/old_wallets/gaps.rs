@@ -166,6 +166,18 @@ fn a_closed_place_is_no_gap_unless_a_flag_says_that_a_page_went_there() {
 }
 
 #[test]
+#[should_panic(expected = "a page is hidden")] // Known bug: wrongly-closed-page-is-no-gap
+fn nor_if_that_flag_has_been_raised_further() {
+    let mut scene = Scene::with_room_for(|alice| alice.place(1));
+    let Scene { town, alice, coins, .. } = &mut scene;
+    alice.page(town, 0, &[granted(&coins[0], ""), bytes(&(10_u8, 1_u64))], ALL);
+    alice.page(town, 1, &[granted(&coins[1], "")], ALL);
+    alice.prepare(town, alice.flags()[0].clone(), 2);
+    town.make_hole(alice.place(1));
+    assert!(!town.restore(ALICE).wallet.balance().complete, "a page is hidden");
+}
+
+#[test]
 fn a_stalled_slot_of_an_id_is_never_taken_for_empty_and_freezes_only_its_intents_coin() {
     let id_slot = |alice: &Earlier| Address::of(&alice.id_slot("rent").public());
     let Scene { mut town, alice, coins, bob } = Scene::with_room_for(id_slot);
