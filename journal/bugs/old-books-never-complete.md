@@ -10,6 +10,9 @@ Two limits stay. In each, earlier releases have given one id two meanings, no se
 | That id is twice in the standby's list. A shop that heard only the standby, and skips every known id, still does not deliver. | `books_that_have_an_old_payment_get_an_event_that_completes_its_invoice` |
 | Books that 0.3.0 upgraded may have completed an invoice by `matched`, where other copies do so by the payment's event. A shop that hears one of those first delivers twice, unless it goes by the reference. | `a_shop_that_went_through_each_release_delivers_once_although_it_then_hears_restored_books`, and `old_books_tell_other_copies_of_their_completion_unless_the_pages_name_a_payment` |
 
+**Checked** by an independent reviewer (a model). Both hold for a shop that goes by ids alone: the two shops of the argument can be at one cursor with the same ids, and one must deliver while the other must not.
+A shop that goes by the reference has neither problem.
+
 The rest is the account of 0.4.0, with the argument for each.
 
 **Found by** an independent tester (a model) of upgrades.
