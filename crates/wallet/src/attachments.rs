@@ -33,7 +33,7 @@ pub struct Attachment {
 }
 
 impl Books {
-    fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
+    pub(crate) fn attachment(&self, name: &str) -> Result<Option<Attachment>, StoreError> {
         self.store.load(ATTACHMENTS, name.as_bytes())
     }
 

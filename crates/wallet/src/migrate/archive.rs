@@ -166,7 +166,7 @@ impl Wallet {
         let mut places: Vec<u64> = self.read(|books| {
             let import = &books.import;
             Ok(match books.is_watch_only {
-                true => import.gaps().collect(),
+                true => import.gaps_in_order().collect(),
                 false => import.logged.hidden.iter().copied().collect(),
             })
         })?;

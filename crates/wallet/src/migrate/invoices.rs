@@ -124,7 +124,11 @@ impl Books {
         let (mut lines, mut seen) =
             (found.into_iter().collect::<Result<Vec<_>, _>>()?, BTreeSet::new());
         lines.retain(|line| seen.insert(*line));
-        for gap in self.import.gaps().filter(|_| !lines.is_empty()) {
+        // A watch-only store may have the terms from a page that is now hidden.
+        let is_named = !lines.is_empty()
+            || (self.attachment(name)?.is_some_and(|terms| terms.is_archived)
+                && !self.is_attachment_logged(name)?);
+        for gap in self.import.gaps_in_order().filter(|_| is_named) {
             let summary = self.store.load::<Summary>(SUMMARIES, &gap.to_be_bytes())?;
             if summary.is_none_or(|summary| summary.may_name(name)) {
                 return Ok(None);

@@ -112,9 +112,14 @@ impl Import {
 
     /// The gaps in what this copy knows.
     pub(super) fn gaps(&self) -> impl Iterator<Item = u64> {
-        let Self { logged, previewed, read, .. } = self;
+        self.gaps_in_order().filter(|place| !self.read.has(*place))
+    }
+
+    /// Those, and the ones that its store had read. A store has a page's facts, but not their order.
+    pub(super) fn gaps_in_order(&self) -> impl Iterator<Item = u64> {
+        let Self { logged, previewed, .. } = self;
         let first = if previewed.is_done { previewed } else { logged };
-        first.gaps().filter(|place| !read.has(*place) && (!logged.is_done || logged.is_gap(*place)))
+        first.gaps().filter(|place| !logged.is_done || logged.is_gap(*place))
     }
 }
 
@@ -166,7 +171,7 @@ impl Wallet {
 
     /// How many places a stalled cell hides that may hold a page of an earlier release.
     pub fn old_gaps(&self) -> Result<usize, WalletError> {
-        self.read(|books| Ok(books.import.gaps().chain(books.gaps_being_filled()).count()))
+        self.read(|books| Ok(books.import.gaps_in_order().count()))
     }
 
     /// Whether a store's facts stand in for a page that is still hidden.

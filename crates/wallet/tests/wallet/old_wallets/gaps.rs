@@ -2,7 +2,7 @@
 
 use thistle_client::{Holes, spare_inbox};
 use thistle_money::{Address, Amount, Coin};
-use thistle_store::{Store, StoreExt, Table};
+use thistle_store::{MemoryStore, Store, StoreExt, Table};
 use thistle_wallet::{Completion, Past, Payment, SendError, Terms};
 use thistle_world::Id;
 
@@ -115,27 +115,52 @@ fn a_store_that_had_read_a_hidden_page_fills_the_gap_for_every_copy() {
     }
 }
 
-#[test]
-fn an_invoice_that_a_hidden_page_completed_keeps_its_event_when_a_store_fills_the_gap() {
-    const NAME: &str = "invoice:a";
+const INVOICE: &str = "invoice:a";
+
+/// An invoice's terms are in the first page and its payment is in the page `paid_in`. The page `hidden` stalls.
+/// Returns the lost nodes, and a store that had read all.
+fn hide_a_paid_invoice(paid_in: u64, hidden: u64) -> (Scene, Vec<Id>, MemoryStore) {
     let terms =
         Terms { amount: Some(Amount(600)), lifetime_s: None, created_unix_ms: 1 }.to_bytes();
-    for hidden in [0, 1] {
-        let mut scene = Scene::with_room_for(|alice| alice.place(hidden));
-        let Scene { town, alice, coins, .. } = &mut scene;
-        alice.page(town, 0, &[bytes(&(6_u8, NAME, &terms))], ALL);
-        alice.page(town, 1, &[granted(&coins[0], NAME)], ALL);
-        town.make_hole(alice.place(hidden));
-        let mut store = alice.store(2, 2, &coins[..1], &[]);
-        store.save(Table(8), &1_u64.to_be_bytes(), &(1_u64, coins[0].input, NAME, 0_u8, 0_u32));
-        store.save(Table(30), NAME.as_bytes(), &(NAME, &terms, true));
-        store.sync().unwrap();
+    let mut scene = Scene::with_room_for(|alice| alice.place(hidden));
+    let Scene { town, alice, coins, .. } = &mut scene;
+    let items = [bytes(&(6_u8, INVOICE, &terms)), granted(&coins[0], INVOICE)];
+    for (place, page) in (0..).zip(items.chunks(if paid_in == 0 { 2 } else { 1 })) {
+        alice.page(town, place, page, ALL);
+    }
+    let mut store = alice.store(2, paid_in + 1, &coins[..1], &[]);
+    store.save(Table(8), &1_u64.to_be_bytes(), &(1_u64, coins[0].input, INVOICE, 0_u8, 0_u32));
+    store.save(Table(30), INVOICE.as_bytes(), &(INVOICE, &terms, true));
+    store.sync().unwrap();
+    let (lost, _) = scene.hide_place(hidden);
+    (scene, lost, store)
+}
 
+#[test]
+fn an_invoice_that_a_hidden_page_completed_keeps_its_event_when_a_store_fills_the_gap() {
+    for (paid_in, hidden) in [(1, 0), (1, 1), (0, 0)] {
+        let (Scene { mut town, coins, .. }, _, store) = hide_a_paid_invoice(paid_in, hidden);
         let completed = Past::Completed(Completion::Payment(coins[0].input.key));
-        for copy in [town.open(ALICE, store), town.seed_only(ALICE), watch_only(town, ALICE)] {
+        for copy in [town.open(ALICE, store), town.seed_only(ALICE), watch_only(&mut town, ALICE)] {
             town.sync(&copy);
-            assert_eq!(copy.wallet.past_of_invoice(NAME), Ok(completed), "page {hidden} is hidden");
+            assert_eq!(copy.wallet.past_of_invoice(INVOICE), Ok(completed), "{paid_in} {hidden}");
         }
+    }
+}
+
+#[test]
+fn a_watcher_that_had_read_a_hidden_page_does_not_take_its_invoice_for_open() {
+    for (paid_in, hidden) in [(1, 0), (1, 1), (0, 0)] {
+        let (Scene { mut town, coins, .. }, lost, store) = hide_a_paid_invoice(paid_in, hidden);
+        let watcher = watch_only_on(&mut town, ALICE, store);
+        town.sync(&watcher);
+        let pasts = [INVOICE, "invoice:new"].map(|it| watcher.wallet.past_of_invoice(it));
+        assert_eq!(pasts, [Ok(Past::Unknown), Ok(Past::Open)], "{paid_in} {hidden}");
+
+        town.reopen(&lost);
+        town.sync(&watcher);
+        let completed = Past::Completed(Completion::Payment(coins[0].input.key));
+        assert_eq!(watcher.wallet.past_of_invoice(INVOICE), Ok(completed), "{paid_in} {hidden}");
     }
 }
 
