@@ -31,6 +31,7 @@ The recipients' last histories are the truth. Every amount is used once, so a se
 | The store's lines take the hidden page's place | With two hidden pages a payment can come out before its terms. That gives a `matched-` id which the shop has never seen. |
 | Its terms count as first, and its payments as last | Chosen. A payment then completes the invoice, and the shop knows that id. Books that know better log their own. |
 
+With no stall, both runs passed before the fixes too.
 A watcher cannot log, and cannot tell which of its facts the page had. So in find 3 its old invoices wait, as beside any gap. After the fixes no run gave a second id.
 
 ## Alarms that were the checker's
