@@ -39,13 +39,13 @@ Except in the rows on killed joins, a served wallet paid throughout. At the end 
 | 91 joins are killed, each one send later, of which about 60 had not ended. Then all nodes restart and two die, or three retire. Half resume without `ticket/` | 2 | Each paid once and got its seat. Four waited 58 s to draw again |
 | An earlier tester's random kills, pauses, partitions, a wipe and a retirement, for 200 s | 1 | 380 payments, all kept |
 
-## Found, and still open
+## Found
 
 | Find | Cause |
 |---|---|
-| A join that is killed after it has taken a seat, and before it makes its directory, may take another idle seat when it is repeated. The first stays `unstarted`, so a later join buys a ticket, unless it is given `--seat`. Both runs bought one, and a run with no kills did not. | `take_any` takes the first seat that it finds idle, and does not prefer one that was given to this very directory and address. |
-| A seat whose node a stalled cell needs can show as `idle`, and `join` takes it (4 runs). Its successor waits, and nothing froze: the real disk displaced it in 3 runs, and in the fourth the cells reopened and the old node exited. | `stalled` looks only at the cells of the seat's position and its tenancy, and a node serves many others. |
-| A retirement that was cut off before anybody heard of it takes effect when that node returns, if its successor is down just then. The successor loses the seat (2 runs, and not in one with no `retire`). | The order is kept on the old disk, which has the same key. |
+| A join that is killed after it has taken a seat, and before it makes its directory, may take another idle seat when it is repeated. The first stays `unstarted`, so a later join buys a ticket, unless it is given `--seat`. Both runs bought one, and a run with no kills did not. | `take_any` takes the first seat that it finds idle, and does not prefer one that was given to this very directory and address. It now does. |
+| A seat whose node a stalled cell needs can show as `idle`, and `join` takes it (4 runs). Its successor waits, and nothing froze: the real disk displaced it in 3 runs, and in the fourth the cells reopened and the old node exited. | `stalled` looks only at the cells of the seat's position and its tenancy, and a node serves many others. The manual now says so. |
+| A retirement that was cut off before anybody heard of it takes effect when that node returns, if its successor is down just then. The successor loses the seat (2 runs, and not in one with no `retire`). | The order is kept on the old disk, which has the same key. It is [open](bugs/unheard-retirement-takes-a-reused-seat.md). |
 
 ## Not tried
 

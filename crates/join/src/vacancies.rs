@@ -51,7 +51,7 @@ pub enum State {
     Unstarted(Home),
     /// It gave the seat up for good.
     Retired,
-    /// A stalled cell hides the answer, or may need that node's disk.
+    /// A stalled cell holds its position or its tenancy, and so hides the answer.
     Stalled,
 }
 
@@ -87,6 +87,13 @@ impl Owned<'_> {
             Err(JoinError::Stalled) => Ok(false),
             result => result,
         }
+    }
+
+    /// False also if its tenancy does not answer soon.
+    async fn was_given_to(&self, client: &Client, new: &Home) -> bool {
+        let register = client.timeout(PATIENCE, tenancy::read(client, &self.secret)).await;
+        let tenancy = register.and_then(Result::ok).and_then(|it| it.tenancy);
+        matches!(tenancy, Some(Tenancy::Taken { home, .. }) if home == *new)
     }
 
     fn is_clear(&self, client: &Client) -> bool {
@@ -172,12 +179,18 @@ pub async fn take_any(
             backoff.wait().await;
         }
     };
-    let mut found = stream::iter(0..seats.len()).map(watch).buffer_unordered(WINDOW);
-    while let Some(idle) = found.next().await {
-        if let Some((index, sighting)) = idle?
-            && seats[index].take(client, &sighting, home).await?
-        {
-            return Ok(Some(index));
+    // A join that was cut short may have been given one already, which nobody else could then take.
+    let is_given = async |index: usize| (index, seats[index].was_given_to(client, home).await);
+    let given: Vec<_> = stream::iter(0..seats.len()).map(is_given).buffered(WINDOW).collect().await;
+    for wanted in [true, false] {
+        let indices = given.iter().filter(|it| it.1 == wanted).map(|it| it.0);
+        let mut found = stream::iter(indices).map(&watch).buffer_unordered(WINDOW);
+        while let Some(idle) = found.next().await {
+            if let Some((index, sighting)) = idle?
+                && seats[index].take(client, &sighting, home).await?
+            {
+                return Ok(Some(index));
+            }
         }
     }
     Ok(None)

@@ -134,3 +134,44 @@ fn a_release_frees_only_its_own_tenancy() {
         assert_eq!(scene.state(), state);
     }
 }
+
+#[test]
+fn a_repeated_join_takes_the_seat_that_it_was_given_and_no_other() {
+    let mut scene = Scene::new(4);
+    let nodes = [scene.world.nodes()[13], scene.node];
+    let mut seats = Vec::new();
+    for node in nodes {
+        scene.node = node;
+        seats.push(scene.seat());
+        scene.world.leave(node);
+        scene.await_exit();
+    }
+    scene.world.settle();
+    let (machine, seats) = (scene.world.add_client(), std::rc::Rc::new(seats));
+    let client = scene.world.client(machine);
+    let taken = scene.world.block_on(machine, async move {
+        let mut taken = vec![take_any(&client, &seats[1..], &home(1), |_, _| {}).await.unwrap()];
+        for _ in 0..8 {
+            taken.push(take_any(&client, &seats, &home(1), |_, _| {}).await.unwrap());
+        }
+        taken
+    });
+    assert_eq!(taken, [[Some(0)].as_slice(), &[Some(1); 8]].concat());
+}
+
+#[test]
+#[should_panic(expected = "the seat is lost")] // Known bug: unheard-retirement-takes-a-reused-seat
+fn a_retirement_that_nobody_heard_of_spares_a_seat_that_was_taken_since() {
+    let mut scene = Scene::new(5);
+    let (node, others) = (scene.node, scene.world.nodes()[..14].to_vec());
+    scene.world.cut(&[node], &others);
+    scene.world.cut(&others, &[node]);
+    scene.world.retire(node);
+    scene.world.run_for(Duration::from_secs(1));
+    scene.world.crash(node);
+    scene.world.heal();
+    assert!(scene.take(1));
+    scene.world.restart(node);
+    scene.world.run_for(Duration::from_secs(120));
+    assert_ne!(scene.state(), State::Retired, "the seat is lost");
+}
