@@ -51,6 +51,21 @@ Sparse's median and p99 have barely moved, so the usual path is no longer. There
 
 The same traces at half the rate, or with the waits split by payer, would tell the first from the others.
 
+### A first look
+
+One run each, of `trace peak --seed 720 --seconds 25` on the same 200 nodes, on another 32-core VM. The log is at `b8206868`, built without link-time optimisation, and patched for the last two rows.
+
+| Build | p50, ms | p99 | `Accept`s | Node CPU, ms |
+|---|---|---|---|---|
+| 0.4.0 | 308 | 390 | 7 | 16.2 |
+| The log | 347 | 918 | 48 | 19.5 |
+| `Ended` and the leader's rest each put off for a minute | 326 | 675 | 19 | 19.3 |
+| The same, with no rungs, and with the history recorded | 376 | 1,386 | | 17.0 |
+
+So the two later heads are 30 of the 48 `Accept`s, and not the whole tail. Putting them off has a price: other copies wait for the turn, and a watch-only one for its receipts.
+In the last run the five busiest payers had only 472 of the 3,697 waits of over 550 ms, about their share of the payments. The busiest one's median was highest from second 18 to 22, around the restart of the killed nodes.
+That speaks for the first suspect and against the other two, but single runs vary by as much as these differ. Nothing was changed.
+
 ## Messages by kind
 
 For one payment, in the first run of each. A dash is under 1, and the kinds that are left out are each under 3.5.
