@@ -5,6 +5,7 @@ use std::fmt;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use thistle_money::{Amount, OneTimeKey};
+use thistle_protocol::ShortId;
 
 use crate::{
     Error, Fault, Progress, Walker,
@@ -43,10 +44,12 @@ pub struct Audit {
     pub destroyed: Amount,
     /// Paid for seats.
     pub tickets: Amount,
-    /// In unspent outputs whose own key or a parent is burnt.
+    /// In unspent outputs whose own key is burnt, or whose payer's was before its settle.
     pub burnt: Amount,
-    /// Saved spends.
+    /// Saved spends, apart from settles.
     pub spends: u64,
+    /// Saved settles.
+    pub settles: u64,
     /// Transactions with every input saved.
     pub transactions: u64,
     /// Keys that signed twice.
@@ -91,13 +94,14 @@ impl fmt::Display for Audit {
             tickets,
             burnt,
             spends,
+            settles,
             transactions,
             burnt_keys,
             ..
         } = self;
         writeln!(
             formatter,
-            "Spends          {spends}, in {transactions} transactions (burnt keys: {burnt_keys})"
+            "Spends          {spends}, in {transactions} transactions (settles: {settles}, burnt keys: {burnt_keys})"
         )?;
         writeln!(formatter, "Genesis supply  {genesis_supply} tokens")?;
         writeln!(formatter, "Unspent         {unspent} ({unfinished} in unfinished transactions)")?;
@@ -130,6 +134,7 @@ impl Walker {
         self.run(false, async {
             self.unverified.replace(Some(Default::default()));
             self.sweep().await?;
+            self.pick_settled_spends().await?;
             self.judge_all().await?;
             let mut audit = Audit {
                 genesis_supply: self.client.network().genesis().supply,
@@ -153,6 +158,16 @@ impl Walker {
             Ok(Audit { verdict: audit.judge(), ..audit })
         })
         .await
+    }
+
+    /// A burnt key may have several marked spends, and its settle says which one counts.
+    async fn pick_settled_spends(&self) -> Result<(), Error> {
+        let settled = self.cache().settled_without_spend()?;
+        let pick = async |(key, tx)| {
+            self.unless_unverified(self.require(key, async || Ok(Some(ShortId::of(tx)))).await)
+                .map(drop)
+        };
+        stream::iter(settled).map(Ok).try_for_each_concurrent(JUDGE_WINDOW, pick).await
     }
 
     /// The sweep is no snapshot: it may hold a child and not its parent. Judging reads what is missing,

@@ -29,6 +29,10 @@ const MARKS: Table = Table(3);
 const SPENDERS: Table = Table(4);
 /// Sequence number -> a key that is worth reading ahead.
 const HINTS: Table = Table(5);
+/// Key -> the transaction of its saved settle.
+const SETTLED: Table = Table(6);
+/// Keys whose spends rest on settles. Those of releases before 0.5.0 rest on spends.
+const AFTER_SETTLES: Table = Table(7);
 
 /// A saved spend whose signature and sums were checked.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -201,6 +205,51 @@ impl Cache {
 
     pub fn put_burnt(&mut self, key: OneTimeKey) -> Result<(), StoreError> {
         self.put(BURNT, &key.0.0, &())
+    }
+
+    pub fn settled(&self, key: OneTimeKey) -> Result<Option<TxId>, StoreError> {
+        self.store.load(SETTLED, &key.0.0)
+    }
+
+    pub fn put_settled(&mut self, key: OneTimeKey, tx: TxId) -> Result<(), StoreError> {
+        self.put(SETTLED, &key.0.0, &tx)
+    }
+
+    /// Whether a burn keeps the outputs of the key's transaction from being spent.
+    pub fn blocks_children(&self, key: OneTimeKey) -> Result<bool, StoreError> {
+        Ok(self.is_burnt(key)? && self.settled(key)?.is_none())
+    }
+
+    pub fn is_after_settles(&self, key: OneTimeKey) -> Result<bool, StoreError> {
+        Ok(self.store.get(AFTER_SETTLES, &key.0.0)?.is_some())
+    }
+
+    pub fn put_after_settles(&mut self, key: OneTimeKey) -> Result<(), StoreError> {
+        self.put(AFTER_SETTLES, &key.0.0, &())
+    }
+
+    pub fn count_settled(&self) -> Result<u64, StoreError> {
+        let mut count = 0;
+        self.scan(SETTLED, &[], |_: OneTimeKey, _: TxId| {
+            count += 1;
+            true
+        })?;
+        Ok(count)
+    }
+
+    /// The burnt keys that are settled, and whose spends are not here.
+    pub fn settled_without_spend(&self) -> Result<Vec<(OneTimeKey, TxId)>, StoreError> {
+        let (mut burnt, mut found) = (Vec::new(), Vec::new());
+        self.scan(BURNT, &[], |key: OneTimeKey, ()| {
+            burnt.push(key);
+            true
+        })?;
+        for key in burnt {
+            if !self.has_saved(key)? {
+                found.extend(self.settled(key)?.map(|tx| (key, tx)));
+            }
+        }
+        Ok(found)
     }
 
     pub fn count_burnt(&self) -> Result<u64, StoreError> {

@@ -90,9 +90,10 @@ pub async fn verify_to_genesis(
     cache_dir: &Path,
     genesis_file: &Path,
     coins: &[Input],
+    payers: Vec<thistle_money::Lock>,
 ) -> anyhow::Result<Verification> {
     let (walker, _line) = open(client, cache_dir, genesis_file)?;
-    Ok(walker.verify(coins).await?)
+    Ok(walker.with_payers(payers).verify(coins).await?)
 }
 
 fn open(

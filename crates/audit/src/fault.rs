@@ -37,6 +37,13 @@ pub enum Cause {
         /// That input.
         parent: OneTimeKey,
     },
+    /// Its mark rests on a settle that is not saved.
+    ParentUnsettled {
+        /// The input of the paying transaction whose settle that is.
+        parent: OneTimeKey,
+    },
+    /// Its key is settled in two transactions.
+    SettledTwice,
     /// It is its own ancestor.
     Cycle,
 }
@@ -53,6 +60,10 @@ impl fmt::Display for Fault {
             Cause::ParentUnsaved { parent } => {
                 write!(formatter, "rests on a spend of {parent} that is not saved")
             }
+            Cause::ParentUnsettled { parent } => {
+                write!(formatter, "rests on a settle of {parent} that is not saved")
+            }
+            Cause::SettledTwice => write!(formatter, "is settled, and so is another of its key"),
             Cause::Cycle => write!(formatter, "is its own ancestor"),
         }
     }

@@ -121,10 +121,8 @@ impl Walker {
                 Some(_) => return Ok(Payer::Nobody(Cause::NotPaid { parent })),
                 None => return Ok(Payer::Nobody(Cause::ParentUnsaved { parent })),
             };
-        if let Some(verdict) = self.cache().verdict(parent)? {
-            return Ok(Payer::Judged(verdict));
-        }
-        let others = &transaction.inputs[1..];
+        let verdict = self.cache().verdict(parent)?;
+        let others = if verdict.is_some() { &[] } else { &transaction.inputs[1..] };
         let spends = try_join_all(
             others.iter().map(|other| self.require(other.key, async || Ok(Some(ShortId::of(tx))))),
         )
@@ -133,10 +131,16 @@ impl Walker {
             .iter()
             .zip(spends)
             .find(|(_, spend)| spend.as_ref().is_none_or(|spend| spend.tx != tx));
-        Ok(match unsaved {
-            Some((other, _)) => Payer::Nobody(Cause::ParentUnsaved { parent: other.key }),
-            None => Payer::Unjudged(transaction),
-        })
+        if let Some((other, _)) = unsaved {
+            return Ok(Payer::Nobody(Cause::ParentUnsaved { parent: other.key }));
+        }
+        if self.cache().is_after_settles(input.key)?
+            && let Some(parent) =
+                self.first_unsettled(tx, transaction.inputs.iter().map(|it| it.key)).await?
+        {
+            return Ok(Payer::Nobody(Cause::ParentUnsettled { parent }));
+        }
+        Ok(verdict.map_or(Payer::Unjudged(transaction), Payer::Judged))
     }
 
     /// The transaction that `saved` leads, if the cache holds a spend of it for every other input too.

@@ -19,6 +19,7 @@ mod listing;
 mod picture;
 mod reader;
 mod rest;
+mod settles;
 mod sweep;
 mod tally;
 mod verify;

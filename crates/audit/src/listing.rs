@@ -149,7 +149,7 @@ impl<'a> Listing<'a> {
         let member = &mut self.members[index];
         let mut last = member.reach.max(self.reach);
         for record in records {
-            let address = record.key.address();
+            let address = record.address();
             let position = Position::of(&address.0);
             let is_member = self
                 .groups

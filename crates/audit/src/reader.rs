@@ -10,7 +10,7 @@ use futures_util::{
 use rayon::prelude::*;
 use thistle_client::{Marked, Reading};
 use thistle_crypto::verify_batch;
-use thistle_money::{Compact, NetworkId, OneTimeKey, Source, TxId};
+use thistle_money::{Compact, Lock, NetworkId, OneTimeKey, Source, TxId};
 use thistle_overlay::Position;
 use thistle_protocol::ShortId;
 use thistle_ticket::Ticket;
@@ -64,25 +64,55 @@ impl Walker {
             return Err(Error::Unavailable(position));
         }
         self.reading.borrow_mut().insert(key);
-        let reading = self.client.read(key).await;
+        let is_pending = self.read_key(key, position).await;
         self.reading.borrow_mut().remove(&key);
         self.read_ended.notify_all();
+        is_pending
+    }
+
+    async fn read_key(&self, key: OneTimeKey, position: Position) -> Result<bool, Error> {
+        let reading = self.client.read_with_mark(key).await;
         self.count(|progress| progress.single_reads += 1);
-        let saved = match reading.map_err(|_| Error::Unavailable(position))? {
+        let (reading, mut is_after_settles) = reading.map_err(|_| Error::Unavailable(position))?;
+        let saved = match reading {
             Reading::Absent => return Ok(false),
             Reading::Unsaved(_) => None,
             Reading::Undecided(_) => return Err(Error::Undecided(position)),
             Reading::Valid(spend) => Some(spend),
-            Reading::Burnt { saved, .. } => {
+            Reading::Burnt { saved, proof } => {
                 self.cache_mut().put_burnt(key)?;
-                saved
+                match self.settle_of_burnt(key, [proof.first.tx, proof.second.tx]).await? {
+                    Some(tx) if saved.is_none() && !self.cache().has_saved(key)? => {
+                        let marked = self.marked(key, ShortId::of(tx)).await?;
+                        is_after_settles = marked.as_ref().is_some_and(|it| it.is_after_settles);
+                        marked.map(|marked| marked.spend)
+                    }
+                    _ => saved,
+                }
             }
         };
         let is_pending = saved.is_none();
-        if !self.cache().has_saved(key)? {
-            self.admit(Vec::from_iter(saved))?;
+        if let Some(spend) = saved {
+            let tx = spend.signed(self.client.network().id()).tx;
+            self.admit_one(spend, is_after_settles)?;
+            if is_after_settles && self.reads_ahead.get() {
+                self.read_ended.notify_all();
+                // Its child will need this, and reads it itself if that fails.
+                if let Err(error @ Error::Cache(_)) = self.read_settle(Lock { key, tx }).await {
+                    return Err(error);
+                }
+            }
         }
         Ok(is_pending)
+    }
+
+    fn admit_one(&self, spend: Compact, is_after_settles: bool) -> Result<(), Error> {
+        if self.cache().has_saved(spend.key())? {
+            return Ok(());
+        } else if is_after_settles {
+            self.cache_mut().put_after_settles(spend.key())?;
+        }
+        self.admit(vec![spend])
     }
 
     /// The saved spend of a key that must have one, since a child of it is saved. A burnt key may
@@ -104,9 +134,8 @@ impl Walker {
             let named = if is_burnt { name().await? } else { None };
             if let Some(tx) = named.filter(|_| is_pending)
                 && let Some(marked) = self.marked(key, tx).await?
-                && !self.cache().has_saved(key)?
             {
-                self.admit(vec![marked.spend])?;
+                self.admit_one(marked.spend, marked.is_after_settles)?;
             }
             let saved = self.cache().saved(key)?;
             if saved.is_some() || !is_pending {

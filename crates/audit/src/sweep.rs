@@ -11,7 +11,7 @@ use futures_util::{
 };
 use thistle_client::Client;
 use thistle_crypto::{Hash, PublicKey, hash};
-use thistle_money::{Address, Compact, OneTimeKey};
+use thistle_money::{Address, Compact, Lock, OneTimeKey, TxId};
 use thistle_overlay::{Position, Prefix, Zone};
 use thistle_protocol::Mark;
 
@@ -41,6 +41,9 @@ const MIN_SAMPLE: usize = 16;
 /// Spends gather until there are enough to be worth waking the other cores to verify.
 const MAX_UNVERIFIED: usize = 2048;
 
+/// A key whose record needs a read of its own, and the transaction if it is the settle that is meant.
+type Doubtful = (OneTimeKey, Option<TxId>);
+
 impl Walker {
     /// On return the cache holds every spend that was saved before the call, and maybe later ones,
     /// but for the zones that were given up on.
@@ -68,7 +71,7 @@ impl Walker {
         loop {
             let Ok(zone) = zone(&self.client, position).await else {
                 self.give_up_on(slice);
-                return self.settle_all(&mut doubtful).await;
+                return self.read_all(&mut doubtful).await;
             };
             let prefix = Prefix::of(position, zone.prefix.depth().max(slice.depth()));
             let mut listing = Listing::new(&self.client, &zone, prefix, reach, is_brief);
@@ -95,7 +98,7 @@ impl Walker {
                 doubtful.extend(self.absorb(news, unverified)?);
                 // An undecided spend takes a whole time-out, so those of many pages wait together.
                 if doubtful.len() >= READS_PER_SLICE {
-                    self.settle_all(&mut doubtful).await?;
+                    self.read_all(&mut doubtful).await?;
                 }
                 reach = listing.reach;
                 if !is_brief && listed >= MIN_SAMPLE && is_mostly_known {
@@ -121,7 +124,7 @@ impl Walker {
                     position = Position::of(&address.0).clamp(position, prefix.last())
                 }
                 Reach::End if prefix.last() == slice.last() => {
-                    return self.settle_all(&mut doubtful).await;
+                    return self.read_all(&mut doubtful).await;
                 }
                 Reach::End => (position, reach) = (Position(prefix.last().0 + 1), Reach::Start),
             }
@@ -151,7 +154,10 @@ impl Walker {
         let mut news = Vec::new();
         for reports in passed {
             let key = reports[0].key;
-            if (reports.iter().any(|report| report.mark != Mark::None) && !cache.has_saved(key)?)
+            if reports[0].settles.is_some() {
+                news.extend((cache.settled(key)? != reports[0].settles).then_some(reports));
+            } else if (reports.iter().any(|report| report.mark != Mark::None)
+                && !cache.has_saved(key)?)
                 || (reports.iter().any(|report| report.is_burnt) && !cache.is_burnt(key)?)
             {
                 news.push(reports);
@@ -165,10 +171,25 @@ impl Walker {
         &self,
         news: Vec<Reports>,
         unverified: &RefCell<Vec<Compact>>,
-    ) -> Result<Vec<OneTimeKey>, Error> {
-        let majority = self.client.network().quorum().majority();
-        let mut doubtful: Vec<OneTimeKey> = Vec::new();
+    ) -> Result<Vec<Doubtful>, Error> {
+        let quorum = self.client.network().quorum();
+        let majority = quorum.majority();
+        let mut doubtful: Vec<Doubtful> = Vec::new();
         for mut reports in news {
+            let key = reports[0].key;
+            let marks =
+                |counts: fn(Mark) -> bool| reports.iter().filter(|it| counts(it.mark)).count();
+            if let settles @ Some(tx) = reports[0].settles {
+                let is_alike = reports.iter().all(|it| it.settles == settles);
+                if is_alike && marks(|mark| mark != Mark::None) >= majority {
+                    self.admit_settle(Lock { key, tx })?;
+                } else {
+                    doubtful.push((key, settles));
+                }
+                continue;
+            } else if marks(|mark| matches!(mark, Mark::AfterSettles(_))) >= quorum.witnesses() {
+                self.cache_mut().put_after_settles(key)?;
+            }
             let copies = |spend| {
                 reports
                     .iter()
@@ -185,14 +206,14 @@ impl Walker {
                     .as_ref()
                     .is_some_and(|spend| spend.key() == report.key && copies(spend) >= majority)
             });
-            let (key, is_burnt) = (reports[0].key, reports.iter().any(|report| report.is_burnt));
+            let is_burnt = reports.iter().any(|report| report.is_burnt);
             match chosen.and_then(|index| reports.swap_remove(index).spend) {
                 Some(spend) if !is_burnt => unverified.borrow_mut().push(spend),
                 agreed => {
                     if !self.cache().has_saved(key)? {
                         self.admit(Vec::from_iter(agreed))?;
                     }
-                    doubtful.push(key);
+                    doubtful.push((key, None));
                 }
             }
         }
@@ -202,16 +223,24 @@ impl Walker {
         Ok(doubtful)
     }
 
-    async fn settle_all(&self, doubtful: &mut Vec<OneTimeKey>) -> Result<(), Error> {
-        let reads = stream::iter(doubtful.drain(..))
-            .map(async |key| self.unless_unverified(self.settle(key).await));
+    async fn read_all(&self, doubtful: &mut Vec<Doubtful>) -> Result<(), Error> {
+        let reads = stream::iter(doubtful.drain(..)).map(async |(key, settles)| {
+            self.unless_unverified(self.read_doubtful(key, settles).await)
+        });
         reads.buffer_unordered(READS_PER_SLICE).try_for_each(async |_| Ok(())).await
     }
 
     /// A spend that few have marked stays undecided for as long as two members are silent. It is named
     /// and left out, which cannot change the verdict: if it is saved, then either its group has checked
     /// it, or has liars enough to hide it altogether. A child of it would still have it read.
-    async fn settle(&self, key: OneTimeKey) -> Result<(), Error> {
+    async fn read_doubtful(&self, key: OneTimeKey, settles: Option<TxId>) -> Result<(), Error> {
+        if let Some(tx) = settles {
+            // A settle matters only under a child or after a burn, and either has it read again.
+            return match self.read_settle(Lock { key, tx }).await {
+                Err(Error::Unavailable(_)) => Ok(()),
+                result => result.map(drop),
+            };
+        }
         match self.refresh(key).await {
             Err(Error::Undecided(_)) if self.client.is_disputed(key).await == Ok(true) => {
                 self.disputed.borrow_mut().insert(key);

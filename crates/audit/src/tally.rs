@@ -17,6 +17,7 @@ impl Walker {
     pub(crate) fn tally(&self, audit: &mut Audit) -> Result<(), StoreError> {
         let cache = self.cache();
         audit.burnt_keys = cache.count_burnt()?;
+        audit.settles = cache.count_settled()?;
         self.count_outputs(&[], &self.genesis, &cache.spent_of_genesis()?, audit)?;
         let mut cursor = Cursor::START;
         while let Some(page) = cache.next_page(&mut cursor)? {
@@ -63,7 +64,7 @@ impl Walker {
             }
             if is_parent_burnt.is_none() {
                 is_parent_burnt = Some(parents.iter().try_fold(false, |any, parent| {
-                    cache.is_burnt(parent.key).map(|is_burnt| any || is_burnt)
+                    cache.blocks_children(parent.key).map(|is_burnt| any || is_burnt)
                 })?);
             }
             let is_saved = cache.has_saved(output.key)?;

@@ -25,7 +25,7 @@ pub enum Standing {
     Spent,
     /// No finished transaction pays it, so far.
     Unpaid,
-    /// Its key or a direct parent is burnt. Burns further back do no harm.
+    /// Its key is burnt, or one that pays it was burnt before its settle. Other burns do no harm.
     Burnt,
     /// An ancestor has a fault.
     Tainted,
@@ -135,10 +135,10 @@ impl Walker {
         if verdict.is_some() && cache.has_saved(coin.key)? {
             return Ok(Standing::Spent);
         }
-        for key in parents.into_iter().chain([coin.key]) {
-            if cache.is_burnt(key)? {
-                return Ok(Standing::Burnt);
-            }
+        if parents.into_iter().try_fold(cache.is_burnt(coin.key)?, |any, key| {
+            cache.blocks_children(key).map(|it| any || it)
+        })? {
+            return Ok(Standing::Burnt);
         }
         Ok(if verdict.is_some() { Standing::Sound } else { Standing::Unpaid })
     }

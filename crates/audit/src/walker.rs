@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::future::{Either, select};
 use thistle_client::{Client, sync::Notify};
-use thistle_money::{GenesisTree, OneTimeKey, Output};
+use thistle_money::{GenesisTree, OneTimeKey, Output, TxId};
 use thistle_overlay::{Position, Prefix};
 use thistle_store::Store;
 
@@ -45,6 +45,8 @@ pub struct Walker {
     pub(crate) unverified: RefCell<Option<BTreeSet<Prefix>>>,
     /// Keys whose spends an audit has left out, since their groups dispute them.
     pub(crate) disputed: RefCell<BTreeSet<OneTimeKey>>,
+    /// The transactions that the caller takes keys to have signed.
+    pub(crate) payers: RefCell<BTreeMap<OneTimeKey, TxId>>,
     faults: RefCell<BTreeMap<OneTimeKey, Cause>>,
     progress: Cell<Progress>,
     on_progress: Box<dyn Fn(Progress)>,
@@ -70,6 +72,7 @@ impl Walker {
             rest: Rest::default(),
             unverified: RefCell::default(),
             disputed: RefCell::default(),
+            payers: RefCell::default(),
             faults: RefCell::default(),
             progress: Cell::default(),
             on_progress: Box::new(|_| {}),

@@ -414,6 +414,9 @@ impl Exchange {
 
     fn take(&mut self, Delivery { call, group, reply }: Delivery) -> Option<Answer> {
         let index = self.members.iter().position(|member| member.call.id == call)?;
+        if matches!(reply, Reply::Hint(_)) {
+            return Some(Answer { from: self.members[index].peer, group, reply });
+        }
         self.weigh_holes();
         let is_busy = reply == Reply::Refused(Refusal::Busy);
         self.members[index].is_busy = Some(is_busy);

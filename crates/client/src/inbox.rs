@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 
 use futures_util::future::try_join_all;
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
-use thistle_money::{Address, Note};
+use thistle_money::{Address, Hint, Note};
 use thistle_protocol::inbox::{
-    Clearance, Countersignature, Inbox, Keeper, NoteId, Pass, toll_subject,
+    Clearance, Countersignature, Inbox, Keeper, NoteId, Pass, hint_toll_subject, toll_subject,
 };
 use thistle_protocol::limits::{BASE_WORK, MAX_NOTE_IDS, MAX_NOTES_TAKEN};
 use thistle_protocol::{Reply, Request};
 
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Progress, Tally};
-use crate::toll::Tolled;
+use crate::toll::{Tolled, solve};
 use crate::{Client, Error, listing};
 
 /// The inbox that stands in for `inbox` while that is in a stalled cell, and the tweak that leads to it. It
@@ -61,6 +61,16 @@ impl Client {
                 return Ok(());
             }
         }
+    }
+
+    /// Has `hint` pushed to whoever watches an inbox. It goes once, to `f+1` of the members at which a watch starts.
+    pub async fn hint(&self, inbox: Inbox, hint: Hint) -> Result<(), Error> {
+        let inbox = inbox.address();
+        let nonce = solve(&hint_toll_subject(&inbox, &hint), 0, BASE_WORK).await;
+        for seat in self.find_group(inbox).await?.members().iter().take(self.quorum().witnesses()) {
+            self.links().tell(seat.peer(), Request::Hint { inbox, hint: Box::new(hint), nonce });
+        }
+        Ok(())
     }
 
     /// Every note that was acknowledged before this call and is not cleared, in order of id. There

@@ -11,9 +11,11 @@ pub(crate) enum Lane {
     Read,
     /// Answered after an fsync.
     Store,
-    /// Answered after a parent check and an fsync.
+    /// Answered after an fsync, and perhaps a parent check.
     Write,
-    /// Held until another write is saved. In one window with it, these could keep that write out.
+    /// Apart from writes, so that what finishes a payment never queues behind what begins one.
+    Settle,
+    /// Held until a settle is saved. In one window with it, these could keep that settle out.
     Wait,
     /// Has a budget of its own at the node, so a busy answer says nothing about other requests.
     Rationed,
@@ -25,7 +27,8 @@ impl Lane {
     pub fn of(request: &Request) -> Self {
         match request {
             Request::Locate(_) => Self::Lookup,
-            Request::Write { wait_for_parents: true, .. } => Self::Wait,
+            Request::AwaitSettle(_) => Self::Wait,
+            Request::Settle { .. } => Self::Settle,
             Request::Write { .. } => Self::Write,
             Request::Burn(_)
             | Request::Prepare { .. }

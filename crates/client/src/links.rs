@@ -103,6 +103,13 @@ impl Links {
         id
     }
 
+    /// Sends a request once, and expects no reply.
+    pub fn tell(&mut self, peer: Peer, request: Request) {
+        let message = Message::request(self.random.random(), GroupId::NONE, request);
+        self.outbox.push_back((peer, message));
+        self.stats.requests += 1;
+    }
+
     pub fn close(&mut self, id: u64) {
         let call = self.call(id);
         call.mailbox = None;
@@ -163,6 +170,15 @@ impl Links {
         let Some(call) = self.calls.get_mut(&id).filter(|call| call.peer.key == *from) else {
             return;
         };
+        if matches!(delivery.reply, Reply::Hint(_)) {
+            // It answers nothing, so a renewal of the watch that is on its way is still awaited.
+            if let Some(mailbox) =
+                call.mailbox.as_ref().filter(|_| matches!(*call.request, Request::List { .. }))
+            {
+                mailbox.deliver(delivery);
+            }
+            return;
+        }
         let (lane, sent_at) = (call.lane, call.flight.take().map(|(sent_at, _)| sent_at));
         // On a lossy path nearly all large calls are repeated, and timeouts would only ever grow.
         // So those are timed from their last send, and corrected if that was not the one answered.

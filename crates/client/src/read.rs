@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use thistle_money::{BurnProof, Compact, OneTimeKey, Signed, TxId};
+use thistle_money::{Address, BurnProof, Compact, Lock, OneTimeKey, Signed, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::{Held, Mark, Record, Refusal, Reply, Request, ShortId, SpendState};
 
@@ -54,6 +54,8 @@ pub struct Marked {
     pub spend: Compact,
     /// The saved transaction that paid its key, if the mark names one.
     pub parent: Option<ShortId>,
+    /// The mark rests on that transaction's settles, as all do since release 0.5.0.
+    pub is_after_settles: bool,
 }
 
 /// The well-formed records of a majority, one or none for each member.
@@ -81,6 +83,11 @@ impl Heard {
 impl Client {
     /// A quorum read. The only error is [`Error::Unavailable`].
     pub async fn read(&self, key: OneTimeKey) -> Result<Reading, Error> {
+        self.read_with_mark(key).await.map(|(reading, _)| reading)
+    }
+
+    /// The same, and whether the spend [is after settles](Marked::is_after_settles).
+    pub async fn read_with_mark(&self, key: OneTimeKey) -> Result<(Reading, bool), Error> {
         let start = self.now();
         let majority = self.quorum().majority();
         let is_enough = |held: &[&Record], heard: Heard| {
@@ -97,7 +104,7 @@ impl Client {
         let group = records.as_ref().map(|records| &*records.group);
         let operation = Operation::Read { result: &result };
         self.report(&Report { label: self.label, key, start, end: self.now(), group, operation });
-        result
+        Ok((result?, records.is_some_and(|records| self.is_after_settles(records.held.iter()))))
     }
 
     /// Whether `f+1` members lack a mark at `key`. One of them is honest, but that does not show
@@ -115,7 +122,7 @@ impl Client {
     /// The transaction that paid `key`, if `f+1` members' marks name it. That shows it saved.
     /// `None` shows that no saved spend of `key` names one.
     pub async fn parent_of(&self, key: OneTimeKey) -> Result<Option<ShortId>, Error> {
-        let parent = |record: &Record| parent_in(record.held.mark());
+        let parent = |record: &Record| record.held.mark().parent();
         let seconded = self.seconded(key, Request::Read(key.address()), parent).await?;
         Ok(seconded.map(|(parent, _)| parent))
     }
@@ -123,29 +130,60 @@ impl Client {
     /// The spend of `key` in transaction `tx`, if `f+1` members have marked it, burnt or not. That
     /// alone does not make it saved, but a marked child that names it does.
     pub async fn marked(&self, key: OneTimeKey, tx: ShortId) -> Result<Option<Marked>, Error> {
-        let mark = |record: &Record| {
-            (ShortId::of(record.tx) == tx && record.is_marked()).then(|| record.held.mark())
+        let parent = |record: &Record| {
+            (ShortId::of(record.tx) == tx && record.is_marked())
+                .then(|| record.held.mark().parent())
         };
-        let seconded = self.seconded(key, Request::ReadSpend(key.address(), tx), mark).await?;
+        let seconded = self.seconded(key, Request::ReadSpend(key.address(), tx), parent).await?;
         Ok(seconded.and_then(|(seconded, held)| {
-            let spend = best_form(held.iter().filter(|record| mark(record).is_some()))?;
-            Some(Marked { spend, parent: parent_in(seconded) })
+            let alike = || held.iter().filter(|record| parent(record) == Some(seconded));
+            let is_after_settles = self.is_after_settles(alike());
+            Some(Marked { spend: best_form(alike())?, parent: seconded, is_after_settles })
         }))
+    }
+
+    fn is_after_settles<'a>(&self, records: impl Iterator<Item = &'a Record>) -> bool {
+        let marks = records.filter(|it| matches!(it.held.mark(), Mark::AfterSettles(_)));
+        marks.count() >= self.quorum().witnesses()
     }
 
     /// A short quorum read. The only error is [`Error::Unavailable`], which is also the answer for
     /// a spend that stays undecided.
     pub async fn standing(&self, key: OneTimeKey) -> Result<Standing, Error> {
-        let (start, request) = (self.now(), Request::Check { address: key.address(), wait: false });
-        let mut exchange = Exchange::start(self, request).await?;
+        let start = self.now();
+        match self.check(key.address()).await? {
+            (Standing::Burnt, _) => self.standing_in_full(key).await,
+            (Standing::Saved(tx), group) => {
+                let (label, end, operation) = (self.label, self.now(), Operation::Saved { tx });
+                self.report(&Report { label, key, start, end, group: Some(&group), operation });
+                Ok(Standing::Saved(tx))
+            }
+            (standing, _) => Ok(standing),
+        }
+    }
+
+    /// Whether the settle of `lock` is saved, or else was not when the read began. It does not send the
+    /// settle. The only error is [`Error::Unavailable`], which is also the answer if it stays undecided.
+    pub async fn is_settled(&self, lock @ Lock { key, tx }: Lock) -> Result<bool, Error> {
+        let start = self.now();
+        let (standing, group) = self.check(lock.address()).await?;
+        let is_saved = standing == Standing::Saved(tx);
+        let (label, end, operation) =
+            (self.label, self.now(), Operation::ReadSettle { tx, is_saved });
+        self.report(&Report { label, key, start, end, group: Some(&group), operation });
+        Ok(is_saved)
+    }
+
+    /// What a group says in short. A burn is one member's true proof, which has not been written back.
+    async fn check(&self, address: Address) -> Result<(Standing, Rc<Group>), Error> {
+        let mut exchange = Exchange::start(self, Request::Check(address)).await?;
         let (quorum, mut marks, mut unmarked) = (self.quorum(), Tally::new(), Vec::new());
         loop {
             match exchange.next().await? {
                 Some(Answer { reply: Reply::State(SpendState::Burnt(proof)), .. })
-                    if proof.key == key && self.is_true_burn(&proof) =>
+                    if proof.key.address() == address && self.is_true_burn(&proof) =>
                 {
-                    drop(exchange);
-                    return self.standing_in_full(key).await;
+                    return Ok((Standing::Burnt, Rc::clone(exchange.group())));
                 }
                 Some(Answer { from, group, reply: Reply::State(SpendState::Marked(tx)) }) => {
                     marks.insert(from.key, group, Some(tx));
@@ -161,12 +199,9 @@ impl Client {
             let (tx, count) = commonest(marks.of(exchange.group()).flatten()).unzip();
             let count = count.unwrap_or(0);
             if let Some(&tx) = tx.filter(|_| count >= quorum.majority()) {
-                let (label, end, group) = (self.label, self.now(), Some(&**exchange.group()));
-                let operation = Operation::Saved { tx };
-                self.report(&Report { label, key, start, end, group, operation });
-                return Ok(Standing::Saved(tx));
+                return Ok((Standing::Saved(tx), Rc::clone(exchange.group())));
             } else if heard - count >= quorum.majority() {
-                return Ok(Standing::Unsaved);
+                return Ok((Standing::Unsaved, Rc::clone(exchange.group())));
             } else if heard >= quorum.majority() {
                 unmarked.drain(..).for_each(|member| exchange.ask_again(&member));
             }
@@ -309,9 +344,10 @@ impl Client {
     fn is_sound(&self, key: OneTimeKey, record: &Record) -> bool {
         let signed = match &record.held {
             Held::Whole(spend) => spend.signed(),
-            Held::Bare(compact) | Held::Saved(compact) | Held::Marked(compact, _) => {
-                compact.check(self.network().id())
-            }
+            held => match held.as_compact() {
+                Some(compact) => compact.check(self.network().id()),
+                None => return false,
+            },
         };
         record.held.key() == key
             && signed.is_ok_and(|signed| signed.tx == record.tx && self.has_signed(&key, &signed))
@@ -328,8 +364,9 @@ impl Client {
             best_form(held.iter().filter(counts).filter(|it| it.tx == tx && count >= needed))
         };
         let proof = held.iter().find_map(Record::burn_proof).or_else(|| {
-            let first = held.first()?.signed();
-            let second = held.iter().map(Record::signed).find(|second| second.tx != first.tx)?;
+            let first = held.first()?.signed()?;
+            let second =
+                held.iter().filter_map(Record::signed).find(|second| second.tx != first.tx)?;
             Some(BurnProof { key, first, second })
         });
         if let Some(proof) = proof {
@@ -350,14 +387,10 @@ impl Client {
     }
 }
 
-fn parent_in(mark: Mark) -> Option<ShortId> {
-    if let Mark::Passed(parent) = mark { parent } else { None }
-}
-
 /// One spend from records of the same transaction. A liar can leave out the outputs of a first
 /// input, or alter its unsigned hints, so the fullest and then the commonest form wins.
 fn best_form<'a>(records: impl Iterator<Item = &'a Record>) -> Option<Compact> {
-    let mut forms: Vec<Compact> = records.map(|record| record.held.compact()).collect();
+    let mut forms: Vec<Compact> = records.filter_map(|record| record.held.compact()).collect();
     if forms.iter().any(|form| form.transaction().is_some()) {
         forms.retain(|form| form.transaction().is_some());
     }

@@ -4,7 +4,7 @@ use thistle_money::{OneTimeKey, Spend, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::Time;
 
-use crate::{Error, Reading, Written};
+use crate::{Error, Reading, Settled, Written};
 
 /// One write or read that has ended.
 #[derive(Clone, Copy, Debug)]
@@ -32,8 +32,25 @@ pub enum Operation<'a> {
         spend: &'a Spend,
         /// Its transaction. All zeros if that is malformed, and so has no id.
         tx: TxId,
+        /// Its settle was sent with it.
+        has_settle: bool,
         /// What the caller was told.
         result: &'a Result<Written, Error>,
+    },
+    /// The write of a settle, whose parent is the key's spend. One that was dropped midway is reported as
+    /// [`Error::Unknown`].
+    Settle {
+        /// The lock's transaction.
+        tx: TxId,
+        /// What the caller was told.
+        result: &'a Result<Settled, Error>,
+    },
+    /// A read of such a settle, which does not send it.
+    ReadSettle {
+        /// The lock's transaction.
+        tx: TxId,
+        /// A majority has marked it. Otherwise a majority has denied it.
+        is_saved: bool,
     },
     /// A read.
     Read {

@@ -123,7 +123,7 @@ impl<F: Fn(u64) -> Request> Tolled<F> {
 }
 
 /// The first nonce from `nonce` on that meets `work`.
-async fn solve(subject: &Hash, mut nonce: u64, work: u64) -> u64 {
+pub(crate) async fn solve(subject: &Hash, mut nonce: u64, work: u64) -> u64 {
     while !puzzle::meets(subject, nonce, work) {
         nonce += 1;
         if nonce.is_multiple_of(HASHES_PER_STEP) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::select;
 use thistle_crypto::PublicKey;
-use thistle_money::{Address, Note};
+use thistle_money::{Address, Hint, Note};
 use thistle_overlay::{Group, Quorum};
 use thistle_protocol::inbox::{NoteId, Pass};
 use thistle_protocol::limits::WATCH;
@@ -46,6 +46,10 @@ const ID_MEMORY: Duration = WATCH.saturating_mul(2);
 /// Notes held for a reader that is behind, about 18 MiB. The rest wait in the inbox.
 const MAX_UNREAD_NOTES: usize = 16_384;
 
+const REMEMBERED_HINTS: usize = 128;
+
+type OnHint = Rc<dyn Fn(&Hint)>;
+
 /// The notes of one inbox: first those that wait, then each new one. It runs until dropped.
 ///
 /// A note comes once, unless a member shows it again minutes after it was cleared.
@@ -61,6 +65,9 @@ struct State {
     is_ready: bool,
     /// A member has listed notes that are not here.
     is_behind: bool,
+    on_hint: Option<OnHint>,
+    /// The latest hints, since several members push each.
+    hints: VecDeque<Hint>,
 }
 
 /// When to renew. Members forget their watchers when they restart, and nothing tells the client, so
@@ -145,6 +152,11 @@ impl Watch {
         self.feed.state.borrow_mut().unread.pop_front()
     }
 
+    /// Has `on_hint` called with each hint that is pushed. Anyone can send those, and none is sure to come.
+    pub fn on_hint(&self, on_hint: impl Fn(&Hint) + 'static) {
+        self.feed.state.borrow_mut().on_hint = Some(Rc::new(on_hint));
+    }
+
     /// Returns once a majority has agreed to push notes.
     pub async fn ready(&self) {
         while !self.feed.state.borrow().is_ready {
@@ -214,6 +226,7 @@ impl Feed {
                         self.fell_behind.notify_all();
                     }
                 }
+                Some(Answer { reply: Reply::Hint(hint), .. }) => self.hear_hint(*hint),
                 Some(Answer { from, reply, .. }) => {
                     if !standing.has(&from.key, exchange.group()) {
                         exchange.reject(&from.key);
@@ -245,6 +258,17 @@ impl Feed {
             members.iter().for_each(|member| standing.remove(member));
             exchange.renew(&members);
         }
+    }
+
+    fn hear_hint(&self, hint: Hint) {
+        let mut state = self.state.borrow_mut();
+        let Some(on_hint) = state.on_hint.clone().filter(|_| !state.hints.contains(&hint)) else {
+            return;
+        };
+        state.hints.truncate(REMEMBERED_HINTS - 1);
+        state.hints.push_front(hint);
+        drop(state);
+        on_hint(&hint);
     }
 
     /// Returns how many of the notes were new.

@@ -6,8 +6,9 @@ use thistle_crypto::Hash;
 use thistle_money::{BurnProof, Spend, TxId};
 use thistle_overlay::Group;
 use thistle_protocol::limits::MAX_MESSAGE_BYTES;
-use thistle_protocol::{Acknowledgement, Certificate, Refusal, Reply, Request, Statement, Time};
+use thistle_protocol::{Certificate, Refusal, Reply, Request, ShortCertificate, Time};
 
+use crate::certifier::Certifier;
 use crate::exchange::{Answer, Exchange};
 use crate::tally::{Refusals, Tally};
 use crate::{Client, Error, Operation, Report};
@@ -15,39 +16,45 @@ use crate::{Client, Error, Operation, Report};
 /// Room for a request's envelope.
 const ENVELOPE_BYTES: usize = 64;
 
-/// A spend that is saved: no other spend of its key ever is, and its children can be.
+/// A spend that is saved: no other spend of its key ever is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Written {
     /// Verified acknowledgements from a majority of one group.
     pub certificate: Certificate,
+    /// The same, as a request carries it.
+    pub short: ShortCertificate,
 }
 
 impl Client {
-    /// Writes `spend`, whose parents are saved. Writing the same spend again is harmless.
+    /// Writes `spend` alone, and leaves its members to read its parents, which are saved. Writing the same
+    /// spend again is harmless.
     pub async fn write(&self, spend: &Spend) -> Result<Written, Error> {
-        self.write_with(spend, false).await
+        self.write_with(spend, Vec::new(), false).await
     }
 
-    /// Writes `spend`. With `wait_for_parents`, members wait briefly for parents that are still
-    /// being written.
+    /// Writes `spend` with the certificates of its `parents`, as far as they are at hand. If it `has_settle`,
+    /// the result's acknowledgements are the vouches that [`Self::settle`] takes.
     pub async fn write_with(
         &self,
         spend: &Spend,
-        wait_for_parents: bool,
+        parents: Vec<Option<ShortCertificate>>,
+        has_settle: bool,
     ) -> Result<Written, Error> {
-        let signed = spend.signed().ok();
+        let tx = spend.signed().map_or(TxId(Hash::default()), |signed| signed.tx);
         let mut write = Write {
             client: self,
             spend,
-            tx: signed.map_or(TxId(Hash::default()), |signed| signed.tx),
+            tx,
+            has_settle,
             start: self.now(),
-            acknowledgements: Tally::new(),
+            acknowledgements: Certifier::new(spend.address(), Some(tx), has_settle),
             group: None,
             is_reported: false,
         };
+        let request = Request::Write { spend: Box::new(spend.clone()), parents, has_settle };
         let fits = |bytes| bytes + ENVELOPE_BYTES <= MAX_MESSAGE_BYTES;
-        let result = if borsh::object_length(spend).is_ok_and(fits) {
-            write.run(Request::Write { spend: Box::new(spend.clone()), wait_for_parents }).await
+        let result = if borsh::object_length(&request).is_ok_and(fits) {
+            write.run(request).await
         } else {
             Err(Error::Refused(Refusal::Oversized))
         };
@@ -60,8 +67,9 @@ struct Write<'a> {
     client: &'a Client,
     spend: &'a Spend,
     tx: TxId,
+    has_settle: bool,
     start: Time,
-    acknowledgements: Tally<Acknowledgement>,
+    acknowledgements: Certifier,
     /// The group that has saved it.
     group: Option<Rc<Group>>,
     is_reported: bool,
@@ -87,9 +95,9 @@ impl Write<'_> {
                     return Err(Error::Burnt(proof));
                 }
             }
-            if let Some(certificate) = self.certify(&mut exchange) {
+            if let Some(written) = self.acknowledgements.certify(&mut exchange) {
                 self.group = Some(Rc::clone(exchange.group()));
-                return Ok(Written { certificate });
+                return Ok(written);
             }
         }
     }
@@ -100,14 +108,9 @@ impl Write<'_> {
         exchange: &mut Exchange,
         Answer { from, group, reply }: Answer,
     ) -> Option<Box<BurnProof>> {
-        let statement = Statement { address: self.spend.address(), tx: self.tx, group };
         let mut burn = None;
         match reply {
-            Reply::Acknowledged(acknowledgement)
-                if acknowledgement.statement == statement && acknowledgement.signer == from.key =>
-            {
-                self.acknowledgements.insert(from.key, group, *acknowledgement);
-            }
+            Reply::Acknowledged(signed) => self.acknowledgements.hear(&from, group, *signed),
             Reply::Burnt(proof) => {
                 burn = Some(proof).filter(|proof| {
                     proof.key == self.spend.key() && self.client.is_true_burn(proof)
@@ -115,31 +118,10 @@ impl Write<'_> {
             }
             _ => {}
         }
-        if !self.acknowledgements.has(&from.key, exchange.group()) {
+        if !self.acknowledgements.heard.has(&from.key, exchange.group()) {
             exchange.reject(&from.key);
         }
         burn
-    }
-
-    /// The believed group's certificate. Signatures are checked only once they could make one.
-    fn certify(&mut self, exchange: &mut Exchange) -> Option<Certificate> {
-        let (group, majority) = (Rc::clone(exchange.group()), self.client.quorum().majority());
-        if self.acknowledgements.count(&group) < majority {
-            return None;
-        }
-        let network = self.client.network().id();
-        let items = self
-            .acknowledgements
-            .of(&group)
-            .map(|each| (each.signer, each.digest(network), each.signature));
-        let forged = self.client.shared.signatures.borrow_mut().forged(items);
-        for (signer, ..) in forged {
-            self.acknowledgements.remove(&signer);
-            exchange.reject(&signer);
-        }
-        let acknowledgements: Vec<_> = self.acknowledgements.of(&group).cloned().collect();
-        (acknowledgements.len() >= majority)
-            .then(|| Certificate { statement: acknowledgements[0].statement, acknowledgements })
     }
 
     fn report(&mut self, result: &Result<Written, Error>) {
@@ -150,7 +132,12 @@ impl Write<'_> {
             start: self.start,
             end: self.client.now(),
             group: self.group.as_deref(),
-            operation: Operation::Write { spend: self.spend, tx: self.tx, result },
+            operation: Operation::Write {
+                spend: self.spend,
+                tx: self.tx,
+                has_settle: self.has_settle,
+                result,
+            },
         });
     }
 }

@@ -414,7 +414,11 @@ impl<'a> Journey<'a> {
     async fn write(&self, spend: &Spend) -> Result<bool, JoinError> {
         let tx = spend.signed().map_err(AdmissionError::Ticket)?.tx;
         let is_draw = spend.inputs()[0].is_of_draw();
-        match self.client.write(spend).await {
+        // The price may have been paid by an earlier release, which wrote no settle. A ticket that is saved
+        // already needs none.
+        let parents = self.client.settle_parents(spend).await;
+        match self.client.write_with(spend, parents.clone().unwrap_or_default(), false).await {
+            Err(Error::Refused(_)) if parents.is_err() => Ok(unless_final(parents)?.is_some()),
             // The next look at the key tells what follows from this.
             Err(Error::Burnt(_)) => Ok(false),
             Err(Error::Refused(Refusal::UnfitDraw)) => {

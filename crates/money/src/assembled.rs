@@ -3,8 +3,8 @@
 use thistle_crypto::SecretKey;
 
 use crate::{
-    Body, Input, NetworkId, OneTimeKey, Origin, Signed, Source, Spend, SpendError, Summary, Trail,
-    Transaction, TxId, tree::Tree,
+    Body, Input, Lock, NetworkId, OneTimeKey, Origin, Signed, Source, Spend, SpendError, Summary,
+    Trail, Transaction, TxId, tree::Tree,
 };
 
 /// A well-formed transaction on one network.
@@ -62,6 +62,11 @@ impl Assembled {
     /// Its summary.
     pub fn summary(&self) -> &Summary {
         &self.summary
+    }
+
+    /// One for each input, in order.
+    pub fn locks(&self) -> impl Iterator<Item = Lock> {
+        self.summary.keys.iter().map(|key| Lock { key: *key, tx: self.id })
     }
 
     /// How the inputs that spend its outputs name it.

@@ -1,23 +1,20 @@
-//! Paying a stranger: the one-time key, and the key that its settle will pay.
+//! Paying a stranger: the one-time key, and the note that tells of it.
 
 use rayon::prelude::*;
-use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
+use thistle_crypto::{Hash, SecretKey, hash};
 
 use crate::note::Contents;
 use crate::{
     Amount, COUNTERS, Input, MAX_MEMO_BYTES, Note, NoteVersion, OneTimeKey, Origin, PayError,
-    PublicKeys, Source, SpendError,
+    PublicKeys, Sealer, Source, SpendError,
 };
 
 /// A one-time key made for a recipient, before the transaction that pays it is complete.
 #[derive(Clone)]
 pub struct Delivery {
     input: Input,
-    /// The recipient's spend key, and what turns it into the paid key.
-    spend: PublicKey,
-    tweak: Hash,
-    ephemeral: PublicKey,
-    shared: Hash,
+    version: NoteVersion,
+    pub(crate) sealer: Sealer,
     /// What the key commits to. `None` in version 1.
     memo: Option<String>,
 }
@@ -35,10 +32,10 @@ impl Delivery {
         index: u32,
         amount: Amount,
     ) -> Result<Self, PayError> {
-        Self::derive(to, secret, source, index, amount, None)
+        Self::derive(to, secret, source, index, amount, NoteVersion::One, "")
     }
 
-    /// Like [`Delivery::new`], but of version 2: the key commits to `memo`, and fixes its settle's key.
+    /// Like [`Delivery::new`], but of version 3: the key commits to `memo`.
     pub fn with_memo(
         to: &PublicKeys,
         secret: &Hash,
@@ -47,7 +44,7 @@ impl Delivery {
         amount: Amount,
         memo: &str,
     ) -> Result<Self, PayError> {
-        Self::derive(to, secret, source, index, amount, Some(memo))
+        Self::derive(to, secret, source, index, amount, NoteVersion::Three, memo)
     }
 
     /// The secret that a payment to `to` is made with, from the one that its proof shows.
@@ -58,7 +55,7 @@ impl Delivery {
         hash("thistle/ephemeral/3", &(shown, to.scan, to.spend))
     }
 
-    /// The delivery behind `output`, if it was made for `to` with `secret`. A key of version 2 is shown
+    /// The delivery behind `output`, if it was made for `to` with `secret`. A key of version 2 or 3 is shown
     /// only with its `memo`, and one of version 1 only without.
     ///
     /// That proves a payment to `to` only if `secret` comes from [`Delivery::bind`], or `to` is known
@@ -69,8 +66,16 @@ impl Delivery {
         output: &Input,
         memo: Option<&str>,
     ) -> Option<Self> {
-        let delivery = Self::derive(to, secret, output.source, output.index, output.amount, memo);
-        delivery.ok().filter(|delivery| delivery.input == *output)
+        let versions: &[_] = if memo.is_some() {
+            &[NoteVersion::Three, NoteVersion::Two]
+        } else {
+            &[NoteVersion::One]
+        };
+        let Input { source, index, amount, .. } = *output;
+        let derive = |version: &NoteVersion| {
+            Self::derive(to, secret, source, index, amount, *version, memo.unwrap_or("")).ok()
+        };
+        versions.iter().filter_map(derive).find(|delivery| delivery.input == *output)
     }
 
     /// The secret with which a transaction of this `entropy` paid `output` to `to`, whatever its version
@@ -97,19 +102,18 @@ impl Delivery {
         source: Source,
         index: u32,
         amount: Amount,
-        memo: Option<&str>,
+        version: NoteVersion,
+        memo: &str,
     ) -> Result<Self, PayError> {
         let ephemeral = SecretKey::from_seed(&secret.0);
         let shared = ephemeral.shared(&to.scan).ok_or(PayError::UnusableKeys)?;
-        let tweak = payment_tweak(&shared, source, index, amount, memo);
+        let tweak = payment_tweak(&shared, source, index, amount, version, memo);
         let key = to.spend.tweaked(&tweak).ok_or(PayError::UnusableKeys)?;
         Ok(Delivery {
             input: Input { key: OneTimeKey(key), source, index, amount },
-            spend: to.spend,
-            tweak,
-            ephemeral: ephemeral.public(),
-            shared,
-            memo: memo.map(str::to_owned),
+            version,
+            sealer: Sealer { shared, ephemeral: ephemeral.public() },
+            memo: (version != NoteVersion::One).then(|| memo.to_owned()),
         })
     }
 
@@ -140,10 +144,9 @@ impl Delivery {
         self.input
     }
 
-    /// The key that the recipient's settle will pay. In version 1 only the recipient can tell.
-    pub fn settled_key(&self) -> Option<OneTimeKey> {
-        self.memo.as_ref()?;
-        self.spend.tweaked(&settle_tweak(&self.tweak)).map(OneTimeKey)
+    /// How its key was made.
+    pub fn version(&self) -> NoteVersion {
+        self.version
     }
 
     /// The note, once the paying transaction is complete and `origin` is known.
@@ -151,33 +154,33 @@ impl Delivery {
         if memo.len() > MAX_MEMO_BYTES {
             return Err(PayError::MemoTooLong);
         }
-        let version = match &self.memo {
-            None => NoteVersion::One,
-            Some(bound) if bound == memo => NoteVersion::Two,
-            Some(_) => return Err(PayError::OtherMemo),
-        };
+        if self.memo.as_ref().is_some_and(|bound| bound != memo) {
+            return Err(PayError::OtherMemo);
+        }
         let Input { index, amount, .. } = self.input;
         let contents = Contents { index, amount, origin, memo: memo.to_owned() };
-        Ok(Note::seal(version, &self.shared, &self.ephemeral, contents)?)
+        Ok(Note::seal(self.version, &self.sealer, contents, &[])?)
     }
 }
 
-/// Binding the key to all that an [`Input`] says of it, and to the version that says how it is settled,
-/// leaves one possible settle for each key. No set of notes can make a wallet sign twice.
+/// Binding the key to all that an [`Input`] says of it, and to the version that says whether it is collected,
+/// leaves one way to treat each key. No set of notes can make a wallet sign twice.
 pub(crate) fn payment_tweak(
     shared: &Hash,
     source: Source,
     index: u32,
     amount: Amount,
-    memo: Option<&str>,
+    version: NoteVersion,
+    memo: &str,
 ) -> Hash {
-    match memo {
-        None => hash("thistle/payment-key", &(shared, source, index, amount)),
-        Some(memo) => hash("thistle/payment-key/2", &(shared, source, index, amount, memo)),
+    match version {
+        NoteVersion::One => hash("thistle/payment-key", &(shared, source, index, amount)),
+        NoteVersion::Two => hash("thistle/payment-key/2", &(shared, source, index, amount, memo)),
+        NoteVersion::Three => hash("thistle/payment-key/3", &(shared, source, index, amount, memo)),
     }
 }
 
-/// Turns the paid address's spend key into the key that a version 2 settle pays.
-pub(crate) fn settle_tweak(payment_tweak: &Hash) -> Hash {
+/// Turns the paid address's spend key into the key that a collection of version 2 pays.
+pub(crate) fn collection_tweak(payment_tweak: &Hash) -> Hash {
     hash("thistle/settle-key/2", payment_tweak)
 }

@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::address::network_tag;
-use crate::delivery::settle_tweak;
+use crate::delivery::collection_tweak;
 use crate::payment::map_all;
 use crate::{
     Amount, Assembled, COUNTERS, Effect, Genesis, Input, NetworkId, Note, NoteError, NoteVersion,
-    Origin, Output, PublicKeys, Received, Receiver, Source, Spend, SpendError, Transaction,
+    Origin, Output, PublicKeys, Received, Receiver, Source, Spend, SpendError, Transaction, TxId,
     WalletAddress,
 };
 
@@ -27,12 +27,13 @@ pub struct Coin {
     pub address_number: u32,
 }
 
-/// The transaction that makes a received coin final, and the coin that results.
+/// The one transaction that a key of version 1 or 2 may sign, and the coin that results. Releases before
+/// 0.5.0 signed it with no word to other copies, and called it the settle.
 #[derive(Clone, Debug)]
-pub struct Settle {
+pub struct Collection {
     /// One input, one output.
     pub assembled: Assembled,
-    /// Spendable once the settle is saved.
+    /// Spendable once that is saved.
     pub coin: Coin,
 }
 
@@ -44,10 +45,11 @@ pub struct ViewKeys {
 }
 
 /// All of a wallet's secrets. They are the same on every network.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct WalletKeys {
     view: ViewKeys,
     spend: SecretKey,
+    salt_seed: Hash,
 }
 
 impl fmt::Debug for ViewKeys {
@@ -56,11 +58,18 @@ impl fmt::Debug for ViewKeys {
     }
 }
 
+impl fmt::Debug for WalletKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("WalletKeys").finish_non_exhaustive()
+    }
+}
+
 impl WalletKeys {
     /// Derives the keys from a secret of any length, such as a BIP-39 seed.
     pub fn from_seed(seed: &[u8]) -> WalletKeys {
         let spend = SecretKey::from_seed(&hash("thistle/spend-key", seed).0);
-        WalletKeys { view: ViewKeys::with(hash("thistle/scan-key", seed), spend.public()), spend }
+        let view = ViewKeys::with(hash("thistle/scan-key", seed), spend.public());
+        WalletKeys { view, spend, salt_seed: hash("thistle/salt-seed", seed) }
     }
 
     /// The part that cannot spend.
@@ -86,6 +95,12 @@ impl WalletKeys {
     pub fn clearing_secret(&self, address_number: u32, network: NetworkId) -> SecretKey {
         let keys = self.view.receiver(address_number).public();
         self.secret_of(address_number, &keys.clearing_tweak(&network_tag(network)))
+    }
+
+    /// What [salts](crate::Sealer::salt) the notes of a transaction. No view key leads to it.
+    pub fn note_salt(&self, tx: TxId) -> [u8; 8] {
+        let Hash(bytes) = hash("thistle/note-salt", &(self.salt_seed, tx));
+        std::array::from_fn(|position| bytes[position])
     }
 
     /// The spend of `coin` in `assembled`. Signing one coin into two transactions burns it.
@@ -151,26 +166,28 @@ impl ViewKeys {
         hash(tag, &(self.scan_seed, context))
     }
 
-    /// The settle of a coin that came by a note of `version`. Its id depends on the paid key alone, which
+    /// The collection of a coin that came by a note of `version`, if it needs one.
+    /// Its id depends on the paid key alone, which
     /// commits to all the rest, and must never change between releases: two copies of a wallet that
     /// disagreed would burn the coin.
-    pub fn settle(
+    pub fn collection(
         &self,
         network: NetworkId,
         received: &Coin,
         version: NoteVersion,
-    ) -> Result<Settle, SpendError> {
+    ) -> Result<Option<Collection>, SpendError> {
         let Input { key, amount, .. } = received.input;
         let (address_number, tweak) = match version {
             NoteVersion::One => (0, self.own_tweak(Source::Lead(key), 0, amount, 0)),
-            NoteVersion::Two => (received.address_number, settle_tweak(&received.tweak)),
+            NoteVersion::Two => (received.address_number, collection_tweak(&received.tweak)),
+            NoteVersion::Three => return Ok(None),
         };
         let output = Output { key: self.receiver(address_number).key(&tweak), amount };
         let transaction =
             Transaction { inputs: vec![received.input], effect: Effect::Pay(vec![output]) };
         let assembled = transaction.assemble_after(network, [&received.origin])?;
-        let (input, origin) = assembled.output(0).expect("a settle has one output");
-        Ok(Settle { assembled, coin: Coin { input, origin, tweak, address_number } })
+        let (input, origin) = assembled.output(0).expect("it has one output");
+        Ok(Some(Collection { assembled, coin: Coin { input, origin, tweak, address_number } }))
     }
 
     /// An output that pays this wallet and needs no note, such as a genesis coin.

@@ -6,11 +6,11 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 
-use crate::{Amount, Origin, SpendError, Trail};
+use crate::{Amount, Origin, Sealer, SpendError, Trail};
 
 /// The size of every note, so that size tells nothing.
 pub const NOTE_BYTES: usize = 1148;
-/// A note of version 2 is zeros from here on, unless its transaction has both over 12 inputs and over 64
+/// A note of version 2 or 3 is zeros from here on, unless its transaction has both over 12 inputs and over 64
 /// outputs. The zeros are not sent, so that a note and its envelope fit in one datagram.
 pub const SHORT_NOTE_BYTES: usize = 1024;
 /// The longest memo, in bytes of UTF-8. It is what is left of a note beside the largest origin.
@@ -23,13 +23,15 @@ const TEXT_PREFIX: &str = "thistlenote:";
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Note(pub [u8; NOTE_BYTES]);
 
-/// A note's first byte. It says how the paid key was made, and how it is settled.
+/// A note's first byte. It says how the paid key was made, and the key commits to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NoteVersion {
-    /// The memo is only the word of whoever wrote the note. The settle pays one of the wallet's own keys.
+    /// The memo is only the word of whoever wrote the note. Its collection pays one of the wallet's own keys.
     One = 1,
-    /// The paid key commits to the memo, and the settle's key follows from the payment.
+    /// The paid key commits to the memo, and its collection's key follows from the payment.
     Two = 2,
+    /// The paid key commits to the memo, and needs no collection: it is a coin like any other.
+    Three = 3,
 }
 
 /// Why a note yields no coin.
@@ -84,23 +86,27 @@ impl Note {
         (note.trimmed().len() == bytes.len()).then_some(note)
     }
 
+    /// The `salt` follows the contents, as far as the largest origins leave room.
     pub(crate) fn seal(
         version: NoteVersion,
-        shared: &Hash,
-        ephemeral: &PublicKey,
+        Sealer { shared, ephemeral }: &Sealer,
         mut contents: Contents,
+        salt: &[u8],
     ) -> Result<Note, SpendError> {
         let room = |note_bytes| note_bytes - HEADER_BYTES - sealed::OVERHEAD_BYTES;
-        let least_bytes = borsh::object_length(&contents).expect("the contents are small")
+        let length = |contents: &Contents| borsh::object_length(contents).expect("they are small");
+        let least_bytes = length(&contents) + salt.len()
             - size_of_val(contents.origin.trail.landmarks.as_slice());
-        let is_short = version == NoteVersion::Two && least_bytes <= room(SHORT_NOTE_BYTES);
+        let is_short = version != NoteVersion::One && least_bytes <= room(SHORT_NOTE_BYTES);
         let end = if is_short { SHORT_NOTE_BYTES } else { NOTE_BYTES };
+        // The trail gets what room is left. Without it, every valid origin fits.
+        while length(&contents) + salt.len() > room(end)
+            && contents.origin.trail.landmarks.pop().is_some()
+        {}
         let mut plaintext = vec![0; room(end)];
-        while contents.serialize(&mut &mut plaintext[..]).is_err() {
-            // The trail gets what room is left. Without it, every valid origin fits.
-            contents.origin.trail.landmarks.pop().ok_or(SpendError::FalseProof)?;
-            plaintext.fill(0);
-        }
+        let mut padding = &mut plaintext[..];
+        contents.serialize(&mut padding).map_err(|_| SpendError::FalseProof)?;
+        padding.iter_mut().zip(salt).for_each(|(byte, salt)| *byte = *salt);
         let mut note = Note([0; NOTE_BYTES]);
         note.0[0] = version as u8;
         note.0[1..HEADER_BYTES].copy_from_slice(&ephemeral.0);
@@ -137,23 +143,27 @@ impl Note {
             0 => Err(NoteError::NotOurs),
             1 => Ok(NoteVersion::One),
             2 => Ok(NoteVersion::Two),
+            3 => Ok(NoteVersion::Three),
             _ => Err(NoteError::Version),
         }
     }
 
     /// The secret shared with the payer, and the unchecked contents.
     pub(crate) fn decrypt(&self, scan: &SecretKey) -> Result<(Hash, Contents), NoteError> {
-        let ephemeral = self.ephemeral();
-        let shared = scan.shared(&ephemeral).ok_or(NoteError::NotOurs)?;
+        let shared = scan.shared(&self.ephemeral()).ok_or(NoteError::NotOurs)?;
+        Ok((shared, self.contents(&shared)?))
+    }
+
+    pub(crate) fn contents(&self, shared: &Hash) -> Result<Contents, NoteError> {
         let plaintext =
-            sealed::open(&note_key(&shared, &ephemeral), &self.trimmed()[HEADER_BYTES..])
+            sealed::open(&note_key(shared, &self.ephemeral()), &self.trimmed()[HEADER_BYTES..])
                 .ok_or(NoteError::NotOurs)?;
         let contents =
             Contents::deserialize(&mut &plaintext[..]).map_err(|_| NoteError::Malformed)?;
         if contents.memo.len() > MAX_MEMO_BYTES {
             return Err(NoteError::Malformed);
         }
-        Ok((shared, contents))
+        Ok(contents)
     }
 }
 

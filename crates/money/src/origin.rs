@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Genesis, Input, MAX_GENESIS_OUTPUTS, MAX_OUTPUTS, OneTimeKey, Outcome, Proof, Source,
-    SpendError, Summary, Trail, TxId, transaction::check_input_keys,
+    Genesis, Input, Lock, MAX_GENESIS_OUTPUTS, MAX_OUTPUTS, NetworkId, OneTimeKey, Outcome, Proof,
+    Source, SpendError, Summary, Trail, TxId, transaction::check_input_keys,
 };
 
-/// A transaction, and the keys that must each have a saved, unburnt spend of it.
+/// A transaction, and the keys that must each have spent in it. See [`Lock::all`].
 pub type Parents = (TxId, Vec<OneTimeKey>);
 
 /// Shows which transaction paid an input. It is outside the id of the transaction that spends it.
@@ -40,6 +40,13 @@ impl Origin {
         let Outcome::Pay(root) = &summary.outcome else { return Err(SpendError::FalseProof) };
         self.proof.check(&input.output(), input.index, root, MAX_OUTPUTS)?;
         Ok(Some((summary.id(genesis.id()), summary.keys.clone())))
+    }
+
+    /// The locks whose settles are the parents of the coin's spend. A genesis coin has none.
+    pub fn locks(&self, network: NetworkId) -> Vec<Lock> {
+        self.summary.as_ref().map_or_else(Vec::new, |summary| {
+            Lock::all(&(summary.id(network), summary.keys.clone())).collect()
+        })
     }
 
     /// The origin of [`Input::of_draw`].

@@ -6,8 +6,8 @@ use thistle_crypto::{Hash, hash};
 
 use crate::{
     Address, AddressError, Amount, Assembled, Coin, Delivery, Effect, Input, MAX_MEMO_BYTES,
-    MAX_OUTPUTS, NetworkId, Note, Origin, Output, Source, SpendError, Transaction, ViewKeys,
-    WalletAddress,
+    MAX_OUTPUTS, NetworkId, Note, NoteVersion, Origin, Output, Sealer, Source, SpendError,
+    Transaction, ViewKeys, WalletAddress,
 };
 
 /// Fewer keys than this take under 5 ms to derive, which is not worth starting threads for.
@@ -24,19 +24,24 @@ pub enum Steering {
     /// Notes of version 2, and a number below [`COUNTERS`] for each payee. Zeros at the end are left out.
     /// It rebuilds the payments of release 0.3.0, whose keys do not commit to their addresses.
     Counters(Vec<u8>),
-    /// The same, and each key commits to the address that it pays: see [`Delivery::bind`].
+    /// The same, and each key commits to the address that it pays: see [`Delivery::bind`]. It rebuilds
+    /// the payments of release 0.4.0.
     Bound(Vec<u8>),
+    /// The same, with notes of version 3.
+    Direct(Vec<u8>),
 }
 
 impl Default for Steering {
     fn default() -> Self {
-        Self::Bound(Vec::new())
+        Self::Direct(Vec::new())
     }
 }
 
 impl Steering {
     /// Goes before the stored counters of [`Self::Bound`]. No counter is this high.
     const BOUND: u8 = u8::MAX;
+    /// The same for [`Self::Direct`].
+    const DIRECT: u8 = u8::MAX - 1;
 
     /// Its stored form. [`Self::Version1`] has none.
     pub fn to_bytes(&self) -> Option<Vec<u8>> {
@@ -44,6 +49,7 @@ impl Steering {
             Self::Version1 => None,
             Self::Counters(counters) => Some(counters.clone()),
             Self::Bound(counters) => Some([&[Self::BOUND], &counters[..]].concat()),
+            Self::Direct(counters) => Some([&[Self::DIRECT], &counters[..]].concat()),
         }
     }
 
@@ -51,25 +57,28 @@ impl Steering {
     pub fn from_bytes(bytes: &[u8]) -> Self {
         match bytes {
             [Self::BOUND, counters @ ..] => Self::Bound(counters.to_vec()),
+            [Self::DIRECT, counters @ ..] => Self::Direct(counters.to_vec()),
             counters => Self::Counters(counters.to_vec()),
         }
     }
 
     fn choice(&self, position: usize) -> Choice {
-        let counter = |counters: &[u8]| Some(counters.get(position).copied().unwrap_or(0));
-        match self {
-            Self::Version1 => Choice { counter: None, is_bound: false },
-            Self::Counters(counters) => Choice { counter: counter(counters), is_bound: false },
-            Self::Bound(counters) => Choice { counter: counter(counters), is_bound: true },
-        }
+        let (version, is_bound, counters) = match self {
+            Self::Version1 => (NoteVersion::One, false, &[][..]),
+            Self::Counters(counters) => (NoteVersion::Two, false, &counters[..]),
+            Self::Bound(counters) => (NoteVersion::Two, true, &counters[..]),
+            Self::Direct(counters) => (NoteVersion::Three, true, &counters[..]),
+        };
+        Choice { version, is_bound, counter: counters.get(position).copied().unwrap_or(0) }
     }
 }
 
 /// What a [`Steering`] says of one output.
 #[derive(Clone, Copy)]
 struct Choice {
-    counter: Option<u8>,
+    version: NoteVersion,
     is_bound: bool,
+    counter: u8,
 }
 
 /// One output to make.
@@ -101,6 +110,8 @@ pub enum Paid {
         note: Box<Note>,
         /// Proves the payment to a third party: see [`Delivery::bind`] and [`Delivery::proven`].
         secret: Hash,
+        /// Seals more for the same recipient.
+        sealer: Sealer,
     },
     /// A change coin.
     Own(Coin),
@@ -162,8 +173,8 @@ impl ViewKeys {
         self.pay_steered(network, coins, payees, entropy, &Steering::default())
     }
 
-    /// The steering with which no output of the transaction named by `source`, and no output of a
-    /// recipient's settle, is at an address that `avoid` takes.
+    /// The steering with which no output of the transaction named by `source` is at an address that
+    /// `avoid` takes.
     pub fn steer(
         &self,
         network: NetworkId,
@@ -174,19 +185,15 @@ impl ViewKeys {
     ) -> Result<Steering, PayError> {
         let first_clear = |&(index, position): &(u32, usize)| {
             for counter in 0..COUNTERS {
-                let (output, payee) = self.key_for(
+                let (output, _) = self.key_for(
                     &payees[position],
                     network,
                     source,
                     index,
                     entropy,
-                    Choice { counter: Some(counter), is_bound: true },
+                    Choice { counter, ..Steering::default().choice(position) },
                 )?;
-                let settled = match payee {
-                    Keyed::Wallet { delivery, .. } => delivery.settled_key(),
-                    Keyed::Own { .. } | Keyed::Key => None,
-                };
-                if !settled.into_iter().chain([output.key]).any(|key| avoid(key.address())) {
+                if !avoid(output.key.address()) {
                     return Ok((position, counter));
                 }
             }
@@ -198,7 +205,7 @@ impl ViewKeys {
             counters[position] = counter;
         }
         while counters.pop_if(|counter| *counter == 0).is_some() {}
-        Ok(Steering::Bound(counters))
+        Ok(Steering::Direct(counters))
     }
 
     /// Builds the transaction that pays `coins` to `payees`, whose amounts must add up to theirs.
@@ -246,28 +253,27 @@ impl ViewKeys {
         source: Source,
         index: u32,
         entropy: &Hash,
-        Choice { counter, is_bound }: Choice,
+        Choice { version, is_bound, counter }: Choice,
     ) -> Result<(Output, Keyed<'a>), PayError> {
-        if counter >= Some(COUNTERS) {
+        if counter >= COUNTERS {
             return Err(PayError::Counter);
         }
         Ok(match payee {
             Payee::Wallet { address, amount, memo } => {
                 let to = address.keys_on(network)?;
-                let secret = match counter {
-                    None => Delivery::secret(entropy, index),
-                    Some(counter) => Delivery::steered_secret(entropy, index, counter),
+                let secret = match version {
+                    NoteVersion::One => Delivery::secret(entropy, index),
+                    _ => Delivery::steered_secret(entropy, index, counter),
                 };
                 let seed = if is_bound { Delivery::bind(&secret, &to) } else { secret };
-                let kept = counter.map(|_| memo.as_str());
-                let delivery = Delivery::derive(&to, &seed, source, index, *amount, kept)?;
+                let delivery = Delivery::derive(&to, &seed, source, index, *amount, version, memo)?;
                 (
                     delivery.input().output(),
                     Keyed::Wallet { delivery: Box::new(delivery), secret, memo },
                 )
             }
             Payee::Own(amount) => {
-                let (output, tweak) = self.own(source, index, *amount, counter.unwrap_or(0));
+                let (output, tweak) = self.own(source, index, *amount, counter);
                 (output, Keyed::Own { tweak })
             }
             Payee::Key(output) => (*output, Keyed::Key),
@@ -302,7 +308,8 @@ impl Keyed<'_> {
         let (input, origin) = assembled.output(index).expect("each payee has an output");
         Ok(match self {
             Keyed::Wallet { delivery, secret, memo } => {
-                Paid::Wallet { input, note: Box::new(delivery.note(origin, memo)?), secret }
+                let note = Box::new(delivery.note(origin, memo)?);
+                Paid::Wallet { input, note, secret, sealer: delivery.sealer }
             }
             Keyed::Own { tweak } => Paid::Own(Coin { input, origin, tweak, address_number: 0 }),
             Keyed::Key => Paid::Key(input, origin),

@@ -3,20 +3,20 @@
 use thistle_crypto::{Hash, PublicKey, SecretKey};
 
 use crate::{
-    Coin, Genesis, NetworkId, Note, NoteError, NoteVersion, OneTimeKey, Output, Parents,
-    PublicKeys, WalletAddress, address::network_tag, delivery::payment_tweak,
+    Address, Coin, Genesis, Hint, NetworkId, Note, NoteError, NoteVersion, OneTimeKey, Output,
+    Parents, PublicKeys, WalletAddress, address::network_tag, delivery::payment_tweak,
 };
 
 /// What a note says. Nothing in it shows that the payer's spends were saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Received {
-    /// The coin. The payer can still destroy it, until it is settled.
+    /// The coin. It is money once the settles of `parents` are saved.
     pub coin: Coin,
     /// The payer's spends. `None` for a genesis coin.
     pub parents: Option<Parents>,
     /// The payer's own words, to be shown as text only.
     pub memo: String,
-    /// The note's, which [`ViewKeys::settle`](crate::ViewKeys::settle) needs. The key commits to it.
+    /// The note's, which [`ViewKeys::collection`](crate::ViewKeys::collection) needs. The key commits to it.
     pub version: NoteVersion,
 }
 
@@ -50,13 +50,24 @@ impl Receiver {
         let version = note.version()?;
         let (shared, contents) = note.decrypt(&self.scan)?;
         let source = contents.origin.source().ok_or(NoteError::Malformed)?;
-        let memo = (version == NoteVersion::Two).then_some(contents.memo.as_str());
-        let tweak = payment_tweak(&shared, source, contents.index, contents.amount, memo);
+        let tweak = payment_tweak(
+            &shared,
+            source,
+            contents.index,
+            contents.amount,
+            version,
+            &contents.memo,
+        );
         let input = Output { key: self.key(&tweak), amount: contents.amount }
             .as_input(source, contents.index);
         let parents = contents.origin.check(&input, genesis).map_err(NoteError::Unpaid)?;
         let coin = Coin { input, origin: contents.origin, tweak, address_number: self.number };
         Ok(Received { coin, parents, memo: contents.memo, version })
+    }
+
+    /// The address in a hint, if that is for this receiver.
+    pub fn open_hint(&self, hint: &Hint) -> Option<Address> {
+        hint.open(&self.scan)
     }
 
     /// Another note of the same payment. An inbox takes it although it has cleared `note`.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash};
 
 use crate::{
-    Address, Genesis, Input, MAX_SHORTCUTS, NetworkId, OneTimeKey, Origin, Outcome, Parents,
+    Address, Genesis, Input, Lock, MAX_SHORTCUTS, NetworkId, OneTimeKey, Origin, Outcome, Parents,
     SpendError, Subtree, Summary, Transaction, TxId,
 };
 
@@ -82,7 +82,7 @@ pub struct Spend {
 pub struct Checked {
     /// Not yet verified, so that many can be verified in one batch.
     pub signed: Signed,
-    /// The spends that must be saved and unburnt. `None` for a genesis coin.
+    /// The transaction that paid the key. `None` for a genesis coin.
     pub parents: Option<Parents>,
 }
 
@@ -111,6 +111,14 @@ impl Spend {
             Body::Lead(transaction) => &transaction.inputs,
             Body::Other { inputs, .. } => inputs,
         }
+    }
+
+    /// Where the parents lie, given that `checked` is its check: the settles of the transaction that paid
+    /// its key, or a draw's ticket, which has no settle.
+    pub fn parent_addresses(&self, checked: &Checked) -> Vec<Address> {
+        let is_draw = self.inputs()[0].is_of_draw();
+        let address = |lock: Lock| if is_draw { lock.key.address() } else { lock.address() };
+        checked.parents.iter().flat_map(Lock::all).map(address).collect()
     }
 
     /// Checks the transaction's shape and sums, and returns its id with the unverified signature.

@@ -5,7 +5,7 @@ use thistle_crypto::{Hash, hash};
 
 use crate::{Amount, NetworkId, OneTimeKey, SpendError, Subtree, TxId, tree::Tree};
 
-/// The most inputs of a transaction. Spending one of its outputs costs a quorum read for each.
+/// The most inputs of a transaction. Spending one of its outputs takes a certificate for each.
 pub const MAX_INPUTS: usize = 16;
 /// The most outputs of a transaction. The first input's group keeps them all, at 40 bytes each.
 pub const MAX_OUTPUTS: usize = 1024;
@@ -58,7 +58,7 @@ pub enum Effect {
     Draw(Hash, Box<[u8]>),
 }
 
-/// A move of money. It takes effect once the spend of every input is saved.
+/// A move of money. It takes effect once the settle of every input is saved.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Transaction {
     /// 1 to [`MAX_INPUTS`] coins with distinct keys.

@@ -18,6 +18,8 @@ use crate::outbox::Asker;
 
 /// The work of checking a signature and writing, in units of one read.
 const SIGNED_COST: u32 = 8;
+/// What checking a certificate in a batch adds.
+const CERTIFICATE_COST: u32 = SIGNED_COST;
 /// What a request's size adds: one unit for so many bytes.
 const BYTES_PER_COST: usize = 1024;
 /// The most that one turn takes: enough to share an fsync well, in about 20 ms.
@@ -217,8 +219,19 @@ pub(crate) fn parent_count(spend: &Spend) -> u32 {
 
 fn cost_of(request: &Request) -> u32 {
     match request {
-        Request::Read(_) | Request::Check { .. } | Request::Peek(_) | Request::Payout => 1,
-        Request::Write { spend, .. } => SIGNED_COST * parent_count(spend).max(1),
+        Request::Read(_)
+        | Request::Check(_)
+        | Request::Peek(_)
+        | Request::Payout
+        | Request::Hint { .. }
+        | Request::RosterSum => 1,
+        // Their answers share one signature with the rest of the turn's.
+        Request::Settle { vouches: None, .. } | Request::AwaitSettle(_) => 2,
+        Request::Settle { vouches: Some(_), .. } => SIGNED_COST + CERTIFICATE_COST,
+        Request::Write { spend, parents, .. } => {
+            let certificates = parent_count(spend).min(parents.iter().flatten().count() as u32);
+            SIGNED_COST * parent_count(spend).max(1) + CERTIFICATE_COST * certificates
+        }
         Request::Burn(_) => 3 * SIGNED_COST,
         Request::Take { ids, .. } => SIGNED_COST + ids.len() as u32,
         _ => SIGNED_COST,
@@ -254,7 +267,7 @@ mod tests {
     fn write() -> Request {
         let outputs = thistle_world::Purse::outputs(1);
         let world = World::found(Plan { nodes: 7, outputs, ..Plan::default() });
-        Request::Write { spend: Box::new(world.purse(0).pay(1).0), wait_for_parents: false }
+        Request::write(Box::new(world.purse(0).pay(1).0))
     }
 
     /// The ids that one turn serves, and those that it refuses.

@@ -3,10 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use thistle_money::{Address, Note};
+use thistle_crypto::puzzle;
+use thistle_money::{Address, Hint, Note};
 use thistle_overlay::GroupId;
-use thistle_protocol::inbox::{Clearance, Countersignature, NoteId, Pass, toll_subject};
-use thistle_protocol::limits::{FIRST_NOTES, MAX_NOTE_IDS, WATCH};
+use thistle_protocol::inbox::{
+    Clearance, Countersignature, NoteId, Pass, hint_toll_subject, toll_subject,
+};
+use thistle_protocol::limits::{BASE_WORK, FIRST_NOTES, MAX_NOTE_IDS, WATCH};
 use thistle_protocol::{Refusal, Reply, Time};
 
 use crate::outbox::Asker;
@@ -51,6 +54,18 @@ impl Inboxes {
             shared.outbox.send_now(asker.peer, asker.reply(group, notes));
         }
         Ok(())
+    }
+
+    /// Nothing is stored, so its price never rises.
+    pub fn hint(&self, shared: &mut Shared, inbox: &Address, hint: Box<Hint>, nonce: u64) {
+        let Some(watchers) = self.watchers.get(inbox) else { return };
+        if puzzle::meets(&hint_toll_subject(inbox, &hint), nonce, BASE_WORK) {
+            for (asker, _) in watchers.iter().filter(|(_, expires)| *expires > shared.now) {
+                shared
+                    .outbox
+                    .send_now(asker.peer, asker.reply(GroupId::NONE, Reply::Hint(hint.clone())));
+            }
+        }
     }
 
     pub fn forget_expired(&mut self, now: Time) {

@@ -296,6 +296,9 @@ impl Node {
             Message::Reply { id, body: Reply::Draw(reply), .. } => {
                 self.openings.hear(shared, from, id, *reply)?
             }
+            Message::Reply { id, body: Reply::RosterSum(sum), .. } => {
+                requests.roster_check.hear(shared, from.key, id, sum)
+            }
             Message::Reply { id, group, body } => {
                 spends.hear_reply(shared, from, id, group, body)?
             }
@@ -424,6 +427,7 @@ impl Node {
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
+        self.requests.roster_check.tick(&mut self.shared);
         self.strays.offer(&mut self.shared)?;
         self.duties.tick(&mut self.shared)
     }

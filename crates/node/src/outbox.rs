@@ -1,11 +1,11 @@
 //! Messages on their way out, and the rule that nothing is promised before it is durable.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{GroupId, Peer};
-use thistle_protocol::{Acknowledgement, Message, Reply};
+use thistle_protocol::{Acknowledgement, Message, Recent, Reply, Stance, Statement};
 use thistle_rules::Pledge;
 
 /// Where the replies to one request go.
@@ -27,13 +27,43 @@ impl Asker {
     }
 }
 
+/// So many acknowledgements are given again without a new signature. All the recipients of a transaction ask
+/// after one settle, and so does the next payer.
+const REMEMBERED_ACKNOWLEDGEMENTS: usize = 448;
+
+/// A reply that waits for its signatures.
+enum Unsigned {
+    Acknowledged(Pledge),
+    Settle { group: GroupId, settle: Stance<Pledge>, parent: Stance<Pledge> },
+}
+
+impl Unsigned {
+    fn pledges(&self) -> impl Iterator<Item = Pledge> {
+        let of = |stance: &Stance<Pledge>| {
+            if let Stance::Speaks(it) = stance { Some(*it) } else { None }
+        };
+        match self {
+            Self::Acknowledged(pledge) => [Some(*pledge), None],
+            Self::Settle { settle, parent, .. } => [of(settle), of(parent)],
+        }
+        .into_iter()
+        .flatten()
+    }
+}
+
+/// A statement names its group, and so its signer's incarnation too.
+fn name(pledge: &Pledge) -> (Statement, bool) {
+    (pledge.statement(), pledge.is_vouch())
+}
+
 pub(crate) struct Outbox {
     own_key: PublicKey,
     ready: VecDeque<(Peer, Message)>,
     /// To this node itself, as a member of a parent's group.
     looped: VecDeque<(Peer, Message)>,
     awaiting_sync: Vec<(Peer, Message)>,
-    unsigned: Vec<(Asker, Pledge)>,
+    unsigned: Vec<(Asker, Unsigned)>,
+    signed: Recent<(Statement, bool), Box<Acknowledgement>>,
 }
 
 impl Outbox {
@@ -44,6 +74,7 @@ impl Outbox {
             looped: VecDeque::new(),
             awaiting_sync: Vec::new(),
             unsigned: Vec::new(),
+            signed: Recent::new(REMEMBERED_ACKNOWLEDGEMENTS),
         }
     }
 
@@ -60,7 +91,18 @@ impl Outbox {
 
     /// Sends a signed acknowledgement once this turn's writes are durable.
     pub fn acknowledge(&mut self, asker: Asker, pledge: Pledge) {
-        self.unsigned.push((asker, pledge));
+        self.unsigned.push((asker, Unsigned::Acknowledged(pledge)));
+    }
+
+    /// The same for the answer to a settle.
+    pub fn answer_settle(
+        &mut self,
+        asker: Asker,
+        group: GroupId,
+        settle: Stance<Pledge>,
+        parent: Stance<Pledge>,
+    ) {
+        self.unsigned.push((asker, Unsigned::Settle { group, settle, parent }));
     }
 
     /// Lets go of everything that waited for the sync.
@@ -69,19 +111,48 @@ impl Outbox {
         released.drain(..).for_each(|(to, message)| self.send_now(to, message));
         self.awaiting_sync = released;
         let unsigned = std::mem::take(&mut self.unsigned);
-        for batch in unsigned.chunk_by(|one, next| one.1.stage() == next.1.stage()) {
-            let statements: Vec<_> = batch.iter().map(|(_, pledge)| pledge.statement()).collect();
-            let signed =
-                Acknowledgement::sign_all(network, secret, batch[0].1.stage(), &statements);
-            for ((asker, _), signed) in batch.iter().zip(signed) {
-                let (group, body) = (signed.statement.group, Reply::Acknowledged(Box::new(signed)));
-                self.send_now(asker.peer, asker.reply(group, body));
+        let signed = self.sign(network, secret, unsigned.iter().flat_map(|(_, it)| it.pledges()));
+        let sign = |pledge: Pledge| signed[&name(&pledge)].clone();
+        for (asker, unsigned) in unsigned {
+            let (group, body) = match unsigned {
+                Unsigned::Acknowledged(it) => (it.statement().group, Reply::Acknowledged(sign(it))),
+                Unsigned::Settle { group, settle, parent } => {
+                    (group, Reply::Settle { settle: settle.map(sign), parent: parent.map(sign) })
+                }
+            };
+            self.send_now(asker.peer, asker.reply(group, body));
+        }
+    }
+
+    /// An acknowledgement for each of `pledges`. Those that were not signed lately are signed together.
+    fn sign(
+        &mut self,
+        network: NetworkId,
+        secret: &SecretKey,
+        pledges: impl Iterator<Item = Pledge>,
+    ) -> BTreeMap<(Statement, bool), Box<Acknowledgement>> {
+        let (mut all, mut new) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for pledge in pledges {
+            if let Some(earlier) = self.signed.get(&name(&pledge)) {
+                all.insert(name(&pledge), earlier.clone());
+            } else {
+                new.entry(pledge.stage()).or_default().insert(name(&pledge));
             }
         }
+        for (stage, names) in new {
+            let names = Vec::from_iter(names);
+            let signed = Acknowledgement::sign_with_vouches(network, secret, stage, &names);
+            for (name, signed) in names.into_iter().zip(signed.into_iter().map(Box::new)) {
+                self.signed.insert(name, signed.clone());
+                all.insert(name, signed);
+            }
+        }
+        all
     }
 
     /// Gives back the memory of a burst.
     pub fn shrink(&mut self) {
+        self.signed.age();
         self.ready.shrink_to_fit();
         self.looped.shrink_to_fit();
         self.awaiting_sync.shrink_to_fit();

@@ -3,19 +3,22 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use thistle_crypto::{Claim, verify_batch};
-use thistle_money::{Address, Checked, SpendError};
+use thistle_money::Address;
 use thistle_overlay::GroupId;
-use thistle_protocol::limits::{HOLD, MAX_NOTE_IDS, MAX_NOTES_TAKEN, MAX_SLOT_VALUE_BYTES};
+use thistle_protocol::limits::HOLD;
 use thistle_protocol::slot::Slot;
 use thistle_protocol::{Recent, Record, Refusal, Reply, Request, ShortId, Time, position_of};
 
 use crate::backlog::Backlog;
 use crate::inboxes::{self, Inboxes};
+use crate::inspection::{Inspection, Verified};
 use crate::outbox::Asker;
 use crate::pacer::Pacer;
+use crate::roster_check::RosterCheck;
 use crate::shared::Shared;
-use crate::spends::Spends;
+use crate::spends::{self, Spends, Writer};
 use crate::{Result, draws, scan, slots};
 
 /// The most parent checks that one turn takes ahead of the backlog.
@@ -24,7 +27,7 @@ const MAX_ARRIVED: usize = 8192;
 const CROWDED_WRITES: usize = 4096;
 /// The most bytes of requests held for cells that are changing hands.
 const MAX_HELD_BYTES: usize = 4 << 20;
-const REMEMBERED_SIGNATURES: usize = 1024;
+const REMEMBERED_SIGNATURES: usize = 3584;
 /// Scans and draws are for strangers and cost far more than their bytes, so they share a budget
 /// of their own, in items read.
 const STRANGERS_ITEMS_PER_S: u32 = 400_000;
@@ -39,22 +42,16 @@ struct Arrival {
     request: Request,
 }
 
-/// What is known of a request before its signature is.
-#[derive(Default)]
-struct Inspection {
-    claim: Option<Claim>,
-    checked: Option<Checked>,
-}
-
 pub(crate) struct Requests {
     backlog: Backlog,
     arrived: Vec<Arrival>,
     held: VecDeque<(Time, usize, Arrival)>,
     held_bytes: usize,
-    /// So that a resent request, or an inbox's pass, is not verified again.
+    /// So that a resent request, an inbox's pass or a root of many acknowledgements is not verified again.
     verified: Recent<Claim, ()>,
     strangers: Pacer,
     members: BTreeMap<usize, Pacer>,
+    pub roster_check: RosterCheck,
 }
 
 impl Requests {
@@ -67,12 +64,13 @@ impl Requests {
             verified: Recent::new(REMEMBERED_SIGNATURES),
             strangers: Pacer::new(STRANGERS_ITEMS_PER_S),
             members: BTreeMap::new(),
+            roster_check: RosterCheck::default(),
         }
     }
 
     pub fn take(&mut self, shared: &mut Shared, asker: Asker, waited: Duration, request: Request) {
         // Another node's parent check is part of a write that has had its turn there.
-        let is_begun = matches!(request, Request::Check { .. }) && shared.is_node(&asker.peer);
+        let is_begun = matches!(request, Request::Check(_)) && shared.is_node(&asker.peer);
         if is_begun && self.arrived.len() < MAX_ARRIVED {
             self.arrived.push(Arrival { asker, address: request.address(), request });
         } else if !self.backlog.push(shared.now, asker, waited, request) {
@@ -125,36 +123,39 @@ impl Requests {
             self.held_bytes -= bytes;
             shared.turn_away(&mut arrival.asker, &arrival.address);
         }
-        let (mut unverified, mut claims) = (Vec::new(), Vec::new());
+        let (mut unverified, mut claims, mut seen) = (Vec::new(), Vec::new(), HashSet::default());
+        let knows_roster = self.roster_check.holds(shared.now);
         for arrival in std::mem::take(&mut self.arrived) {
             let Some(arrival) = self.serve_unsealed(shared, spends, arrival)? else { continue };
             let Some((arrival, group)) = self.admit(shared, arrival) else { continue };
-            match inspect(shared, &arrival) {
-                Ok(Inspection { claim: Some(claim), checked })
-                    if self.verified.get(&claim).is_none() =>
-                {
-                    claims.push(claim);
-                    unverified.push((arrival, group, checked));
+            let Arrival { asker, address, request } = &arrival;
+            let lacks_mark = matches!(request, Request::Write { .. } | Request::Settle { .. })
+                && shared.is_member(address)
+                && !shared.records.is_marked(address)?;
+            match Inspection::of(shared, &asker.peer.key, request, lacks_mark, knows_roster) {
+                Ok(inspection) if inspection.claims().all(|it| self.verified.get(it).is_some()) => {
+                    let verified = inspection.verified(|_| true);
+                    serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
                 }
-                Ok(Inspection { checked, .. }) => {
-                    serve_sealed(shared, spends, inboxes, arrival, group, checked)?;
+                Ok(inspection) => {
+                    let is_new = |it: &&Claim| self.verified.get(it).is_none() && seen.insert(**it);
+                    claims.extend(inspection.claims().filter(is_new));
+                    unverified.push((arrival, group, inspection));
                 }
-                Err(refusal) => shared.refuse(&arrival.asker, group, refusal),
+                Err(refusal) => shared.refuse(asker, group, refusal),
             }
         }
-        let verdicts = verify_batch(&claims).into_iter().zip(claims);
-        for ((arrival, group, checked), (is_good, claim)) in unverified.into_iter().zip(verdicts) {
+        let mut forged = HashSet::default();
+        for (is_good, claim) in verify_batch(&claims).into_iter().zip(claims) {
             if is_good {
                 self.verified.insert(claim, ());
-                serve_sealed(shared, spends, inboxes, arrival, group, checked)?;
             } else {
-                let forged = Refusal::Invalid(SpendError::BadSignature);
-                shared.refuse(
-                    &arrival.asker,
-                    group,
-                    checked.map_or(Refusal::BadSignature, |_| forged),
-                );
+                forged.insert(claim);
             }
+        }
+        for (arrival, group, inspection) in unverified {
+            let verified = inspection.verified(|claim| !forged.contains(claim));
+            serve_sealed(shared, spends, inboxes, arrival, group, verified)?;
         }
         Ok(())
     }
@@ -191,6 +192,7 @@ impl Requests {
             }
             _ if shared.handover.is_none() => Reply::Refused(Refusal::NotSealed),
             Request::Locate(_) => Reply::Zone(Box::new(shared.roster().zone(position_of(address)))),
+            Request::RosterSum => Reply::RosterSum(shared.membership.roster_sum()),
             Request::HasSeat(key) => Reply::HasSeat(shared.roster().get(key).is_some()),
             Request::Draw(request) if self.charge_member(shared, asker, address) => {
                 draws::answer(shared, spends, address, request)?
@@ -264,45 +266,21 @@ impl Requests {
     }
 }
 
-/// Checks sizes and the money rules, and finds the signature that the request rests on.
-fn inspect(shared: &Shared, arrival: &Arrival) -> std::result::Result<Inspection, Refusal> {
-    let network = shared.network.id();
-    let claim = match &arrival.request {
-        Request::Write { spend, .. } => {
-            let checked = spend.check(shared.network.genesis()).map_err(Refusal::Invalid)?;
-            if draws::is_malformed(&shared.network, spend) {
-                return Err(Refusal::UnfitDraw);
-            }
-            let claim = checked.signed.batch_item(network, &spend.key);
-            return Ok(Inspection { claim: Some(claim), checked: Some(checked) });
-        }
-        Request::Accept { proposal, .. } if proposal.value.len() > MAX_SLOT_VALUE_BYTES => {
-            return Err(Refusal::Oversized);
-        }
-        Request::Take { ids, .. } if ids.len() > MAX_NOTES_TAKEN => return Err(Refusal::Oversized),
-        Request::Clear(clearance, _) if clearance.ids.len() > MAX_NOTE_IDS => {
-            return Err(Refusal::Oversized);
-        }
-        Request::Show { key, signed } => signed.batch_item(network, key),
-        Request::Prepare { owner, promise, .. } => promise.batch_item(network, owner),
-        Request::Accept { owner, proposal, .. } => proposal.batch_item(network, owner),
-        Request::List { pass, .. } | Request::Take { pass, .. } => {
-            pass.batch_item(network, &arrival.asker.peer.key)
-        }
-        Request::Clear(clearance, _) => clearance.batch_item(network),
-        _ => return Ok(Inspection::default()),
-    };
-    Ok(Inspection { claim: Some(claim), checked: None })
-}
-
 fn serve_sealed(
     shared: &mut Shared,
     spends: &mut Spends,
     inboxes: &mut Inboxes,
     Arrival { asker, address, request }: Arrival,
     group: GroupId,
-    checked: Option<Checked>,
+    verified: std::result::Result<Verified, Refusal>,
 ) -> Result {
+    let Verified { checked, parents, vouches } = match verified {
+        Ok(verified) => verified,
+        Err(refusal) => {
+            shared.refuse(&asker, group, refusal);
+            return Ok(());
+        }
+    };
     let is_read = matches!(
         request,
         Request::Read(_)
@@ -312,11 +290,18 @@ fn serve_sealed(
             | Request::Take { .. }
     );
     let reply = match (request, checked) {
-        (Request::Write { spend, wait_for_parents }, Some(checked)) => {
-            return spends.write(shared, asker, spend, checked, wait_for_parents);
+        (Request::Write { spend, has_settle, .. }, Some(checked)) => {
+            return spends.write(shared, Writer { asker, has_settle }, spend, checked, parents);
         }
-        (Request::Check { wait, .. }, _) => {
-            return spends.check(shared, asker, address, group, wait);
+        (Request::Settle { lock, .. }, _) => {
+            let Some(group) = shared.sealed_group(&address) else { return Ok(()) };
+            return spends::settle(shared, asker, &group, lock, vouches);
+        }
+        (Request::AwaitSettle(_), _) => return spends.await_settle(shared, asker, address),
+        (Request::Check(_), _) => return spends.check(shared, asker, address, group),
+        (Request::Hint { hint, nonce, .. }, _) => {
+            inboxes.hint(shared, &address, hint, nonce);
+            return Ok(());
         }
         (Request::Burn(proof), _) => spends.burn(shared, &proof)?,
         (Request::Show { signed, .. }, _) => {

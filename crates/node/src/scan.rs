@@ -1,4 +1,4 @@
-//! Lists marked and burnt spends for an auditor.
+//! Lists settles, and marked and burnt spends, for an auditor.
 
 use thistle_crypto::Hash;
 use thistle_money::Address;
@@ -31,9 +31,10 @@ pub(crate) fn page(
         {
             let scanned = Scanned {
                 key: record.held.key(),
+                settles: record.held.is_settle().then_some(record.tx),
                 mark: record.held.mark(),
                 is_burnt: record.rival.is_some(),
-                spend: (record.is_marked() && !is_brief).then(|| record.held.compact()),
+                spend: (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten(),
             };
             bytes += borsh::object_length(&scanned).unwrap_or(0);
             records.push(scanned);

@@ -12,7 +12,7 @@ use crate::{Result, toll};
 pub(crate) fn peek(shared: &Shared, owner: PublicKey) -> Result<Reply> {
     let address = Address::of(&owner);
     let slot = shared.records.slot(&address)?.unwrap_or_else(|| Slot::empty(owner));
-    let spent = shared.records.spend(&address)?.map(|record| record.signed());
+    let spent = shared.records.spend(&address)?.and_then(|record| record.signed());
     Ok(Reply::Slot { slot: Box::new(slot), spent })
 }
 

@@ -1,16 +1,17 @@
 //! Signed acknowledgements, and the certificate that a majority of them makes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash, verify_batch};
+use thistle_crypto::{Claim, Hash, PublicKey, SecretKey, Signature, hash, verify_batch};
 use thistle_money::{Address, NetworkId, TxId};
 use thistle_overlay::{Group, GroupId, Quorum, Stage};
 
 use crate::limits::MAX_ACKNOWLEDGEMENT_BATCH;
 
-/// What a member vouches for: in `group`, it has marked `tx` at `address`, and knows no rival.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+/// What a member acknowledges: in `group`, it has marked `tx` at `address`, and knows no rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Statement {
-    /// The spent key's address.
+    /// The address of the spent key, or of the settled lock.
     pub address: Address,
     /// The transaction that it signed.
     pub tx: TxId,
@@ -34,6 +35,12 @@ pub struct Acknowledgement {
     pub signature: Signature,
 }
 
+/// The first sibling of a vouch, and of no other acknowledgement: nobody knows what hashes to it. A vouch is
+/// thus an acknowledgement like any other, which also shows that it answers a settle.
+pub(crate) const VOUCH: Hash = Hash(*b"thistle: it vouches for a settle");
+/// The most siblings of an acknowledgement, but for [`VOUCH`].
+pub(crate) const MAX_DEPTH: usize = MAX_ACKNOWLEDGEMENT_BATCH.ilog2() as usize;
+
 fn leaf(statement: &Statement) -> Hash {
     hash("thistle/ack-leaf", statement)
 }
@@ -55,10 +62,28 @@ impl Acknowledgement {
         stage: Stage,
         statements: &[Statement],
     ) -> Vec<Self> {
+        Self::sign_with_vouches(
+            network,
+            secret,
+            stage,
+            &Vec::from_iter(statements.iter().map(|it| (*it, false))),
+        )
+    }
+
+    /// The same, where each statement says whether it is to be a [vouch](Self::is_vouch).
+    pub fn sign_with_vouches(
+        network: NetworkId,
+        secret: &SecretKey,
+        stage: Stage,
+        statements: &[(Statement, bool)],
+    ) -> Vec<Self> {
         let mut signed = Vec::with_capacity(statements.len());
         for batch in statements.chunks(MAX_ACKNOWLEDGEMENT_BATCH) {
-            let mut paths = vec![Vec::new(); batch.len()];
-            let mut level: Vec<Hash> = batch.iter().map(leaf).collect();
+            let start = |(statement, is_vouch): &(Statement, bool)| {
+                let path = Vec::from_iter(is_vouch.then_some(VOUCH));
+                (path.iter().copied().fold(leaf(statement), branch), path)
+            };
+            let (mut level, mut paths): (Vec<Hash>, Vec<_>) = batch.iter().map(start).unzip();
             let mut height = 0;
             while level.len() > 1 {
                 for (index, path) in paths.iter_mut().enumerate() {
@@ -70,7 +95,7 @@ impl Acknowledgement {
             }
             let (signer, signature) =
                 (secret.public(), secret.sign(&root_digest(network, stage, level[0])));
-            signed.extend(batch.iter().zip(paths).map(|(statement, path)| Self {
+            signed.extend(batch.iter().zip(paths).map(|((statement, _), path)| Self {
                 statement: *statement,
                 signer,
                 stage,
@@ -81,10 +106,21 @@ impl Acknowledgement {
         signed
     }
 
+    /// Whether the member gave it in answer to the spend's settle. No other request gets such a one, so a
+    /// majority of them shows that the settle was sent before the key read as burnt.
+    pub fn is_vouch(&self) -> bool {
+        self.path.first() == Some(&VOUCH)
+    }
+
+    /// What to verify, for [`verify_batch`].
+    pub fn batch_item(&self, network: NetworkId) -> Claim {
+        (self.signer, self.digest(network), self.signature)
+    }
+
     /// What the signature is on. Acknowledgements from one batch share it, so a verifier that
     /// remembers (signer, digest, signature) checks each batch once.
     pub fn digest(&self, network: NetworkId) -> Hash {
-        let depth = MAX_ACKNOWLEDGEMENT_BATCH.ilog2() as usize;
+        let depth = MAX_DEPTH + usize::from(self.is_vouch());
         let root = self.path.iter().take(depth).copied().fold(leaf(&self.statement), branch);
         root_digest(network, self.stage, root)
     }
@@ -161,7 +197,7 @@ impl Certificate {
             } else if signatures.iter().any(|(earlier, _, _)| *earlier == signer) {
                 return Err(CertificateError::Repeated);
             }
-            signatures.push((signer, acknowledgement.digest(network), acknowledgement.signature));
+            signatures.push(acknowledgement.batch_item(network));
         }
         if signatures.len() < quorum.majority() {
             Err(CertificateError::TooFew)

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, SecretKey, Signature, hash};
-use thistle_money::{Address, NetworkId, Note, WalletAddress};
+use thistle_money::{Address, Hint, NetworkId, Note, WalletAddress};
 
 /// Names a note or a clearance within one inbox: half of its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -178,4 +178,9 @@ impl Countersignature {
 /// What the puzzle that pays for a note is about.
 pub fn toll_subject(inbox: &Address, note: NoteId) -> Hash {
     hash("thistle/note-toll", &(inbox, note))
+}
+
+/// What the puzzle that pays for a hint is about.
+pub fn hint_toll_subject(inbox: &Address, hint: &Hint) -> Hash {
+    hash("thistle/hint-toll", &(inbox, hint))
 }

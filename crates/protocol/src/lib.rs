@@ -20,6 +20,7 @@ mod record;
 mod refusal;
 pub mod replication;
 mod seeds;
+mod settle;
 pub mod slot;
 mod subnet;
 mod trimmed;
@@ -33,6 +34,7 @@ pub use recent::Recent;
 pub use record::{Held, Mark, Record, Scanned, ShortId, SpendState};
 pub use refusal::Refusal;
 pub use seeds::{HostName, HostNameError, NamedSeed};
+pub use settle::{ShortAcknowledgement, ShortCertificate, Stance};
 pub use subnet::Subnet;
 pub use thistle_overlay::Peer;
 

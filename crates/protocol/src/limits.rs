@@ -30,7 +30,7 @@ pub const MAX_HOLES: usize = 1024;
 pub const MAX_REPORT_VIEWS: usize = 128;
 
 /// How long a member holds a request that it expects to be able to answer soon: one for a cell
-/// that is changing hands, or a check of a parent that is about to be saved.
+/// that is changing hands, or a question about a settle that is about to be saved.
 pub const HOLD: Duration = Duration::from_secs(2);
 /// How long a member pushes new notes after a listing that asked for it.
 pub const WATCH: Duration = Duration::from_secs(60);

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, BurnProof, Note, OneTimeKey, Signed, Spend, WalletAddress};
+use thistle_money::{
+    Address, BurnProof, Hint, Lock, Note, OneTimeKey, Signed, Spend, WalletAddress,
+};
 use thistle_overlay::{GroupId, Peer, Position, Prefix, Seat, Zone};
 use thistle_ticket::{DrawReply, DrawRequest};
 
@@ -10,8 +12,8 @@ use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, handover, holes, reach,
-    replication, trimmed,
+    Acknowledgement, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState, Stance,
+    handover, holes, reach, replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -85,8 +87,10 @@ pub enum Request {
     Write {
         /// The spend, with its witness.
         spend: Box<Spend>,
-        /// The parents may still be on their way: wait briefly for them before refusing.
-        wait_for_parents: bool,
+        /// A certificate for each parent, in order. A member reads those that are left out, or do not fit.
+        parents: Vec<Option<ShortCertificate>>,
+        /// The spend's settle comes with it, so the acknowledgement is to be a vouch.
+        has_settle: bool,
     },
     /// Writes a burn back. Gets [`Reply::Done`], or [`Refusal::NoRecord`].
     Burn(Box<BurnProof>),
@@ -94,14 +98,9 @@ pub enum Request {
     Read(Address),
     /// The same for one spend of a burnt key, of which a member may have marked several.
     ReadSpend(Address, ShortId),
-    /// The short read that a parent check makes. Gets [`Reply::State`].
-    Check {
-        /// The parent's address.
-        address: Address,
-        /// If it is neither marked nor burnt, the member answers again should that change within
-        /// [`HOLD`](crate::limits::HOLD). With this set, it also keeps silent until then.
-        wait: bool,
-    },
+    /// The short read that a parent check makes. Gets [`Reply::State`]. If that is neither marked nor
+    /// burnt, the member answers again should it change within [`HOLD`](crate::limits::HOLD).
+    Check(Address),
     /// Gets [`Reply::Slot`]. The promise was given if the slot's highest ballot is this one.
     Prepare {
         /// The slot's owner.
@@ -183,12 +182,33 @@ pub enum Request {
     StandingAside(Position),
     /// The seat at a position, which its group never forgets. Gets [`Reply::SeatAt`].
     SeatAt(Position),
+    /// Writes a settle. Gets [`Reply::Settle`].
+    Settle {
+        /// What it spends.
+        lock: Lock,
+        /// The present group's vouches, without which no member marks it.
+        vouches: Option<ShortCertificate>,
+    },
+    /// Gets [`Reply::Acknowledged`] if the settle at this address is marked within
+    /// [`HOLD`](crate::limits::HOLD), and otherwise nothing.
+    AwaitSettle(Address),
+    /// Is pushed to those who watch the inbox as [`Reply::Hint`]. It is neither stored nor answered.
+    Hint {
+        /// The inbox.
+        inbox: Address,
+        /// The hint.
+        hint: Box<Hint>,
+        /// Solves the puzzle of [`hint_toll_subject`](crate::inbox::hint_toll_subject), at the base price.
+        nonce: u64,
+    },
+    /// Any node answers with [`Reply::RosterSum`].
+    RosterSum,
 }
 
 impl Request {
-    /// A write whose parents are saved.
+    /// A write with no certificates and no settle.
     pub fn write(spend: Box<Spend>) -> Self {
-        Self::Write { spend, wait_for_parents: false }
+        Self::Write { spend, parents: Vec::new(), has_settle: false }
     }
 
     /// The address whose group serves this request.
@@ -197,9 +217,12 @@ impl Request {
             Self::Locate(address)
             | Self::Read(address)
             | Self::ReadSpend(address, _)
-            | Self::Check { address, .. }
+            | Self::Check(address)
+            | Self::AwaitSettle(address)
+            | Self::Hint { inbox: address, .. }
             | Self::Post { inbox: address, .. } => *address,
             Self::Write { spend, .. } => spend.address(),
+            Self::Settle { lock, .. } => lock.address(),
             Self::Burn(proof) => proof.key.address(),
             Self::Show { key, .. } => key.address(),
             Self::HasSeat(key) => Address::of(key),
@@ -213,9 +236,11 @@ impl Request {
             }
             Self::List { pass, .. } | Self::Take { pass, .. } => Address::of(&pass.inbox),
             Self::Clear(clearance, _) => Address::of(&clearance.inbox),
-            Self::Payout | Self::Introduce | Self::Scan { .. } | Self::StandingAside(_) => {
-                Address(Hash::default())
-            }
+            Self::Payout
+            | Self::Introduce
+            | Self::RosterSum
+            | Self::Scan { .. }
+            | Self::StandingAside(_) => Address(Hash::default()),
             Self::Accuse(pair) => pair[0].statement.address,
             Self::Draw(request) => request.address(),
         }
@@ -290,6 +315,17 @@ pub enum Reply {
     Doubted(Box<Record>),
     /// The seat, if there is one, and whether it was retired.
     SeatAt(Option<(Seat, bool)>),
+    /// How a settle stands, once the sender has done what it can for it.
+    Settle {
+        /// On the settle itself, which is never burnt.
+        settle: Stance,
+        /// On its parent, for which it speaks with a vouch. A denial or a burn refuses an unmarked settle.
+        parent: Stance,
+    },
+    /// A hint that is pushed.
+    Hint(Box<Hint>),
+    /// The sum of the sender's whole roster.
+    RosterSum(u128),
 }
 
 /// Why bytes are not a message.

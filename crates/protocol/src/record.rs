@@ -1,7 +1,9 @@
-//! What a member holds at a spent key's address.
+//! What a member holds at the address of a spent key or of a settled lock.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use thistle_money::{BurnProof, Compact, OneTimeKey, Signed, Spend, Transaction, TxId};
+use thistle_money::{
+    Address, BurnProof, Compact, Lock, OneTimeKey, Signed, Spend, Transaction, TxId,
+};
 
 /// The first half of a transaction's id, which tells the spends of one key apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,15 +27,36 @@ pub enum Mark {
     Saved,
     /// Its parents passed. An input names only the first key of the transaction that paid it, which
     /// may sign others, so the mark names that transaction. A genesis coin and a draw need none.
+    /// Since release 0.5.0 only those, and settles, get this mark.
     Passed(Option<ShortId>),
+    /// The same, where the parents that passed are the settles of that transaction.
+    AfterSettles(ShortId),
 }
 
 impl Mark {
+    /// The saved transaction that paid the key, if the mark names one.
+    pub fn parent(self) -> Option<ShortId> {
+        match self {
+            Self::Passed(parent) => parent,
+            Self::AfterSettles(parent) => Some(parent),
+            Self::None | Self::Saved => None,
+        }
+    }
+
+    /// Whether this mark says all that `other` does. A settle shows its own parent saved.
+    pub fn implies(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Saved, Self::Passed(None)) => true,
+            (Self::AfterSettles(parent), Self::Passed(named)) => named == Some(parent),
+            _ => self == other,
+        }
+    }
+
     /// Whether the holder of this mark has nothing to learn from the holder of `other`.
     pub fn includes(self, other: Self) -> bool {
         let rank = |mark| match mark {
             Self::None => 0,
-            Self::Passed(_) => 1,
+            Self::Passed(_) | Self::AfterSettles(_) => 1,
             Self::Saved => 2,
         };
         rank(self) >= rank(other)
@@ -51,14 +74,43 @@ pub enum Held {
     Saved(Compact),
     /// With [`Mark::Passed`].
     Marked(Compact, Option<ShortId>),
+    /// With [`Mark::AfterSettles`].
+    AfterSettles(Compact, ShortId),
+    /// A settle, which has no signature. An unmarked one says nothing, and is held only for others' words.
+    Settle {
+        /// Its parent's key.
+        key: OneTimeKey,
+        /// It has [`Mark::Passed`].
+        is_marked: bool,
+    },
 }
 
 impl Held {
-    /// The key that signed.
+    /// The key that signed it, or its parent if it is a settle.
     pub fn key(&self) -> OneTimeKey {
         match self {
             Self::Whole(spend) => spend.key(),
-            Self::Bare(compact) | Self::Saved(compact) | Self::Marked(compact, _) => compact.key(),
+            Self::Bare(compact)
+            | Self::Saved(compact)
+            | Self::Marked(compact, _)
+            | Self::AfterSettles(compact, _) => compact.key(),
+            Self::Settle { key, .. } => *key,
+        }
+    }
+
+    /// Whether it is a settle.
+    pub fn is_settle(&self) -> bool {
+        matches!(self, Self::Settle { .. })
+    }
+
+    /// A signed spend that is held without its witness.
+    pub fn as_compact(&self) -> Option<&Compact> {
+        match self {
+            Self::Whole(_) | Self::Settle { .. } => None,
+            Self::Bare(compact)
+            | Self::Saved(compact)
+            | Self::Marked(compact, _)
+            | Self::AfterSettles(compact, _) => Some(compact),
         }
     }
 
@@ -66,28 +118,26 @@ impl Held {
     pub fn transaction(&self) -> Option<&Transaction> {
         match self {
             Self::Whole(spend) => spend.transaction(),
-            Self::Bare(compact) | Self::Saved(compact) | Self::Marked(compact, _) => {
-                compact.transaction()
-            }
+            _ => self.as_compact()?.transaction(),
         }
     }
 
-    /// The spend without its witness.
-    pub fn compact(&self) -> Compact {
+    /// The spend without its witness. `None` for a settle.
+    pub fn compact(&self) -> Option<Compact> {
         match self {
-            Self::Whole(spend) => spend.compact(),
-            Self::Bare(compact) | Self::Saved(compact) | Self::Marked(compact, _) => {
-                compact.clone()
-            }
+            Self::Whole(spend) => Some(spend.compact()),
+            _ => self.as_compact().cloned(),
         }
     }
 
     /// Its mark.
     pub fn mark(&self) -> Mark {
         match self {
-            Self::Whole(_) | Self::Bare(_) => Mark::None,
+            Self::Whole(_) | Self::Bare(_) | Self::Settle { is_marked: false, .. } => Mark::None,
             Self::Saved(_) => Mark::Saved,
             Self::Marked(_, parent) => Mark::Passed(*parent),
+            Self::AfterSettles(_, parent) => Mark::AfterSettles(*parent),
+            Self::Settle { is_marked: true, .. } => Mark::Passed(None),
         }
     }
 
@@ -95,14 +145,19 @@ impl Held {
     #[must_use]
     pub fn with_mark(self, mark: Mark) -> Self {
         let compact = match self {
+            Self::Settle { key, .. } => return Self::Settle { key, is_marked: mark != Mark::None },
             Self::Whole(_) if mark == Mark::None => return self,
             Self::Whole(spend) => spend.compact(),
-            Self::Bare(compact) | Self::Saved(compact) | Self::Marked(compact, _) => compact,
+            Self::Bare(compact)
+            | Self::Saved(compact)
+            | Self::Marked(compact, _)
+            | Self::AfterSettles(compact, _) => compact,
         };
         match mark {
             Mark::None => Self::Bare(compact),
             Mark::Saved => Self::Saved(compact),
             Mark::Passed(parent) => Self::Marked(compact, parent),
+            Mark::AfterSettles(parent) => Self::AfterSettles(compact, parent),
         }
     }
 }
@@ -120,25 +175,34 @@ pub struct Record {
 }
 
 impl Record {
+    /// The settle of `lock`, unmarked.
+    pub fn of_settle(Lock { key, tx }: Lock) -> Self {
+        Self { tx, held: Held::Settle { key, is_marked: false }, rival: None }
+    }
+
+    /// Where it belongs.
+    pub fn address(&self) -> Address {
+        let key = self.held.key();
+        if self.held.is_settle() { Lock { key, tx: self.tx }.address() } else { key.address() }
+    }
+
     /// Whether the held spend is marked.
     pub fn is_marked(&self) -> bool {
         self.held.mark() != Mark::None
     }
 
-    /// The key's signature on the held spend's transaction.
-    pub fn signed(&self) -> Signed {
+    /// The key's signature on the held spend's transaction. A settle has none.
+    pub fn signed(&self) -> Option<Signed> {
         let signature = match &self.held {
             Held::Whole(spend) => spend.signature,
-            Held::Bare(compact) | Held::Saved(compact) | Held::Marked(compact, _) => {
-                compact.signature()
-            }
+            held => held.as_compact()?.signature(),
         };
-        Signed { tx: self.tx, signature }
+        Some(Signed { tx: self.tx, signature })
     }
 
     /// The proof that the key is burnt, if it is.
     pub fn burn_proof(&self) -> Option<BurnProof> {
-        self.rival.map(|second| BurnProof { key: self.held.key(), first: self.signed(), second })
+        Some(BurnProof { second: self.rival?, key: self.held.key(), first: self.signed()? })
     }
 
     /// The record in short.
@@ -169,10 +233,19 @@ pub enum SpendState {
 pub struct Scanned {
     /// The key that signed.
     pub key: OneTimeKey,
+    /// If this is a settle of that key's spend, the transaction.
+    pub settles: Option<TxId>,
     /// The mark of the spend that its record holds.
     pub mark: Mark,
     /// It signed two transactions.
     pub is_burnt: bool,
     /// That spend, if it is marked, unless the scan is brief.
     pub spend: Option<Compact>,
+}
+
+impl Scanned {
+    /// Where it lies.
+    pub fn address(&self) -> Address {
+        self.settles.map_or_else(|| self.key.address(), |tx| Lock { key: self.key, tx }.address())
+    }
 }

@@ -14,7 +14,7 @@ pub enum Refusal {
     BadSignature,
     /// A majority of a parent's group has no spend of it. The others may.
     #[error(
-        "a parent is missing from most of its group: write the transaction that pays this key first"
+        "a parent is missing from most of its group: write and settle the transaction that pays this key first"
     )]
     ParentMissing,
     /// A parent is present, but not saved.
@@ -23,7 +23,7 @@ pub enum Refusal {
     /// Some inputs of the paying transaction are saved, and some are not.
     #[error("the parent transaction is half-saved: write its other inputs first")]
     ParentHalfSaved,
-    /// A parent's key signed two transactions.
+    /// A parent's key signed two transactions. That stops a settle or a draw: a settle itself never burns.
     #[error("a parent is burnt: its key signed two transactions, so this coin cannot be spent")]
     ParentBurnt,
     /// A parent's key was spent in another transaction.

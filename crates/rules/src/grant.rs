@@ -1,4 +1,4 @@
-//! The three grounds for a mark.
+//! The grounds for a mark.
 
 use thistle_crypto::PublicKey;
 use thistle_money::{Checked, Spend, TxId};
@@ -6,24 +6,28 @@ use thistle_overlay::Quorum;
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{Mark, ShortId};
 
-use crate::Vouched;
+use crate::{Vouched, Vouches};
 
 /// Proof that all of a spend's parents are saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Passed {
     tx: TxId,
-    parent: Option<ShortId>,
+    mark: Mark,
 }
 
 impl Passed {
     /// Unless some parent of `spend`, which is `checked`, is not among `vouched`.
     pub fn new(spend: &Spend, checked: &Checked, vouched: &[Vouched]) -> Option<Self> {
         let tx = checked.signed.tx;
-        let Some((paying, keys)) = &checked.parents else { return Some(Self { tx, parent: None }) };
-        let is_vouched = |address| vouched.contains(&Vouched { address, tx: *paying });
+        let Some((paying, _)) = checked.parents else {
+            return Some(Self { tx, mark: Mark::Passed(None) });
+        };
+        let is_vouched = |address| vouched.contains(&Vouched { address, tx: paying });
         // A draw names its ticket itself.
-        let parent = (!spend.inputs()[0].is_of_draw()).then(|| ShortId::of(*paying));
-        keys.iter().all(|key| is_vouched(key.address())).then_some(Self { tx, parent })
+        let is_draw = spend.inputs()[0].is_of_draw();
+        let mark =
+            if is_draw { Mark::Passed(None) } else { Mark::AfterSettles(ShortId::of(paying)) };
+        spend.parent_addresses(checked).into_iter().all(is_vouched).then_some(Self { tx, mark })
     }
 }
 
@@ -39,7 +43,14 @@ impl Grant {
     /// can never be spoken for, so it gets no mark.
     pub fn first_hand(own: Option<SpendVersion>, passed: Passed) -> Option<Self> {
         let is_alone = own.is_none_or(|own| own.tx == passed.tx && !own.is_burnt);
-        is_alone.then_some(Self { tx: passed.tx, mark: Mark::Passed(passed.parent) })
+        is_alone.then_some(Self { tx: passed.tx, mark: passed.mark })
+    }
+
+    /// For a settle, at a member that holds `parent` at its key. It need not hold the parent itself, but
+    /// one that knows a rival refuses.
+    pub fn settle(parent: Option<SpendVersion>, Vouches(lock): Vouches) -> Option<Self> {
+        let knows_no_rival = parent.is_none_or(|parent| parent.tx == lock.tx && !parent.is_burnt);
+        knows_no_rival.then_some(Self { tx: lock.tx, mark: Mark::Passed(None) })
     }
 
     /// For a spend that a majority has been heard to speak for.
@@ -65,7 +76,8 @@ impl Grant {
 ///
 /// A word for a fuller copy does not count, or a liar could have a stripped one marked.
 pub fn backs(word: &SpendVersion, claim: &SpendVersion) -> bool {
-    let is_same_mark =
-        word.mark == claim.mark || (word.mark, claim.mark) == (Mark::Saved, Mark::Passed(None));
-    word.tx == claim.tx && word.detail <= claim.detail && word.is_marked() && is_same_mark
+    word.tx == claim.tx
+        && word.detail <= claim.detail
+        && word.is_marked()
+        && word.mark.implies(claim.mark)
 }

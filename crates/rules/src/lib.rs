@@ -10,6 +10,8 @@
 //!
 //! ```text
 //! Words --majority--> Vouched --every parent--> Passed --no rival--> Grant --merge--> a mark
+//! Shown --signatures--> Vouched
+//! Shown --signatures--> Vouches --no rival of the parent--> Grant, for a settle
 //!                                       f+1 members have the mark --> Grant
 //! a mark --sealed, no rival--> Pledge, which a node signs as its acknowledgement
 //! ```
@@ -17,9 +19,11 @@
 mod grant;
 mod merge;
 mod pledge;
+mod shown;
 mod words;
 
 pub use grant::{Grant, Passed, backs};
 pub use merge::{Merged, merge};
 pub use pledge::Pledge;
+pub use shown::{Shown, Vouches};
 pub use words::{Finding, Vouched, Word, Words};

@@ -1,7 +1,7 @@
 //! How a spend joins what a member holds of its key. Nothing that it has said is ever taken back.
 
 use thistle_protocol::replication::SpendVersion;
-use thistle_protocol::{Held, Mark, Record};
+use thistle_protocol::{Mark, Record};
 
 use crate::Grant;
 
@@ -23,6 +23,10 @@ pub fn merge(own: Option<Record>, offered: Record, grant: Option<Grant>) -> Merg
     let held = offered.held.with_mark(grant.map_or(Mark::None, |grant| grant.mark));
     let offered = Record { held, ..offered };
     let Some(own) = own else { return Merged { record: offered, aside: None } };
+    if own.held.is_settle() || offered.held.is_settle() {
+        // Two locks can be ground to one address, and at most one is ever marked. Neither burns the other.
+        return Merged { record: if own.is_marked() { own } else { offered }, aside: None };
+    }
     let before = SpendVersion::of(&own);
     let merged = if own.tx == offered.tx { same(own, offered) } else { rivals(own, offered) };
     let has_all = |kept: &Record| SpendVersion::of(kept).includes(before);
@@ -44,8 +48,7 @@ fn rivals(own: Record, offered: Record) -> Merged {
     let (first, second) = if is_displaced { (offered, own) } else { (own, offered) };
     let [first_signed, second_signed] = [&first, &second].map(Record::signed);
     Merged {
-        record: Record { rival: first.rival.or(Some(second_signed)), ..first },
-        aside: matches!(second.held, Held::Marked(..) | Held::Saved(_))
-            .then(|| Record { rival: Some(first_signed), ..second }),
+        record: Record { rival: first.rival.or(second_signed), ..first },
+        aside: second.is_marked().then(|| Record { rival: first_signed, ..second }),
     }
 }

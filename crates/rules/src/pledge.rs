@@ -1,7 +1,7 @@
 //! When a member may acknowledge a spend.
 
 use thistle_crypto::PublicKey;
-use thistle_money::Address;
+use thistle_money::{Address, Lock};
 use thistle_overlay::{Group, Stage};
 use thistle_protocol::Statement;
 use thistle_protocol::replication::SpendVersion;
@@ -11,6 +11,7 @@ use thistle_protocol::replication::SpendVersion;
 pub struct Pledge {
     stage: Stage,
     statement: Statement,
+    is_vouch: bool,
 }
 
 impl Pledge {
@@ -28,7 +29,23 @@ impl Pledge {
         let seat = group.members().iter().find(|seat| seat.key == *member);
         let stage = seat.expect("a node is in each group in which it is sealed").stage;
         let statement = Statement { address, tx: own.tx, group: group.id() };
-        (own.is_marked() && !own.is_burnt).then_some(Self { stage, statement })
+        (own.is_marked() && !own.is_burnt).then_some(Self { stage, statement, is_vouch: false })
+    }
+
+    /// The vouch of such a member for the settle of `lock`, which it has been sent, if it holds that `parent`.
+    pub fn vouch(
+        member: &PublicKey,
+        group: &Group,
+        lock: Lock,
+        parent: SpendVersion,
+    ) -> Option<Self> {
+        let pledge = Self::new(member, group, lock.key.address(), parent)?;
+        (parent.tx == lock.tx).then_some(Self { is_vouch: true, ..pledge })
+    }
+
+    /// Whether it is signed as a vouch.
+    pub fn is_vouch(&self) -> bool {
+        self.is_vouch
     }
 
     /// The incarnation that signs.

@@ -65,6 +65,13 @@ pub struct Vouched {
     pub(crate) tx: TxId,
 }
 
+impl Vouched {
+    /// Where the spend lies.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+}
+
 /// The words on one spend, each with the group that its speaker named.
 pub struct Words {
     address: Address,

@@ -13,7 +13,7 @@ mod statistics;
 mod versions;
 mod waker;
 
-use std::{sync::LazyLock, time::Instant};
+use std::{sync::LazyLock, time::Duration};
 
 pub use driver::{Driver, Tap};
 pub use error::RuntimeError;
@@ -23,10 +23,20 @@ use thistle_protocol::Time;
 pub use thistle_transport::VERSION as WIRE_VERSION;
 pub use waker::Waker;
 
-/// The time on the clock that all drivers of this process share.
+/// The time on the clock that all drivers of this process share. It runs on while the machine is suspended,
+/// so that nothing old passes for recent.
 pub fn now() -> Time {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    Time::default() + START.elapsed()
+    static START: LazyLock<Duration> = LazyLock::new(since_boot);
+    let start = *START;
+    Time::default() + since_boot().saturating_sub(start)
+}
+
+fn since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = rustix::time::ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = rustix::time::ClockId::Monotonic;
+    rustix::time::clock_gettime(clock).try_into().expect("no time before boot is read")
 }
 
 /// 32 bytes of the operating system's randomness.

@@ -58,8 +58,9 @@ pub fn verify(session: &mut Session, args: VerifyArgs, format: Format) -> Result
     }
     let (client, cache, coins) =
         (session.client(), session.directory.walk_cache(), session.wallet.coins()?);
-    let verification =
-        session.block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins))??;
+    let payers = session.wallet.payers()?;
+    let verification = session
+        .block_on(thistle_audit::verify_to_genesis(&client, &cache, &genesis, &coins, payers))??;
     format.print(&verification, &verification)?;
     if let Some(problem) = verification.problem() {
         bail!(problem);

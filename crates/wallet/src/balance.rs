@@ -6,13 +6,13 @@ use crate::plan::Plan;
 use crate::pool::SILENT_AFTER;
 use crate::{Wallet, WalletError};
 
-/// What a wallet has. Incoming money that its payer could still destroy is never spendable.
+/// What a wallet has. Only final money is spendable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Balance {
     /// Final money that no payment is using. Merging coins does not change it.
     pub spendable: Amount,
-    /// Change on its way back. In a watch-only wallet, also payments that have yet to be settled.
-    /// In any, payments that cannot be settled outside a stalled cell.
+    /// Change on its way back. In a watch-only wallet, also payments of earlier releases that have yet to
+    /// be collected. In any, payments that were made to a key in a stalled cell.
     pub pending: Amount,
     /// Coins whose key or a parent is in a stalled cell. They are spendable again if it reopens.
     pub frozen: Amount,

@@ -27,6 +27,10 @@ const MAX_OVERTAKEN: usize = 1024;
 const MIN_READY_COINS: usize = 4;
 pub(crate) const MAX_READY_COINS: usize = 128;
 
+/// Each recipient asks after the settle of each input, and carries its certificate. So a wider payment
+/// merges its coins first.
+const MAX_LINES_OF_SEVERAL_COINS: usize = 64;
+
 /// The transaction that counts, and the order's position in it. `Ok(None)` if there is none, and the id
 /// must be looked at again.
 type Outcome = Result<Option<(Rc<Built>, usize)>, Refusal>;
@@ -62,8 +66,13 @@ struct Batch {
 }
 
 impl Batch {
-    fn has_room_for(&self, request: &Request) -> bool {
-        self.lines + request.order.lines.len() <= MAX_RECIPIENTS
+    /// Only one payment by itself may be too wide for several coins, and too much for the `largest`.
+    fn has_room_for(&self, request: &Request, largest: u64) -> bool {
+        let lines = self.lines + request.order.lines.len();
+        let needs_merge = lines > MAX_LINES_OF_SEVERAL_COINS
+            && request.units > largest.saturating_sub(self.units);
+        (self.requests.is_empty() || !needs_merge)
+            && lines <= MAX_RECIPIENTS
             && self.size_bytes + request.size_bytes <= MAX_ORDERS_BYTES
     }
 
@@ -168,7 +177,11 @@ impl Wallet {
             if coins.len() > 1 {
                 self.probe_ahead(batch.units)?;
             }
-            if self.are_fit(&keys_of(&coins))? {
+            let needs_merge = coins.len() > 1 && batch.lines > MAX_LINES_OF_SEVERAL_COINS;
+            if needs_merge {
+                self.merge_largest()?;
+            }
+            if !needs_merge && self.are_fit(&keys_of(&coins))? {
                 self.0.queue.borrow_mut().dispatched_at = Some(self.now());
                 // While a large payment waits for large coins, cutting them up would starve it.
                 let may_split = waiting.iter().all(|units| *units <= batch.units);
@@ -240,12 +253,14 @@ impl Wallet {
             .flat_map(|it| &it.built.plan.orders)
             .map(Order::total)
             .fold(0, u64::saturating_add);
+        let largest = choose::total(&self.usable_coins(End::Largest, 0, 1)?);
         let at_best = shares.funds().saturating_add(proposed);
         let requests = &mut self.0.queue.borrow_mut().requests;
         let mut batch = Batch::default();
         let mut overtaken = Vec::new();
         while overtaken.len() < MAX_OVERTAKEN
-            && let Some(request) = requests.pop_front_if(|request| batch.has_room_for(request))
+            && let Some(request) =
+                requests.pop_front_if(|request| batch.has_room_for(request, largest))
         {
             let available = shares.funds().saturating_sub(batch.units);
             if let Some(id) = &request.order.id

@@ -1,28 +1,27 @@
-//! The one test of "final": a majority of one group speaks for the spend of the paid key.
+//! Whether a key has been spent: a majority of one group speaks for its spend.
 //!
-//! Less will not do. Of `f+1` marks `f` may be lies, and once the payer has burnt a parent the other
-//! members may never mark it. A majority is what the coin's next spend needs, so a payment is final
-//! exactly when its money can move on. A write's acknowledgements are such a majority.
+//! Before release 0.5.0 that was also the test of a final payment to the key, and it still is for the
+//! payments of those releases that were collected then. Any other is final by its settles.
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use thistle_client::{Client, Error, Standing};
 use thistle_money::{Assembled, OneTimeKey, TxId};
 use thistle_protocol::ShortId;
 
-/// Whether the payer of an output can still destroy it.
+/// Whether an output has moved on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finality {
     /// The recipient has moved the money on, in this transaction.
     Final(TxId),
-    /// A majority lacks the mark, which rules a final payment out.
+    /// A majority lacks the mark, which rules that out.
     NotYet,
     /// The recipient has burnt the paid key by signing twice, perhaps after the payment was final.
     Forfeited,
-    /// There is no majority either way. The payment may be final.
+    /// There is no majority either way. It may have moved on.
     Unknown,
 }
 
-/// Asks whether the payment to `key` is final. It takes one round trip unless the members disagree,
+/// Asks whether the output to `key` has moved on. It takes one round trip unless the members disagree,
 /// and needs no wallet.
 pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
     match client.standing(key).await {
@@ -33,9 +32,13 @@ pub async fn finality(client: &Client, key: OneTimeKey) -> Finality {
     }
 }
 
-/// Whether any output of a transaction has moved on. Once an input is burnt, nothing else shows
-/// that the transaction was saved first.
+/// Whether a transaction of an earlier release is settled, or any of its outputs has moved on. Once an input
+/// is burnt, nothing else shows that it was saved first.
 pub(crate) async fn has_moved_on(client: &Client, assembled: &Assembled) -> Result<bool, Error> {
+    if !try_join_all(assembled.locks().map(|lock| client.is_settled(lock))).await?.contains(&false)
+    {
+        return Ok(true);
+    }
     let outputs = assembled.transaction().outputs().iter();
     let parents = join_all(outputs.map(|output| client.parent_of(output.key))).await;
     if parents.contains(&Ok(Some(ShortId::of(assembled.id())))) {

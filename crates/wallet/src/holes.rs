@@ -136,7 +136,7 @@ impl Wallet {
         holes.is_empty() || order.lines.iter().all(|line| can_reach(&line.to))
     }
 
-    /// Counters that keep the plan's outputs, and its recipients' settles, out of every listed cell.
+    /// Counters that keep the plan's outputs out of every listed cell.
     pub(crate) fn steer(&self, plan: &Plan) -> Option<Steering> {
         let (holes, keys) = (self.client().holes(), &self.0.keys);
         if holes.is_empty() {

@@ -48,6 +48,7 @@ mod probe;
 mod proof;
 mod proposing;
 mod search;
+mod settles;
 mod sync;
 mod telling;
 mod tending;

@@ -50,7 +50,7 @@ impl Online {
 }
 
 impl Wallet {
-    /// From now on the wallet settles notes as they arrive, keeps coins ready, merges dust, logs, and
+    /// From now on the wallet claims notes as they arrive, keeps coins ready, merges dust, logs, and
     /// learns the network's zones.
     pub fn go_online(&self) {
         if self.is_online() {
@@ -75,7 +75,7 @@ impl Wallet {
         self.tend_coins()
     }
 
-    /// Stops watching. Settles and payments that have begun are finished.
+    /// Stops watching. Claims and payments that have begun are finished.
     pub fn go_offline(&self) {
         let online = &self.0.online;
         online
@@ -149,7 +149,7 @@ impl Wallet {
         if !spares.is_ok_and(|spares| spares.iter().all(Vec::is_empty)) {
             self.0.freshness.doubt();
         }
-        Collector(self).wake_dormant(None).await.map(drop)
+        Ok(())
     }
 
     /// Starts a watch on each inbox that has none, if the wallet is online.
@@ -189,6 +189,8 @@ impl Wallet {
         seen: impl Fn(&Note),
     ) -> Result<(), WalletError> {
         let receiver = Rc::new(self.0.keys.view.receiver(number));
+        let (wallet, opener) = (self.clone(), Rc::clone(&receiver));
+        watch.on_hint(move |hint| wallet.take_hint(|| opener.open_hint(hint)));
         loop {
             let note = watch.next().await;
             seen(&note);

@@ -10,7 +10,7 @@ use thistle_client::Inbox;
 use thistle_crypto::Hash;
 use thistle_money::{
     Amount, Assembled, Coin, Input, MAX_INPUTS, MAX_OUTPUTS, NOTE_BYTES, NetworkId, Note, Origin,
-    Paid, Proof, PublicKeys, Steering, Trail, TxId,
+    Paid, Proof, PublicKeys, Sealer, Steering, Trail, TxId,
 };
 use thistle_protocol::limits::MAX_SLOT_VALUE_BYTES;
 
@@ -127,18 +127,20 @@ impl Built {
         self.plan.orders[position].receipt(&self.assembled, &indices)
     }
 
-    /// Each note, after the positions of its order and its line, and the inbox that it goes to.
-    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note)> {
+    /// Each note with its sealer, after the positions of its order and its line, and the inbox that it goes to.
+    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note, &Sealer)> {
         let mut notes = Vec::new();
         for (position, (order, paid)) in self.orders().enumerate() {
             for (at, (line, paid)) in order.lines.iter().zip(paid).enumerate() {
-                if let (Destination::Wallet(to), Paid::Wallet { note, .. }) = (&line.to, paid) {
-                    notes.push(((position, at), to, &**note));
+                if let (Destination::Wallet(to), Paid::Wallet { note, sealer, .. }) =
+                    (&line.to, paid)
+                {
+                    notes.push(((position, at), to, &**note, sealer));
                 }
             }
         }
-        let address = |(position, to, note): (_, &PublicKeys, _)| {
-            (position, Inbox::of(&to.address(network)), note)
+        let address = |(position, to, note, sealer): (_, &PublicKeys, _, _)| {
+            (position, Inbox::of(&to.address(network)), note, sealer)
         };
         if notes.len() < PARALLEL_FROM_LINES {
             return notes.into_iter().map(address).collect();

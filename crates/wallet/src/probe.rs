@@ -6,11 +6,11 @@
 
 use futures_util::future::{join, join_all};
 use thistle_client::Client;
-use thistle_money::{Coin, OneTimeKey};
+use thistle_money::{Coin, Lock, OneTimeKey};
 
 use crate::finality::{Finality, finality};
 use crate::log::{Interest, Record};
-use crate::transfer::parents_of;
+use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
 
 impl Wallet {
@@ -44,10 +44,12 @@ impl Wallet {
     /// False if the coin is frozen or gone.
     async fn ask_after(&self, client: &Client, coin: &Coin) -> Result<bool, WalletError> {
         let key = coin.input.key;
-        let ask = async |key: OneTimeKey| {
-            self.unless_stalled(|| key.address(), finality(client, key)).await
+        let settle = async |lock: Lock| {
+            self.unless_stalled(|| lock.address(), self.settle(client, lock, None)).await
         };
-        let (own, parents) = join(ask(key), join_all(parents_of(coin).map(|it| ask(*it)))).await;
+        let own = self.unless_stalled(|| key.address(), finality(client, key));
+        let parents = join_all(coin.origin.locks(self.0.keys.network).into_iter().map(settle));
+        let (own, parents) = join(own, parents).await;
         self.heed_holes()?;
         let is_at_hand = || self.read(|it| Ok(it.unspent(&key)?.is_some() && !it.is_frozen(&key)));
         if !is_at_hand()? {
@@ -63,10 +65,13 @@ impl Wallet {
                 }
                 Ok(false)
             }
-            Some(Finality::NotYet)
-                if parents.iter().all(|it| it.is_some_and(|it| it != Finality::Unknown)) =>
-            {
+            Some(Finality::NotYet) if parents.iter().all(|it| matches!(it, Some(Ok(_)))) => {
                 Ok(true)
+            }
+            // An earlier release left it unsettled, and other software has burnt a key that paid it.
+            Some(Finality::NotYet) if parents.contains(&Some(Err(Unsettled::Burnt))) => {
+                self.record(&Record::Lost { coin: coin.input, unix_ms: self.unix_ms() }).await?;
+                Ok(false)
             }
             _ => Err(WalletError::Unavailable),
         }

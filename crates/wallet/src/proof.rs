@@ -3,12 +3,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use thistle_client::{Client, Reading};
 use thistle_crypto::Hash;
 use thistle_money::{
-    Amount, Assembled, Compact, Delivery, Input, Note, OneTimeKey, PublicKeys, Source,
-    WalletAddress,
+    Amount, Assembled, Compact, Delivery, Input, Note, NoteVersion, OneTimeKey, PublicKeys, Source,
+    TxId, WalletAddress,
 };
 use thistle_protocol::ShortId;
 
@@ -32,6 +32,8 @@ pub struct PaymentProof {
     secret: Hash,
     /// Whether the paid key commits to `to`, as those of release 0.3.0 and earlier do not.
     is_bound: bool,
+    /// What paid it, which its first key no longer shows once it is burnt. Proofs of earlier releases have none.
+    transaction: Option<TxId>,
 }
 
 /// Why a [`PaymentProof`] was not accepted.
@@ -97,7 +99,7 @@ impl Wallet {
                 .transpose()
         })?;
         Ok(posting.and_then(|posting| match posting.cause {
-            Cause::Sent { to: Some((keys, secret)), .. } => {
+            Cause::Sent { to: Some((keys, secret)), transaction, .. } => {
                 let to = keys.address(self.0.keys.network);
                 let (output, memo) = (posting.output, Some(posting.memo.clone()));
                 let forms = [(memo.clone(), true), (memo, false), (None, false)];
@@ -107,8 +109,12 @@ impl Wallet {
                     memo,
                     secret,
                     is_bound,
+                    transaction: None,
                 });
-                Some((proofs.find(|proof| proof.delivery(&keys).is_some())?, posting.memo))
+                let (version, proof) =
+                    proofs.find_map(|it| Some((it.delivery(&keys)?.version(), it)))?;
+                let transaction = (version == NoteVersion::Three).then_some(transaction);
+                Some((PaymentProof { transaction, ..proof }, posting.memo))
             }
             _ => None,
         }))
@@ -116,8 +122,8 @@ impl Wallet {
 }
 
 impl PaymentProof {
-    /// Checks the proof against the network. Returns whether the payment is final; if it is not, the
-    /// recipient has yet to settle, and the payer could still destroy it.
+    /// Checks the proof against the network. Returns whether the payment is final; if it is not, it is
+    /// saved but nobody has settled it, and the payer could still destroy it.
     pub async fn check(&self, client: &Client) -> Result<bool, ProofError> {
         self.check_for(client, None).await
     }
@@ -154,6 +160,17 @@ impl PaymentProof {
     }
 
     async fn is_final(&self, client: &Client, paying: &Assembled) -> Result<bool, ProofError> {
+        let settles = join_all(paying.locks().map(|lock| client.is_settled(lock))).await;
+        if settles.iter().all(|it| *it == Ok(true))
+            || self.transaction.is_none() && self.was_collected(client, paying).await?
+        {
+            return Ok(true);
+        }
+        if settles.contains(&Ok(false)) { Ok(false) } else { Err(ProofError::Unavailable) }
+    }
+
+    /// Earlier releases made a payment final this way, with no settle.
+    async fn was_collected(&self, client: &Client, paying: &Assembled) -> Result<bool, ProofError> {
         match finality(client, self.output.key).await {
             Finality::Final(_) => self.is_what_was_spent(client, paying).await,
             Finality::NotYet => Ok(false),
@@ -213,16 +230,23 @@ impl PaymentProof {
         Ok((delivery, assembled.ok_or(ProofError::Unpaid)?))
     }
 
-    /// A burnt key's spend counts only if the mark of the paid key's own spend names it.
+    /// The spend of a burnt key that the proof names, or else the mark of the paid key's own spend.
     async fn spend_of_burnt(
         &self,
         client: &Client,
         lead: OneTimeKey,
     ) -> Result<Compact, ProofError> {
-        let child = client.parent_of(self.output.key).await;
-        let paying = child.map_err(|_| ProofError::Unavailable)?.ok_or(ProofError::Burnt)?;
+        let paying = match self.transaction {
+            Some(transaction) => ShortId::of(transaction),
+            None => {
+                let child = client.parent_of(self.output.key).await;
+                child.map_err(|_| ProofError::Unavailable)?.ok_or(ProofError::Burnt)?
+            }
+        };
         let marked = client.marked(lead, paying).await.map_err(|_| ProofError::Unavailable)?;
-        Ok(marked.ok_or(ProofError::Unpaid)?.spend)
+        Ok(marked
+            .ok_or(if self.transaction.is_some() { ProofError::Burnt } else { ProofError::Unpaid })?
+            .spend)
     }
 
     /// What was paid.
@@ -244,9 +268,12 @@ async fn read(client: &Client, key: OneTimeKey) -> Result<(Option<Compact>, bool
 impl fmt::Display for PaymentProof {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let shown = (self.to, self.output, self.secret);
-        let (version, bytes) = match &self.memo {
-            None => (1, borsh::to_vec(&shown)),
-            Some(memo) => (if self.is_bound { 3 } else { 2 }, borsh::to_vec(&(shown, memo))),
+        let (version, bytes) = match (&self.memo, self.transaction) {
+            (None, _) => (1, borsh::to_vec(&shown)),
+            (Some(memo), None) => {
+                (if self.is_bound { 3 } else { 2 }, borsh::to_vec(&(shown, memo)))
+            }
+            (Some(memo), Some(transaction)) => (4, borsh::to_vec(&(shown, memo, transaction))),
         };
         write!(formatter, "{TEXT_PREFIX}{version}:{}", hex::encode(bytes.map_err(|_| fmt::Error)?))
     }
@@ -260,11 +287,12 @@ impl FromStr for PaymentProof {
         let (version, digits) = parts.ok_or(ProofError::Text)?;
         let bytes = hex::decode(digits).map_err(|_| ProofError::Text)?;
         let decoded = match version {
-            "1" => borsh::from_slice(&bytes).map(|shown| (shown, None)),
-            "2" | "3" => borsh::from_slice(&bytes).map(|(shown, memo)| (shown, Some(memo))),
+            "1" => borsh::from_slice(&bytes).map(|shown| (shown, None, None)),
+            "2" | "3" => borsh::from_slice(&bytes).map(|(shown, memo)| (shown, Some(memo), None)),
+            "4" => borsh::from_slice(&bytes).map(|(shown, memo, tx)| (shown, Some(memo), Some(tx))),
             _ => return Err(ProofError::Text),
         };
-        let ((to, output, secret), memo) = decoded.map_err(|_| ProofError::Text)?;
-        Ok(Self { to, output, memo, secret, is_bound: version == "3" })
+        let ((to, output, secret), memo, transaction) = decoded.map_err(|_| ProofError::Text)?;
+        Ok(Self { to, output, memo, secret, is_bound: matches!(version, "3" | "4"), transaction })
     }
 }

@@ -44,6 +44,7 @@ impl Wallet {
         let Some(steering) = self.steer(&plan) else { return Ok(None) };
         plan.steering = steering;
         let built = Rc::new(Built::new(plan, &coins, &self.0.keys)?);
+        coins.iter().for_each(|coin| self.fetch_parents(coin));
         let appending = self.append(&Record::Intent(Intent::new(&built, lives.clone())))?;
         let proposed = Proposed(Rc::clone(&built), appending.clone());
         self.0.pool.borrow_mut().propose(Proposal { built, lives, appending });
@@ -55,12 +56,11 @@ impl Wallet {
         &self,
         Proposed(built, appending): Proposed,
     ) -> Result<Option<Rc<Built>>, WalletError> {
-        // A note that came long before its spends would have its recipient settle in vain.
-        let telling = (!self.client().is_network_busy()).then(|| self.tell(&built, &[]));
+        self.send_hints(&built);
         appending.outcome().await?;
         let id = built.id();
         self.0.pool.borrow_mut().conclude(&id);
-        self.finish_transfer(&id, telling);
+        self.finish_transfer(&id);
         // A copy that had lost its turn unawares has only now caught up.
         self.finish_transfers();
         self.coins_changed();

@@ -82,6 +82,9 @@ impl<'a> Search<'a> {
                 (wallet.is_online(), wallet.0.claims.are_all_answered(None));
             wallet.change(|books| {
                 books.totals.restoring &= !is_answered || books.doubted_coins > 0;
+                if is_answered {
+                    books.end_first_listing();
+                }
                 books.totals.was_online = is_online;
             })?;
             if !wallet.is_restoring() {
@@ -104,23 +107,22 @@ impl<'a> Search<'a> {
     /// Credits every payment that was final when this began, for a wallet that watches its inboxes. Returns
     /// how many waiting notes it has asked after.
     ///
-    /// Another copy may have settled a note whose push was lost, whose attempt here is still under way,
-    /// or that was unpaid when last tried.
+    /// A payment may be final although its push was lost, its attempt here is still under way, or it was
+    /// contested when last tried.
     pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize, WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
         let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?.len());
         let (listed, retried) =
             join(self.find_news(Some(&open), interest), collector.retry(open.clone())).await;
         listed.and(retried)?;
-        let dormant = collector.wake_dormant(None).await?;
         // The history shows an entry only once it is on disk.
-        wallet.durable().await.map(|()| parked + dormant)
+        wallet.durable().await.map(|()| parked)
     }
 
     /// The same for the payments with one memo, after [`Self::find_news`].
     pub async fn find_receipts_with(&self, memo: &str) -> Result<usize, WalletError> {
         let collector = Collector(self.wallet);
-        let tried = collector.retry_with(memo).await? + collector.wake_dormant(Some(memo)).await?;
+        let tried = collector.retry_with(memo).await?;
         self.wallet.durable().await.map(|()| tried)
     }
 
@@ -247,12 +249,7 @@ impl<'a> Search<'a> {
         let mut parked: Vec<Hash> = wallet.read(|books| books.parked_ids())?;
         parked.retain(|id| tried.insert(*id));
         collector.retry(parked).await?;
-        let woken = match result {
-            Ok(()) => collector.wake_dormant(None).await,
-            Err(error) => Err(error),
-        };
-        let tried = tried.len() + woken.as_ref().unwrap_or(&0);
-        self.retry_unanswered(tried).await.and(woken.map(drop))
+        self.retry_unanswered(tried.len()).await.and(result)
     }
 
     /// Tries the claims that have no answer, for as long as there are fewer than `before`.

@@ -16,19 +16,19 @@ pub(crate) const STALL: Duration = Duration::from_secs(10);
 pub struct SyncReport {
     /// Incoming payments that this copy learnt are final.
     pub received: u64,
-    /// Our transactions that are not yet saved or whose recipients are not told, and coins and notes whose
+    /// Our transactions that are not yet final or whose recipients are not told, and coins and notes whose
     /// groups did not answer.
     pub unfinished: u64,
-    /// Notes whose payers have not paid, and may never.
+    /// Notes that are contested, that an earlier release left unpaid, or that need a later one.
     pub waiting_notes: u64,
     /// Notes whose groups did not answer, so that they may well be paid.
     pub unknown_notes: u64,
-    /// Notes whose payments cannot be settled, or not into spendable money, until a stalled cell reopens.
+    /// Notes whose payments cannot be checked, or not spent, until a stalled cell reopens.
     pub stalled_notes: u64,
 }
 
 impl Wallet {
-    /// Settles what is in the inboxes, finishes interrupted payments, learns what other copies have
+    /// Claims what is in the inboxes, finishes interrupted payments, learns what other copies have
     /// done, merges some dust, and logs all that. What is out of reach does not stop the rest.
     pub async fn sync(&self) -> Result<SyncReport, WalletError> {
         self.run(async |wallet| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Inbox};
-use thistle_money::{Address, Note};
+use thistle_money::{Address, Note, Sealer};
 
 use crate::payment::{Destination, Order};
 use crate::plan::Built;
@@ -77,8 +77,29 @@ impl Wallet {
         }
     }
 
-    /// Starts to post the notes of all orders but those that are known to be `told`.
-    pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Telling {
+    /// Tells online recipients where to wait for the settle, which saves them a round trip.
+    pub(crate) fn send_hints(&self, built: &Rc<Built>) {
+        let lines = built.plan.orders.iter().map(|order| order.lines.len()).sum();
+        let locks = Vec::from_iter(built.assembled.locks());
+        let (&[lock], 1..=MAX_INBOXES_LOOKED_UP) = (&locks[..], lines) else { return };
+        if self.client().is_network_busy() {
+            return;
+        }
+        let built = Rc::clone(built);
+        self.spawn(async move |wallet| {
+            let (client, notes) = (wallet.client(), built.notes(wallet.0.keys.network));
+            let hints =
+                notes.iter().map(|(_, inbox, _, it)| client.hint(*inbox, it.hint(lock.address())));
+            join_all(hints).await;
+            Ok(())
+        });
+    }
+
+    /// Starts to post the notes of all orders but those that are known to be `told`. The transaction's spends
+    /// must all be saved, or its recipients would take the notes for junk.
+    pub(crate) fn tell(&self, built: &Rc<Built>, told: &[bool]) -> Result<Telling, WalletError> {
+        // A view key can build the notes from the log, and must not be able to post these very ones early.
+        let salt = self.0.keys.spending()?.note_salt(built.id());
         let orders: Rc<[Untold]> = built.plan.orders.iter().map(|_| Untold::default()).collect();
         for (position, order) in built.plan.orders.iter().enumerate() {
             let lines = (0..order.lines.len())
@@ -91,9 +112,14 @@ impl Wallet {
         let task = self.spawn(async move |wallet| {
             let mut notes = built.notes(wallet.0.keys.network);
             notes.retain(|((position, _), ..)| !shared[*position].lines.borrow().is_empty());
-            let post = async |((position, line), inbox, note): ((usize, usize), Inbox, &Note)| {
+            let post = async |((position, line), inbox, note, sealer): (
+                (usize, usize),
+                Inbox,
+                &Note,
+                &Sealer,
+            )| {
                 let order = &shared[position];
-                if wallet.post_note(inbox, note).await.is_ok() {
+                if wallet.post_note(inbox, &sealer.salt(note, salt)).await.is_ok() {
                     order.lines.borrow_mut().remove(&line);
                     if order.lines.borrow().is_empty() {
                         order.told.notify_all();
@@ -103,7 +129,7 @@ impl Wallet {
             join_all(notes.into_iter().map(post)).await;
             Ok(())
         });
-        Telling { wallet: self.clone(), task, orders }
+        Ok(Telling { wallet: self.clone(), task, orders })
     }
 
     /// Returns once the inbox or its spare has the note, however long that takes.

@@ -60,6 +60,14 @@ impl Wallet {
         Ok(())
     }
 
+    /// Makes one coin of the largest, unless a merge is running.
+    pub(crate) fn merge_largest(&self) -> Result<(), WalletError> {
+        if self.0.pool.borrow().merges == 0 {
+            self.merge(&self.usable_coins(End::Largest, 0, MAX_INPUTS)?);
+        }
+        Ok(())
+    }
+
     /// Starts up to `merges` merges of the smallest coins, if there are too many and none is running.
     pub(crate) fn merge_dust(&self, merges: usize) -> Result<(), WalletError> {
         let coins = self.read(|books| Ok(books.usable_coins()))?;

@@ -1,4 +1,4 @@
-//! A decided transaction's way to its end: spends saved, and recipients told.
+//! A decided transaction's way to its end: spends saved, and then settles saved and recipients told.
 //!
 //! The log holds all that this takes, so any copy with the seed can do it, and each does until it finds
 //! the transaction's `Ended` there.
@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use thistle_client::sync::Notify;
-use thistle_client::{Client, Error, Holes, Reading};
-use thistle_money::{Address, Coin, OneTimeKey, TxId};
-use thistle_protocol::Time;
+use thistle_client::{Error, Holes, Standing};
+use thistle_money::{Address, Coin, Lock, OneTimeKey, TxId};
+use thistle_protocol::{Refusal, ShortCertificate, Time};
 use thistle_store::{StoreExt, Table};
 
 use crate::books::{Books, Fate};
-use crate::finality::{Finality, finality, has_moved_on};
+use crate::finality::has_moved_on;
 use crate::log::Record;
 use crate::plan::{Built, Plan, bare_coin};
+use crate::settles::Unsettled;
 use crate::telling::Telling;
 use crate::{Waiting, Wallet, WalletError};
 
@@ -38,6 +39,9 @@ pub(crate) enum Author {
     EarlierRelease,
 }
 
+/// A spend that is saved, and the vouches for its settle if that is still to be written.
+struct Saved(Option<ShortCertificate>);
+
 pub(crate) struct Transfer {
     pub built: Rc<Built>,
     pub opened_at: Time,
@@ -47,7 +51,7 @@ pub(crate) struct Transfer {
     /// The task that finishes it.
     task: Cell<Option<u64>>,
     is_saved: Cell<bool>,
-    /// Notified when it is saved, when an order gets its receipt, and at the end.
+    /// Notified when it is final, when an order gets its receipt, and at the end.
     changed: Notify,
     /// For each order, whether it has its receipt.
     is_done: RefCell<Vec<bool>>,
@@ -75,7 +79,7 @@ impl Transfer {
         self.built.change.iter().filter(is_to_come).map(|coin| coin.input.amount.0).sum()
     }
 
-    /// Whether a stalled cell keeps its spends from being saved.
+    /// Whether a stalled cell keeps it from being final.
     pub fn is_stuck(&self, holes: &Holes) -> bool {
         !holes.is_empty() && !self.is_saved() && self.places.iter().any(|it| holes.contains(it))
     }
@@ -202,7 +206,7 @@ impl Wallet {
         }
         for input in &built.plan.inputs {
             if self.read(|books| books.coin(&input.key))?.is_none() {
-                // Change is spent only once it is saved.
+                // Change is spent only once it is final.
                 let is_parent =
                     |it: &Rc<Transfer>| it.built.change.iter().any(|it| it.input.key == input.key);
                 if let Some(parent) = self.0.transfers.unsaved().into_iter().find(is_parent) {
@@ -250,25 +254,21 @@ impl Wallet {
     pub(crate) fn finish_transfers(&self) {
         if self.is_awake() {
             for id in self.0.transfers.idle.take() {
-                self.finish_transfer(&id, None);
+                self.finish_transfer(&id);
             }
         }
     }
 
-    /// Starts to finish one, if it is open. Its author has begun the `telling`.
-    pub(crate) fn finish_transfer(&self, transaction: &TxId, telling: Option<Telling>) {
+    /// Starts to finish one, if it is open.
+    pub(crate) fn finish_transfer(&self, transaction: &TxId) {
         let Some(transfer) = self.0.transfers.get(transaction) else { return };
         if self.is_watch_only() || transfer.task.get().is_some() {
             return;
         }
-        let telling =
-            telling.unwrap_or_else(|| self.tell(&transfer.built, &transfer.is_done.borrow()));
-        let telling = Rc::new(telling);
-        transfer.telling.replace(Rc::downgrade(&telling));
         let work = {
             let transfer = Rc::clone(&transfer);
             async move |wallet: Wallet| {
-                let is_burnt = !wallet.save_and_tell(&transfer, telling).await?;
+                let is_burnt = !wallet.settle_and_tell(&transfer).await?;
                 let transaction = transfer.built.id();
                 transfer.task.set(None);
                 if wallet.close_transfer(&transaction, is_burnt)? {
@@ -281,14 +281,16 @@ impl Wallet {
         transfer.task.set(Some(self.spawn(work)));
     }
 
-    /// False if the transaction can never be saved.
-    async fn save_and_tell(
-        &self,
-        transfer: &Transfer,
-        telling: Rc<Telling>,
-    ) -> Result<bool, WalletError> {
-        let saves = transfer.built.plan.inputs.iter().map(|it| self.save_input(transfer, it.key));
-        if try_join_all(saves).await?.contains(&false) {
+    /// False if the transaction can never be final.
+    async fn settle_and_tell(&self, transfer: &Transfer) -> Result<bool, WalletError> {
+        let locks = || transfer.built.assembled.locks();
+        let saved = try_join_all(locks().map(|lock| self.save_input(transfer, lock))).await?;
+        let Some(vouches) = saved.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        let telling = Rc::new(self.tell(&transfer.built, &transfer.is_done.borrow())?);
+        transfer.telling.replace(Rc::downgrade(&telling));
+        let settles =
+            locks().zip(vouches).map(|(lock, Saved(it))| self.settle_input(transfer, lock, it));
+        if try_join_all(settles).await?.contains(&false) {
             return Ok(false);
         }
         self.mark_saved(transfer)?;
@@ -300,20 +302,50 @@ impl Wallet {
         Ok(true)
     }
 
-    /// Gets one input's spend saved. False if it never can be.
-    async fn save_input(&self, transfer: &Transfer, key: OneTimeKey) -> Result<bool, WalletError> {
+    /// Gets one input's spend saved. `None` if it can never be settled.
+    async fn save_input(
+        &self,
+        transfer: &Transfer,
+        lock: Lock,
+    ) -> Result<Option<Saved>, WalletError> {
         let (keys, assembled) = (self.0.keys.spending()?, &transfer.built.assembled);
+        self.persist(async |client| {
+            if transfer.is_saved() {
+                return Ok(Some(Saved(None)));
+            }
+            // The import of an old wallet may have yet to find the coin.
+            let coin = self.read(|books| books.coin(&lock.key))?.ok_or(WalletError::Unavailable)?;
+            let spend = keys.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
+            match self.write_spend(&client, &spend).await {
+                Ok(vouches) => Ok(Some(Saved(Some(vouches)))),
+                // A burn does not undo a settle that was saved before it.
+                Err(Error::Burnt(_)) => {
+                    Ok(self.settle_input(transfer, lock, None).await?.then_some(Saved(None)))
+                }
+                Err(Error::Refused(Refusal::ParentBurnt)) => Ok(None),
+                Err(_) => Err(WalletError::Unavailable),
+            }
+        })
+        .await
+    }
+
+    /// Gets one input's settle saved. False if its key was burnt first.
+    async fn settle_input(
+        &self,
+        transfer: &Transfer,
+        lock: Lock,
+        vouches: Option<ShortCertificate>,
+    ) -> Result<bool, WalletError> {
         self.persist(async |client| {
             if transfer.is_saved() {
                 return Ok(true);
             }
-            // The import of an old wallet may have yet to find the coin.
-            let coin = self.read(|books| books.coin(&key))?.ok_or(WalletError::Unavailable)?;
-            let spend = keys.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
-            match client.write(&spend).await {
+            match self.settle(&client, lock, vouches.clone()).await {
                 Ok(_) => Ok(true),
-                Err(Error::Burnt(_)) => Ok(has_moved_on(&client, assembled).await?),
-                Err(Error::Refused(_)) if has_burnt_parent(&client, &coin).await => Ok(false),
+                Err(Unsettled::Burnt) if transfer.author == Author::EarlierRelease => {
+                    Ok(has_moved_on(&client, &transfer.built.assembled).await?)
+                }
+                Err(Unsettled::Burnt) => Ok(false),
                 Err(_) => Err(WalletError::Unavailable),
             }
         })
@@ -367,7 +399,7 @@ impl Wallet {
 
     /// Finishes the transaction, and waits until it has ended or the order at `position` has its receipt.
     pub(crate) async fn await_order(&self, transaction: &TxId, position: usize) {
-        self.finish_transfer(transaction, None);
+        self.finish_transfer(transaction);
         while let Some(transfer) = self.0.transfers.get(transaction)
             && !transfer.is_done.borrow()[position]
         {
@@ -381,19 +413,24 @@ impl Wallet {
         }
     }
 
-    /// Finds out which transactions of other runs are saved by now. It writes nothing to the network.
+    /// Finds out which transactions of other runs are final by now. It writes nothing to the network.
     pub(crate) async fn check_transfers(&self) -> Result<(), WalletError> {
         let check = async |transfer: Rc<Transfer>| {
             let (client, id) = (self.client(), transfer.built.id());
-            let read = async |key: OneTimeKey| {
-                self.unless_stalled(|| key.address(), finality(&client, key)).await
+            // Earlier releases wrote no settles, and whoever spends an output does.
+            let ask = async |lock: Lock| match transfer.author {
+                Author::EarlierRelease => {
+                    client.standing(lock.key).await.map(|it| it == Standing::Saved(id))
+                }
+                _ => client.is_settled(lock).await,
             };
-            let found = join_all(transfer.built.plan.inputs.iter().map(|it| read(it.key))).await;
-            if found.iter().all(|it| *it == Some(Finality::Final(id))) {
+            let read = async |lock: Lock| self.unless_stalled(|| lock.address(), ask(lock)).await;
+            let found = join_all(transfer.built.assembled.locks().map(read)).await;
+            if found.iter().all(|it| *it == Some(Ok(true))) {
                 if self.0.transfers.get(&id).is_some() {
                     self.mark_saved(&transfer)?;
                 }
-            } else if found.contains(&Some(Finality::Unknown)) && !transfer.is_saved() {
+            } else if found.iter().flatten().any(Result::is_err) && !transfer.is_saved() {
                 return Err(WalletError::Unavailable);
             }
             Ok(())
@@ -403,11 +440,6 @@ impl Wallet {
     }
 }
 
-pub(crate) fn parents_of(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
+fn parents_of(coin: &Coin) -> impl Iterator<Item = &OneTimeKey> {
     coin.origin.summary.iter().flat_map(|summary| &summary.keys)
-}
-
-async fn has_burnt_parent(client: &Client, coin: &Coin) -> bool {
-    let readings = join_all(parents_of(coin).map(|key| client.read(*key))).await;
-    readings.iter().any(|reading| matches!(reading, Ok(Reading::Burnt { .. })))
 }

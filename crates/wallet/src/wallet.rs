@@ -9,7 +9,7 @@ use futures_channel::oneshot;
 use thistle_client::sync::{Notify, Semaphore};
 use thistle_client::{Client, Task};
 use thistle_log::Log;
-use thistle_money::{Input, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
+use thistle_money::{Input, Lock, OneTimeKey, ViewKeys, WalletAddress, WalletKeys};
 use thistle_protocol::Time;
 use thistle_store::{MemoryStore, Store, StoreError};
 
@@ -25,6 +25,7 @@ use crate::migrate::Importer;
 use crate::online::Online;
 use crate::order::Orders;
 use crate::pool::Pool;
+use crate::settles::Certificates;
 use crate::telling::Posts;
 use crate::transfer::Transfers;
 use crate::{Clock, Entry, Seed, WalletError};
@@ -58,6 +59,7 @@ pub(crate) struct Shared {
     pub name_cancels: crate::payout::Cancels,
     pub queue: RefCell<Queue>,
     pub transfers: Transfers,
+    pub certificates: Certificates,
     pub claims: Claims,
     pub freshness: Freshness,
     pub log: Log,
@@ -104,7 +106,7 @@ impl Wallet {
         )
     }
 
-    /// Opens a wallet that follows the balance and the history, and writes nothing to the network.
+    /// Opens a wallet that follows the balance and the history, and can spend nothing.
     /// `is_new_seed` is [`Seed::is_new`] of the seed behind `view`.
     pub fn open_watch_only(
         client: Client,
@@ -135,6 +137,7 @@ impl Wallet {
             name_cancels: Default::default(),
             queue: RefCell::default(),
             transfers: Transfers::default(),
+            certificates: Certificates::default(),
             claims: Claims::new(),
             freshness: Freshness::new(&books),
             chores: Chores::default(),
@@ -205,6 +208,19 @@ impl Wallet {
             let keys = books.all_coins()?;
             let coins = keys.iter().filter_map(|(_, key)| books.unspent(key).transpose());
             coins.map(|coin| Ok(coin?.input)).collect()
+        })
+    }
+
+    /// The locks of the transactions that paid [`Wallet::coins`].
+    pub fn payers(&self) -> Result<Vec<Lock>, WalletError> {
+        self.read(|books| {
+            let mut locks = Vec::new();
+            for (_, key) in books.all_coins()? {
+                locks.extend(
+                    books.unspent(&key)?.iter().flat_map(|it| it.origin.locks(self.0.keys.network)),
+                );
+            }
+            Ok(locks)
         })
     }
 

@@ -81,7 +81,7 @@ impl Fleet {
                 _ => peers.push(seat.peer()),
             }
         }
-        let ask = |peer| client.call(peer, Request::Check { address: key.address(), wait: false });
+        let ask = |peer| client.call(peer, Request::Check(key.address()));
         let replies = join_all(peers.into_iter().map(ask)).await;
         let holds = |reply: &Result<Reply, _>| match reply {
             Ok(Reply::State(SpendState::Marked(_))) => wanted == Holding::Saved,

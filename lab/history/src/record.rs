@@ -63,7 +63,8 @@ impl Recorder {
             return;
         }
         match &report.operation {
-            Operation::Write { spend, tx, result } => {
+            Operation::Settle { .. } | Operation::ReadSettle { .. } => {}
+            Operation::Write { spend, tx, result, .. } => {
                 let mut write = self.write(report, spend, *tx, result.as_ref().err());
                 if let Ok(written) = result {
                     self.list(report.group, &mut sink);
@@ -94,7 +95,7 @@ impl Recorder {
             | Operation::Read { result: Ok(Reading::Burnt { saved: Some(spend), .. }) } => {
                 spend.transaction()
             }
-            Operation::Read { .. } | Operation::Saved { .. } => None,
+            _ => None,
         };
         let is_draw = transaction.is_some_and(|it| matches!(it.effect, Effect::Draw(..)));
         if is_draw {

@@ -4,7 +4,9 @@
 use thistle_money::Spend;
 use thistle_overlay::GroupId;
 use thistle_protocol::slot::Slot;
-use thistle_protocol::{Acknowledgement, Message, Refusal, Reply, Request, Statement, position_of};
+use thistle_protocol::{
+    Acknowledgement, Message, Refusal, Reply, Request, Stance, Statement, position_of,
+};
 use thistle_ticket::{DrawReply, DrawRequest, Share};
 
 use crate::forgery::Offer;
@@ -57,14 +59,20 @@ impl Scene<'_> {
             return Some(vec![reply]);
         }
         let reply = match request {
-            Request::Write { spend, .. } => return self.write(group, spend),
+            Request::Write { spend, has_settle, .. } => {
+                return self.write(group, spend, *has_settle);
+            }
+            Request::Settle { .. } => {
+                Reply::Settle { settle: Stance::Denies, parent: Stance::Denies }
+            }
+            Request::AwaitSettle(_) | Request::Hint { .. } => return Some(Vec::new()),
             Request::Read(address) => {
                 Reply::Record(self.false_record(*address, None).map(Box::new))
             }
             Request::ReadSpend(address, tx) => {
                 Reply::Record(self.false_record(*address, Some(*tx)).map(Box::new))
             }
-            Request::Check { address, .. } => {
+            Request::Check(address) => {
                 self.vouch_often(id, group, *address);
                 return Some(Vec::new());
             }
@@ -92,14 +100,18 @@ impl Scene<'_> {
             }
             Request::StandingAside(_) => Reply::Seats(self.roster.idle().to_vec()),
             Request::Draw(step) => Reply::Draw(Box::new(false_draw(step)?)),
-            Request::Locate(_) | Request::Payout | Request::Introduce | Request::Accuse(_) => {
+            Request::Locate(_)
+            | Request::Payout
+            | Request::Introduce
+            | Request::Accuse(_)
+            | Request::RosterSum => {
                 return None;
             }
         };
         Some(vec![reply])
     }
 
-    fn write(&mut self, group: GroupId, spend: &Spend) -> Option<Vec<Reply>> {
+    fn write(&mut self, group: GroupId, spend: &Spend, has_settle: bool) -> Option<Vec<Reply>> {
         let (address, signed) = (spend.address(), spend.signed().ok()?);
         let parents = spend.origin.summary.iter().flat_map(|summary| {
             let tx = summary.id(self.network);
@@ -116,8 +128,12 @@ impl Scene<'_> {
             return Some(vec![Reply::Burnt(Box::new(proof))]);
         }
         let statement = Statement { address, tx: signed.tx, group };
-        let mut signed =
-            Acknowledgement::sign_all(self.network, self.secret, self.own_stage(), &[statement]);
+        let mut signed = Acknowledgement::sign_with_vouches(
+            self.network,
+            self.secret,
+            self.own_stage(),
+            &[(statement, has_settle)],
+        );
         Some(vec![Reply::Acknowledged(Box::new(signed.remove(0)))])
     }
 }

@@ -325,7 +325,8 @@ impl Trial {
     pub fn offer(&mut self, to: Id, spend: &Spend) {
         let body = Request::Write {
             spend: Box::new(spend.clone()),
-            wait_for_parents: self.random.random(),
+            parents: Vec::new(),
+            has_settle: self.random.random(),
         };
         self.journal.offer(&self.world, spend);
         self.request(to, body);

@@ -220,6 +220,11 @@ impl Membership {
         self.context.book.roster()
     }
 
+    /// Equal at two nodes that have the same current facts.
+    pub fn roster_sum(&self) -> u128 {
+        self.context.book.sum(crate::message::Extent::Current, Prefix::ROOT)
+    }
+
     /// What the node may do.
     pub fn standing(&self) -> Standing {
         self.standing

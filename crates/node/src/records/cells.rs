@@ -83,7 +83,7 @@ pub fn plant_sorted(
 }
 
 fn planted(network: NetworkId, record: Record) -> (Vec<u8>, Vec<u8>) {
-    let key = Key { address: record.held.key().address(), kind: Kind::Spend };
+    let key = Key { address: record.address(), kind: Kind::Spend };
     (encode(&key), row::write(network, &Item::Spend(record)))
 }
 

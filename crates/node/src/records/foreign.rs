@@ -42,9 +42,10 @@ pub fn holds_foreign_spends(store: &dyn Store, network: NetworkId) -> Result<boo
         if !decode::<Key>(ITEMS, key).is_ok_and(|key| key.kind == Kind::Spend) {
             return ControlFlow::Continue(());
         }
-        first = Some(row::read(network, value));
-        ControlFlow::Break(())
+        let signed =
+            |item| if let Item::Spend(record) = item { record.held.compact() } else { None };
+        first = row::read(network, value).map(signed).transpose();
+        if first.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
-    let Some(Item::Spend(record)) = first.transpose()? else { return Ok(false) };
-    Ok(!record.held.compact().signed(network).verify(network, &record.held.key()))
+    Ok(first.transpose()?.is_some_and(|spend| !spend.signed(network).verify(network, &spend.key())))
 }

@@ -23,9 +23,12 @@ use crate::Result;
 
 /// The first byte of a packed row has this bit, and those below that say which parts follow.
 const PACKED: u8 = 0x80;
+const IS_SETTLE: u8 = 0x20;
+/// Turns [`PASSED_AFTER`] into [`Mark::AfterSettles`].
+const AFTER_SETTLES: u8 = 0x10;
 const IS_LEAD: u8 = 0x08;
 const HAS_ID: u8 = 0x04;
-const MARK: u8 = 0x03;
+const MARK: u8 = 0x03 | AFTER_SETTLES;
 const SAVED: u8 = 1;
 const PASSED: u8 = 2;
 const PASSED_AFTER: u8 = 3;
@@ -82,10 +85,20 @@ fn pack(network: NetworkId, Record { tx, held, rival }: &Record) -> Option<Vec<u
     let (compact, mark, parent) = match held {
         _ if rival.is_some() => return None,
         Held::Whole(_) => return None,
+        Held::Settle { key, is_marked } => {
+            return Some(encode(&(
+                PACKED | IS_SETTLE | if *is_marked { PASSED } else { 0 },
+                key,
+                tx,
+            )));
+        }
         Held::Bare(compact) => (compact, 0, None),
         Held::Saved(compact) => (compact, SAVED, None),
         Held::Marked(compact, None) => (compact, PASSED, None),
         Held::Marked(compact, Some(parent)) => (compact, PASSED_AFTER, Some(parent)),
+        Held::AfterSettles(compact, parent) => {
+            (compact, PASSED_AFTER | AFTER_SETTLES, Some(parent))
+        }
     };
     let mut row = match compact {
         Compact::Lead { transaction, signature, shortcuts } => {
@@ -113,7 +126,11 @@ pub fn take(network: NetworkId, bytes: &mut &[u8]) -> io::Result<Item> {
     };
     *bytes = rest;
     let malformed = || io::Error::other("it is no packed spend");
-    if flags & !(PACKED | IS_LEAD | HAS_ID | MARK) != 0 {
+    if flags & !PASSED == PACKED | IS_SETTLE {
+        let (key, tx) = BorshDeserialize::deserialize(bytes)?;
+        let held = Held::Settle { key, is_marked: flags & PASSED != 0 };
+        return Ok(Item::Spend(Record { tx, held, rival: None }));
+    } else if flags & !(PACKED | IS_LEAD | HAS_ID | MARK) != 0 {
         return Err(malformed());
     }
     let signature = Signature::deserialize(bytes)?;
@@ -130,7 +147,11 @@ pub fn take(network: NetworkId, bytes: &mut &[u8]) -> io::Result<Item> {
         SAVED => Mark::Saved,
         PASSED => Mark::Passed(None),
         PASSED_AFTER => Mark::Passed(Some(ShortId::deserialize(bytes)?)),
-        _ => Mark::None,
+        mark if mark == PASSED_AFTER | AFTER_SETTLES => {
+            Mark::AfterSettles(ShortId::deserialize(bytes)?)
+        }
+        0 => Mark::None,
+        _ => return Err(malformed()),
     };
     Ok(Item::Spend(Record { tx, held: Held::Bare(compact).with_mark(mark), rival: None }))
 }

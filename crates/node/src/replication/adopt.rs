@@ -36,7 +36,7 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
         Item::Spend(record) => {
             let aside = Kind::Marked(ShortId::of(record.tx));
             let kind = if key.kind == aside { aside } else { Kind::Spend };
-            (record.held.key().address(), kind, spend_claims(network, record)?)
+            (record.address(), kind, spend_claims(network, record)?)
         }
         Item::Slot(slot) => {
             let promise = slot.promised.map(|promise| promise.batch_item(id, &slot.owner));
@@ -68,9 +68,9 @@ fn claims(network: &Network, key: &Key, item: &Item) -> Option<Vec<Claim>> {
 fn spend_claims(network: &Network, record: &Record) -> Option<Vec<Claim>> {
     let signed = match &record.held {
         Held::Whole(spend) => spend.check(network.genesis()).ok()?.signed,
-        Held::Bare(compact) | Held::Saved(compact) | Held::Marked(compact, _) => {
-            compact.check(network.id()).ok()?
-        }
+        // It has nothing to prove but its mark.
+        Held::Settle { .. } => return record.rival.is_none().then(Vec::new),
+        held => held.as_compact()?.check(network.id()).ok()?,
     };
     let is_sound = signed.tx == record.tx && record.rival.is_none_or(|rival| rival.tx != record.tx);
     let all = [signed].into_iter().chain(record.rival);

@@ -161,7 +161,7 @@ impl Doubts {
                 marks.push(word.mark);
             }
         }
-        marks.sort_by_key(|mark| *mark != Mark::Saved);
+        marks.sort_by_key(|mark| (*mark != Mark::Saved, matches!(mark, Mark::Passed(_))));
         let mut grant = None;
         for claim in marks.into_iter().map(|mark| SpendVersion { mark, ..version }) {
             let has_said = |key: &PublicKey| {

@@ -65,6 +65,7 @@ impl Strays {
         if (version.is_burnt || !version.is_marked())
             && shared.sealed_group(address).is_none()
             && let Some(record) = shared.records.spend(address)?
+            && !record.held.is_settle()
         {
             let record = Record { held: record.held.with_mark(Mark::None), ..record };
             shared.records.store_mut().save(STRAYS, &row(address, &record), &record);
@@ -92,7 +93,7 @@ impl Strays {
                 self.resume_at = row.to_vec();
                 return false;
             }
-            if !shared.is_member(&record.held.key().address()) {
+            if !shared.is_member(&record.address()) {
                 outside += 1;
                 bytes += borsh::object_length(&record).unwrap_or(0);
             }
@@ -102,7 +103,7 @@ impl Strays {
         self.offers.clear();
         let mut parcels: BTreeMap<PublicKey, Vec<Record>> = BTreeMap::new();
         for (row, record) in rows {
-            let address = record.held.key().address();
+            let address = record.address();
             let own = shared.records.spend_version(&address)?;
             let is_marked = own.is_some_and(|own| own.tx == record.tx && own.is_marked());
             if is_marked && record.rival.is_none() {
@@ -161,7 +162,7 @@ impl Strays {
 pub(super) fn keep(shared: &mut Shared, offered: &[Record]) -> Result<Vec<Address>> {
     let (mut kept, mut lacking) = (Vec::new(), Vec::new());
     for record in offered {
-        let key = Key { address: record.held.key().address(), kind: Kind::Spend };
+        let key = Key { address: record.address(), kind: Kind::Spend };
         if shared.sealed_group(&key.address).is_none() {
             continue;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_money::{Address, Checked, Spend, TxId};
 use thistle_overlay::GroupId;
 use thistle_protocol::{Refusal, Request, Subnet, Time};
-use thistle_rules::Passed;
+use thistle_rules::{Passed, Vouched};
 
 use super::kept::{Kept, Row};
 use super::parting::Parting;
@@ -47,12 +47,20 @@ pub(super) enum Step {
     Parting(Parting),
 }
 
+/// A client that waits for a write.
+#[derive(Clone, Copy)]
+pub(crate) struct Writer {
+    pub asker: Asker,
+    /// It has sent the spend's settle too.
+    pub has_settle: bool,
+}
+
 pub(super) struct Attempt {
     pub spend: Box<Spend>,
     pub checked: Checked,
-    /// Its parents may still be on their way.
-    pub wait: bool,
-    pub waiters: Vec<Asker>,
+    /// The parents that are known to be saved, from certificates or from a check.
+    pub vouched: Vec<Vouched>,
+    pub waiters: Vec<Writer>,
     /// Where it first came from, unless that was the disk.
     pub sender: Option<Subnet>,
     pub step: Step,
@@ -67,7 +75,7 @@ impl Attempt {
         Self {
             spend,
             checked,
-            wait: false,
+            vouched: Vec::new(),
             waiters: Vec::with_capacity(1),
             sender: None,
             step: Step::Unchecked,
@@ -84,9 +92,8 @@ impl Attempt {
     pub fn passed(&self) -> Option<Passed> {
         match self.step {
             Step::Passed(passed) => Some(passed),
-            // A genesis coin has no parents.
-            _ if self.checked.parents.is_none() => Passed::new(&self.spend, &self.checked, &[]),
-            _ => None,
+            _ if self.checked.parents.is_some() && self.vouched.is_empty() => None,
+            _ => Passed::new(&self.spend, &self.checked, &self.vouched),
         }
     }
 
@@ -142,7 +149,9 @@ impl Attempt {
     }
 
     pub fn tell_waiters(&mut self, shared: &mut Shared, group: GroupId, refusal: &Refusal) {
-        self.waiters.drain(..).for_each(|waiter| shared.refuse(&waiter, group, refusal.clone()));
+        self.waiters
+            .drain(..)
+            .for_each(|waiter| shared.refuse(&waiter.asker, group, refusal.clone()));
     }
 
     /// When it next needs a look.
@@ -173,7 +182,7 @@ impl Attempt {
     /// Returns whether the attempt goes on.
     pub fn forward(&mut self, shared: &mut Shared, address: &Address) -> bool {
         for mut waiter in self.waiters.drain(..) {
-            shared.turn_away(&mut waiter, address);
+            shared.turn_away(&mut waiter.asker, address);
         }
         let now = shared.now;
         match &mut self.step {
@@ -209,10 +218,12 @@ impl Attempt {
         }
         if let Some(passed) = self.passed() {
             self.step = Step::Passed(passed);
-        } else if let Some((tx, keys)) = &self.checked.parents {
+        } else if let Some((tx, _)) = &self.checked.parents {
             let check = checks.new_serial();
-            let purpose = Purpose::Write { address: *address, check, wait: self.wait };
-            let parents = keys.iter().map(|key| key.address());
+            let purpose = Purpose::Write { address: *address, check };
+            let is_unknown =
+                |parent: &Address| self.vouched.iter().all(|it| it.address() != *parent);
+            let parents = self.spend.parent_addresses(&self.checked).into_iter().filter(is_unknown);
             if matches!(self.step, Step::Postponed { .. }) {
                 checks.repeat(purpose, *tx, parents);
             } else {

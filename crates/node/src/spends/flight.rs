@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use thistle_money::{Address, Checked, Spend, TxId};
+use thistle_money::{Address, Checked, Lock, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Subnet, Time, position_of};
-use thistle_rules::{Grant, Passed, Pledge};
+use thistle_rules::{Grant, Pledge, Vouched};
 
-use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step};
+use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Writer};
 use super::kept::{Kept, Row};
 use super::parents::{ParentChecks, Verdict};
 use super::parting::Parting;
-use crate::outbox::Asker;
+use super::settles::has_settle;
 use crate::shared::Shared;
 use crate::{Result, draws};
 
@@ -77,11 +77,12 @@ impl Flight {
     pub fn join(
         &mut self,
         shared: &mut Shared,
-        asker: Option<Asker>,
+        writer: Option<Writer>,
         spend: Box<Spend>,
         checked: Checked,
-        wait: bool,
+        certified: Vec<Vouched>,
     ) {
+        let asker = writer.map(|writer| writer.asker);
         let is_same = |attempt: &Attempt| {
             attempt.tx() == checked.signed.tx && attempt.checked.parents == checked.parents
         };
@@ -94,19 +95,21 @@ impl Flight {
             self.attempts.reserve_exact(1);
             let attempt = Attempt::new(shared.now, spend, checked, None);
             let sender = asker.map(|asker| Subnet::of(&asker.peer));
-            self.attempts.push(Attempt { wait, sender, ..attempt });
+            self.attempts.push(Attempt { sender, ..attempt });
         }
         let attempt = &mut self.attempts[index];
+        attempt.vouched.retain(|known| !certified.contains(known));
+        attempt.vouched.extend(certified);
         if attempt.expires <= shared.now && matches!(attempt.step, Step::Parting(_)) {
             attempt.step = Step::Unchecked;
         }
         attempt.expires = attempt.expires.max(shared.now + LIFETIME);
-        if let Some(asker) = asker {
-            attempt.waiters.retain(|waiter| !waiter.is_same(&asker));
+        if let Some(writer) = writer {
+            attempt.waiters.retain(|waiter| !waiter.asker.is_same(&writer.asker));
             if attempt.waiters.len() == MAX_WAITERS {
                 attempt.waiters.remove(0);
             }
-            attempt.waiters.push(asker);
+            attempt.waiters.push(writer);
             attempt.retry_by(shared.now + POSTPONED_PAUSE);
         }
     }
@@ -123,11 +126,20 @@ impl Flight {
         let is_checked = |attempt: &Attempt| attempt.step == Step::Checking(check);
         let Some(index) = self.attempts.iter().position(is_checked) else { return };
         let attempt = &mut self.attempts[index];
+        if let Some(passed) = attempt.passed() {
+            // Certificates have overtaken the check.
+            attempt.step = Step::Passed(passed);
+            return;
+        }
         let refusal = match verdict {
             Ok(vouched) => {
-                let passed = Passed::new(&attempt.spend, &attempt.checked, &vouched);
+                attempt.vouched.extend(vouched);
+                let passed = attempt.passed();
                 attempt.step = Step::Passed(passed.expect("a check reads every parent"));
                 return;
+            }
+            Err(Refusal::ParentMissing | Refusal::ParentUnsaved) if !attempt.vouched.is_empty() => {
+                Refusal::ParentHalfSaved
             }
             Err(refusal) => refusal,
         };
@@ -146,7 +158,7 @@ impl Flight {
             // It says that the spend is kept, and a node that passed it on relies on that.
             for waiter in &attempt.waiters {
                 shared.counters.refused += 1;
-                shared.reply(waiter, group, Reply::Refused(refusal.clone()));
+                shared.reply(&waiter.asker, group, Reply::Refused(refusal.clone()));
             }
         } else {
             attempt.tell_waiters(shared, GroupId::NONE, &Refusal::Busy);
@@ -179,7 +191,7 @@ impl Flight {
             // Told now, a writer reaches the new members while the cell is still sealing.
             let coming = shared.roster().group(position_of(address)).id();
             for waiter in self.attempts.iter_mut().flat_map(|attempt| &mut attempt.waiters) {
-                shared.correct(waiter, address, coming);
+                shared.correct(&mut waiter.asker, address, coming);
             }
         }
         if group.is_some() || shared.is_member(address) {
@@ -212,9 +224,12 @@ impl Flight {
         let state = shared.records.spend_state(address)?;
         for (index, attempt) in self.attempts.drain(..).enumerate() {
             assert!(own.is_burnt || attempt.checked.signed.tx == own.tx, "a rival burns its key");
-            for mut waiter in attempt.waiters {
+            let lock = Lock { key: attempt.spend.key, tx: attempt.tx() };
+            let vouch = Pledge::vouch(&shared.key, group, lock, own);
+            let vouch = vouch.filter(|_| has_settle(attempt.spend.transaction()));
+            for Writer { asker: mut waiter, has_settle } in attempt.waiters {
                 shared.correct(&mut waiter, address, group.id());
-                if let Some(pledge) = pledge {
+                if let Some(pledge) = vouch.filter(|_| has_settle).or(pledge) {
                     shared.outbox.acknowledge(waiter, pledge);
                     shared.counters.acknowledged += 1;
                 } else if let SpendState::Burnt(proof) = &state {
@@ -237,7 +252,7 @@ impl Flight {
         for index in (0..self.attempts.len()).rev() {
             let attempt = &self.attempts[index];
             if draws::is_unfit(shared, group, &attempt.spend, attempt.tx())? {
-                for mut waiter in self.attempts.remove(index).waiters {
+                for Writer { asker: mut waiter, .. } in self.attempts.remove(index).waiters {
                     shared.correct(&mut waiter, address, group.id());
                     shared.refuse(&waiter, group.id(), Refusal::UnfitDraw);
                 }

@@ -1,23 +1,26 @@
-//! Checks of a parent that is not marked yet. They are answered the moment it is, which
-//! lets a settle be written alongside the payment that it spends.
+//! Questions about a spend that is not marked yet. They are answered the moment it is.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_protocol::limits::HOLD;
-use thistle_protocol::{Reply, SpendState, Time};
+use thistle_protocol::{Reply, Time};
+use thistle_rules::Pledge;
 
 use crate::Result;
 use crate::outbox::Asker;
 use crate::shared::Shared;
 
-/// Beyond this many, a check is answered at once. The child's group asks again.
+/// Beyond this many, none is held. The asker asks again.
 const MAX_HELD: usize = 32 * 1024;
 
-struct Waiter {
-    asker: Asker,
-    is_unanswered: bool,
+/// Who waits, and for what.
+pub(super) enum Waiter {
+    /// A check, which has had a first answer.
+    State(Asker),
+    /// A recipient that expects a settle.
+    Acknowledgement(Asker),
 }
 
 /// The parent, the asker and its request.
@@ -30,20 +33,12 @@ pub(super) struct HeldChecks {
 }
 
 impl HeldChecks {
-    /// Returns whether there was room.
-    pub fn hold(&mut self, now: Time, address: Address, asker: Asker, is_unanswered: bool) -> bool {
-        let (name, waiter) = ((address, asker.peer.key, asker.id), Waiter { asker, is_unanswered });
-        if let Some(earlier) = self.held.get_mut(&name) {
-            if !is_unanswered {
-                *earlier = waiter;
-            }
-        } else if self.expiries.len() < MAX_HELD {
-            self.held.insert(name, waiter);
+    pub fn hold(&mut self, now: Time, address: Address, waiter: Waiter) {
+        let (Waiter::State(asker) | Waiter::Acknowledgement(asker)) = waiter;
+        let name = (address, asker.peer.key, asker.id);
+        if self.expiries.len() < MAX_HELD && self.held.insert(name, waiter).is_none() {
             self.expiries.push_back((now + HOLD, name));
-        } else {
-            return false;
         }
-        true
     }
 
     /// Answers those that wait on `address`. While it is unsealed, they go on waiting.
@@ -58,8 +53,8 @@ impl HeldChecks {
         Ok(())
     }
 
-    /// Answers those whose parent was settled while its cell was unsealed.
-    pub fn answer_settled(&mut self, shared: &mut Shared) -> Result {
+    /// Answers those whose spend was marked or burnt while its cell was unsealed.
+    pub fn answer_decided(&mut self, shared: &mut Shared) -> Result {
         let mut addresses: Vec<Address> = self.held.keys().map(|name| name.0).collect();
         addresses.dedup();
         for address in addresses {
@@ -71,34 +66,36 @@ impl HeldChecks {
         Ok(())
     }
 
-    pub fn expire(&mut self, shared: &mut Shared) -> Result {
-        let now = shared.now;
+    pub fn expire(&mut self, now: Time) {
         while let Some(&(expires, name)) = self.expiries.front() {
             if expires > now && self.held.contains_key(&name) {
                 break;
             }
             self.expiries.pop_front();
-            if let Some(check @ Waiter { is_unanswered: true, .. }) = self.held.remove(&name) {
-                check.answer(shared, &name.0)?;
-            }
+            self.held.remove(&name);
         }
-        Ok(())
-    }
-
-    pub fn next_deadline(&self) -> Option<Time> {
-        self.expiries.front().map(|(expires, _)| *expires)
     }
 }
 
 impl Waiter {
-    fn answer(mut self, shared: &mut Shared, address: &Address) -> Result {
+    pub fn answer(self, shared: &mut Shared, address: &Address) -> Result {
         let Some(group) = shared.sealed_group(address) else { return Ok(()) };
-        let state = shared.records.spend_state(address)?;
-        if state == SpendState::Pending && shared.abstains(address)? {
-            return Ok(());
+        match self {
+            Self::State(mut asker) => {
+                let state = shared.records.spend_state(address)?;
+                shared.correct(&mut asker, address, group.id());
+                shared.answer(&asker, address, group.id(), Reply::State(state));
+            }
+            Self::Acknowledgement(mut asker) => {
+                let own = shared.records.spend_version(address)?;
+                if let Some(pledge) =
+                    own.and_then(|own| Pledge::new(&shared.key, &group, *address, own))
+                {
+                    shared.correct(&mut asker, address, group.id());
+                    shared.outbox.acknowledge(asker, pledge);
+                }
+            }
         }
-        shared.correct(&mut self.asker, address, group.id());
-        shared.answer(&self.asker, address, group.id(), Reply::State(state));
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! The life of a spend at one member: parent check, mark, and perhaps a burn.
+//! The life of a spend at one member: parent check, mark, settle, and perhaps a burn.
 
 mod attempt;
 mod flight;
@@ -9,6 +9,7 @@ mod parents;
 mod parting;
 mod read;
 mod repeats;
+mod settles;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,15 +21,17 @@ use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
     Held, Mark, Recent, Record, Refusal, Reply, ShortId, SpendState, Subnet, Time, position_of,
 };
-use thistle_rules::Grant;
+use thistle_rules::{Grant, Vouched};
 use thistle_store::StoreError;
 
+pub(crate) use self::attempt::Writer;
 use self::flight::Flight;
-use self::held_checks::HeldChecks;
+use self::held_checks::{HeldChecks, Waiter};
 use self::herald::Herald;
 use self::kept::Kept;
 use self::parents::Verdict;
 pub(crate) use self::parents::{ParentChecks, Purpose};
+pub(crate) use self::settles::settle;
 use crate::Result;
 use crate::backlog::parent_count;
 use crate::outbox::Asker;
@@ -100,14 +103,14 @@ impl Spends {
         std::mem::take(&mut self.junk_senders)
     }
 
-    /// Takes a write whose signature and sums are good.
+    /// Takes a write whose signature and sums are good, and the parents that it has `certified`.
     pub fn write(
         &mut self,
         shared: &mut Shared,
-        asker: Asker,
+        writer @ Writer { asker, .. }: Writer,
         spend: Box<Spend>,
         checked: Checked,
-        wait: bool,
+        certified: Vec<Vouched>,
     ) -> Result {
         let address = spend.address();
         // A key that has a record needs no flight to be answered, or to be burnt.
@@ -121,7 +124,7 @@ impl Spends {
         }
         self.senders.insert(address, (Subnet::of(&asker.peer), parent_count(&spend)));
         let mut flight = self.take_flight(&address);
-        flight.join(shared, Some(asker), spend, checked, wait);
+        flight.join(shared, Some(writer), spend, checked, certified);
         self.fly(shared, address, flight)
     }
 
@@ -141,7 +144,7 @@ impl Spends {
             && let Ok(checked) = spend.check(shared.network.genesis())
         {
             let mut flight = Flight::default();
-            flight.join(shared, None, spend, checked, false);
+            flight.join(shared, None, spend, checked, Vec::new());
             return self.fly(shared, address, flight);
         }
         Ok(())
@@ -218,17 +221,27 @@ impl Spends {
         asker: Asker,
         address: Address,
         group: GroupId,
-        wait: bool,
     ) -> Result {
         let state = shared.records.spend_state(&address)?;
-        let is_open = matches!(state, SpendState::Absent | SpendState::Pending);
-        let is_held = is_open && self.held_checks.hold(shared.now, address, asker, wait);
+        if matches!(state, SpendState::Absent | SpendState::Pending) {
+            self.held_checks.hold(shared.now, address, Waiter::State(asker));
+        }
         let is_pending = state == SpendState::Pending;
         let abstains = is_pending && shared.abstains(&address)?;
-        if !(is_held && wait || abstains) {
+        if !abstains {
             shared.answer(&asker, &address, group, Reply::State(state));
         }
         if is_pending { self.revive(shared, address) } else { Ok(()) }
+    }
+
+    /// Acknowledges the settle at `address` as soon as it is marked.
+    pub fn await_settle(&mut self, shared: &mut Shared, asker: Asker, address: Address) -> Result {
+        let waiter = Waiter::Acknowledgement(asker);
+        if shared.records.is_marked(&address)? {
+            return waiter.answer(shared, &address);
+        }
+        self.held_checks.hold(shared.now, address, waiter);
+        Ok(())
     }
 
     /// Records a burn. Proofs cost nothing to make, so only a key that has a record gets one.
@@ -274,7 +287,7 @@ impl Spends {
 
     /// Looks at every flight, after a cell was sealed or the roster changed.
     pub fn wake(&mut self, shared: &mut Shared) -> Result {
-        self.held_checks.answer_settled(shared)?;
+        self.held_checks.answer_decided(shared)?;
         let addresses: Vec<Address> = self.timers.iter().map(|(_, address)| *address).collect();
         addresses.into_iter().try_for_each(|address| self.nudge(shared, address))
     }
@@ -310,7 +323,8 @@ impl Spends {
             self.nudge(shared, address)?;
         }
         self.herald.advance(shared);
-        self.held_checks.expire(shared)
+        self.held_checks.expire(shared.now);
+        Ok(())
     }
 
     fn take_verdict(
@@ -346,14 +360,9 @@ impl Spends {
 
     pub fn next_deadline(&self) -> Option<Time> {
         let flights = self.timers.first().map(|(due, _)| *due);
-        [
-            flights,
-            self.parents.next_deadline(),
-            self.held_checks.next_deadline(),
-            self.herald.next_deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        [flights, self.parents.next_deadline(), self.herald.next_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

@@ -1,8 +1,8 @@
-//! The parent check: a fresh quorum read of each input of the transaction that paid a key.
+//! The parent check: a fresh quorum read of each parent for which a write brings no fitting certificate.
 //!
 //! It goes no deeper. A saved parent's own parents passed at an honest member, so by induction the
-//! graph is good back to genesis. Nothing is cached, since "not burnt" can stop being true.
-//! For the same reason only the answers to a request that left after the write arrived count.
+//! graph is good back to genesis. A draw's parent is a ticket, whose "not burnt" can stop being true.
+//! So nothing is cached, and only the answers to a request that left after the write arrived count.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -29,7 +29,7 @@ const FEW_READS: usize = 32;
 /// Who waits for a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Purpose {
-    Write { address: Address, check: u64, wait: bool },
+    Write { address: Address, check: u64 },
     Ticket(u64),
     Reveal { address: Address, tx: TxId },
 }
@@ -61,8 +61,7 @@ pub(crate) struct ParentChecks {
     running: HashMap<u64, Running>,
     timers: BTreeSet<(Time, u64)>,
     verdicts: VecDeque<(Purpose, Verdict)>,
-    /// Of checks that are answered at once, and of those that wait for their parent.
-    round_trips: [RoundTrip; 2],
+    round_trip: RoundTrip,
 }
 
 impl ParentChecks {
@@ -130,7 +129,7 @@ impl ParentChecks {
             let pause = if purposes.iter().all(|purpose| self.repeats.is_crowded(purpose)) {
                 PATIENCE
             } else {
-                self.round_trips[usize::from(subject.wait)].timeout(0).min(LONGEST_RESEND)
+                self.round_trip.timeout(0).min(LONGEST_RESEND)
             };
             let read = Read::start(shared, id, subject);
             self.timers.insert((now + pause, id));
@@ -140,22 +139,16 @@ impl ParentChecks {
         while let Some(&(_, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             let Some(running) = self.running.get_mut(&id) else { continue };
-            let (held_until, deadline) = (running.started + HOLD, running.started + PATIENCE);
+            let deadline = running.started + PATIENCE;
             if deadline <= now {
                 self.conclude(shared, id, true);
                 continue;
             }
-            let wait = running.read.subject.wait;
-            let round_trip = &mut self.round_trips[usize::from(wait)];
-            let may_be_held = wait && now < held_until;
-            // Members hold a check until they mark the parent, so silence from all of them is no loss.
-            if !(may_be_held && running.read.is_unanswered()) {
-                running.read.ask(shared, may_be_held);
-                round_trip.time_out(running.started, now);
-                running.resends += 1;
-            }
+            running.read.ask(shared);
+            self.round_trip.time_out(running.started, now);
+            running.resends += 1;
             running.due =
-                deadline.min(now + round_trip.timeout(running.resends).min(LONGEST_RESEND));
+                deadline.min(now + self.round_trip.timeout(running.resends).min(LONGEST_RESEND));
             self.timers.insert((running.due, id));
         }
     }
@@ -167,7 +160,7 @@ impl ParentChecks {
         self.timers.remove(&(running.due, id));
         if matches!(finding, Finding::Saved(_)) {
             let took = shared.now - running.started;
-            self.round_trips[usize::from(running.read.subject.wait)].record(took);
+            self.round_trip.record(took);
             if took > LATE && running.purposes.iter().any(|it| self.repeats.is_crowded(it)) {
                 self.repeats.halve(shared.now);
             }
@@ -207,11 +200,7 @@ impl ParentChecks {
 
 impl Purpose {
     fn subject(self, address: Address, tx: TxId) -> Subject {
-        let (wait, is_ticket) = match self {
-            Self::Write { wait, .. } => (wait, false),
-            Self::Ticket(_) | Self::Reveal { .. } => (false, true),
-        };
-        Subject { address, tx, wait, is_ticket }
+        Subject { address, tx, is_ticket: !matches!(self, Self::Write { .. }) }
     }
 }
 

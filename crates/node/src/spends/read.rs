@@ -15,7 +15,6 @@ const MAX_GROUPS: usize = 4;
 pub(super) struct Subject {
     pub address: Address,
     pub tx: TxId,
-    pub wait: bool,
     /// A draw has no children for a burn to block, and a liar may hold the key's signature on a
     /// draw that it replaced. So one that is known to be saved passes in spite of a rival.
     pub is_ticket: bool,
@@ -39,7 +38,7 @@ impl Read {
         let words = Words::new(subject.address, subject.tx, shared.network.quorum());
         let read =
             Self { subject, id, groups, words, is_burnt: false, has_reconciled: false, retried: 0 };
-        read.ask(shared, subject.wait);
+        read.ask(shared);
         read
     }
 
@@ -48,16 +47,12 @@ impl Read {
     }
 
     /// Asks the members that have not vouched.
-    pub fn ask(&self, shared: &mut Shared, wait: bool) {
+    pub fn ask(&self, shared: &mut Shared) {
         for seat in self.newest().members() {
             if !self.words.has_vouched(seat.key, self.newest()) {
-                self.ask_one(shared, seat.peer(), wait);
+                self.ask_one(shared, seat.peer());
             }
         }
-    }
-
-    pub fn is_unanswered(&self) -> bool {
-        self.words.count() == 0
     }
 
     /// Whether one more vouch would make a majority.
@@ -67,10 +62,9 @@ impl Read {
         self.words.count() >= needed && vouches() == needed
     }
 
-    fn ask_one(&self, shared: &mut Shared, member: Peer, wait: bool) {
+    fn ask_one(&self, shared: &mut Shared, member: Peer) {
         let Subject { address, is_ticket, .. } = self.subject;
-        let body =
-            if is_ticket { Request::Read(address) } else { Request::Check { address, wait } };
+        let body = if is_ticket { Request::Read(address) } else { Request::Check(address) };
         shared.outbox.send_now(member, Message::request(self.id, self.newest().id(), body));
     }
 
@@ -83,7 +77,7 @@ impl Read {
             }
             self.groups.push(group);
             (self.has_reconciled, self.retried) = (false, 0);
-            self.ask(shared, self.subject.wait);
+            self.ask(shared);
         }
     }
 
@@ -114,7 +108,7 @@ impl Read {
                 let bit = self.newest().index_of(&from.key).map_or(0, |index| 1 << index);
                 if bit & !self.retried != 0 {
                     self.retried |= bit;
-                    self.ask_one(shared, from, self.subject.wait);
+                    self.ask_one(shared, from);
                 }
                 return;
             }
@@ -136,13 +130,7 @@ impl Read {
         } else if self.words.count() < quorum.majority() && !is_last {
             return None;
         }
-        let may_change = self.subject.wait && !is_last;
         let findings = self.groups.iter().filter_map(|group| self.words.finding(quorum, group));
-        findings
-            .filter(|finding| {
-                !(may_change && matches!(finding, Finding::Missing | Finding::Unsaved))
-            })
-            .min()
-            .or(is_last.then_some(Finding::Unreachable))
+        findings.min().or(is_last.then_some(Finding::Unreachable))
     }
 }

@@ -45,9 +45,9 @@ const HISTORY: Table = Table(8);
 const POSTED: Table = Table(9);
 /// Idempotency key to order digest and receipt.
 const RECEIPTS: Table = Table(10);
-/// Id to claim, for notes that could not be settled yet.
+/// Id to claim, for notes that are neither credited nor junk.
 pub(crate) const PARKED: Table = Table(12);
-/// Key to amount, for payments that a watch-only wallet has seen saved but not settled.
+/// Key to amount, for payments that are made, and bring no coin yet.
 const UNSETTLED: Table = Table(14);
 /// Idempotency key to [`Placed`], for orders under way.
 const ORDERS: Table = Table(15);

@@ -62,12 +62,17 @@ impl Books {
         Ok(self.sequence_of(Direction::In, key)?.is_some())
     }
 
-    /// Credits a final payment, once. `coin` is what it settled into, or a genesis coin itself.
-    pub fn record_received(&mut self, posting: Posting, coin: &Coin) -> Result<bool, StoreError> {
+    /// Credits a final payment, once. `coin` is the paid one, or what that was collected into.
+    pub fn record_received(
+        &mut self,
+        posting: Posting,
+        coin: &Coin,
+        may_be_old: bool,
+    ) -> Result<bool, StoreError> {
         if self.is_credited(&posting.output.key)? {
             return Ok(false);
         }
-        self.add_coin(coin, true)?;
+        self.add_coin(coin, may_be_old)?;
         self.post_income(posting).map(|()| true)
     }
 
@@ -88,7 +93,7 @@ impl Books {
         self.store.save(FATES, &transaction.0.0, &fate);
     }
 
-    /// Records a transaction whose spends are all saved. It `is_old` if an earlier release made it.
+    /// Records a transaction that is final. It `is_old` if an earlier release made it.
     pub fn record_sent(&mut self, built: &Built, is_old: bool) -> Result<(), StoreError> {
         let (transaction, plan) = (built.id(), &built.plan);
         self.set_fate(&transaction, Fate::Paid);

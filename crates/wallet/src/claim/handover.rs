@@ -44,7 +44,7 @@ impl Collector<'_> {
 
 impl Wallet {
     /// Takes a note that was handed over directly. A genesis coin is spendable at once. Any other is
-    /// settled when the wallet is online or next syncs.
+    /// claimed when the wallet is online or next syncs.
     ///
     /// Keep the note until [`Wallet::archive`] or a sync has ended: only then does the seed lead to it.
     pub fn import(&self, note: &Note) -> Result<(), WalletError> {

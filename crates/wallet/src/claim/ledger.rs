@@ -4,23 +4,49 @@ use std::time::Duration;
 
 use thistle_client::NoteId;
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Received, ViewKeys};
+use thistle_money::{Coin, NoteVersion, Received, ViewKeys};
 use thistle_store::{StoreError, StoreExt, Table};
 
-use super::dormant::DORMANT;
-use super::state::{Claim, Finding, Next, TIME_IN_INBOX};
-use crate::books::{Books, PARKED, PARKED_SINCE};
+use super::state::{Claim, Finding, Next};
+use crate::books::{Books, HEAD, PARKED, PARKED_SINCE};
 use crate::history::Direction;
 use crate::log::{Arrival, Chore, Income, Record};
 
 /// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
 const HIDDEN_CLAIMS: Table = Table(63);
 
-fn age(since_unix_ms: u64, now_unix_ms: u64) -> Duration {
-    Duration::from_millis(now_unix_ms.saturating_sub(since_unix_ms))
-}
+/// Set from an upgrade until every note in the inboxes has had an answer.
+const FIRST_LISTING: &[u8] = b"first-listing";
 
 impl Books {
+    pub fn await_first_listing(&mut self) {
+        self.store.save(HEAD, FIRST_LISTING, &());
+    }
+
+    pub fn end_first_listing(&mut self) {
+        if self.store.get(HEAD, FIRST_LISTING) != Ok(None) {
+            self.store.delete(HEAD, FIRST_LISTING);
+        }
+    }
+
+    /// Whether the claim may be from before this wallet was upgraded. Payers then posted ahead of their spends.
+    pub(super) fn may_be_inherited(&self, claim: &Claim) -> Result<bool, StoreError> {
+        Ok(claim.archived
+            || self.totals.restoring
+            || self.store.get(HEAD, FIRST_LISTING)?.is_some())
+    }
+
+    /// The time since the claim's first answer.
+    pub(super) fn age_of(&self, claim: &Claim, now_unix_ms: u64) -> Result<Duration, StoreError> {
+        Ok(Duration::from_millis(now_unix_ms.saturating_sub(self.date_of(claim, now_unix_ms)?)))
+    }
+
+    fn date_of(&self, claim: &Claim, now_unix_ms: u64) -> Result<u64, StoreError> {
+        let date =
+            if claim.answers > 0 { self.store.load(PARKED_SINCE, &claim.id().0)? } else { None };
+        Ok(date.unwrap_or(now_unix_ms))
+    }
+
     pub fn parked(&self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         self.store.load(PARKED, &id.0)
     }
@@ -48,7 +74,7 @@ impl Books {
     /// Returns the claim, if it was parked.
     pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
-        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, DORMANT] {
+        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS] {
             self.store.delete(table, &id.0);
         }
         Ok(claim)
@@ -58,7 +84,6 @@ impl Books {
     pub fn park_archived(&mut self, claim: Claim, since_unix_ms: u64) -> Result<bool, StoreError> {
         let is_new = self.parked(&claim.id())?.is_none();
         if is_new {
-            self.store.delete(DORMANT, &claim.id().0);
             self.park(&Claim { archived: true, answers: 1, ..claim }, since_unix_ms);
         }
         Ok(is_new)
@@ -79,12 +104,11 @@ impl Books {
         now_unix_ms: u64,
     ) -> Result<Option<Duration>, StoreError> {
         let id = claim.id();
-        let since = self.store.load::<u64>(PARKED_SINCE, &id.0)?.filter(|_| claim.answers > 0);
-        let mut since = since.unwrap_or(now_unix_ms);
+        let since = self.date_of(&claim, now_unix_ms)?;
         let is_in_inbox = is_in_inbox || !claim.archived;
         let may_have_row = claim.answers > 0 || claim.archived;
-        let next = claim.advance(finding, age(since, now_unix_ms));
-        if matches!(finding, Finding::Stalled { may_be_final: true, .. }) && next != Next::Sleep {
+        let next = claim.advance(finding);
+        if matches!(finding, Finding::Stalled { may_be_final: true, .. }) {
             self.store.save(HIDDEN_CLAIMS, &id.0, &());
         } else if may_have_row && finding != Finding::Unknown {
             self.store.delete(HIDDEN_CLAIMS, &id.0);
@@ -92,10 +116,6 @@ impl Books {
         // It only paces the attempts, which a date in the future must not keep at their quickest.
         let apparent_age = Duration::from_millis(now_unix_ms.abs_diff(since));
         if next == Next::Archive {
-            if age(since, now_unix_ms) >= TIME_IN_INBOX {
-                // A clock that was behind must not send it to sleep at once.
-                since = now_unix_ms;
-            }
             self.add_chore(&waiting(&claim, since));
             claim.archived = true;
         }
@@ -108,9 +128,7 @@ impl Books {
             self.park(&claim, since);
             return Ok(Some(apparent_age));
         }
-        if next == Next::Sleep {
-            self.store.save(DORMANT, &id.0, &(&claim, since));
-        } else if claim.archived {
+        if claim.archived {
             self.log_later(Record::Dropped(id));
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.
@@ -130,7 +148,11 @@ impl Books {
         view: &ViewKeys,
     ) -> Result<(), StoreError> {
         let arrival = Arrival::of(&received.coin, received.memo.clone(), unix_ms);
-        self.record_received(arrival.posting(), coin)?;
+        self.record_received(
+            arrival.posting(),
+            coin,
+            received.version != NoteVersion::Three || received.parents.is_none(),
+        )?;
         self.log_credit(received, view)
     }
 
@@ -146,8 +168,12 @@ impl Books {
         {
             let posting = self.posting(sequence)?;
             let arrival = Arrival::of(&received.coin, posting.memo, posting.unix_ms);
-            // Another note can name the same key with another output.
-            if arrival.output == posting.output {
+            // Another note can name the same key with another output, or in a transaction that never paid.
+            let is_true_origin = received.version != NoteVersion::Three
+                || self
+                    .coin(key)?
+                    .is_some_and(|it| it.origin.summary == received.coin.origin.summary);
+            if arrival.output == posting.output && is_true_origin {
                 self.log_later(Record::Received(Income::new(arrival, received, view)));
             }
         }

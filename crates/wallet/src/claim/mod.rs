@@ -1,16 +1,15 @@
 //! Receiving: from a note to a final payment.
 //!
-//! `state` says where a claim goes, `attempt` asks the network, and `ledger` keeps the books. This
-//! module says when: each claim has one attempt at a time, and junk waits in a queue of its own.
+//! `state` says where a claim goes, `inquiry` asks the network, and `attempt` and `ledger` keep the books.
+//! This module says when: each claim has one attempt at a time, and parked ones have a queue of their own.
 
 mod attempt;
-mod dormant;
 mod handover;
+mod inquiry;
 mod ledger;
 mod memos;
 mod repost;
 mod state;
-mod waiting;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,13 +23,12 @@ use thistle_crypto::Hash;
 use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::Time;
 
-use dormant::Dormant;
 pub use handover::treasury_delivery;
+use inquiry::Inquiries;
 use memos::Memos;
 use repost::Checks;
 pub(crate) use state::Claim;
 use state::Finding;
-use waiting::Waiting;
 
 use crate::books::PARKED;
 use crate::freshness::Outlook;
@@ -59,7 +57,7 @@ type Filter = Box<dyn Fn(&str) -> bool>;
 /// Why a claim is tried now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Cue {
-    /// A watch has just brought its note, and the payer may still be writing.
+    /// A watch has just brought its note.
     Watch,
     /// A sync found its note in an inbox.
     Listing,
@@ -71,7 +69,7 @@ pub(crate) enum Cue {
 pub(crate) struct Claims {
     attempts: Semaphore,
     retries: Semaphore,
-    waiting: Waiting,
+    inquiries: Inquiries,
     /// Claims that some task is working on, and who waits for each.
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
@@ -80,7 +78,6 @@ pub(crate) struct Claims {
     answered: RefCell<BTreeMap<Hash, Finding>>,
     /// Of the open claims whose notes this run has opened.
     memos: RefCell<Memos>,
-    dormant: Dormant,
     checks: Checks,
     /// The task that will give a parked claim its next turn.
     alarms: RefCell<BTreeMap<Hash, u64>>,
@@ -97,12 +94,11 @@ impl Claims {
         Self {
             attempts: Semaphore::new(MAX_ATTEMPTS),
             retries: Semaphore::new(MAX_RETRIES),
-            waiting: Waiting::default(),
+            inquiries: Inquiries::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
             answered: RefCell::default(),
             memos: RefCell::default(),
-            dormant: Dormant::default(),
             checks: Checks::default(),
             alarms: RefCell::default(),
             recent: RefCell::default(),
@@ -126,7 +122,7 @@ impl Claims {
 
     /// How many parked notes are not paid, and may yet be.
     pub fn count_waiting(&self) -> u64 {
-        self.count(|it| matches!(it, Finding::Unpaid | Finding::Undecided | Finding::Unreadable))
+        self.count(|it| matches!(it, Finding::Contested { .. } | Finding::Unreadable))
     }
 
     /// Whether a stalled cell hides how a claim has ended: any claim, or one with this memo.
@@ -149,11 +145,6 @@ impl Claims {
             *older = std::mem::take(newer);
         }
         newer.insert((claim.address_number, NoteId::of(&claim.note)));
-    }
-
-    /// A watch-only wallet logs nothing, so only an inbox can wake its claim.
-    fn unmeet(&self, note: &(u32, NoteId)) {
-        self.recent.borrow_mut().iter_mut().for_each(|notes| _ = notes.remove(note));
     }
 
     /// Whether every claim with this memo, or with any, has had an answer.
@@ -218,7 +209,7 @@ impl Collector<'_> {
         Ok(ids.into_iter().collect())
     }
 
-    /// What a sync would make of the `listed` notes, the parked ones and the dormant.
+    /// What a sync would make of the `listed` notes and the parked ones.
     pub async fn glance(self, listed: Vec<Claim>) -> Result<Outlook, WalletError> {
         let parked = self.0.read(|books| books.range::<Claim>(PARKED, &[], usize::MAX))?;
         let claims = listed.into_iter().chain(parked.into_iter().map(|(_, claim)| claim));
@@ -227,17 +218,12 @@ impl Collector<'_> {
             async |claim: Claim| attempt::glance(self.0, &claim, self.open(&claim, None)).await;
         let mut outlooks =
             stream::iter(claims.into_values()).map(glance).buffer_unordered(MAX_GLANCES);
-        while let Some((_, outlook)) = outlooks.try_next().await? {
+        while let Some(outlook) = outlooks.try_next().await? {
             if outlook != Outlook::Complete {
                 return Ok(outlook);
             }
         }
-        let outlook = Cell::new(Outlook::Complete);
-        let fall_behind = async |_| {
-            outlook.set(Outlook::Behind);
-            Ok(())
-        };
-        self.ask_dormant(None, fall_behind).await.map(|_| outlook.get())
+        Ok(Outlook::Complete)
     }
 
     /// Takes in a note that the log has.
@@ -321,7 +307,6 @@ impl Collector<'_> {
         let (wallet, claims) = (self.0, self.claims());
         let (receiver, listed) = listed.unzip();
         let parked = wallet.read(|books| books.parked(&id))?;
-        let answers = parked.as_ref().map(|claim| claim.answers);
         let Some(claim) = parked.or(listed) else { return Ok(()) };
         let opened = self.open(&claim, receiver);
         if let (Some(holds), Ok(received)) = (&*claims.filter.borrow(), &opened)
@@ -331,8 +316,7 @@ impl Collector<'_> {
             return Ok(());
         }
         claims.memos.borrow_mut().learn(id, &opened);
-        let note = (claim.address_number, NoteId::of(&claim.note));
-        let finding = Box::pin(attempt::attempt(wallet, &claim, answers, &opened, cue)).await?;
+        let finding = Box::pin(attempt::attempt(wallet, &claim, &opened, cue)).await?;
         let now_unix_ms = wallet.unix_ms();
         let age =
             wallet.write(|books| books.advance(claim, finding, cue != Cue::Turn, now_unix_ms))?;
@@ -343,9 +327,6 @@ impl Collector<'_> {
         }
         match (finding, age) {
             (_, None) => {
-                if !matches!(finding, Finding::Credited | Finding::Dead) {
-                    claims.unmeet(&note);
-                }
                 claims.memos.borrow_mut().forget(&id);
                 claims.alarms.borrow_mut().remove(&id).into_iter().for_each(|it| wallet.abort(it))
             }

@@ -105,7 +105,9 @@ impl Wallet {
         let arrival = income.arrival(&self.0.keys.view);
         if !self.read(|books| books.is_credited(&arrival.output.key))? {
             let coin = income.coin(&arrival, &self.0.keys)?;
-            self.write(|books| books.record_received(arrival.posting(), &coin))?;
+            self.write(|books| {
+                books.record_received(arrival.posting(), &coin, income.may_be_old())
+            })?;
         }
         Ok(arrival.output.key)
     }

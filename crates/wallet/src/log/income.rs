@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::Hash;
-use thistle_money::{Coin, Input, NoteVersion, Received, ViewKeys};
+use thistle_money::{Coin, Input, NoteVersion, Origin, Received, Trail, ViewKeys};
 
 use super::TightArrival;
 use crate::WalletError;
@@ -36,11 +36,13 @@ impl Arrival {
 pub(crate) enum Income {
     /// [`Income::Steered`] in short.
     Tight(TightArrival),
-    /// By a note of version 2, whose settle follows from the paid key's tweak.
+    /// By a note of version 2, whose collection follows from the paid key's tweak.
     Steered(Arrival, Hash),
-    /// By a note of version 1, which binds no memo. Its settle follows from the output.
+    /// By a note of version 1, which binds no memo. Its collection follows from the output.
     Loose(Arrival),
     Genesis(Arrival, Box<Coin>),
+    /// By a note of version 3, whose key is the coin. Its origin has no trail.
+    Direct(TightArrival, Box<Origin>),
 }
 
 impl Income {
@@ -51,28 +53,44 @@ impl Income {
             (Some(_), NoteVersion::One) => Self::Loose(arrival),
             (Some(_), NoteVersion::Two) => TightArrival::new(&arrival, tweak, view)
                 .map_or(Self::Steered(arrival, tweak), Self::Tight),
+            (Some(_), NoteVersion::Three) => {
+                let tight = TightArrival::new(&arrival, tweak, view).expect("its note has opened");
+                Self::Direct(
+                    tight,
+                    Box::new(Origin { trail: Trail::default(), ..received.coin.origin.clone() }),
+                )
+            }
         }
     }
 
     pub fn arrival(&self, view: &ViewKeys) -> Arrival {
         match self {
-            Self::Tight(tight) => tight.arrival(view),
+            Self::Tight(tight) | Self::Direct(tight, _) => tight.arrival(view),
             Self::Steered(it, _) | Self::Loose(it) | Self::Genesis(it, _) => it.clone(),
         }
     }
 
     /// The coin that the wallet has from it, given its [arrival](Self::arrival).
     pub fn coin(&self, arrival: &Arrival, keys: &Keyring) -> Result<Coin, WalletError> {
+        let address_number = arrival.address_number;
         let (tweak, version) = match self {
             Self::Genesis(_, coin) => return Ok(Coin::clone(coin)),
+            Self::Direct(TightArrival { tweak, .. }, origin) => {
+                let (input, origin) = (arrival.output, Origin::clone(origin));
+                return Ok(Coin { input, origin, tweak: *tweak, address_number });
+            }
             Self::Tight(TightArrival { tweak, .. }) | Self::Steered(_, tweak) => {
                 (*tweak, NoteVersion::Two)
             }
             Self::Loose(_) => (Hash::default(), NoteVersion::One),
         };
-        let address_number = arrival.address_number;
         let paid = Coin { tweak, address_number, ..bare_coin(arrival.output) };
-        let settle = keys.view.settle(keys.network, &paid, version);
-        Ok(settle.map_err(|_| WalletError::NewerFormat)?.coin)
+        let collection = keys.view.collection(keys.network, &paid, version);
+        Ok(collection.ok().flatten().ok_or(WalletError::NewerFormat)?.coin)
+    }
+
+    /// Whether an earlier release can have had its coin.
+    pub fn may_be_old(&self) -> bool {
+        !matches!(self, Self::Direct(..))
     }
 }

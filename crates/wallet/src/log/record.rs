@@ -16,7 +16,7 @@ use crate::{WalletError, migrate, payout};
 pub(crate) enum Record {
     /// If it counts, any copy signs it, and its coins and ids are used for good.
     Intent(Intent),
-    /// No copy need finish this intent: its spends are saved and its notes stored, or it is burnt.
+    /// No copy need finish this intent: it is final and its notes are stored, or it is burnt.
     Ended {
         transaction: TxId,
         is_burnt: bool,

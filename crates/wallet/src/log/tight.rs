@@ -73,7 +73,7 @@ impl TightPlan {
     }
 }
 
-/// An [`Arrival`] by a note of version 2. The key that was paid follows from the tweak.
+/// An [`Arrival`] by a note of version 2 or 3. The key that was paid follows from the tweak.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TightArrival {
     unix_ms: Number<u64>,

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use thistle_client::{Error, Reading};
 use thistle_crypto::Hash;
-use thistle_money::{Assembled, Delivery, Input, OneTimeKey, Transaction, TxId};
+use thistle_money::{Assembled, Delivery, Input, Lock, OneTimeKey, Transaction, TxId};
 use thistle_protocol::{Reply, Request, ShortId};
 use thistle_store::{StoreError, StoreExt, Table};
 
@@ -219,8 +219,12 @@ impl Wallet {
         };
         let spend = spending.sign(assembled, &coin).map_err(|_| WalletError::NewerFormat)?;
         let write = async {
-            match client.write(&spend).await {
-                Ok(_) => Ok(true),
+            match self.write_spend(&client, &spend).await {
+                Ok(vouches) => {
+                    // Whoever spends an output writes the settle, if this fails.
+                    let _ = self.settle(&client, Lock { key, tx: id }, Some(vouches)).await;
+                    Ok(true)
+                }
                 Err(Error::Burnt(_)) => has_moved_on(&client, assembled).await,
                 Err(_) => Err(Error::Unavailable),
             }

@@ -163,11 +163,12 @@ impl Books {
     /// no list of such pages, so it is logged again.
     fn upgrade_claims(&mut self) -> Result<(), StoreError> {
         self.store.delete(PARKED_SINCE, HAS_SLEPT);
+        self.await_first_listing();
         for (name, mut claim) in self.range::<Claim>(PARKED, &[], usize::MAX)? {
             let since = self.store.load::<u64>(PARKED_SINCE, &name)?;
             self.store.delete(PARKED, &name);
             self.store.delete(PARKED_SINCE, &name);
-            claim.archived &= since.is_some();
+            (claim.archived, claim.is_burnt) = (claim.archived && since.is_some(), false);
             self.store.save(PARKED, &claim.id().0, &claim);
             since.inspect(|since| self.store.save(PARKED_SINCE, &claim.id().0, since));
         }

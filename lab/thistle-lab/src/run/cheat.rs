@@ -6,14 +6,13 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use futures_util::future::join;
 use thistle_client::{Client, Error, Located};
 use thistle_crypto::{Hash, SecretKey, hash};
 use thistle_fleet::{Condition, Side};
 use thistle_history::Recorder;
-use thistle_money::{Amount, Coin, Input, Note, Origin, Paid, Spend, WalletKeys};
+use thistle_money::{Amount, Coin, Input, Lock, Note, Origin, Paid, Spend, WalletKeys};
 use thistle_overlay::Group;
-use thistle_protocol::{Time, position_of};
+use thistle_protocol::{ShortCertificate, Time, position_of};
 
 use super::{game::Game, witness::Errand};
 use crate::wallets::{Cue, Encoded, Label, Memo};
@@ -92,34 +91,30 @@ fn sign(
 /// Offers one half from one side, while its recipient tries to claim it.
 pub async fn offer(game: Arc<Game>, client: Client, side: Side, half: Half) {
     let client = client.with_patience(ATTEMPT);
-    let settle = settle_of(&game, &half).expect("the lab's own note opens");
     // Lookups need a quorum, which the cut-off side of a partition may not have when the time comes.
-    for address in [half.spend.address(), settle.address()] {
-        let client = client.clone();
-        client.clone().spawn(async move { client.locate(address).await });
-    }
+    client.look_up(half.spend.address());
     client.sleep_until(half.at).await;
-    game.cue(half.recipient, Cue::Import { wallet: half.recipient, note: Encoded(half.note) });
-    // The recipient's wallet runs on the main side, so on the far side a second copy of it claims.
-    let claim = async {
-        if side == Side::Far && game.healed().is_none() {
-            _ = client.write_with(&settle, true).await;
-        }
+    let lock =
+        Lock { key: half.spend.key, tx: half.spend.signed().expect("the lab has made it").tx };
+    let hand_over = || {
+        let note = Encoded(half.note.clone());
+        game.cue(half.recipient, Cue::Import { wallet: half.recipient, note });
     };
-    join(deliver(&game, &client.with_label(Recorder::CHEAT), side, &half.spend), claim).await;
-}
-
-fn settle_of(game: &Game, half: &Half) -> Result<Spend> {
-    let (network, keys) =
-        (game.fleet.network(), WalletKeys::from_seed(&game.cast[&half.recipient].seed.0));
-    let thistle_money::Received { coin, version, .. } =
-        keys.view().open(&half.note, network.genesis())?;
-    Ok(keys.sign(&keys.view().settle(network.id(), &coin, version)?.assembled, &coin)?)
+    // A recipient writes the settle too, so it gets the note both ahead of the spend and after it.
+    hand_over();
+    let vouches = deliver(&game, &client.with_label(Recorder::CHEAT), side, &half.spend).await;
+    _ = client.settle(lock, vouches, ATTEMPT).await;
+    hand_over();
 }
 
 /// Writes until the spend has reached an honest member, and no longer: from then on the nodes alone must
-/// bring the two halves together.
-async fn deliver(game: &Game, client: &Client, side: Side, spend: &Spend) {
+/// bring the two halves together. Gives the vouches, if it is saved.
+async fn deliver(
+    game: &Game,
+    client: &Client,
+    side: Side,
+    spend: &Spend,
+) -> Option<ShortCertificate> {
     let is_heard_in_partition = |believed: &Group| {
         let listener = if side == Side::Far { Condition::CutOff } else { Condition::Working };
         let group = game.fleet.roster().group(position_of(&spend.address()));
@@ -131,13 +126,15 @@ async fn deliver(game: &Game, client: &Client, side: Side, spend: &Spend) {
         // A client that is cut off sends only to the group that it knew before.
         let Ok(Located { group, .. }) = client.locate(spend.address()).await else { continue };
         let was_heard = is_heard_in_partition(&group);
-        match client.write(spend).await {
-            Err(Error::Unknown) if was_heard && is_heard_in_partition(&group) => return,
+        match client.write_with(spend, Vec::new(), true).await {
+            Err(Error::Unknown) if was_heard && is_heard_in_partition(&group) => return None,
             Err(Error::Unknown | Error::Unavailable) => {}
             Err(Error::Refused(refusal)) => {
-                return game.note(format!("half of a double spend was refused: {refusal}"));
+                game.note(format!("half of a double spend was refused: {refusal}"));
+                return None;
             }
-            Ok(_) | Err(Error::Burnt(_)) => return,
+            Ok(written) => return Some(written.short),
+            Err(Error::Burnt(_)) => return None,
         }
     }
 }

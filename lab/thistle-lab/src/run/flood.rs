@@ -213,7 +213,8 @@ impl Hose {
         match self.flood.kind {
             FloodKind::JunkSpends => Request::Write {
                 spend: Box::new(self.junk(&self.keys[turn % JUNK_KEYS])),
-                wait_for_parents: turn.is_multiple_of(2),
+                parents: Vec::new(),
+                has_settle: turn.is_multiple_of(2),
             },
             FloodKind::Notes => {
                 let (inbox, note) = (self.inboxes[turn % INBOXES], Box::new(Note(rand::random())));

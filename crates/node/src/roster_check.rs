@@ -1,0 +1,80 @@
+//! Whether this node's roster is known to be current.
+//!
+//! A certificate counts only if it names the group that the roster has now. Former members' keys could forge
+//! one for a node whose roster is old, and such a node would never notice, since it asks nobody. So it takes
+//! certificates only for a while after `f+1` members of its own group have shown the same whole roster.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use thistle_crypto::PublicKey;
+use thistle_overlay::{Group, GroupId};
+use thistle_protocol::pace::back_off;
+use thistle_protocol::{Message, Request, Time};
+
+use crate::shared::Shared;
+
+const HOLDS_FOR: Duration = Duration::from_secs(300);
+const RENEW_AFTER: Duration = Duration::from_secs(180);
+/// Rosters differ while a fact spreads, so a check may take several tries.
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+const _: () = assert!(RENEW_AFTER.as_secs() + 4 * LONGEST_PAUSE.as_secs() < HOLDS_FOR.as_secs());
+
+struct Round {
+    id: u64,
+    /// An answer counts from when it was asked for, since it may have lain in a paused node's socket.
+    began: Time,
+    agreeing: BTreeSet<PublicKey>,
+    tries: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct RosterCheck {
+    holds_until: Time,
+    ask_at: Time,
+    round: Option<Round>,
+}
+
+fn own_group(shared: &Shared) -> Option<Group> {
+    shared.handover.as_ref()?;
+    Some(shared.roster().group(shared.roster().get_resident(&shared.key)?.position))
+}
+
+impl RosterCheck {
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.holds_until
+    }
+
+    pub fn tick(&mut self, shared: &mut Shared) {
+        let now = shared.now;
+        let Some(group) = (self.ask_at <= now).then(|| own_group(shared)).flatten() else { return };
+        self.round.take_if(|round| now - round.began >= RENEW_AFTER);
+        let round = self.round.get_or_insert_with(|| Round {
+            id: shared.request_id(),
+            began: now,
+            agreeing: BTreeSet::new(),
+            tries: 0,
+        });
+        self.ask_at = now + back_off(FIRST_PAUSE, round.tries, LONGEST_PAUSE);
+        round.tries += 1;
+        for seat in group.members() {
+            if seat.key != shared.key && !round.agreeing.contains(&seat.key) {
+                let request = Message::request(round.id, GroupId::NONE, Request::RosterSum);
+                shared.outbox.send_now(seat.peer(), request);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, shared: &Shared, from: PublicKey, id: u64, sum: u128) {
+        let Some(round) = self.round.as_mut().filter(|round| round.id == id) else { return };
+        let Some(group) = own_group(shared).filter(|group| group.contains(&from)) else { return };
+        if sum == shared.membership.roster_sum() {
+            round.agreeing.insert(from);
+        }
+        if group.count(|key| round.agreeing.contains(key)) >= shared.network.quorum().witnesses() {
+            (self.holds_until, self.ask_at) = (round.began + HOLDS_FOR, round.began + RENEW_AFTER);
+            self.round = None;
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Asking the network about one note's payment.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use thistle_client::{Error, Reading, SHORT_LINGER};
+use thistle_money::{Collection, Lock, Parents, Received, TxId};
+use thistle_protocol::{Recent, Time};
+
+use super::state::{Claim, Finding};
+use crate::finality::{Finality, finality};
+use crate::settles::Unsettled;
+use crate::{Wallet, WalletError};
+
+/// A mark may take half of this to spread. A transaction that is undecided for longer is contested.
+const CONTESTED_AFTER: Duration = Duration::from_secs(30);
+/// How long the note of a payer who has burnt a key waits for a majority.
+const BURNT_PATIENCE: Duration = Duration::from_secs(2);
+/// For this long after junk, a note gets one question before it gets one for each of its 16 inputs.
+const WARY_FOR: Duration = Duration::from_secs(60);
+const REMEMBERED_TRANSACTIONS: usize = 3584;
+
+/// What one run's inquiries have in common.
+pub(super) struct Inquiries {
+    /// When each transaction was first asked after, so that its notes share one wait.
+    first_asked: RefCell<Recent<TxId, Time>>,
+    wary_until: Cell<Time>,
+}
+
+impl Default for Inquiries {
+    fn default() -> Self {
+        Self {
+            first_asked: Recent::new(REMEMBERED_TRANSACTIONS).into(),
+            wary_until: Cell::default(),
+        }
+    }
+}
+
+/// How a transaction's settles stand. Of those of its inputs, the first in this order decides.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Settles {
+    Unpaid,
+    Burnt,
+    ContestedAndBurnt,
+    Stalled,
+    Unanswered,
+    Contested,
+    Vouched,
+    Saved,
+}
+
+pub(super) struct Inquiry<'a> {
+    pub wallet: &'a Wallet,
+    pub claim: &'a Claim,
+    pub received: &'a Received,
+    /// If the key is of an earlier release's kind.
+    pub collection: Option<Collection>,
+    pub may_write: bool,
+}
+
+impl Inquiry<'_> {
+    pub async fn find(&self) -> Result<Finding, WalletError> {
+        let Some(parents) = &self.received.parents else { return Ok(Finding::Credited) };
+        let finding = match &self.collection {
+            None => self.judge(self.settles(parents).await),
+            Some(collection) => Box::pin(self.collect(parents, collection)).await?,
+        };
+        Ok(finding.at(self.wallet.read(|books| books.age_of(self.claim, self.wallet.unix_ms()))?))
+    }
+
+    fn judge(&self, settles: Settles) -> Finding {
+        // A payer can aim a key at a stalled cell. Such money may never be spendable, so it is not credited.
+        let is_frozen = self.wallet.is_stalled(&self.received.coin.input.key.address());
+        match settles {
+            Settles::Unpaid | Settles::Burnt => Finding::Dead,
+            Settles::ContestedAndBurnt => Finding::Contested { is_burnt: true },
+            Settles::Stalled | Settles::Unanswered if self.claim.is_burnt => {
+                Finding::Contested { is_burnt: true }
+            }
+            Settles::Stalled => Finding::Stalled { is_paid: false, may_be_final: true },
+            Settles::Unanswered => Finding::Unknown,
+            Settles::Contested => Finding::Contested { is_burnt: false },
+            Settles::Vouched | Settles::Saved if is_frozen => {
+                Finding::Stalled { is_paid: true, may_be_final: true }
+            }
+            Settles::Vouched => Finding::Paid,
+            Settles::Saved => Finding::Credited,
+        }
+    }
+
+    async fn settles(&self, parents: &Parents) -> Settles {
+        let (wallet, inquiries) = (self.wallet, &self.wallet.0.claims.inquiries);
+        let mut locks =
+            Vec::from_iter(Lock::all(parents).filter(|it| wallet.certificate(*it).is_none()));
+        let first_asked = *inquiries.first_asked.borrow_mut().entry(parents.0, || wallet.now());
+        let linger = match self.claim.answers {
+            0 => CONTESTED_AFTER.saturating_sub(wallet.since(first_asked)).max(SHORT_LINGER),
+            _ => SHORT_LINGER,
+        };
+        let mut found = Settles::Saved;
+        if let Some(lock) = locks.pop_if(|_| wallet.now() < inquiries.wary_until.get()) {
+            found = self.settle(lock, linger).await;
+        }
+        if found > Settles::Burnt {
+            let rest = join_all(locks.into_iter().map(|lock| self.settle(lock, linger))).await;
+            found = rest.into_iter().fold(found, Settles::min);
+        }
+        if found <= Settles::Burnt {
+            inquiries.wary_until.set(wallet.now() + WARY_FOR);
+        }
+        if found != Settles::Contested {
+            inquiries.first_asked.borrow_mut().remove(&parents.0);
+        }
+        found
+    }
+
+    async fn settle(&self, lock: Lock, linger: Duration) -> Settles {
+        let mut client = self.wallet.client();
+        if self.claim.is_burnt {
+            client = client.with_patience(BURNT_PATIENCE);
+        }
+        let ask = async {
+            match self.may_write {
+                true => client.settle(lock, None, linger).await,
+                false => client.peek_at_settle(lock, linger).await,
+            }
+        };
+        match self.wallet.unless_stalled(|| lock.address(), self.wallet.certify(lock, ask)).await {
+            Some(Ok(_)) => Settles::Saved,
+            Some(Err(Unsettled::Vouched)) => Settles::Vouched,
+            Some(Err(Unsettled::Unpaid)) => Settles::Unpaid,
+            Some(Err(Unsettled::Burnt)) => Settles::Burnt,
+            Some(Err(Unsettled::Contested { is_burnt: true })) => Settles::ContestedAndBurnt,
+            Some(Err(Unsettled::Contested { is_burnt: false })) => Settles::Contested,
+            Some(Err(Unsettled::Unanswered)) if !self.wallet.is_stalled(&lock.address()) => {
+                Settles::Unanswered
+            }
+            _ => Settles::Stalled,
+        }
+    }
+
+    /// An earlier release may have collected the payment with no settle, so that is asked first.
+    async fn collect(
+        &self,
+        parents: &Parents,
+        collection: &Collection,
+    ) -> Result<Finding, WalletError> {
+        let (wallet, client, key) =
+            (self.wallet, self.wallet.client(), self.received.coin.input.key);
+        let is_hidden = match wallet.unless_stalled(|| key.address(), finality(&client, key)).await
+        {
+            Some(Finality::Final(id)) if id == collection.assembled.id() => {
+                return Ok(Finding::Credited);
+            }
+            Some(Finality::Final(_) | Finality::Forfeited) => return Ok(Finding::Dead),
+            Some(Finality::Unknown) if !wallet.is_stalled(&key.address()) => {
+                // Lone marks of such a release can keep it so, and the payer's burn keeps them from spreading.
+                return match self.settles(parents).await {
+                    Settles::Burnt | Settles::ContestedAndBurnt if self.is_undecided().await => {
+                        Ok(Finding::Contested { is_burnt: true })
+                    }
+                    Settles::Saved if self.may_collect() => self.write(collection).await,
+                    _ => Ok(Finding::Unknown),
+                };
+            }
+            found => found != Some(Finality::NotYet),
+        };
+        let is_inherited = !wallet.0.keys.is_new_seed
+            && wallet.read(|books| books.may_be_inherited(self.claim))?;
+        Ok(match self.settles(parents).await {
+            Settles::Unpaid if is_inherited => Finding::Contested { is_burnt: false },
+            Settles::Burnt | Settles::ContestedAndBurnt if is_hidden => {
+                Finding::Stalled { is_paid: false, may_be_final: true }
+            }
+            Settles::Burnt if is_inherited => Finding::Contested { is_burnt: true },
+            Settles::Vouched | Settles::Saved
+                if !is_hidden && wallet.is_stalled(&collection.coin.input.key.address()) =>
+            {
+                Finding::Stalled { is_paid: true, may_be_final: false }
+            }
+            Settles::Saved if !is_hidden && self.may_collect() => self.write(collection).await?,
+            Settles::Saved if !is_hidden => Finding::Paid,
+            settles => self.judge(settles),
+        })
+    }
+
+    fn may_collect(&self) -> bool {
+        self.may_write && !self.wallet.is_watch_only()
+    }
+
+    /// Whether a majority answers for the paid key, although it decides nothing.
+    async fn is_undecided(&self) -> bool {
+        let client = self.wallet.client().with_patience(BURNT_PATIENCE);
+        matches!(client.read(self.received.coin.input.key).await, Ok(Reading::Undecided(_)))
+    }
+
+    async fn write(&self, collection: &Collection) -> Result<Finding, WalletError> {
+        let (wallet, client) = (self.wallet, self.wallet.client());
+        let spend = wallet.0.keys.spending()?.sign(&collection.assembled, &self.received.coin);
+        let Ok(spend) = spend else { return Ok(Finding::Dead) };
+        Ok(match wallet.write_spend(&client, &spend).await {
+            Ok(vouches) => {
+                // Only this wallet could burn it, and the coin's spend writes the settle if this fails.
+                let lock = Lock { key: spend.key, tx: collection.assembled.id() };
+                let _ = wallet.settle(&client, lock, Some(vouches)).await;
+                Finding::Credited
+            }
+            Err(Error::Burnt(_)) => Finding::Dead,
+            Err(_) => Finding::Unknown,
+        })
+    }
+}
