@@ -73,7 +73,8 @@ impl Journal {
 
     fn begin_write(&self, now: Duration, spend: &Spend, label: u64) {
         let (now, tx) = (Time(now.as_micros() as u64), spend.signed().expect("the sums agree").tx);
-        let operation = Operation::Write { spend, tx, result: &Err(Error::Unavailable) };
+        let operation =
+            Operation::Write { has_settle: false, spend, tx, result: &Err(Error::Unavailable) };
         self.record(&Report {
             label,
             key: spend.key,

@@ -87,7 +87,7 @@ pub fn false_copies(trial: &mut Trial) -> Checked {
 pub fn unsynced_vouch(trial: &mut Trial) -> Checked {
     let [marker, _, _, _liar] = trial.cast();
     let parent = trial.scripted_purse().pay(1).0;
-    trial.request(marker, Request::Check { address: parent.address(), wait: true });
+    trial.request(marker, Request::Check(parent.address()));
     trial.run_for(SCENE / 50)?;
     trial.world.crash_before_commit(marker);
     trial.offer(marker, &parent);

@@ -44,11 +44,12 @@ impl Owner {
             .collect()
     }
 
-    pub fn settle(&self, network: NetworkId, coin: &Coin) -> Result<Spend> {
-        Ok(self.0.sign(
-            &self.view().settle(network, coin, thistle_money::NoteVersion::Two)?.assembled,
-            coin,
-        )?)
+    /// A spend of `coin` to this owner.
+    pub fn spend(&self, network: NetworkId, coin: &Coin) -> Result<Spend> {
+        let payees = [Payee::Own(coin.input.amount)];
+        let payment =
+            self.view().pay(network, std::slice::from_ref(coin), &payees, &Hash::default())?;
+        Ok(self.0.sign(&payment.assembled, coin)?)
     }
 
     /// Pays `coins` to one large coin, which comes first, and `crumbs` small ones.
@@ -62,7 +63,7 @@ impl Owner {
             .iter()
             .map(|coin| self.0.sign(&payment.assembled, coin))
             .collect::<Result<_, _>>()?;
-        try_join_all(spends.iter().map(|spend| client.write(spend))).await?;
+        try_join_all(spends.iter().map(|spend| client.write_and_settle(spend))).await?;
         Ok(payment
             .paid
             .into_iter()
@@ -92,7 +93,7 @@ impl Owner {
         Ok((tip, samples))
     }
 
-    /// Goes on as wallets do, with a payment of two inputs and two outputs and then a settle, until the
+    /// Goes on as wallets do, with a payment of two inputs and two outputs and then one of each, until the
     /// spends are used up.
     pub async fn mix(
         self,

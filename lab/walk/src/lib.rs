@@ -180,7 +180,7 @@ fn cold_checks(fleet: &Fleet, owner: &Owner, samples: &[Sample]) -> Result<Vec<C
         for (sample, (times, requests)) in samples.iter().zip(&mut results) {
             let (mut driver, mut host) = fleet.connect(Side::Main)?;
             let (client, spend) =
-                (host.client(), owner.settle(fleet.network().id(), &sample.coins[round])?);
+                (host.client(), owner.spend(fleet.network().id(), &sample.coins[round])?);
             let start = Instant::now();
             driver.block_on(&mut host, async move { client.write(&spend).await })??;
             times.push(start.elapsed());

@@ -83,7 +83,10 @@ impl Oracle {
             // The mark that is in question must not count as its holder's word for itself.
             Mark::Saved if is_first => self.saved_at(address) == Some(tx),
             Mark::Saved => self.is_saved_for(sight, id, address, tx)?,
-            Mark::Passed(_) if is_stripped => false,
+            Mark::Passed(_) | Mark::AfterSettles(_) if is_stripped => false,
+            Mark::AfterSettles(parent) => {
+                self.saved_payers(sight, id, address, tx)?.contains(&Some(parent))
+            }
             Mark::Passed(parent) => self.saved_payers(sight, id, address, tx)?.contains(&parent),
         };
         require!(
