@@ -54,10 +54,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let payout = view.pay(network, &coins[..2], &vec![payee(1); 1024], &entropy)?;
     let Paid::Wallet { note, .. } = &payment.paid[0] else { return Err("no note".into()) };
     let received = view.open(note, &genesis)?;
-    let settle = view.settle(network, &received.coin, received.version)?.assembled;
+    let (coins, change) = ([received.coin.clone()], [Payee::Own(received.coin.input.amount)]);
+    let next = view.pay(network, &coins, &change, &Default::default())?.assembled;
 
     for (name, spend) in [
-        ("settle", keys.sign(&settle, &received.coin)?),
+        ("a received coin's spend", keys.sign(&next, &received.coin)?),
         ("genesis coin, 2 in 2 out", keys.sign(&payment.assembled, &coins[0])?),
         ("1,024 outputs", keys.sign(&payout.assembled, &coins[0])?),
     ] {
@@ -75,8 +76,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     time("tweak a public key", 1, || received.coin.input.key.0.tweaked(&entropy));
     time("build a payment with change", 1, || view.pay(network, &coins[..2], &payees, &entropy));
-    time("derive a coin's key and sign", 1, || keys.sign(&settle, &received.coin));
+    time("derive a coin's key and sign", 1, || keys.sign(&next, &received.coin));
     time("open a note", 1, || view.open(note, &genesis));
-    time("build a settle", 1, || view.settle(network, &received.coin, received.version));
     Ok(())
 }

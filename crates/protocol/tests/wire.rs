@@ -2,7 +2,7 @@
 
 use thistle_crypto::{Hash, SecretKey, Signature};
 use thistle_money::{
-    Amount, Effect, GenesisTree, NOTE_BYTES, Note, OneTimeKey, Output, Signed, Spend, SpendError,
+    Amount, Effect, GenesisTree, Hint, Lock, NOTE_BYTES, Note, OneTimeKey, Output, Signed, Spend, SpendError,
     Transaction, TxId,
 };
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Stage};
@@ -72,6 +72,36 @@ impl Samples {
         }
     }
 
+    fn short(&self) -> ShortCertificate {
+        let Acknowledgement { statement, stage, path, signature, .. } = self.acknowledgement.clone();
+        let signatures = vec![ShortAcknowledgement { member: 2, stage, path, signature }];
+        ShortCertificate { group: statement.group, signatures }
+    }
+
+    fn settles(&self) -> (Vec<Request>, Vec<Reply>) {
+        let lock = Lock { key: self.spend.key, tx: self.record.tx };
+        let hint = Box::new(Hint { ephemeral: self.slot.owner, sealed: [5; 48] });
+        let statements = [(self.acknowledgement.statement, true)];
+        let mut vouch = Acknowledgement::sign_with_vouches(self.network.id(), &secret(1), Stage::FOUNDER, &statements);
+        let burnt = Stance::Burnt(Box::new(self.record.burn_proof().unwrap()));
+        let held = Held::AfterSettles(self.spend.compact(), ShortId::of(lock.tx));
+        let requests = vec![
+            Request::Settle { lock, vouches: Some(self.short()) },
+            Request::AwaitSettle(lock.address()),
+            Request::Hint { inbox: lock.address(), hint: hint.clone(), nonce: 6 },
+            Request::RosterSum,
+        ];
+        let replies = vec![
+            Reply::Settle { settle: Stance::Denies, parent: Stance::Speaks(vouch.remove(0).into()) },
+            Reply::Settle { settle: Stance::Abstains, parent: burnt },
+            Reply::Hint(hint),
+            Reply::RosterSum(9),
+            Reply::Record(Some(Box::new(Record::of_settle(lock)))),
+            Reply::Record(Some(Box::new(Record { held, ..self.record.clone() }))),
+        ];
+        (requests, replies)
+    }
+
     fn requests(&self) -> Vec<Request> {
         let Self { spend, slot, acknowledgement, .. } = self;
         let (address, owner, nonce) = (spend.address(), slot.owner, 6);
@@ -80,11 +110,11 @@ impl Samples {
         let pass = Pass::new(self.network.id(), &secret(12), &secret(13).public());
         vec![
             Request::Locate(address),
-            Request::Write { spend: spend.clone(), wait_for_parents: true },
+            Request::Write { spend: spend.clone(), parents: vec![None, Some(self.short())], has_settle: true },
             Request::ReadSpend(address, ShortId::of(acknowledgement.statement.tx)),
             Request::Burn(Box::new(self.record.burn_proof().unwrap())),
             Request::Read(address),
-            Request::Check { address, wait: true },
+            Request::Check(address),
             Request::Prepare { owner, promise: slot.promised.unwrap(), nonce },
             Request::Accept { owner, proposal: Box::new(slot.accepted.clone().unwrap()), nonce },
             Request::Peek(owner),
@@ -100,7 +130,7 @@ impl Samples {
                 is_brief: true,
             },
             Request::Accuse(Box::new([acknowledgement.clone(), acknowledgement.clone()])),
-            Request::Show { key: spend.key, signed: self.record.signed() },
+            Request::Show { key: spend.key, signed: self.record.signed().unwrap() },
         ]
     }
 
@@ -110,6 +140,7 @@ impl Samples {
             |held| Reply::Record(Some(Box::new(Record { tx: record.tx, held, rival: None })));
         let scanned = Scanned {
             key: spend.key,
+            settles: Some(record.tx),
             mark: Mark::Passed(Some(ShortId::of(record.tx))),
             is_burnt: false,
             spend: Some(spend.compact()),
@@ -311,6 +342,9 @@ impl Samples {
         messages.push(Message::Reply { id: 1, group, body: Reply::Seats(Vec::new()) });
         let doubted = Reply::Doubted(Box::new(self.record.clone()));
         messages.push(Message::Reply { id: 1, group, body: doubted });
+        let (requests, replies) = self.settles();
+        messages.extend(requests.into_iter().map(|body| Message::request(1, group, body)));
+        messages.extend(replies.into_iter().map(|body| Message::Reply { id: 1, group, body }));
         messages.extend(self.hearsay().into_iter().map(Message::Replication));
         messages.push(Message::request(1, group, Request::SeatAt(Position(2))));
         messages.push(Message::Reply { id: 1, group, body: Reply::SeatAt(None) });

@@ -1,21 +1,23 @@
 //! Each rule over all of its small cases, with groups of seven.
 
-use thistle_crypto::{Hash, PublicKey};
-use thistle_money::{Address, Compact, Spend, TxId};
-use thistle_overlay::{Group, GroupId, Quorum};
+use thistle_crypto::{Claim, Hash, PublicKey};
+use thistle_money::{Address, Compact, Lock, Spend, TxId};
+use thistle_overlay::{Group, GroupId, Quorum, Seat};
 use thistle_protocol::replication::{Detail, SpendVersion};
-use thistle_protocol::{Held, Mark, Record, ShortId};
-use thistle_rules::{Finding, Grant, Merged, Passed, Pledge, Vouched, Word, Words, backs, merge};
+use thistle_protocol::{Acknowledgement, Certificate, Held, Mark, Record, ShortCertificate, ShortId, Statement};
+use thistle_rules::{Finding, Grant, Merged, Passed, Pledge, Shown, Vouched, Vouches, Word, Words, backs, merge};
 use thistle_world::{Plan, Purse, World};
 
 const WORDS: [Option<Word>; 5] =
     [None, Some(Word::Absent), Some(Word::Unmarked), Some(Word::Other), Some(Word::Vouches)];
-const MARKS: [Mark; 5] = [
+const MARKS: [Mark; 7] = [
     Mark::None,
     Mark::Saved,
     Mark::Passed(None),
     Mark::Passed(Some(ShortId([1; 16]))),
     Mark::Passed(Some(ShortId([2; 16]))),
+    Mark::AfterSettles(ShortId([1; 16])),
+    Mark::AfterSettles(ShortId([3; 16])),
 ];
 
 struct Scene {
@@ -29,6 +31,14 @@ struct Scene {
 
 fn tx(spend: &Spend) -> TxId {
     spend.signed().unwrap().tx
+}
+
+fn lock(spend: &Spend) -> Lock {
+    Lock { key: spend.key, tx: tx(spend) }
+}
+
+fn is_good((key, digest, signature): &Claim) -> bool {
+    key.verify(digest, signature)
 }
 
 fn record(spend: &Spend, mark: Mark) -> Record {
@@ -73,6 +83,31 @@ impl Scene {
             Some(Finding::Saved(vouched)) => vouched,
             other => panic!("five vouches show {other:?}"),
         }
+    }
+
+    /// The short certificate that the first `count` members of the old group would give.
+    fn signed(&self, address: Address, tx: TxId, count: usize, is_vouch: bool) -> ShortCertificate {
+        let (group, network) = (&self.groups[0], self.world.network().id());
+        let statement = Statement { address, tx, group: group.id() };
+        let sign = |seat: &Seat| {
+            let secret = self.world.secret(self.world.id_of(&seat.key).unwrap());
+            Acknowledgement::sign_with_vouches(network, &secret, seat.stage, &[(statement, is_vouch)])
+        };
+        let acknowledgements = group.members()[..count].iter().flat_map(sign).collect();
+        ShortCertificate::new(&Certificate { statement, acknowledgements }, self.quorum, group)
+    }
+
+    fn certified(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouched> {
+        Shown::settle((self.world.network().id(), self.quorum), group, lock, short)?.verified(is_good)
+    }
+
+    fn vouches(&self, group: &Group, lock: Lock, short: &ShortCertificate) -> Option<Vouches> {
+        Shown::vouches((self.world.network().id(), self.quorum), group, lock, short)?.verified(is_good)
+    }
+
+    fn settled(&self, spend: &Spend) -> Vouched {
+        let lock = lock(spend);
+        self.certified(&self.groups[0], lock, &self.signed(lock.address(), lock.tx, 5, false)).unwrap()
     }
 
     fn passed(&self, spend: &Spend, vouched: &[Vouched]) -> Option<Passed> {
@@ -147,17 +182,18 @@ fn beside_a_rival_only_a_draw_that_is_known_to_be_saved_is_vouched_for() {
 }
 
 #[test]
-fn a_spend_passes_only_with_every_parent_in_its_own_transaction_and_its_mark_names_that() {
+fn a_spend_passes_only_with_every_settle_in_its_own_transaction_and_its_mark_names_that() {
     let scene = Scene::new();
     let (parents, coin) = Purse::merge(&[0, 1].map(|index| scene.world.purse(index)), 100);
-    let [first, second] = [0, 1].map(|index| scene.vouched(&parents[index]));
-    let (child, unrelated) = (coin.pay(101).0, scene.vouched(&scene.world.purse(1).pay(7).0));
-    for vouched in [&[][..], &[first], &[second, second], &[first, unrelated]] {
+    let [first, second] = [0, 1].map(|index| scene.settled(&parents[index]));
+    let unsettled = scene.vouched(&parents[1]);
+    let (child, unrelated) = (coin.pay(101).0, scene.settled(&scene.world.purse(1).pay(7).0));
+    for vouched in [&[][..], &[first], &[second, second], &[first, unrelated], &[first, unsettled]] {
         assert_eq!(scene.passed(&child, vouched), None);
     }
     let grant = Grant::first_hand(None, scene.passed(&child, &[second, first]).unwrap());
     let mark = merge(None, record(&child, Mark::None), grant).record.held.mark();
-    assert_eq!(mark, Mark::Passed(Some(ShortId::of(tx(&parents[0])))));
+    assert_eq!(mark, Mark::AfterSettles(ShortId::of(tx(&parents[0]))));
 }
 
 #[test]
@@ -192,7 +228,7 @@ fn a_word_backs_no_other_parent_no_higher_mark_and_no_stripped_copy() {
     let scene = Scene::new();
     for marks in sequences(&MARKS, 2) {
         let [word, claim] = [0, 1].map(|index| scene.version(marks[index]));
-        let is_implied = marks[0] == marks[1] || marks == [Mark::Saved, Mark::Passed(None)];
+        let is_implied = marks[0] == marks[1] || marks == [Mark::Saved, Mark::Passed(None)] || marks == [MARKS[5], MARKS[3]];
         assert_eq!(backs(&word, &claim), is_implied && word.is_marked(), "{marks:?}");
         assert!(!backs(&word, &SpendVersion { detail: Detail::Signature, ..claim }));
         assert!(!backs(&word, &SpendVersion { tx: TxId(Hash([1; 32])), ..claim }));
@@ -241,7 +277,7 @@ fn a_stripped_copy_never_replaces_a_whole_one() {
         let stripped = Record { held, ..whole.clone() };
         for (own, offered) in [(&whole, &stripped), (&stripped, &whole)] {
             let merged = merge(Some(own.clone()), offered.clone(), scene.grant(offered));
-            assert_eq!(merged.record.held.compact(), scene.spend.compact());
+            assert_eq!(merged.record.held.compact(), Some(scene.spend.compact()));
         }
     }
 }
@@ -257,4 +293,61 @@ fn a_member_counts_once_although_its_earlier_group_has_been_forgotten() {
     assert_eq!(words.finding(quorum, &groups[1]), None);
     words.hear(&groups[1..], keys[5], groups[1].id(), Word::Vouches);
     assert!(matches!(words.finding(quorum, &groups[1]), Some(Finding::Saved(_))));
+}
+
+#[test]
+fn only_five_members_of_the_present_group_certify_a_settle_or_vouch_for_it() {
+    let scene = Scene::new();
+    let ([present, later], lock) = (&scene.groups, lock(&scene.spend));
+    let other = Lock { tx: TxId(Hash([1; 32])), ..lock };
+    let counts = |group, lock, short: &ShortCertificate| {
+        [scene.certified(group, lock, short).is_some(), scene.vouches(group, lock, short).is_some()]
+    };
+    let plain = scene.signed(lock.key.address(), lock.tx, 5, false);
+    assert_eq!(counts(present, lock, &plain), [false; 2], "a plain acknowledgement is no vouch");
+    for (address, is_vouch) in [(lock.address(), false), (lock.key.address(), true)] {
+        let good = scene.signed(address, lock.tx, 5, is_vouch);
+        assert_eq!(counts(present, lock, &good), [!is_vouch, is_vouch]);
+        let renamed = ShortCertificate { group: later.id(), ..good.clone() };
+        assert_eq!([counts(later, lock, &good), counts(later, lock, &renamed)], [[false; 2]; 2]);
+        assert_eq!(counts(present, other, &good), [false; 2]);
+        let spoilers: [fn(&mut ShortCertificate); 4] = [
+            |short| short.signatures.truncate(4),
+            |short| short.signatures[4] = short.signatures[3].clone(),
+            |short| short.signatures[4].member = 7,
+            |short| short.signatures[4].signature.0[40] ^= 1,
+        ];
+        for spoil in spoilers {
+            let mut spoilt = good.clone();
+            spoil(&mut spoilt);
+            assert_eq!(counts(present, lock, &spoilt), [false; 2]);
+        }
+    }
+}
+
+#[test]
+fn a_member_that_knows_a_rival_of_the_parent_neither_vouches_nor_marks_the_settle() {
+    let scene = Scene::new();
+    let (group, lock) = (&scene.groups[0], lock(&scene.spend));
+    let vouches = scene.vouches(group, lock, &scene.signed(lock.key.address(), lock.tx, 5, true));
+    assert!(Grant::settle(None, vouches.unwrap()).is_some());
+    for own in MARKS.map(|mark| scene.version(mark)) {
+        let parents =
+            [own, SpendVersion { is_burnt: true, ..own }, SpendVersion { tx: TxId(Hash([1; 32])), ..own }];
+        let marks = parents.map(|it| Grant::settle(Some(it), vouches.unwrap()).is_some());
+        let vouches = parents.map(|it| Pledge::vouch(&scene.keys[0], group, lock, it).is_some());
+        assert_eq!([marks, vouches], [[true, false, false], [own.is_marked(), false, false]]);
+    }
+}
+
+#[test]
+fn another_lock_at_the_same_address_neither_burns_a_settle_nor_keeps_it_out() {
+    let scene = Scene::new();
+    let settle = Record::of_settle(lock(&scene.spend));
+    let marked = Record { held: settle.held.clone().with_mark(Mark::Passed(None)), ..settle.clone() };
+    let other = Record { tx: TxId(Hash([1; 32])), ..marked.clone() };
+    let expected = Merged { record: marked.clone(), aside: None };
+    assert_eq!(merge(Some(marked.clone()), other.clone(), None), expected);
+    let squatter = merge(None, other, None).record;
+    assert_eq!(merge(Some(squatter), settle, scene.grant(&marked)), expected);
 }

@@ -218,7 +218,7 @@ fn two_liars_can_neither_hide_nor_add_a_spend_nor_hold_the_audit_up() {
                 1 => (*records, *resume_after) = (Vec::new(), None),
                 2 => *records = vec![scanned(&fake, false); 7],
                 3 => records.iter_mut().for_each(|record| {
-                    (record.is_burnt, record.spend) = (true, Some(fake.held.compact()))
+                    (record.is_burnt, record.spend) = (true, fake.held.compact())
                 }),
                 4 => *resume_after = Some(after.unwrap_or(Address(Default::default()))),
                 _ => *resume_after = Some(Address(thistle_crypto::Hash([255; 32]))),

@@ -14,7 +14,7 @@ use thistle_client::Host;
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::*;
 use thistle_overlay::{GroupId, Position, Quorum, Roster, Seat};
-use thistle_protocol::{
+use thistle_protocol::{SpendState, 
     Held, Machine, Message, Network, Peer, Record, Reply, Request, Rules, Scanned, Time,
 };
 use thistle_store::MemoryStore;
@@ -195,6 +195,10 @@ impl Script {
                     Reply::Record(self.records.borrow().get(&address).cloned().map(Box::new)),
                 )
             }
+            Request::Check(address) => {
+                let state = self.records.borrow().get(&address).map(Record::state);
+                (self.roster.group(position).id(), Reply::State(state.unwrap_or(SpendState::Absent)))
+            }
             Request::Scan { prefix, after, is_brief } => {
                 let held = self.records.borrow();
                 let listed = held.iter().filter(|(address, record)| {
@@ -209,7 +213,7 @@ impl Script {
                     .map(|(_, record)| scanned(record, is_brief))
                     .collect();
                 self.spends_sent += records.iter().filter(|record| record.spend.is_some()).count();
-                let resume_after = records.get(PAGE_RECORDS - 1).map(|last| last.key.address());
+                let resume_after = records.get(PAGE_RECORDS - 1).map(|last| last.address());
                 let sealed_in = Some(self.roster.zone(prefix.first()).digest());
                 (GroupId::NONE, Reply::Scanned { records, resume_after, sealed_in })
             }
@@ -224,9 +228,10 @@ pub fn saved(spend: &Spend) -> Record {
 }
 
 pub fn scanned(record: &Record, is_brief: bool) -> Scanned {
-    let spend = (record.is_marked() && !is_brief).then(|| record.held.compact());
+    let spend = (record.is_marked() && !is_brief).then(|| record.held.compact()).flatten();
     Scanned {
         key: record.held.key(),
+        settles: record.held.is_settle().then_some(record.tx),
         mark: record.held.mark(),
         is_burnt: record.rival.is_some(),
         spend,

@@ -160,7 +160,7 @@ fn an_ancestor_whose_saved_mark_is_slow_to_show_raises_no_alarm() {
         Reply::Record(Some(record)) if record.held.key() == slow && doubts > 0 => {
             doubts -= 1;
             Some(Reply::Record(Some(Box::new(Record {
-                held: Held::Bare(record.held.compact()),
+                held: Held::Bare(record.held.compact().unwrap()),
                 ..*record
             }))))
         }

@@ -179,7 +179,7 @@ impl Member {
 
     fn slot(&mut self, owner: PublicKey, request: &Request) -> Reply {
         let slot = self.slots.entry(owner).or_insert_with(|| Slot::empty(owner));
-        let spent = self.records.get(&Address::of(&owner)).map(Record::signed);
+        let spent = self.records.get(&Address::of(&owner)).and_then(Record::signed);
         match request {
             Request::Prepare { promise, .. } if Some(promise.ballot) > slot.highest() => {
                 slot.promised = Some(*promise)

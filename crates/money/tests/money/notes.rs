@@ -18,7 +18,7 @@ fn only_the_recipient_can_open_a_note_and_only_whole() {
     assert_eq!(world.alice.view().open(note, &world.genesis), Err(NoteError::NotOurs));
     for position in 0..NOTE_BYTES {
         let mut damaged = note.clone();
-        damaged.0[position] ^= 1;
+        damaged.0[position] ^= 4;
         let expected = if position == 0 { NoteError::Version } else { NoteError::NotOurs };
         assert_eq!(world.bob.view().open(&damaged, &world.genesis), Err(expected));
     }
@@ -63,8 +63,8 @@ fn a_resealed_note_is_new_and_brings_the_same_coin_however_full_it_is() {
         assert_eq!(BTreeSet::from([first.id(), second.id(), third.id()]).len(), 3);
         let told = |note| {
             let received = bob.open(note, &world.genesis).unwrap();
-            let settle = bob.settle(world.network, &received.coin, received.version).unwrap();
-            (received.coin.input, received.memo, settle.assembled.id())
+            let collection = bob.collection(world.network, &received.coin, received.version).unwrap();
+            (received.coin.input, received.memo, received.parents, collection.map(|it| it.assembled.id()))
         };
         assert_eq!(told(&second), told(&first));
     }
@@ -115,7 +115,7 @@ fn no_set_of_notes_gives_one_key_two_settles() {
         .map(|number| handmade(&world, 0, &delivery, vec![paid, rest(number, 30)], 0).unwrap());
     assert_ne!(variants[0].parents, variants[1].parents);
     let [first, second] = variants.map(|received| {
-        world.bob.view().settle(world.network, &received.coin, received.version).unwrap()
+        world.bob.view().collection(world.network, &received.coin, NoteVersion::Two).unwrap().unwrap()
     });
     assert_eq!(first.assembled.id(), second.assembled.id());
 
@@ -144,12 +144,12 @@ fn a_watch_only_copy_finds_every_coin() {
     assert_eq!(alice.own_coins(&payment.assembled), [change(&payment.paid[1]).clone()]);
     assert_eq!(bob.own_coins(&payment.assembled), []);
     let settle = bob
-        .settle(
+        .collection(
             world.network,
             &bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin,
             NoteVersion::Two,
         )
-        .unwrap();
+        .unwrap().unwrap();
     assert_eq!(world.bob.secret(&settle.coin).public(), settle.coin.input.key.0);
 }
 
@@ -167,7 +167,7 @@ fn each_numbered_address_has_its_own_keys_and_inbox_and_can_be_spent_from() {
         let payment =
             world.alice.view().pay(world.network, &world.coins, &payees, &entropy(2)).unwrap();
         let coin = receiver.open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().settle(world.network, &coin, NoteVersion::Two).unwrap();
+        let settle = world.bob.view().collection(world.network, &coin, NoteVersion::Two).unwrap().unwrap();
         world.bob.sign(&settle.assembled, &coin).unwrap().verify(&world.genesis).unwrap();
     }
     assert_eq!(seen.len(), 12);
@@ -232,7 +232,7 @@ fn shortcuts_bring_every_link_of_a_long_chain_within_a_few_dozen_reads_of_its_ti
         let payer = if seed == 0 { &world.alice } else { &world.bob };
         chain.push(payer.sign(&payment.assembled, &coin).unwrap());
         let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-        let settle = world.bob.view().settle(world.network, &received, NoteVersion::Two).unwrap();
+        let settle = world.bob.view().collection(world.network, &received, NoteVersion::Two).unwrap().unwrap();
         chain.push(world.bob.sign(&settle.assembled, &received).unwrap());
         coin = settle.coin;
     }
@@ -248,4 +248,20 @@ fn shortcuts_bring_every_link_of_a_long_chain_within_a_few_dozen_reads_of_its_ti
     }
     assert!(rounds.iter().max() <= Some(&36), "{:?}", rounds.iter().max());
     assert!(chain.iter().map(|spend| spend.shortcuts.len()).sum::<usize>() <= chain.len() / 4);
+}
+
+#[test]
+fn a_salted_note_says_the_same_under_another_id_and_a_hint_opens_only_for_its_recipient() {
+    let world = World::new(&[100]);
+    let (bob, payment) = (world.bob.view(), world.pay_bob_steered(70, 2, &Steering::default()));
+    let Paid::Wallet { note, sealer, .. } = &payment.paid[0] else { panic!("no note") };
+    let salts = [&world.alice, &world.bob].map(|keys| keys.note_salt(payment.assembled.id()));
+    let [salted, other] = salts.map(|salt| sealer.salt(note, salt));
+    assert_eq!(bob.open(&salted, &world.genesis).unwrap(), bob.open(note, &world.genesis).unwrap());
+    assert!(salted.id() != note.id() && salted.id() != other.id());
+    assert_eq!(salted.trimmed().len(), SHORT_NOTE_BYTES);
+
+    let address = payment.assembled.locks().next().unwrap().address();
+    let opened = [0, 1].map(|number| bob.receiver(number).open_hint(&sealer.hint(address)));
+    assert_eq!(opened, [Some(address), None]);
 }

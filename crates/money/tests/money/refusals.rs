@@ -22,7 +22,7 @@ fn scene() -> Scene {
     let settle = world
         .bob
         .sign(
-            &world.bob.view().settle(world.network, &coin, NoteVersion::Two).unwrap().assembled,
+            &world.bob.view().collection(world.network, &coin, NoteVersion::Two).unwrap().unwrap().assembled,
             &coin,
         )
         .unwrap();

@@ -27,9 +27,8 @@ fn steering_keeps_payments_settles_and_change_out_of_a_quarter_of_the_space() {
     for paid in &payment.paid[..100] {
         let Received { coin, version, .. } =
             watcher.receiver(7).open(note(paid), &world.genesis).unwrap();
-        let settled = watcher.settle(world.network, &coin, version).unwrap().coin;
-        assert!(!in_hole(settled.input.key.address()));
-        assert_eq!(world.bob.secret(&settled).public(), settled.input.key.0);
+        assert!(watcher.collection(world.network, &coin, version).unwrap().is_none());
+        assert_eq!(world.bob.secret(&coin).public(), coin.input.key.0);
         let found =
             Delivery::find_secret(&bob.receiver(7).public(), &entropy(2), &coin.input, "memo");
         assert!(matches!(paid, Paid::Wallet { secret, .. } if found == Some(*secret)));
@@ -63,7 +62,7 @@ fn change_that_a_restore_would_miss_is_never_made() {
     assert_eq!(payment.unwrap_err(), PayError::Counter);
 }
 
-/// A note that opened under another version would give its key a second settle.
+/// A note that opened under another version would give its key a second transaction to sign.
 #[test]
 fn whoever_knows_a_payments_secret_can_change_neither_its_memo_nor_its_version() {
     let world = World::new(&[100]);
@@ -75,7 +74,7 @@ fn whoever_knows_a_payments_secret_can_change_neither_its_memo_nor_its_version()
         (Steering::Version1, None),
     ] {
         let payment = world.pay_bob_steered(70, 2, &steering);
-        let Paid::Wallet { input, secret, note } = &payment.paid[0] else { panic!("no note") };
+        let Paid::Wallet { input, secret, note, .. } = &payment.paid[0] else { panic!("no note") };
         let (Input { source, index, amount, .. }, origin) =
             payment.assembled.output(input.index).unwrap();
         assert_eq!(Delivery::find_secret(&to, &entropy(2), input, "thanks"), Some(*secret));
@@ -88,11 +87,13 @@ fn whoever_knows_a_payments_secret_can_change_neither_its_memo_nor_its_version()
                 Some(memo) => Delivery::with_memo(&to, secret, source, index, amount, memo),
             };
             let forged = forged.unwrap().note(origin.clone(), memo.unwrap_or("other")).unwrap();
-            assert_eq!(bob.open(&forged, &world.genesis) == unpaid, memo != bound, "{memo:?}");
+            assert_eq!(bob.open(&forged, &world.genesis) == unpaid, memo != bound || matches!(steering, Steering::Counters(_)), "{memo:?}");
         }
-        let mut flipped = note.clone();
-        flipped.0[0] ^= 3;
-        assert_eq!(bob.open(&flipped, &world.genesis), unpaid);
+        for version in (1..=3).filter(|version| *version != note.0[0]) {
+            let mut flipped = note.clone();
+            flipped.0[0] = version;
+            assert_eq!(bob.open(&flipped, &world.genesis), unpaid);
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Pins every format and derivation. A change here breaks stored records, or makes two releases of
-//! one wallet sign different settles.
+//! one wallet sign different collections.
 
 use borsh::BorshSerialize;
 use thistle_money::*;
@@ -18,7 +18,7 @@ fn formats_and_derivations_have_not_changed() {
     let [lead, other] = [0, 2]
         .map(|position| world.alice.sign(&payment.assembled, &world.coins[position]).unwrap());
     let coin = bob.open(note(&payment.paid[0]), &world.genesis).unwrap().coin;
-    let settle = bob.settle(network, &coin, NoteVersion::One).unwrap();
+    let settle = bob.collection(network, &coin, NoteVersion::One).unwrap().unwrap();
     let ticket =
         Transaction { inputs: vec![world.coins[0].input], effect: Effect::Ticket(entropy(3)) }
             .assemble(network)
@@ -66,7 +66,7 @@ fn notes_of_version_2_have_not_changed() {
     let world = World::new(&[60, 30, 10]);
     let payment = world.pay_bob_steered(70, 2, &Steering::Counters(vec![3, 15]));
     let received = world.bob.view().open(note(&payment.paid[0]), &world.genesis).unwrap();
-    let settle = world.bob.view().settle(world.network, &received.coin, received.version).unwrap();
+    let settle = world.bob.view().collection(world.network, &received.coin, received.version).unwrap().unwrap();
     let id_with = |steering| world.pay_bob_steered(70, 2, &steering).assembled.id().to_string();
     let actual = [
         ("unsteered_payment_id", id_with(Steering::Counters(Vec::new()))),
@@ -84,4 +84,23 @@ fn notes_of_version_2_have_not_changed() {
         actual == include_str!("../vectors-2.txt"),
         "tests/vectors-2.txt differs from:\n{actual}"
     );
+}
+
+#[test]
+fn locks_and_notes_of_version_3_have_not_changed() {
+    let world = World::new(&[60, 30, 10]);
+    let payment = world.pay_bob_steered(70, 2, &Steering::Direct(vec![3, 15]));
+    let Paid::Wallet { note, sealer, .. } = &payment.paid[0] else { panic!("no note") };
+    let (id, lock) = (payment.assembled.id(), payment.assembled.locks().next().unwrap());
+    let actual = [
+        ("payment_id", id.to_string()),
+        ("lock", encoded(&lock)),
+        ("lock_address", lock.address().to_string()),
+        ("salted_note", sealer.salt(note, world.alice.note_salt(id)).to_string()),
+        ("hint", encoded(&sealer.hint(lock.address()))),
+        ("coin", encoded(&world.bob.view().open(note, &world.genesis).unwrap().coin)),
+    ]
+    .map(|(name, value)| format!("{name} {value}\n"))
+    .concat();
+    assert!(actual == include_str!("../vectors-3.txt"), "tests/vectors-3.txt differs from:\n{actual}");
 }

@@ -115,7 +115,7 @@ fn halves_meet_within_a_minute_however_many_other_spends_are_kept() {
     let stuck = scene.world.purse(1).input.key.address();
     let unanswered = |only: Option<_>| {
         move |envelope: &Envelope| match &envelope.message {
-            Message::Request { body: Request::Check { address, .. }, .. }
+            Message::Request { body: Request::Check(address), .. }
                 if only.is_none_or(|only| only == *address) =>
             {
                 Verdict::Drop

@@ -103,7 +103,8 @@ fn delays_of_a_write(is_lost: fn(&Message) -> bool) -> f64 {
         if may_be_lost && std::mem::take(&mut is_first) { Verdict::Drop } else { Verdict::Pass }
     });
     let start = scene.world.now();
-    scene.write(&spend).unwrap();
+    let client = scene.world.client(scene.client);
+    scene.world.block_on(scene.client, async move { client.write(&spend).await }).unwrap();
     (scene.world.now() - start).div_duration_f64(delay)
 }
 
@@ -126,27 +127,4 @@ fn a_lost_write_costs_its_parent_check_too() {
         |it: &Message| matches!(it, Message::Request { body: Request::Write { .. }, .. });
     let cost = delays_of_a_write(is_write) - delays_of_a_write(|_| false);
     assert!((5.0..5.5).contains(&cost), "{cost}");
-}
-
-#[test]
-fn a_check_that_every_member_holds_is_not_repeated_meanwhile() {
-    let mut scene = Scene::new(7);
-    let (parent, coin) = scene.world.purse(0).pay(100);
-    let (child, node) = (coin.pay(1000).0, scene.world.nodes()[0]);
-    let checks = Rc::new(Cell::new(0));
-    let counted = Rc::clone(&checks);
-    scene.world.filter(move |envelope| {
-        let is_check =
-            matches!(envelope.message, Message::Request { body: Request::Check { .. }, .. });
-        counted.update(|count| count + u32::from(is_check && envelope.from == node));
-        Verdict::Pass
-    });
-    let group = scene.world.roster().group(position_of(&child.address())).id();
-    let write = Request::Write { spend: Box::new(child.clone()), wait_for_parents: true };
-    scene.world.send(scene.client, node, Message::request(1, group, write));
-    scene.world.run_for(Duration::from_millis(1700));
-    scene.write(&parent).unwrap();
-    scene.world.run_for(Duration::from_millis(50));
-    assert!(record(&scene.world, node, child.address()).is_some_and(|it| it.is_marked()));
-    assert_eq!(checks.get(), 6);
 }

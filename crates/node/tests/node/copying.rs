@@ -71,8 +71,8 @@ fn catching_up_costs_the_difference_and_not_the_store() {
     scene.world.settle();
     scene.world.run_for(SOON);
     assert!(holds_all(&scene, node, &missed) && holds_all(&scene, node, &old));
-    // Each of 6 neighbours lists what was missed, and at worst sends it too.
-    assert!(received.get() <= 12 * missed.len(), "{} were received", received.get());
+    // Each of 6 neighbours lists each spend and settle that was missed, and at worst sends it too.
+    assert!(received.get() <= 12 * 2 * missed.len(), "{} were received", received.get());
 }
 
 #[test]

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use thistle_client::{Error, Reading, Standing};
+use thistle_client::{Error, Reading, Settled, Standing};
 use thistle_liar::{Plot, Tactic};
-use thistle_money::Spend;
+use thistle_money::{Lock, Spend};
 use thistle_protocol::replication::{self, Answer};
 use thistle_protocol::{Message, Reply, ShortId, handover, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
 
 use crate::lone_marks::strand;
-use crate::{SOON, Scene, record, without_standbys};
+use crate::{SOON, Scene, lock, record, without_standbys};
 
 /// Runs until a newcomer and all of `stayers` have sealed at the spend's address.
 fn await_handover(scene: &mut Scene, spend: &Spend, before: &[Id], stayers: &[Id]) {
@@ -37,7 +37,7 @@ fn saved_and_handed_over(mut scene: Scene) -> (Scene, Spend, Purse, Filter) {
         Message::Replication(_) if cut_off.contains(&envelope.from) => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    scene.write(&spend).unwrap();
+    scene.vouches(&spend);
     scene.world.retire(leaver);
     await_handover(&mut scene, &spend, &members, &members[3..5]);
     (scene, spend, coin, cut)
@@ -77,10 +77,38 @@ fn nor_is_it_much_later_and_the_spend_is_valid_once_the_others_are_heard() {
 }
 
 #[test]
-fn nor_is_a_child_refused_for_it() {
-    let (mut scene, _, coin, _) = saved_and_handed_over(Scene::new(8));
-    let outcome = scene.write(&coin.pay(102).0);
-    assert!(!matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
+fn nor_is_its_settle_refused_for_it() {
+    let (mut scene, spend, ..) = saved_and_handed_over(Scene::new(8));
+    assert_ne!(scene.settle(lock(&spend), None), Ok(Settled::Unpaid));
+}
+
+/// Three honest members mark a settle, as they would have if two liars had helped to save it. Two of them cannot
+/// tell their neighbours, the payer burns its key, and the third leaves.
+#[test]
+fn nor_is_a_settle_denied_or_its_child_refused_while_its_mark_is_being_inherited() {
+    let mut scene = Scene::new(8);
+    let (spend, coin) = scene.world.purse(0).pay(100);
+    let (lock, vouches, members) = (lock(&spend), scene.vouches(&spend), scene.world.group(spend.address()));
+    let cut_off = [members[1], members[2]];
+    let cut = scene.world.filter(move |envelope| match envelope.message {
+        Message::Replication(_) if cut_off.contains(&envelope.from) => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
+    assert!(members[..3].iter().all(|member| scene.hand(*member, lock, &vouches)));
+    scene.write(&scene.world.purse(0).pay(200).0).unwrap_err();
+    for liar in &members[5..] {
+        scene.world.corrupt(*liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
+    }
+    scene.world.retire(members[0]);
+    await_handover(&mut scene, &spend, &members, &members[3..5]);
+
+    let child = coin.pay(101).0;
+    assert_ne!(is_settled(&mut scene, lock), Ok(false));
+    assert_eq!(scene.settle(lock, None), Ok(Settled::Contested { is_burnt: true }));
+    assert_eq!(scene.write(&child), Err(Error::Unknown));
+    scene.world.lift(cut);
+    scene.world.run_for(3 * SOON);
+    scene.write(&child).unwrap();
 }
 
 /// Retires `leaver`, and runs until it has exited and the rest have had time to seal.
@@ -180,27 +208,32 @@ fn assert_all_unsaved(scene: &mut Scene, spends: &[Spend]) {
 }
 
 /// Starts 14 more nodes in a fleet of 7 with `count` pairs of lone marks, one after each `gap`.
-fn lone_marks_and_newcomers(count: u32, gap: Duration) -> (Scene, Vec<Spend>) {
+fn lone_marks_and_newcomers(count: u32, gap: Duration) -> (Scene, Vec<Lock>) {
     let mut scene = Scene::new(7);
     let tickets = Vec::from_iter((1..=14).map(|index| {
         let (id, purchase) = scene.world.buy_ticket(scene.client, scene.world.purse(index));
         (id, scene.world.finish(purchase))
     }));
-    let spends = strand(&mut scene, count);
+    let locks = strand(&mut scene, count);
     scene.world.run_for(SOON);
     for (id, admission) in tickets {
         scene.world.start_with(id, admission);
         scene.world.run_for(gap);
     }
     scene.world.run_for(6 * SOON);
-    (scene, spends)
+    (scene, locks)
+}
+
+fn is_settled(scene: &mut Scene, lock: Lock) -> Result<bool, Error> {
+    let client = scene.world.client(scene.client);
+    scene.world.block_on(scene.client, async move { client.is_settled(lock).await })
 }
 
 #[test]
 fn lone_marks_are_ruled_out_after_most_of_their_groups_have_joined_together() {
     for gap in [0, 100].map(Duration::from_millis) {
-        let (mut scene, spends) = lone_marks_and_newcomers(25, gap);
-        assert_all_unsaved(&mut scene, &spends);
+        let (mut scene, locks) = lone_marks_and_newcomers(25, gap);
+        locks.into_iter().for_each(|lock| assert_eq!(is_settled(&mut scene, lock), Ok(false)));
     }
 }
 

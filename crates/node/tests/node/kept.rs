@@ -3,13 +3,14 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use thistle_client::Error;
 use thistle_money::{Amount, Effect, Spend, Transaction};
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_store::{Store, Table};
 use thistle_world::{Id, Purse, Verdict, World};
 
-use crate::{SOON, Scene, is_burnt, record};
+use crate::{write, SOON, Scene, is_burnt, record};
 
 const UNREACHABLE: Reply = Reply::Refused(Refusal::ParentUnreachable);
 
@@ -82,7 +83,7 @@ fn a_half_that_a_cut_off_non_member_heard_outlives_a_restart() {
 }
 
 #[test]
-fn a_kept_half_burns_its_key_although_its_parent_has_burnt_since() {
+fn a_kept_half_burns_its_key_although_its_payer_has_burnt_its_own_since() {
     let mut scene = Scene::new(20);
     let ([first, second], group) = conflict(&mut scene);
     let loner = group[0];
@@ -98,7 +99,7 @@ fn a_kept_half_burns_its_key_although_its_parent_has_burnt_since() {
     });
     scene.world.heal();
     scene.world.run_for(SOON);
-    assert_eq!(record(&scene.world, loner, first.address()), None);
+    assert!(record(&scene.world, loner, first.address()).is_some_and(|it| !is_burnt(&it)));
     scene.world.lift(slow_copies);
     scene.await_records(&group, first.address(), is_burnt);
 }
@@ -109,16 +110,16 @@ fn a_payment_and_junk_that_is_refused_are_never_kept() {
     let (nodes, (parent, coin)) = (scene.world.nodes(), scene.world.purse(0).pay(100));
     let junk = scene.world.purse(1).pay(200).1.pay(201).0;
     let client = scene.world.client(scene.client);
-    let writes = [coin.pay(101).0, parent, junk].map(|spend| {
+    let writes = [vec![parent, coin.pay(101).0], vec![junk]].map(|spends| {
         let client = client.clone();
-        let write = async move { client.write_with(&spend, true).await.is_ok() };
+        let write = async move { for spend in spends { write(&client, &spend).await?; } Ok::<_, Error>(()) };
         scene.world.spawn(scene.client, write)
     });
     let end = scene.world.now() + SOON;
     while scene.world.step_before(end).is_some() {
         assert!(nodes.iter().all(|node| kept(&scene, *node).is_empty()));
     }
-    assert_eq!(writes.map(|write| scene.world.finish(write)), [true, true, false]);
+    assert_eq!(writes.map(|write| scene.world.finish(write).is_ok()), [true, false]);
 }
 
 /// Sends a cut-off member spends of coins that nobody paid, and returns what it keeps.

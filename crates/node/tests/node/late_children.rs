@@ -1,40 +1,44 @@
-//! A spend that is first sent after its parent has read as burnt is never saved.
+//! A settle that is first sent after its parent has read as burnt is never saved, and so no spend after it.
 
-use std::cell::RefCell;
-use std::rc::Rc;
-
-use thistle_client::Error;
-use thistle_protocol::{Message, Refusal, Reply};
+use thistle_client::{Error, Reading, Settled};
+use thistle_protocol::{Message, Refusal, Reply, Request, Stance};
 use thistle_world::Verdict;
 
-use crate::{SOON, Scene, record};
+use crate::{SOON, Scene, lock, record};
 
 #[test]
-fn vouches_from_before_a_burn_do_not_pass_a_write_that_is_sent_after_it() {
+fn acknowledgements_from_before_a_burn_do_not_pass_a_settle_that_is_sent_after_it() {
     let mut scene = Scene::new(20);
-    let coin = scene.paid(100);
-    // The owner has every member check the parent while it is good, and holds the vouches up.
-    let vouches = Rc::new(RefCell::new(Vec::new()));
-    let held = Rc::clone(&vouches);
-    let filter = scene.world.filter(move |envelope| match envelope.message {
-        Message::Reply { body: Reply::State(_), .. } => {
-            held.borrow_mut().push((envelope.from, envelope.to, envelope.message.clone()));
-            Verdict::Drop
-        }
+    let (parent, coin) = scene.world.purse(0).pay(100);
+    let (lock, group) = (lock(&parent), scene.world.group(parent.address()));
+    // The owner has every member's word while the parent is good, and sends no settle.
+    let client = scene.world.client(scene.client);
+    let write = async move { client.write(&parent).await.unwrap().short };
+    let acknowledgements = scene.world.block_on(scene.client, write);
+    scene.world.run_for(SOON);
+
+    let ignorant = [group[0], group[1]];
+    let silence = scene.world.filter(move |envelope| match envelope.message {
+        Message::Request { body: Request::Settle { .. }, .. } | Message::Membership(_) => Verdict::Pass,
+        _ if ignorant.contains(&envelope.to) => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    let (child, group) = (coin.pay(101).0, scene.world.group(coin.key().address()));
-    group.iter().for_each(|node| scene.send_write(*node, &child));
-    group.iter().for_each(|node| scene.world.restart(*node));
-    scene.world.lift(filter);
-    scene.world.settle();
-    assert!(vouches.borrow().len() >= 5 * group.len());
-
     assert!(matches!(scene.write(&scene.world.purse(0).pay(200).0), Err(Error::Burnt(_))));
-    for (from, to, vouch) in vouches.take() {
-        scene.world.send(from, to, vouch);
+    let client = scene.world.client(scene.client);
+    let reading = scene.world.block_on(scene.client, async move { client.read(lock.key).await });
+    assert!(matches!(reading, Ok(Reading::Burnt { .. })));
+
+    for node in &group {
+        let reply = scene.ask(*node, Request::Settle { lock, vouches: Some(acknowledgements.clone()) });
+        let Reply::Settle { settle: Stance::Denies, parent } = reply else { panic!("{reply:?}") };
+        assert_eq!(matches!(parent, Stance::Speaks(_)), ignorant.contains(node));
     }
-    assert_eq!(scene.write(&child), Err(Error::Refused(Refusal::ParentBurnt)));
+    assert_eq!(scene.settle(lock, None), Ok(Settled::Burnt));
+    scene.world.lift(silence);
+    let child = coin.pay(101).0;
+    assert_eq!(scene.write(&child), Err(Error::Refused(Refusal::ParentMissing)));
     scene.world.run_for(SOON);
-    assert!(group.iter().all(|node| record(&scene.world, *node, child.address()).is_none()));
+    for address in [lock.address(), child.address()] {
+        assert!(scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none()));
+    }
 }

@@ -1,44 +1,42 @@
-//! Marks that too few members hold to pass on. One burnt parent leaves as many as it has outputs.
+//! Marks that too few members hold to pass on. Anyone can leave them on the settles of its own spends.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_client::Error;
-use thistle_money::{Amount, Effect, Spend, Transaction};
+use thistle_money::{Amount, Effect, Lock, Spend, Transaction};
+use thistle_overlay::GroupId;
 use thistle_protocol::replication::{Answer, Item, Kind, Message as Replication, Query};
-use thistle_protocol::{Message, Record, ShortId};
+use thistle_protocol::{Message, Record, Request, ShortId};
 use thistle_world::{Id, Purse, Verdict, World};
 
-use crate::{SOON, Scene, is_burnt, item, record};
+use crate::{SOON, Scene, is_burnt, item, lock, record};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Has the first two nodes mark `count` children of one parent, and burns it before the rest can.
-pub fn strand(scene: &mut Scene, count: u32) -> Vec<Spend> {
+/// Saves `count` spends, and hands the vouches for their settles to the first two nodes only.
+pub fn strand(scene: &mut Scene, count: u32) -> Vec<Lock> {
     let (purse, network) = (scene.world.purse(0), scene.world.network().id());
     let names = 1000..1000 + u64::from(count);
     let share = Amount(purse.input.amount.0 / u64::from(count));
     let effect = Effect::Pay(names.clone().map(|name| Purse::output(name, share)).collect());
     let parent = Transaction { inputs: vec![purse.input], effect }.assemble(network).unwrap();
     scene.write(&purse.sign(&parent)).unwrap();
-    let no_copies = scene.world.filter(|envelope| match envelope.message {
-        Message::Replication(_) => Verdict::Drop,
-        _ => Verdict::Pass,
-    });
-    let child = |(name, index)| Purse::paid_by(network, &parent, index, name).pay(1).0;
-    let children = Vec::from_iter(names.zip(0..).map(child));
-    for child in &children {
-        scene.world.nodes()[..2].iter().for_each(|node| scene.send_write(*node, child));
-    }
+    let strand = |(name, index)| {
+        let child = Purse::paid_by(network, &parent, index, name).pay(1).0;
+        let settle = Request::Settle { lock: lock(&child), vouches: Some(scene.vouches(&child)) };
+        for node in &scene.world.nodes()[..2] {
+            scene.world.send(scene.client, *node, Message::request(1, GroupId::NONE, settle.clone()));
+        }
+        lock(&child)
+    };
+    let locks = names.zip(0..).map(strand).collect();
     scene.world.run_for(Duration::from_secs(1));
-    assert!(matches!(scene.write(&purse.pay(2).0), Err(Error::Burnt(_))));
-    scene.world.lift(no_copies);
-    children
+    locks
 }
 
-fn marks(scene: &Scene, node: Id, children: &[Spend]) -> usize {
-    let records = children.iter().filter_map(|child| record(&scene.world, node, child.address()));
+fn marks(scene: &Scene, node: Id, locks: &[Lock]) -> usize {
+    let records = locks.iter().filter_map(|lock| record(&scene.world, node, lock.address()));
     records.filter(Record::is_marked).count()
 }
 
@@ -56,16 +54,17 @@ fn four_marks_pass_no_child_until_a_fifth_is_made() {
         Message::Replication(_) => Verdict::Drop,
         _ => Verdict::Pass,
     });
-    nodes[..4].iter().for_each(|node| _ = scene.offer(*node, &parent));
+    let (lock, vouches) = (lock(&parent), scene.vouches(&parent));
+    assert!(nodes[..4].iter().all(|node| scene.hand(*node, lock, &vouches)));
     let child = coin.pay(102).0;
     assert!(scene.write(&child).is_err());
-    let both = [parent, child];
-    let counts = Vec::from_iter(nodes.iter().map(|node| marks(&scene, *node, &both)));
+    let counts = Vec::from_iter(nodes.iter().map(|node| marks(&scene, *node, &[lock])));
     assert_eq!(counts, [1, 1, 1, 1, 0, 0, 0]);
+    assert!(nodes.iter().all(|node| record(&scene.world, *node, child.address()).is_none()));
 
     scene.world.lift(no_copies);
-    scene.await_records(&nodes, both[0].address(), Record::is_marked);
-    scene.write(&both[1]).unwrap();
+    scene.await_records(&nodes, lock.address(), Record::is_marked);
+    scene.write(&child).unwrap();
 }
 
 #[test]

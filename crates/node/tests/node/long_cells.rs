@@ -92,7 +92,7 @@ fn with_false_signature(mut record: Record) -> Record {
 }
 
 fn unmarked(record: Record) -> Record {
-    Record { held: Held::Bare(record.held.compact()), ..record }
+    Record { held: Held::Bare(record.held.compact().unwrap()), ..record }
 }
 
 pub fn old_spend(network: NetworkId, number: u64) -> Record {
@@ -286,7 +286,7 @@ fn a_member_in_the_middle_of_a_long_copy_refuses_at_once() {
     scene.world.restart(nodes[0]);
     scene.world.run_for(Duration::from_secs(3));
     let spend = Box::new(scene.world.purse(0).pay(1).0);
-    let check = Request::Check { address: addresses[0], wait: false };
+    let check = Request::Check(addresses[0]);
     for request in [check, Request::write(spend)] {
         let start = scene.world.now();
         assert_eq!(scene.ask(nodes[0], request), Reply::Refused(Refusal::NotSealed));

@@ -2,6 +2,7 @@
 
 mod accusing;
 mod answered_halves;
+mod certificates;
 mod congestion;
 mod copied_stores;
 mod copying;
@@ -29,6 +30,7 @@ mod outages;
 mod overload;
 mod resuming;
 mod scans;
+mod settles;
 mod shares;
 mod slots;
 mod spends;
@@ -37,8 +39,8 @@ mod voided_disks;
 
 use std::time::Duration;
 
-use thistle_client::Error;
-use thistle_money::{Address, Spend};
+use thistle_client::{Client, Error};
+use thistle_money::{Address, Lock, Spend};
 use thistle_protocol::replication::{Item, Key, Kind};
 use thistle_protocol::{Message, Record, Reply, Request, position_of};
 use thistle_world::{Filter, Id, Plan, Purse, Verdict, World};
@@ -70,7 +72,7 @@ impl Scene {
 
     fn write(&mut self, spend: &Spend) -> Result<(), Error> {
         let (client, spend) = (self.world.client(self.client), spend.clone());
-        self.world.block_on(self.client, async move { client.write(&spend).await.map(drop) })
+        self.world.block_on(self.client, async move { write(&client, &spend).await })
     }
 
     /// One node's first reply.
@@ -122,6 +124,20 @@ impl Scene {
         };
         assert!(self.world.run_until(SOON, passes));
     }
+}
+
+/// Writes a spend and its settle, if it has one. It brings no certificates, so its members read its parents.
+async fn write(client: &Client, spend: &Spend) -> Result<(), Error> {
+    let has_settle = spend.transaction().is_none_or(|it| !it.outputs().is_empty());
+    let vouches = client.write_with(spend, Vec::new(), has_settle).await?.short;
+    if has_settle {
+        client.settle(lock(spend), Some(vouches), SOON).await?.saved()?;
+    }
+    Ok(())
+}
+
+fn lock(spend: &Spend) -> Lock {
+    Lock { key: spend.key, tx: spend.signed().unwrap().tx }
 }
 
 /// For the rules that hold a cell together beyond its standbys, or before they have refilled.

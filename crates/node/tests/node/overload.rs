@@ -34,7 +34,7 @@ fn load(scene: &mut Scene, clients: u32, chains: u32) -> Rc<Cell<u32>> {
                 for name in u64::from(index + 1) << 32.. {
                     let (spend, next) = purse.pay(name);
                     let client = client.wanted_since(client.now());
-                    while client.write(&spend).await.is_err() {}
+                    while crate::write(&client, &spend).await.is_err() {}
                     committed.update(|count| count + 1);
                     purse = next;
                 }

@@ -134,7 +134,7 @@ fn junk_with_sixteen_parents_starts_no_more_checks_than_the_room_for_writes_allo
         let effect = Effect::Pay(vec![Purse::output(1000 + number, Amount(16))]);
         let unwritten = Transaction { inputs: inputs.collect(), effect }.assemble(network).unwrap();
         let spend = Purse::paid_by(network, &unwritten, 0, 1000 + number).pay(1).0;
-        Request::Write { spend: Box::new(spend), wait_for_parents: true }
+        Request::write(Box::new(spend))
     });
     let checks = sum(&mut scene, |envelope| {
         usize::from(matches!(

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use thistle_client::Error;
 use thistle_money::BurnProof;
+use thistle_overlay::GroupId;
 use thistle_protocol::{Mark, Message, Record, Refusal, Reply, Request, ShortId, SpendState};
 use thistle_ticket::{Draw, DrawRequest, Form, Ticket};
 use thistle_world::{Id, Links, Verdict, World};
@@ -18,32 +18,6 @@ fn a_spend_that_reaches_one_member_is_saved_without_its_client() {
     assert!(matches!(scene.offer(group[3], &spend), Reply::Acknowledged(_)));
     scene.world.crash(scene.client);
     scene.await_records(&group, spend.address(), Record::is_marked);
-}
-
-#[test]
-fn a_settle_sent_before_its_parent_waits_for_it() {
-    let mut scene = Scene::new(20);
-    let (parent, coin) = scene.world.purse(0).pay(100);
-    let (client, settle) = (scene.world.client(scene.client), coin.pay(101).0);
-    let address = settle.address();
-    let early = async move { client.write_with(&settle, true).await.map(drop) };
-    let task = scene.world.spawn(scene.client, early);
-    scene.world.run_for(Duration::from_secs(1));
-    assert!(scene.world.nodes().iter().all(|node| record(&scene.world, *node, address).is_none()));
-    scene.write(&parent).unwrap();
-    scene.world.finish(task).unwrap();
-}
-
-#[test]
-fn a_parent_that_passed_once_is_read_again_for_the_next_write() {
-    let mut scene = Scene::new(7);
-    let (parent, coin) = scene.world.purse(0).pay(100);
-    scene.write(&parent).unwrap();
-    let member = scene.world.nodes()[0];
-    let check = Request::Check { address: parent.address(), wait: false };
-    assert!(matches!(scene.ask(member, check), Reply::State(_)));
-    assert!(matches!(scene.write(&scene.world.purse(0).pay(200).0), Err(Error::Burnt(_))));
-    assert!(matches!(scene.write(&coin.pay(101).0), Err(Error::Refused(Refusal::ParentBurnt))));
 }
 
 #[test]
@@ -97,29 +71,27 @@ fn a_key_that_nobody_paid_gets_no_record_from_spends_or_burn_proofs() {
 fn a_failed_fsync_releases_no_acknowledgement_and_no_vouch() {
     let mut scene = Scene::new(7);
     let (victim, (spend, coin)) = (scene.world.nodes()[0], scene.world.purse(0).pay(100));
-    let (client, child) = (scene.world.client(scene.client), coin.pay(101).0);
+    let child = coin.pay(101).0;
     scene.world.run_for(SOON);
     scene.world.disk(victim).fail_next_sync();
     scene.world.filter(move |envelope| {
         let is_promise = matches!(
             envelope.message,
             Message::Reply {
-                body: Reply::Acknowledged(_) | Reply::State(SpendState::Marked(_)),
+                body: Reply::Acknowledged(_) | Reply::State(SpendState::Marked(_)) | Reply::Settle { .. },
                 ..
             }
         );
         assert!(envelope.from != victim || !is_promise, "{envelope:?}");
         Verdict::Pass
     });
-    let key = child.key;
-    scene.world.block_on(scene.client, {
-        let client = client.clone();
-        async move { client.read(key).await.unwrap() }
-    });
-    let settle = async move { client.write_with(&child, true).await.map(drop) };
-    let settle = scene.world.spawn(scene.client, settle);
+    // These wait at the victim for the mark.
+    for (id, body) in (1..).zip([Request::Check(spend.address()), Request::AwaitSettle(spend.address())]) {
+        scene.world.send(scene.client, victim, Message::request(id, GroupId::NONE, body));
+    }
+    scene.world.run_for(Duration::from_millis(100));
     scene.write(&spend).unwrap();
-    scene.world.finish(settle).unwrap();
+    scene.write(&child).unwrap();
     assert_eq!(scene.world.failures().iter().map(|(node, _)| *node).collect::<Vec<_>>(), [victim]);
 }
 
@@ -227,6 +199,6 @@ fn asking_for_the_shares_of_a_coins_ticket_leaves_its_mark_naming_its_parent() {
     let parent = ShortId::of(coin.origin.summary.unwrap().id(network));
     for node in scene.world.nodes() {
         let held = record(&scene.world, node, spend.address()).unwrap().held;
-        assert_eq!(held.mark(), Mark::Passed(Some(parent)));
+        assert_eq!(held.mark(), Mark::AfterSettles(parent));
     }
 }
