@@ -80,7 +80,7 @@ impl Wallet {
                     while let Some(Record::Place { content: Content::Empty, .. }) = records.last() {
                         records.pop();
                     }
-                    records.push(Record::Imported { flagged });
+                    records.push(Record::Imported);
                     return self.enter_old(records).await;
                 }
             }

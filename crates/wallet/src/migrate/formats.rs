@@ -192,7 +192,7 @@ fn the_importers_records_keep_their_encodings() {
         Keepsake::LostPlan(transaction),
     ];
     records.extend([
-        Record::Imported { flagged: Some(8) },
+        Record::Imported,
         Record::Facts(vec![Item::Closed(9)]),
         Record::Kept(kept),
         Record::Replaced(vec![10]),

@@ -41,7 +41,7 @@ pub(crate) enum Item {
         since_unix_ms: u64,
     },
     Nonce(Hash),
-    /// Nothing depends on what this place holds.
+    /// Its writer took this place for empty, and may have been wrong.
     Closed(u64),
     Leased(u64),
     /// The address that is named after this page's place has been given out.

@@ -20,10 +20,6 @@ pub(super) struct Progress {
     pub next: u64,
     pub is_done: bool,
     pub hidden: BTreeSet<u64>,
-    /// Places of which an earlier release said that nothing depends on them.
-    pub closed: BTreeSet<u64>,
-    /// What the flags said, if both answered.
-    pub flagged: Option<u64>,
     /// Hidden places whose facts have come from a store that had read them.
     pub replaced: BTreeSet<u64>,
     pub waived: BTreeSet<u64>,
@@ -81,13 +77,9 @@ impl Progress {
         true
     }
 
-    /// A writer could close a place that had a page, if the flag that named that place was stalled.
-    fn is_closed(&self, place: u64) -> bool {
-        self.closed.contains(&place) && self.flagged.is_some_and(|flagged| flagged != place)
-    }
-
+    /// Also if release 0.4.0 has closed the place, since it could close one that had a page.
     pub fn is_gap(&self, place: u64) -> bool {
-        self.hidden.contains(&place) && !self.is_closed(place) && !self.replaced.contains(&place)
+        self.hidden.contains(&place) && !self.replaced.contains(&place)
     }
 
     pub fn gaps(&self) -> impl Iterator<Item = u64> {

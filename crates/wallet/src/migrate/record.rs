@@ -21,8 +21,8 @@ use crate::{Wallet, WalletError};
 pub(crate) enum Record {
     /// It counts for the archive's next place, and for a hidden one.
     Place { place: u64, content: Content },
-    /// The archive has no further page. It has what the flags said, if both answered.
-    Imported { flagged: Option<u64> },
+    /// The archive has no further page.
+    Imported,
     /// What an upgraded store had yet to archive.
     Facts(Vec<Item>),
     /// What an upgraded store has from hidden pages.
@@ -104,11 +104,7 @@ impl Wallet {
                 }
                 self.watch_inboxes()
             }
-            Record::Imported { flagged } => self.advance(reader, |progress| {
-                if !std::mem::replace(&mut progress.is_done, true) {
-                    progress.flagged = flagged;
-                }
-            }),
+            Record::Imported => self.advance(reader, |progress| progress.is_done = true),
             Record::Facts(items) => self.take_items(items, None, reader),
             Record::Kept(keepsakes) => keepsakes.into_iter().try_for_each(|it| self.fold_kept(it)),
             Record::Replaced(places) => self.advance(reader, |it| it.replaced.extend(places)),
@@ -196,7 +192,6 @@ impl Wallet {
             Item::Register(page) if reader == Reader::Fold => {
                 self.write(|books| Ok(books.fold_old_register(date, &page)))?
             }
-            Item::Closed(place) => self.advance(reader, |it| _ = it.closed.insert(place)),
             _ => Ok(()),
         }
     }

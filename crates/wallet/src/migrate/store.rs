@@ -3,7 +3,7 @@
 //! The coins, the history, the orders and the cancels stay as they are. The whole upgrade is one write.
 
 use std::collections::BTreeSet;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use borsh::BorshDeserialize;
 use thistle_client::NoteId;
@@ -36,8 +36,6 @@ const OUTBOX: Table = Table(13);
 const REFUSED: Table = Table(16);
 /// Number to itself and a date, for pages with unpaid notes.
 const WAITING_PAGES: Table = Table(21);
-/// The stalled cells, and what was known of places.
-const HOLES: Table = Table(25);
 /// Number to itself and whether it is closed, for places that were passed over.
 const PASSED_PLACES: Table = Table(26);
 const REGISTER: Table = Table(41);
@@ -107,7 +105,6 @@ impl Books {
         self.upgrade_claims()?;
         // Another copy may have spent any of them.
         self.all_coins()?.iter().try_for_each(|(_, key)| self.doubt(key))?;
-        self.keep_closed_places()?;
         self.upgrade_chores(format)?;
         self.upgrade_transfers(keys)?;
         self.keep_history(format)?;
@@ -125,19 +122,6 @@ impl Books {
         }
         let end = OldTotals::load(&*self.store)?.next_page;
         Ok(Read { end, except, last_sequence: self.totals.last_sequence, is_due: true })
-    }
-
-    fn keep_closed_places(&mut self) -> Result<(), StoreError> {
-        let passed = self.range::<(u64, bool)>(PASSED_PLACES, &[], usize::MAX)?.into_iter();
-        let vacated = self.store.load::<Range<u64>>(HOLES, b"vacated")?.unwrap_or_default();
-        let closed = passed.filter_map(|(_, (place, is_closed))| is_closed.then_some(place));
-        let closed: Vec<u64> = closed.chain(vacated).collect();
-        if self.is_watch_only {
-            self.change_import(|import| import.previewed.closed.extend(closed));
-        } else if !closed.is_empty() {
-            self.log_old_later(Record::Facts(closed.into_iter().map(Item::Closed).collect()));
-        }
-        Ok(())
     }
 
     /// Lists the values that are shown. Returns whether it had to forget some: a watch-only store of format 1

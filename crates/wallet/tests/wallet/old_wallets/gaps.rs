@@ -176,30 +176,26 @@ fn a_watcher_of_the_first_format_with_no_values_needs_no_page_again() {
 }
 
 #[test]
-fn a_closed_place_is_no_gap_unless_a_flag_says_that_a_page_went_there() {
-    for has_page in [false, true] {
+fn a_closed_place_is_a_gap_until_it_is_read_whatever_the_flags_say() {
+    for (has_page, flagged) in [(false, None), (true, Some(1)), (true, Some(2))] {
         let mut scene = Scene::with_room_for(|alice| alice.place(1));
         let Scene { town, alice, coins, .. } = &mut scene;
         alice.page(town, 0, &[granted(&coins[0], ""), bytes(&(10_u8, 1_u64))], ALL);
         if has_page {
-            alice.prepare(town, alice.flags()[0].clone(), 1);
             alice.page(town, 1, &[granted(&coins[1], "")], ALL);
         }
-        town.make_hole(alice.place(1));
-        assert_eq!(town.restore(ALICE).wallet.balance().complete, !has_page);
-    }
-}
+        if let Some(place) = flagged {
+            alice.prepare(town, alice.flags()[0].clone(), place);
+        }
+        let (lost, _) = town.make_hole(alice.place(1));
+        let copy = town.restore(ALICE);
+        assert!(!copy.wallet.balance().complete, "a page may be hidden");
+        assert_eq!(copy.wallet.old_gaps(), Ok(1));
 
-#[test]
-#[should_panic(expected = "a page is hidden")] // Known bug: wrongly-closed-page-is-no-gap
-fn nor_if_that_flag_has_been_raised_further() {
-    let mut scene = Scene::with_room_for(|alice| alice.place(1));
-    let Scene { town, alice, coins, .. } = &mut scene;
-    alice.page(town, 0, &[granted(&coins[0], ""), bytes(&(10_u8, 1_u64))], ALL);
-    alice.page(town, 1, &[granted(&coins[1], "")], ALL);
-    alice.prepare(town, alice.flags()[0].clone(), 2);
-    town.make_hole(alice.place(1));
-    assert!(!town.restore(ALICE).wallet.balance().complete, "a page is hidden");
+        town.reopen(&lost);
+        town.drain(&copy, if has_page { 1000 } else { 600 });
+        assert_eq!(copy.wallet.old_gaps(), Ok(0));
+    }
 }
 
 #[test]
