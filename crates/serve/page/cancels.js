@@ -47,17 +47,15 @@ async function deliver(asked) {
   [unconfirmedId, cancelledId] = [id, ""];
   say("order-result", `Cancelling ${what}…`, "hint");
   while (kept.get(id) === asked) {
-    const outcome = await cancelPayment(id).catch(failure);
+    const answer = await cancelPayment(id).catch(failure);
+    // A conflict is about a payout of that name. The payment, which is what the page means, is stopped.
+    const outcome = answer instanceof Error && answer.code === "conflict" ? { paid: false } : answer;
     if (!(outcome instanceof Error)) {
       drop(asked);
       if (unconfirmedId === id) unconfirmedId = "";
       cancelledId = outcome.paid ? "" : id;
       say("order-result", outcome.paid ? `Too late to cancel ${what}: it was sent.` : `Cancelled ${what}. Nothing was paid.`, "hint");
       return listeners.forEach((listener) => listener(id, outcome.paid));
-    }
-    if (outcome.code === "conflict") {
-      drop(asked);
-      return say("order-result", outcome.message);
     }
     if (kept.get(id) === asked && outcome.code !== "outcome_unknown") {
       unconfirmedId = id;

@@ -17,12 +17,15 @@ use crate::untold::Untold;
 pub struct Args {
     /// The payment's id, as `history` shows it, or a payout's --id
     id: String,
+    /// Tell only of the single payment with this id. A payout with that --id is stopped all the same
+    #[arg(long)]
+    payment: bool,
     #[command(flatten)]
     patience: Patience,
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
-    let Args { id, patience } = args;
+    let Args { id, payment, patience } = args;
     let session = &mut Session::open_in(patience.bound(directory))?;
     let earlier = Untold::list(session)?;
     let is_ordered =
@@ -32,17 +35,21 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     ensure!(is_id || is_booked, SendError::Invalid(InvalidPayment::Id));
     let cancelled = in_time(session, patience, async |wallet| wallet.cancel_by_name(id).await)?;
     let batches = match cancelled {
-        Cancelled::Unpaid { batches } => batches,
         Cancelled::Paid => {
             bail!("the id {id:?} has paid, so it is too late to cancel; `sync`, and see `history`")
         }
+        _ if *payment => 0,
+        Cancelled::Unpaid { batches } => batches,
         Cancelled::MayMissBatches => bail!(
             "no `send` with the id {id:?} has paid, or will. But a stalled cell hides whether an earlier \
              release has booked or paid a payout with this --id. Rows that it booked there are NOT stopped \
              until some copy can read them. In each copy that has run it, `cancel` the ids that `history` \
              shows as waiting"
         ),
-        Cancelled::MayBeOldPayout => bail!(thistle_embed::Error::MayBeOldPayout),
+        Cancelled::MayBeOldPayout => bail!(
+            "{}. If you mean a single payment, add --payment",
+            thistle_embed::Error::MayBeOldPayout
+        ),
         Cancelled::PayoutPaid { paid, batches } => bail!(
             "it is too late to cancel {paid} of the {batches} batches of the payout with --id \
              {id:?}, which have paid. All else of that name is stopped; `payout --status` lists the rows"
@@ -64,7 +71,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
         (_, Some(_)) => {
             format!("The id {id:?} has not paid. No copy will pay it, unless it is sent again.")
         }
-        (_, None) if !is_send => format!(
+        (_, None) if !is_send && !payment => format!(
             "The id {id:?} has not paid. No copy ever will; to pay after all, use a new id. If it \
              is a payout's --id, no run that has begun will pay."
         ),

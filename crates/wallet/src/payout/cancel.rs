@@ -17,7 +17,7 @@ use crate::books::Books;
 use crate::order::{Stop, cancel_of, is_derived};
 use crate::payment::Order;
 use crate::search::Search;
-use crate::{OpenOrder, OrderState, Payment, Wallet, WalletError, log};
+use crate::{OpenOrder, Payment, Wallet, WalletError, log};
 
 /// Name to [`Stored`], for cancels that have yet to end.
 const NAME_CANCELS: Table = Table(54);
@@ -261,7 +261,7 @@ impl Wallet {
         Ok(match (paid.len(), batches.len()) {
             _ if is_silent || (may_be_hidden && doubts.unread > 0) => Cancelled::MayMissBatches,
             (1.., _) if has_nameless => Cancelled::MayBeOldPayout,
-            (0, _) if may_be_old && !self.is_payments_id(name)? => Cancelled::MayBeOldPayout,
+            (0, _) if may_be_hidden && may_be_old => Cancelled::MayBeOldPayout,
             (0, batches) => Cancelled::Unpaid { batches },
             (paid, batches) => Cancelled::PayoutPaid { paid, batches },
         })
@@ -304,13 +304,5 @@ impl Wallet {
         let stops = waiting.into_iter().filter_map(|it| it.id).filter(|id| ids.contains(id));
         try_join_all(stops.map(|id| self.cancel(id))).await?;
         Ok((ids, files.iter().any(|it| it.is_nameless())))
-    }
-
-    /// Whether the name is known for a payment's. The doubt about an old payout may never end, and must
-    /// not keep a shop from hearing that its own order is stopped.
-    fn is_payments_id(&self, name: &str) -> Result<bool, WalletError> {
-        Ok(is_derived(name)
-            || matches!(self.order(name)?, OrderState::UnderWay(_))
-            || self.read(|books| books.unpaid(name))?.is_some())
     }
 }

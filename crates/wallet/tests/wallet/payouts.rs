@@ -12,7 +12,9 @@ use thistle_store::MemoryStore;
 use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
 };
-use thistle_wallet::{Cancelled, Clock, Config, Kind, Payment, SendError, Wallet, address_of};
+use thistle_wallet::{
+    Cancelled, Clock, Config, Kind, OrderState, Payment, SendError, Wallet, address_of,
+};
 use thistle_world::Links;
 
 use crate::orders::{ask_and_give_up, assert_shop_has};
@@ -309,13 +311,13 @@ fn a_payout_with_no_booking_that_is_paid_in_part_is_never_said_to_be_unpaid() {
     ask_and_give_up(&mut town, &second, named("rent", &shop, 30));
     let second = kill(&mut town, &second);
     for _ in 0..2 {
-        assert_eq!(cancel(&mut town, &second, "rent"), Cancelled::Unpaid { batches: 0 });
+        assert_eq!(cancel(&mut town, &second, "rent"), Cancelled::MayBeOldPayout);
+        assert_eq!(second.wallet.order("rent"), Ok(OrderState::Refused(SendError::IdClosed)));
     }
     assert_shop_has(&mut town, &[&first, &second], &shop, ROWS_PER_BATCH as u64);
 }
 
 #[test]
-#[should_panic(expected = "a payout that has paid is called unpaid")] // Known bug: cancel-takes-old-payout-for-a-payment
 fn nor_if_this_copy_has_ordered_a_payment_under_its_name() {
     let (mut town, [first, second, shop]) = scene(1, 7);
     town.send(&first, unbooked_batches("march", ROWS_PER_BATCH + 1, &shop).remove(0)).unwrap();
