@@ -151,7 +151,7 @@ enum Prospect {
     Good(Option<Approval>),
     /// Too few members answer to tell.
     Unknown,
-    /// The present group could not open it with `f` members faulty.
+    /// The present group could not open it with `f` members faulty, or might refuse it once they have gone.
     Stale,
 }
 
@@ -192,7 +192,8 @@ impl<'a> Journey<'a> {
             Some(
                 Progress::Funded(funds)
                 | Progress::OrderedDigest(funds, ..)
-                | Progress::OrderedApart(funds, ..),
+                | Progress::OrderedApart(funds, ..)
+                | Progress::OrderedEscrowed(funds, ..),
             ) => funds,
             None => {
                 let standing = self.look(self.key(), Step::Paying).await?;
@@ -347,7 +348,9 @@ impl<'a> Journey<'a> {
     /// Of the latest order. An approval that is not of this very moment is asked for again, since
     /// a member that gave it may have gone, and left too few with good shares.
     async fn prospect(&self) -> Prospect {
-        let Some(Order { ticket: Ticket { draw, form, .. }, .. }) = self.orders.latest() else {
+        let Some(Order { ticket: Ticket { draw, form, .. }, is_escrowed, .. }) =
+            self.orders.latest()
+        else {
             return Prospect::Stale;
         };
         let quorum = self.client.network().quorum();
@@ -356,7 +359,11 @@ impl<'a> Journey<'a> {
                 break located;
             }
         };
-        if !draw.is_fresh(&group, quorum) {
+        // A draw that goes stale on its way leaves its signature with liars, so an older one must have
+        // `f` members to spare. One that had no escrow may be with them already, and is best finished.
+        let is_new = |it: &Approval| it.draw == *draw && self.client.now() - it.at < STEP;
+        let needs_spares = *is_escrowed && !self.approval.borrow().as_ref().is_some_and(is_new);
+        if !draw.stays_fresh(&group, quorum, if needs_spares { quorum.faults() } else { 0 }) {
             return Prospect::Stale;
         } else if *form == Form::Digest {
             return Prospect::Good(None);
@@ -398,7 +405,8 @@ impl<'a> Journey<'a> {
         let (group, at) = (holders.clone(), self.client.now());
         self.approval.replace(Some(Approval { draw: draw.clone(), group, stamps, at }));
         let ticket = Ticket { draw, coin: funds.coin, form: Form::Apart };
-        self.orders.propose(&Order { ticket, origin: funds.origin.clone(), holders }.encode()).await
+        let order = Order { ticket, origin: funds.origin.clone(), holders, is_escrowed: true };
+        self.orders.propose(&order.encode()).await
     }
 
     fn sign(

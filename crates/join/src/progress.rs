@@ -22,6 +22,8 @@ pub(crate) struct Order {
     pub origin: Origin,
     /// Where the shares are, since the group may change before they are revealed.
     pub holders: Vec<Peer>,
+    /// Whether its draw is sent only through an escrow. Releases that had none cannot read such an order.
+    pub is_escrowed: bool,
 }
 
 impl Order {
@@ -33,6 +35,7 @@ impl Order {
     pub fn encode(&self) -> Vec<u8> {
         let variant = match self.ticket.form {
             Form::Digest => Progress::OrderedDigest,
+            Form::Apart if self.is_escrowed => Progress::OrderedEscrowed,
             Form::Apart => Progress::OrderedApart,
         };
         let progress = variant(self.funds(), self.ticket.draw.clone(), self.holders.clone());
@@ -40,12 +43,17 @@ impl Order {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (form, Funds { coin, origin }, draw, holders) = match borsh::from_slice(bytes).ok()? {
+        let progress = borsh::from_slice(bytes).ok()?;
+        let is_escrowed = matches!(progress, Progress::OrderedEscrowed(..));
+        let (form, Funds { coin, origin }, draw, holders) = match progress {
             Progress::OrderedDigest(funds, draw, holders) => (Form::Digest, funds, draw, holders),
-            Progress::OrderedApart(funds, draw, holders) => (Form::Apart, funds, draw, holders),
+            Progress::OrderedApart(funds, draw, holders)
+            | Progress::OrderedEscrowed(funds, draw, holders) => {
+                (Form::Apart, funds, draw, holders)
+            }
             Progress::Funded(_) | Progress::Admitted(_) => return None,
         };
-        Some(Self { ticket: Ticket { draw, coin, form }, origin, holders })
+        Some(Self { ticket: Ticket { draw, coin, form }, origin, holders, is_escrowed })
     }
 }
 
@@ -57,6 +65,7 @@ pub(crate) enum Progress {
     OrderedDigest(Funds, Draw, Vec<Peer>),
     Admitted(Admission),
     OrderedApart(Funds, Draw, Vec<Peer>),
+    OrderedEscrowed(Funds, Draw, Vec<Peer>),
 }
 
 impl Progress {
@@ -97,8 +106,8 @@ mod tests {
         let (coin, origin) = GenesisTree::new(Hash([1; 32]), outputs).unwrap().output(0).unwrap();
         let holders = vec![Peer { key: PublicKey([4; 32]), address: ([192, 0, 2, 1], 5).into() }];
         let draw = Draw { key: node, dealings: Vec::new() };
-        let mut order =
-            Order { ticket: Ticket { draw, coin, form: Form::Digest }, origin, holders };
+        let ticket = Ticket { draw, coin, form: Form::Digest };
+        let mut order = Order { ticket, origin, holders, is_escrowed: false };
         let bytes = order.encode();
         assert_eq!(
             hash("pin", &bytes).to_string(),
@@ -108,5 +117,9 @@ mod tests {
         order.ticket.form = Form::Apart;
         assert_eq!(order.encode(), [&[3], &bytes[1..]].concat());
         assert_eq!(Order::decode(&order.encode()).unwrap().ticket, order.ticket);
+        assert!(!Order::decode(&order.encode()).unwrap().is_escrowed);
+        order.is_escrowed = true;
+        assert_eq!(order.encode(), [&[4], &bytes[1..]].concat());
+        assert!(Order::decode(&order.encode()).unwrap().is_escrowed);
     }
 }

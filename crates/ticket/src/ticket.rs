@@ -108,15 +108,24 @@ impl Draw {
     /// Whether `group` has `f+1` of the dealers. One of them is then honest, so the joiner cannot
     /// have known the position before fixing the draw.
     pub fn is_fair(&self, group: &Group, quorum: Quorum) -> bool {
-        group.count(|key| self.dealings.iter().any(|dealing| dealing.dealer == *key))
-            >= quorum.witnesses()
+        self.dealers_in(group) >= quorum.witnesses()
     }
 
     /// Whether it is fair in `group`, and `group` can open it with `f` members faulty.
     pub fn is_fresh(&self, group: &Group, quorum: Quorum) -> bool {
+        self.stays_fresh(group, quorum, 0)
+    }
+
+    /// Whether it is still fresh after any `departures` members have left `group`.
+    pub fn stays_fresh(&self, group: &Group, quorum: Quorum, departures: usize) -> bool {
         let can_open = |dealing: &Dealing| {
-            group.count(|key| dealing.index_of(key).is_some()) >= quorum.majority()
+            group.count(|key| dealing.index_of(key).is_some()) >= quorum.majority() + departures
         };
-        self.is_fair(group, quorum) && self.dealings.iter().all(can_open)
+        self.dealers_in(group) >= quorum.witnesses() + departures
+            && self.dealings.iter().all(can_open)
+    }
+
+    fn dealers_in(&self, group: &Group) -> usize {
+        group.count(|key| self.dealings.iter().any(|dealing| dealing.dealer == *key))
     }
 }

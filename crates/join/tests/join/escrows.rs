@@ -236,7 +236,6 @@ fn a_holder_that_retires_as_the_draw_is_sent_costs_no_ticket() {
 }
 
 #[test]
-#[should_panic(expected = "the ticket is lost")] // Known bug: ticket-lost-to-liars
 fn nor_does_one_that_is_the_third_to_go_since_it_was_dealt() {
     retire_a_holder_as_the_draw_is_sent(2);
 }
