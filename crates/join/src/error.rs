@@ -36,6 +36,17 @@ pub enum JoinError {
          node's directory as network.toml, and start the node"
     )]
     Seated,
+    /// The seat has been [renounced](crate::renounce).
+    #[error(
+        "this seat is being retired, which cannot be taken back. Run `thistle node retire` again"
+    )]
+    Retiring,
+    /// A later node has the seat.
+    #[error(
+        "this seat has since been given to another node. If that one is gone, first run `thistle \
+         node keep --wallet DIR` for this one"
+    )]
+    PassedOn,
     /// Progress could not be read or recorded.
     #[error("{0}. Repair that and join again: what was paid is not paid twice")]
     Store(#[from] StoreError),

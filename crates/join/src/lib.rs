@@ -20,4 +20,4 @@ pub mod vacancies;
 pub use error::JoinError;
 pub use journey::{Step, join, join_unmarked, redeem};
 pub use stalls::avoids_stalls;
-pub use tenancy::{Home, register, release};
+pub use tenancy::{Home, register, release, renounce};

@@ -29,6 +29,8 @@ pub(crate) enum Tenancy {
     Vacant,
     /// A node has the seat. Every stage of its own is later than `after`.
     Taken { home: Home, after: Stage },
+    /// A node may have been told to retire. Its disk would do so whenever it ran, whoever had the seat by then.
+    Retiring,
 }
 
 /// What the slot shows.
@@ -57,16 +59,24 @@ fn unseal(secret: &SecretKey, value: &[u8]) -> Option<Tenancy> {
     borsh::from_slice(&sealed::open(&sealing_key(secret, salt), rest)?).ok()
 }
 
-/// A tenancy that is only proposed counts too, since it may be decided.
+/// It has a tenancy that is only proposed decided, or the next one could follow a rival that nobody has read.
 pub(crate) async fn read(client: &Client, secret: &SecretKey) -> Result<Register, JoinError> {
-    let (owner, mut backoff) = (owner(client, secret).public(), client.backoff());
+    let (owner, mut backoff) = (owner(client, secret), client.backoff());
     loop {
-        match unless_final(client.peek(owner).await)? {
+        match unless_final(client.peek(owner.public()).await)? {
             None => backoff.wait().await,
             Some(Peeked::Empty { generation }) => {
                 return Ok(Register { tenancy: None, next: generation });
             }
-            Some(Peeked::Value { generation, value, .. }) => {
+            Some(Peeked::Value { generation, mut value, decided, .. }) => {
+                if !decided {
+                    let decision = client.decide(&owner, generation, None, &value).await;
+                    let Some(Decision::Decided(winner)) = unless_final(decision)? else {
+                        backoff.wait().await;
+                        continue;
+                    };
+                    value = winner;
+                }
                 let tenancy = unseal(secret, &value).ok_or(JoinError::NewerFormat)?;
                 return Ok(Register { tenancy: Some(tenancy), next: generation.saturating_add(1) });
             }
@@ -110,6 +120,7 @@ pub async fn register(
                 Some(Tenancy::Taken { home: own, .. }) if own == *home => return Ok(next - 1),
                 Some(Tenancy::Taken { after, .. }) => after,
                 Some(Tenancy::Vacant) | None => Stage::SEATED,
+                Some(Tenancy::Retiring) => return Err(JoinError::Retiring),
             };
             if write(client, secret, next, &Tenancy::Taken { home: home.clone(), after }).await? {
                 return Ok(next);
@@ -126,4 +137,26 @@ pub async fn register(
 pub async fn release(client: &Client, secret: &SecretKey, number: u32) -> Result<(), JoinError> {
     let work = write(client, secret, number.saturating_add(1), &Tenancy::Vacant);
     while_clear(client, || is_clear(client, secret), work).await.map(drop)
+}
+
+/// Keeps every join from the seat. The node with the tenancy `number` may be told to retire only after this.
+pub async fn renounce(
+    client: &Client,
+    secret: &SecretKey,
+    number: Option<u32>,
+) -> Result<(), JoinError> {
+    let work = async {
+        loop {
+            let Register { tenancy, next } = read(client, secret).await?;
+            match tenancy {
+                Some(Tenancy::Retiring) => return Ok(()),
+                Some(Tenancy::Taken { .. }) | None if next.checked_sub(1) > number => {
+                    return Err(JoinError::PassedOn);
+                }
+                _ if write(client, secret, next, &Tenancy::Retiring).await? => return Ok(()),
+                _ => {}
+            }
+        }
+    };
+    while_clear(client, || is_clear(client, secret), work).await
 }

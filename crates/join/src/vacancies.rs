@@ -49,6 +49,8 @@ pub enum State {
     Silent(SocketAddr),
     /// It was set up here, and has yet to be a member.
     Unstarted(Home),
+    /// It was told to retire, and will if it ever runs again.
+    Retiring,
     /// It gave the seat up for good.
     Retired,
     /// A stalled cell holds its position or its tenancy, and so hides the answer.
@@ -130,6 +132,7 @@ impl Owned<'_> {
             Some(Tenancy::Taken { home, after }) if stage.left() <= after && new != Some(&home) => {
                 seen(State::Unstarted(home), stage)
             }
+            Some(Tenancy::Retiring) => seen(State::Retiring, stage),
             _ => seen(State::Idle, stage),
         }
     }

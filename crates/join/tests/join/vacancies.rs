@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_join::vacancies::{Owned, State, take_any};
-use thistle_join::{Home, register, release};
+use thistle_join::{Home, JoinError, register, release, renounce};
 use thistle_liar::Plot;
 use thistle_world::{Id, Plan, World};
 
@@ -54,6 +54,12 @@ impl Scene {
     fn take(&mut self, number: u8) -> bool {
         let task = self.start_taking(number);
         self.world.finish(task)
+    }
+
+    fn start_renouncing(&mut self) -> Task<Result<(), JoinError>> {
+        let (machine, secret) = (self.world.add_client(), self.seat().secret);
+        let client = self.world.client(machine);
+        self.world.spawn(machine, async move { renounce(&client, &secret, Some(0)).await })
     }
 
     fn await_exit(&mut self) {
@@ -160,18 +166,42 @@ fn a_repeated_join_takes_the_seat_that_it_was_given_and_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "the seat is lost")] // Known bug: unheard-retirement-takes-a-reused-seat
-fn a_retirement_that_nobody_heard_of_spares_a_seat_that_was_taken_since() {
+fn a_retirement_that_nobody_heard_of_leaves_no_seat_to_take() {
     let mut scene = Scene::new(5);
     let (node, others) = (scene.node, scene.world.nodes()[..14].to_vec());
     scene.world.cut(&[node], &others);
     scene.world.cut(&others, &[node]);
+    for _ in 0..2 {
+        let renounced = scene.start_renouncing();
+        scene.world.finish(renounced).unwrap();
+    }
     scene.world.retire(node);
     scene.world.run_for(Duration::from_secs(1));
     scene.world.crash(node);
     scene.world.heal();
-    assert!(scene.take(1));
+    assert!(!scene.take(1));
+    assert_eq!(scene.state(), State::Retiring);
     scene.world.restart(node);
     scene.world.run_for(Duration::from_secs(120));
-    assert_ne!(scene.state(), State::Retired, "the seat is lost");
+    assert_eq!(scene.state(), State::Retired);
+}
+
+#[test]
+fn of_a_retirement_and_a_join_that_race_for_a_seat_one_gets_it() {
+    let mut outcomes = Vec::new();
+    for head_start in [0, 20, 40, 60, 80, 100, 120, 160, 2000] {
+        let mut scene = Scene::new(6);
+        scene.world.crash(scene.node);
+        while scene.state() != State::Idle {}
+        let taking = scene.start_taking(1);
+        (0..head_start).for_each(|_| _ = scene.world.step());
+        let renouncing = scene.start_renouncing();
+        let outcome = (scene.world.finish(taking), scene.world.finish(renouncing));
+        assert!(
+            matches!(outcome, (true, Err(JoinError::PassedOn)) | (false, Ok(()))),
+            "{outcome:?}"
+        );
+        outcomes.push(outcome.0);
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }

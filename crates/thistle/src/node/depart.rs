@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use thistle_daemon::{DaemonError, Lease, NodeDirectory, Status, control};
+use thistle_join::JoinError;
 use thistle_node::{Phase, Wait};
 use thistle_program::output::{Format, notice};
 
@@ -56,9 +57,13 @@ pub fn retire(directory: &Path, args: &RetireArgs, format: Format) -> Result<()>
         Err(DaemonError::Retired(_)) => {}
         node => {
             let node = node?;
-            check(&node, &control::status(node.path())?, &RETIRE)?;
+            let status = control::status(node.path())?;
+            check(&node, &status, &RETIRE)?;
             if !args.yes {
                 confirm()?;
+            }
+            if !RETIRE.phases.contains(&status.node.phase) {
+                renounce(&node)?;
             }
             follow(&node, &RETIRE)?;
             ensure!(node.has_retired()?, "the node had finished leaving, so its seat is kept");
@@ -76,6 +81,24 @@ pub fn retire(directory: &Path, args: &RetireArgs, format: Format) -> Result<()>
         "The node has retired. Others hold all its records.\n\
          Delete its directory and every backup of it: a thief could mislead wallets with the key.",
     )
+}
+
+/// The network hears first. An order that only the node's disk knew of could end a later node on this seat.
+fn renounce(node: &NodeDirectory) -> Result<()> {
+    let lease = Lease::read(node.path())?.filter(|lease| lease.key == node.peer().key);
+    let Some(Lease { tenancy, .. }) = lease else { return Ok(()) };
+    notice!("telling the network that no other node is to have this seat");
+    let record = async |client| match thistle_join::renounce(&client, node.secret(), tenancy).await
+    {
+        Err(JoinError::Stalled) => Ok(false),
+        result => result.map(|()| true),
+    };
+    ensure!(
+        online(&node.network()?, record).context("the node was not told to retire")?,
+        "the node was not told to retire, since a stalled cell holds the record of its seat. Run \
+         this again once that reopens, or end the node with `thistle node leave`"
+    );
+    Ok(())
 }
 
 fn forget_seat(directory: &Path) -> Result<(), DaemonError> {

@@ -11,6 +11,7 @@ use thistle_crypto::PublicKey;
 use thistle_daemon::{KeptSeat, Keyring, Lease, NodeDirectory, control};
 use thistle_join::vacancies::{self, Owned, State};
 use thistle_join::{Home, JoinError};
+use thistle_node::Phase;
 use thistle_program::home;
 use thistle_program::output::{Format, notice};
 use thistle_protocol::Network;
@@ -63,6 +64,7 @@ fn describe(state: &State) -> (&'static str, String) {
             "unstarted",
             format!("belongs to a node in {directory}, at {address}, that has yet to be a member"),
         ),
+        State::Retiring => ("retiring", "belongs to a node that was told to retire".into()),
         State::Retired => ("retired", "was retired, so its key is deleted".into()),
         State::Stalled => ("stalled", "needs a cell that is stalled".into()),
     }
@@ -72,6 +74,8 @@ pub fn keep(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let (node, keyring) = (NodeDirectory::open(directory)?, Keyring::beside(&args.wallet)?);
     let (network, key) = (node.network()?, node.peer().key);
     ensure!(home::network(&args.wallet)?.id() == network.id(), "the wallet is for another network");
+    let is_retiring = control::status(directory).is_ok_and(|it| it.node.phase == Phase::Retiring);
+    ensure!(!is_retiring, JoinError::Retiring);
     let admission = node.sound_admission(&network)?;
     let kept = keyring.get(&key).ok().flatten().map(|seat| seat.position);
     let position = match admission.as_ref().map(|it| it.position()).or(kept) {
@@ -132,7 +136,9 @@ pub async fn take_idle(
         match state {
             State::Idle | State::Here(_) | State::Running(_) => {}
             State::Silent(_) => notice!("seat {key} {sentence}; waiting to see if it is evicted"),
-            State::Unstarted(_) | State::Stalled => notice!("seat {key} {sentence}"),
+            State::Unstarted(_) | State::Retiring | State::Stalled => {
+                notice!("seat {key} {sentence}")
+            }
             State::Retired => match keyring.remove(&key) {
                 Ok(()) => notice!("seat {key} {sentence}"),
                 Err(error) => notice!("seat {key} was retired, but {error}"),
@@ -157,7 +163,10 @@ pub async fn take_named(
     if sighting.state == State::Retired {
         keyring.remove(key)?;
     }
-    if !matches!(sighting.state, State::Idle | State::Silent(_) | State::Unstarted(_)) {
+    if !matches!(
+        sighting.state,
+        State::Idle | State::Silent(_) | State::Unstarted(_) | State::Retiring
+    ) {
         bail!("no node was made: seat {key} {}", describe(&sighting.state).1);
     }
     ensure!(seat.take(client, &sighting, home).await?, "another join has just taken seat {key}");

@@ -154,6 +154,32 @@ fn a_paused_node_keeps_its_seat_and_one_that_passed_for_dead_stops_when_it_wakes
 }
 
 #[test]
+fn no_join_takes_a_seat_whose_node_was_told_to_retire_and_died_at_once() {
+    let folder = Folder::new();
+    found(&folder, 9);
+    let mut nodes = start_all(&folder, 9);
+    folder.create_wallet("poor", NETWORK);
+    folder.run("node keep --dir n8 --wallet poor");
+    // The node is not told while the network cannot be.
+    nodes[..8].iter().for_each(|node| node.signal(Signal::STOP));
+    let mut retire = folder.start("node retire --yes --dir n8", "retire.log");
+    retire.wait_for_line("telling the network");
+    assert_eq!(folder.json("node status --dir n8")["phase"], "member");
+    nodes[8].kill();
+    nodes[..8].iter().for_each(|node| node.signal(Signal::CONT));
+    assert_eq!(retire.end().code(), Some(1));
+
+    fs::rename(folder.path("n8"), folder.path("far")).unwrap();
+    wait_until("it is evicted", || states(&folder, "poor") != ["silent"]);
+    assert_eq!(states(&folder, "poor"), ["retiring"]);
+    folder.refuses(&join_line("heir", "poor"), "was told to retire");
+    folder.refuses("node keep --dir far --wallet poor", "is being retired");
+    let mut far = start_member(&folder, "far");
+    folder.run("node retire --yes --dir far");
+    assert!(far.end().success() && states(&folder, "poor").is_empty());
+}
+
+#[test]
 fn a_join_of_an_earlier_release_pays_only_when_told_and_its_seat_can_be_kept() {
     let folder = Folder::new();
     found(&folder, 7);
