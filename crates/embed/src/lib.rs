@@ -43,6 +43,7 @@ mod reply;
 mod secret;
 mod seeds;
 mod session;
+mod stops;
 mod vault;
 
 pub use error::Error;

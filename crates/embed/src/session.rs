@@ -21,7 +21,7 @@ use crate::handle::{Desk, Handle};
 use crate::secret::Secret;
 use crate::seeds::{self, Seeds};
 use crate::vault::Passphrase;
-use crate::{Error, cancels};
+use crate::{Error, cancels, stops};
 
 /// The longest that a command which pays waits for the log. The next sync does what it leaves.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(60);
@@ -185,6 +185,7 @@ impl Session {
             opened => opened?,
         };
         home::bind(directory.path(), network.id())?;
+        stops::show(&wallet, &directory)?;
         cancels::keep(&wallet, &directory)?;
         if wallet.last_sequence() == 0 && directory.first_notes().try_exists()? {
             let notes = fs::read_to_string(directory.first_notes())

@@ -9,7 +9,7 @@ use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
 use thistle_wallet::{
     IdUse, InvalidPayment, MAX_ID_BYTES, OrderState, Payee, Payment, PaymentUri, Receipt,
-    Recipient, SendError,
+    Recipient, SendError, StopsHeard,
 };
 
 use crate::Session;
@@ -105,14 +105,14 @@ fn asked(args: &Args, network: NetworkId) -> Result<Asked> {
 }
 
 pub fn run(directory: Directory, args: Args, format: Format) -> Result<()> {
-    let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
+    let began = directory.stops_heard();
     let asked = asked(&args, directory.network()?.id()).context("this command paid nothing")?;
     let meanwhile = Meanwhile::begin(&directory).context("this command paid nothing")?;
     let directory = args.patience.bound(directory);
     let mut session = Session::open_for_network(directory, Some(asked.request.address))?;
     let batches = Batches::list(&session)?;
     refuse_queued_repeat(&meanwhile, &asked)?;
-    let outcome = pay(&mut session, &asked, &meanwhile, &args.patience, began_unix_ms, format);
+    let outcome = pay(&mut session, &asked, &meanwhile, &args.patience, began, format);
     // Nothing may fail a command whose payment is made.
     let _ = batches.tell_unpaid(&session, |_| true);
     outcome
@@ -138,7 +138,7 @@ fn pay(
     asked: &Asked,
     meanwhile: &Meanwhile,
     patience: &Patience,
-    began_unix_ms: u64,
+    began: StopsHeard,
     format: Format,
 ) -> Result<()> {
     let Asked { request, naming, .. } = asked;
@@ -166,7 +166,7 @@ fn pay(
         session.wallet.set_given_amount(&this.id, request.amount)?;
     }
     let pass_on = || if was_untold || !is_paid { meanwhile.add(&this) } else { Ok(()) };
-    let refusal = session.wallet.last_refusal_before(&this.id, began_unix_ms)?;
+    let refusal = session.wallet.last_refusal_before(&this.id, began)?;
     let failure = match send(session, &this.payment(), refusal, patience)? {
         Ok(receipt) if receipt.repeated && !was_under_way && !has_own_id => {
             session.try_to_archive()?;

@@ -207,7 +207,7 @@ fn the_store_keeps_its_layout() {
         books.place(&Placed { order: order(id), unix_ms: 1, life: Life::new(2) }).unwrap();
     }
     let short = Refusal::Insufficient { needed: Amount(3), available: Amount(4) };
-    books.record_refused("refused", &short, Life::new(3), 5).unwrap();
+    books.record_refused("refused", &short, Life::new(3)).unwrap();
     books.log_stop("refused", Life::new(2), Stop::Refuse).unwrap();
     books.add_cancel("waiting", Stop::Close).unwrap();
     books.log_burn(&built.id());
@@ -226,7 +226,7 @@ fn the_store_keeps_its_layout() {
         };
         disk.scan(Table(table), &[], &mut visit).unwrap();
     }
-    assert_eq!(digest(&rows), "8adc400d2c45a064");
+    assert_eq!(digest(&rows), "784fa0893f37386f");
 }
 
 #[test]

@@ -60,6 +60,7 @@ pub use addresses::MAX_ADDRESSES;
 pub use attachments::{Attachment, MAX_ATTACHMENT_BYTES};
 pub use balance::Balance;
 pub use bookmark::Bookmark;
+pub use books::StopsHeard;
 pub use claim::treasury_delivery;
 pub use clock::Clock;
 pub use error::{InvalidPayment, SendError, WalletError};

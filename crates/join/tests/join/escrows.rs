@@ -236,6 +236,26 @@ fn a_holder_that_retires_as_the_draw_is_sent_costs_no_ticket() {
 }
 
 #[test]
+fn a_resumed_draw_is_replaced_if_any_holder_has_gone_and_only_then() {
+    for gone in [0, 1] {
+        let mut operator = operator(4);
+        let holders = operator.group();
+        Liars::rob(&mut operator);
+        operator.replace(holders[7 - gone..].to_vec(), Exit::Retire);
+        let has_drawn = Rc::new(RefCell::new(false));
+        let seen = has_drawn.clone();
+        operator.world.filter(move |envelope| {
+            if let Message::Request { body: Request::Draw(request), .. } = &envelope.message {
+                *seen.borrow_mut() |= matches!(**request, DrawRequest::Deal { .. });
+            }
+            Verdict::Pass
+        });
+        operator.assert_keeps_ticket();
+        assert_eq!(has_drawn.take(), gone > 0);
+    }
+}
+
+#[test]
 fn nor_does_one_that_is_the_third_to_go_since_it_was_dealt() {
     retire_a_holder_as_the_draw_is_sent(2);
 }

@@ -4,7 +4,7 @@ use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
-use thistle_embed::{Error, Handle, Pay};
+use thistle_embed::{Error, Handle, Pay, PaymentUri};
 use thistle_money::Amount;
 
 use crate::holder::Scene;
@@ -183,6 +183,49 @@ fn a_payout_that_began_before_a_cancel_does_not_pay_the_cancelled_batch() {
     assert_eq!(folder.synced_balance("bob"), 0, "it paid after the cancel");
     folder.run(command);
     assert_eq!(folder.synced_balance("bob"), owed);
+}
+
+#[test]
+fn a_command_that_waits_for_its_folder_heeds_a_cancel_there_whatever_the_clock_says() {
+    let scene = scene();
+    let folder = &scene.folder;
+    let owed = save(&scene, "pay.csv", 1, 1);
+    let address = scene.bob.trim_start_matches("thistle:");
+    let request = format!("thistle:{address}?amount=2&memo=rent");
+    let network = thistle_program::home::network(&folder.path("alice")).unwrap().id();
+    let request_id = PaymentUri::parse(&request, network).unwrap().payment_id().unwrap();
+    let slow_clock = folder.shim(include_str!("slow_clock.c"));
+    let send = format!("send {request}");
+    for (command, id, paid) in
+        [("payout pay.csv --id march", "march", 0), (&send, &request_id, owed)]
+    {
+        let command = format!("wallet --dir alice {command}");
+        let lock = std::fs::File::open(folder.path("alice/lock")).unwrap();
+        lock.lock().unwrap();
+        let mut late = folder.start(&command, &format!("late-{paid}.log"));
+        late.wait_for_line("Waiting for another command");
+        late.signal(Signal::STOP);
+        drop(lock);
+        let mut cancel = folder.command(&format!("wallet --dir alice cancel {id}"));
+        assert!(cancel.env("LD_PRELOAD", &slow_clock).output().unwrap().status.success());
+        late.signal(Signal::CONT);
+        assert!(!late.end().success(), "it paid after the cancel: {}", late.log());
+        assert_eq!(folder.synced_balance("bob"), paid);
+        folder.run(&command);
+    }
+    assert_eq!(folder.synced_balance("bob"), owed + 2 * TOKEN);
+}
+
+#[test]
+fn a_cancel_tells_of_the_payment_alone_if_it_is_asked_to() {
+    let scene = Scene::new();
+    let folder = &scene.folder;
+    save(&scene, "pay.csv", 1, 1);
+    folder.run("wallet --dir alice payout pay.csv --id march");
+    folder.refuses("wallet --dir alice cancel march", "too late");
+    assert_eq!(folder.json("wallet --dir alice cancel march --payment")["cancelled"], true);
+    folder.run(&format!("wallet --dir alice send {} 1 --id rent", scene.bob));
+    folder.refuses("wallet --dir alice cancel rent --payment", "too late");
 }
 
 #[test]

@@ -11,7 +11,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use jiff::Timestamp;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, NetworkId};
 use thistle_program::output::{Format, notice};
@@ -78,7 +77,7 @@ fn read_sheet(path: &Path, network: NetworkId, mark: Option<DecimalMark>) -> Res
 }
 
 pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
-    let began_unix_ms = Timestamp::now().as_millisecond().try_into()?;
+    let began = directory.stops_heard();
     let sheet = read_sheet(&args.file, directory.network()?.id(), args.decimal)
         .with_context(|| format!("nothing was paid, because of {}", args.file.display()))?;
     let printer = Printer::new(&sheet, args.results.as_deref(), &args.file, &directory, format)
@@ -92,7 +91,7 @@ pub fn run(directory: Directory, args: &Args, format: Format) -> Result<()> {
     };
     let rows: Vec<_> = sheet.rows.iter().map(row).collect();
     let leave = Leave { again: args.again, ignore_unfinished: args.ignore_unfinished };
-    let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began_unix_ms)?;
+    let payout = Payout::new(&session.wallet, &rows, args.id.as_deref(), leave, began)?;
     let run = Run { session, payout, printer, args };
     match (args.dry_run, args.status) {
         (true, _) => run.rehearse(),

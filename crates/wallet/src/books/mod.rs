@@ -7,6 +7,7 @@ mod logged;
 mod orders;
 mod pending;
 mod postings;
+mod stops;
 
 use std::ops::ControlFlow;
 
@@ -19,6 +20,7 @@ pub(crate) use coins::End;
 pub(crate) use logged::IdState;
 pub(crate) use orders::{Placed, Unpaid};
 pub(crate) use postings::Fate;
+pub use stops::StopsHeard;
 
 use crate::WalletError;
 use crate::history::Posting;
@@ -59,7 +61,7 @@ const MINTED: Table = Table(17);
 const CANCELS: Table = Table(50);
 /// Idempotency key to [`Unpaid`], for the last orders that were refused.
 const UNPAID: Table = Table(51);
-/// Idempotency key to when its row in [`REFUSED`] was written.
+/// Idempotency key to the [`StopsHeard`] with which its row in [`REFUSED`] was written.
 const REFUSED_AT: Table = Table(52);
 /// Idempotency key to the units that its caller gave, where it could have asked for the whole balance.
 const GIVEN_AMOUNTS: Table = Table(60);
@@ -104,6 +106,7 @@ pub(crate) struct Books {
     /// How many rows [`UNCHECKED`] has outside stalled cells.
     pub doubted_coins: u64,
     pub import: Import,
+    stop_observer: Option<stops::Observer>,
 }
 
 impl Books {
@@ -140,6 +143,7 @@ impl Books {
             is_watch_only: keys.is_watch_only(),
             frost: frost::Frost::default(),
             doubted_coins: 0,
+            stop_observer: None,
         };
         books.load_frost()?;
         books.drop_credited_from_pending()?;

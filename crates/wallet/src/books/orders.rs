@@ -8,7 +8,7 @@ use thistle_store::{StoreError, StoreExt};
 use super::{Books, CANCELS, GIVEN_AMOUNTS, MINTED, ORDERS, RECEIPTS, REFUSED, REFUSED_AT, UNPAID};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
-use crate::{MAX_REFUSED_ORDERS, Receipt};
+use crate::{MAX_REFUSED_ORDERS, Receipt, StopsHeard};
 
 /// An order under way.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,7 +63,7 @@ impl Books {
     }
 
     /// `None` also if an earlier release recorded the refusal.
-    pub fn refused_at_unix_ms(&self, id: &str) -> Result<Option<u64>, StoreError> {
+    pub fn refused_at(&self, id: &str) -> Result<Option<StopsHeard>, StoreError> {
         self.store.load(REFUSED_AT, id.as_bytes())
     }
 
@@ -78,9 +78,9 @@ impl Books {
         id: &str,
         refusal: &Refusal,
         next: Life,
-        now_unix_ms: u64,
     ) -> Result<(), StoreError> {
-        self.store.save(REFUSED_AT, id.as_bytes(), &now_unix_ms);
+        let heard = self.hear_stop()?;
+        self.store.save(REFUSED_AT, id.as_bytes(), &heard);
         let next = next.max(self.known_life(id)?);
         let refusal = next.explain(refusal.clone());
         self.store.save(REFUSED, id.as_bytes(), &(&refusal, next));
@@ -137,12 +137,11 @@ impl Books {
         id: &str,
         stop: Stop,
         next: Option<Life>,
-        now_unix_ms: u64,
     ) -> Result<(), StoreError> {
         if self.cancel(id)? <= Some(stop) {
             self.store.delete(CANCELS, id.as_bytes());
         }
-        next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next, now_unix_ms))
+        next.map_or(Ok(()), |next| self.record_refused(id, &Refusal::Withdrawn, next))
     }
 
     pub fn save_receipt(&mut self, order: &Order, receipt: impl FnOnce() -> Receipt) {

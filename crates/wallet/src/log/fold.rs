@@ -67,7 +67,7 @@ impl Wallet {
                 books.log_use(&coin.key);
                 books.record_lost(coin, unix_ms)
             }),
-            Record::Payout(record) => self.write(|books| books.fold_payout(record, self.unix_ms())),
+            Record::Payout(record) => self.write(|books| books.fold_payout(record)),
             Record::Old(record) => self.fold_old(record),
         }
     }

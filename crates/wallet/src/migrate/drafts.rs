@@ -40,7 +40,7 @@ impl Books {
     }
 
     /// An order that only the draft had is refused here, unless the log has paid it.
-    fn end_draft(&mut self, draft: Intent, unix_ms: u64) -> Result<(), StoreError> {
+    fn end_draft(&mut self, draft: Intent) -> Result<(), StoreError> {
         self.store.delete(DRAFTS, &draft.plan.entropy.0);
         let lives = draft.lives();
         let named = draft.plan.orders.into_iter().filter_map(|it| Some((it.id.clone()?, it)));
@@ -50,7 +50,7 @@ impl Books {
                 && self.refusal(&id)?.is_none()
             {
                 self.place(&Placed { order, unix_ms: draft.plan.unix_ms, life })?;
-                self.record_refused(&id, &Refusal::Withdrawn, life, unix_ms)?;
+                self.record_refused(&id, &Refusal::Withdrawn, life)?;
             }
         }
         Ok(())
@@ -81,7 +81,7 @@ impl Wallet {
         let mut held = BTreeSet::new();
         for draft in self.read(Books::drafts)? {
             match self.settle_draft(&draft).await {
-                Ok(true) => self.write(|books| books.end_draft(draft, self.unix_ms()))?,
+                Ok(true) => self.write(|books| books.end_draft(draft))?,
                 Ok(false) | Err(Unknown::Error(WalletError::Unavailable)) => {
                     held.extend(draft.plan.inputs.iter().map(|input| input.key));
                 }

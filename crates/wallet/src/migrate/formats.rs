@@ -207,6 +207,6 @@ fn the_importers_records_keep_their_encodings() {
         Record::Posted(order),
         Record::Waived,
     ]);
-    assert_eq!(pin(&records), "591cff6b95362d94");
+    assert_eq!(pin(&records), "a0dc4bb644bae232");
     assert_eq!(borsh::to_vec(&Keepsake::Terms("a".into())).unwrap(), [5, 1, 0, 0, 0, b'a']);
 }

@@ -39,8 +39,8 @@ const WAITING_PAGES: Table = Table(21);
 /// Number to itself and whether it is closed, for places that were passed over.
 const PASSED_PLACES: Table = Table(26);
 const REGISTER: Table = Table(41);
-/// Those above that nothing reads any more, and the ones that ordered invoices or guarded slots.
-const OBSOLETE: [u8; 15] = [6, 11, 13, 21, 26, 31, 32, 33, 34, 35, 36, 37, 38, 45, 53];
+/// Those above that nothing reads any more, and the ones that ordered invoices, dated refusals or guarded slots.
+const OBSOLETE: [u8; 16] = [6, 11, 13, 21, 26, 31, 32, 33, 34, 35, 36, 37, 38, 45, 52, 53];
 /// In [`PARKED_SINCE`], once a note has been left to the archive alone.
 const HAS_SLEPT: &[u8] = b"has-slept";
 const POSTINGS_AT_ONCE: usize = 4096;

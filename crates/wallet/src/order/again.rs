@@ -5,7 +5,7 @@
 //! life that the refusal began, and a check that only this wallet's refusal of this id can have.
 
 use super::Life;
-use crate::{InvalidPayment, Wallet, WalletError};
+use crate::{InvalidPayment, StopsHeard, Wallet, WalletError};
 
 impl Wallet {
     /// The name of the id's last refusal that this copy knows of, for [`Wallet::send_after`]. `None` if
@@ -15,14 +15,14 @@ impl Wallet {
         Ok((next > Life::FIRST && !next.is_closed()).then(|| self.name_refusal(id, next.number())))
     }
 
-    /// The same, unless it was recorded after this time. It is for a command, which may have waited for
+    /// The same, unless it was recorded after the moment `began`. It is for a command, which may have waited for
     /// its passphrase or for the store while another command on this machine had the id refused.
     pub fn last_refusal_before(
         &self,
         id: &str,
-        unix_ms: u64,
+        began: StopsHeard,
     ) -> Result<Option<String>, WalletError> {
-        let is_later = self.read(|books| books.refused_at_unix_ms(id))? > Some(unix_ms);
+        let is_later = self.read(|books| books.refused_at(id))? > Some(began);
         Ok(self.last_refusal(id)?.filter(|_| !is_later))
     }
 

@@ -210,7 +210,7 @@ impl Wallet {
         stop: Stop,
         next: Option<Life>,
     ) -> Result<(), WalletError> {
-        self.write(|books| books.end_cancel(id, stop, next, self.unix_ms()))?;
+        self.write(|books| books.end_cancel(id, stop, next))?;
         if let (Some(handle), Some(next)) = (self.0.orders.find(id), next) {
             handle.cancelled.set(Some(next));
         }

@@ -157,8 +157,7 @@ impl Machine {
         };
         let ending = ending.map_err(|refusal| self.placed.life.explain(refusal));
         if let (Some(id), Err(refusal)) = (&self.placed.order.id, &ending) {
-            let (next, now) = (self.placed.life, self.wallet.unix_ms());
-            self.wallet.write(|books| books.record_refused(id, refusal, next, now))?;
+            self.wallet.write(|books| books.record_refused(id, refusal, self.placed.life))?;
         }
         self.wallet.durable().await?;
         Ok(ending?)

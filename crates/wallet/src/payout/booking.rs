@@ -8,12 +8,12 @@ use futures_util::{StreamExt, stream};
 use super::objection::Objection;
 use super::past::Past;
 use super::plan::{File, Plan, total};
-use super::register::{Knowledge, Record, Standing};
+use super::register::{Knowledge, Record};
 use super::rows::{Digest, MAX_NAME_BYTES, Name, Row};
 use super::rules::{self, Leave};
 use crate::log::{self, Interest};
 use crate::sync::STALL;
-use crate::{Wallet, WalletError};
+use crate::{StopsHeard, Wallet, WalletError};
 
 pub(super) const READS_IN_FLIGHT: usize = 512;
 
@@ -34,9 +34,7 @@ pub struct Payout<'a> {
     pub(super) file: File<'a>,
     id: Option<&'a str>,
     pub(super) leave: Leave,
-    began_unix_ms: u64,
-    /// How many cancels of its name this copy had folded. A clock that is set back cannot show the later ones.
-    known_cancels: u64,
+    began: StopsHeard,
     /// The batches of any payout that this copy had under way when the run began.
     pub(super) waiting: BTreeSet<String>,
     /// For each id that this run has stopped, the refusal that it follows.
@@ -84,28 +82,26 @@ impl Booked<'_> {
 }
 
 impl<'a> Payout<'a> {
-    /// The run heeds every cancel and refusal but those that this copy knew of at `began_unix_ms`. An `id`
+    /// The run heeds every cancel and refusal but those that this copy knew of at `began`. An `id`
     /// is at most [`MAX_NAME_BYTES`] long.
     pub fn new(
         wallet: &Wallet,
         rows: &'a [Row],
         id: Option<&'a str>,
         leave: Leave,
-        began_unix_ms: u64,
+        began: StopsHeard,
     ) -> Result<Self, PayoutError> {
         if id.is_some_and(|id| id.len() > MAX_NAME_BYTES) {
             return Err(Objection::LongName.into());
         }
         let ids = wallet.orders()?.into_iter().map(|order| order.id);
         let file = File::new(rows, id);
-        let standing = wallet.read(|books| books.standing(&Name::new(id, file.digest)))?;
         Ok(Payout {
             wallet: wallet.clone(),
             file,
             id,
             leave,
-            began_unix_ms,
-            known_cancels: standing.cancels,
+            began,
             waiting: ids.filter(|id| Digest::in_id(id).is_some()).collect(),
             own_refusals: HashMap::new(),
             consulted: HashMap::new(),
@@ -213,15 +209,8 @@ impl<'a> Payout<'a> {
 
     fn check(&self, plan: &Plan, past: &Past) -> Result<BTreeSet<String>, PayoutError> {
         let rivals = rules::check(&self.file, plan, past, self.leave)?;
-        let Standing { cancels, heard_unix_ms, .. } =
-            self.wallet.read(|books| books.standing(&plan.payout))?;
-        let is_news = cancels > self.known_cancels || heard_unix_ms > Some(self.began_unix_ms);
-        if is_news && plan.unpaid().next().is_some() {
-            // A clock that has been set back must not refuse the next run too.
-            let heard_unix_ms = heard_unix_ms.min(Some(self.wallet.unix_ms()));
-            self.wallet.write(|books| {
-                books.change_standing(&plan.payout, |it| it.heard_unix_ms = heard_unix_ms)
-            })?;
+        let heard = self.wallet.read(|books| books.standing(&plan.payout))?.heard;
+        if heard > Some(self.began) && plan.unpaid().next().is_some() {
             return Err(Objection::Cancelled(plan.payout.clone()).into());
         }
         Ok(rivals)
@@ -307,7 +296,7 @@ impl<'a> Payout<'a> {
     pub(super) fn followed_refusal(&self, id: &str) -> Result<Option<String>, WalletError> {
         match self.own_refusals.get(id) {
             Some(refusal) => Ok(refusal.clone()),
-            None => self.wallet.last_refusal_before(id, self.began_unix_ms),
+            None => self.wallet.last_refusal_before(id, self.began),
         }
     }
 }

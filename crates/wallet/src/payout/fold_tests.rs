@@ -39,7 +39,7 @@ pub fn take(books: &mut Books, id: &str) -> TxId {
 pub fn cancel(books: &mut Books, name: &str, now: u64) {
     let nonce = u128::from(now).to_le_bytes();
     let cancel = Cancel { name: name.to_owned(), nonce, closes_id: true };
-    books.fold_payout(Record::Cancel(cancel), now).unwrap();
+    books.fold_payout(Record::Cancel(cancel)).unwrap();
 }
 
 fn draft(books: &Books, id: &str, payments: &[(u8, u64)], leave: Leave) -> Result<Book, Objection> {
@@ -51,7 +51,7 @@ fn draft(books: &Books, id: &str, payments: &[(u8, u64)], leave: Leave) -> Resul
 }
 
 fn fold(books: &mut Books, book: &Book) {
-    books.fold_payout(Record::Book(book.clone()), 0).unwrap();
+    books.fold_payout(Record::Book(book.clone())).unwrap();
 }
 
 /// Returns the id of its first batch.
@@ -165,7 +165,7 @@ fn a_cancel_that_may_not_close_its_id_stops_the_payout_all_the_same() {
     let books = &mut books();
     let id = book(books, "march", &[(1, 10)]);
     let cancel = Cancel { name: "march".to_owned(), nonce: [1; 16], closes_id: false };
-    books.fold_payout(Record::Cancel(cancel), 1).unwrap();
+    books.fold_payout(Record::Cancel(cancel)).unwrap();
     assert_eq!(books.payout_bar(&id).unwrap(), Some(Refusal::Withdrawn));
     assert!(books.admits_order("march", Life::FIRST).unwrap());
 }
@@ -209,7 +209,7 @@ fn only_a_report_lets_a_new_amount_pass_for_a_new_payment() {
     let id = book(books, "march", &[(1, 200)]);
     take(books, &id);
     assert!(draft(books, "bonus", &[(1, 20)], Leave::default()).is_err());
-    books.fold_payout(Record::Reported(vec![id]), 0).unwrap();
+    books.fold_payout(Record::Reported(vec![id])).unwrap();
     assert!(draft(books, "bonus", &[(1, 20)], Leave::default()).is_ok());
 }
 

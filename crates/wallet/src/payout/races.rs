@@ -15,6 +15,7 @@ use super::register::{Book, Record};
 use super::rows::Row;
 use super::rules::{self, Leave};
 use super::tests::{NETWORK, address};
+use crate::StopsHeard;
 use crate::books::Books;
 use crate::order::Life;
 
@@ -44,7 +45,7 @@ enum Step {
 struct Run {
     command: Command,
     steps: VecDeque<Step>,
-    began: u64,
+    began: StopsHeard,
 }
 
 struct World {
@@ -74,10 +75,10 @@ fn count(lines: &[Line], person: u8) -> usize {
 impl World {
     fn start(&mut self, command: Command) -> Run {
         self.stopped.remove(&command.id);
-        Run { command, steps: [Step::Plan].into(), began: self.now }
+        Run { command, steps: [Step::Plan].into(), began: self.books.stops_heard().unwrap() }
     }
 
-    fn plan(&self, command: &Command, began: u64) -> Result<VecDeque<Step>, Objection> {
+    fn plan(&self, command: &Command, began: StopsHeard) -> Result<VecDeque<Step>, Objection> {
         let Command { id, lines, leave, .. } = command;
         let rows: Vec<_> = (2..).zip(lines).map(row).collect();
         let mut file = File::new(&rows, Some(id));
@@ -85,7 +86,7 @@ impl World {
         let past = Past::load(&self.books, NETWORK, Some(id)).unwrap();
         let plan = Plan::new(&file, &past);
         let rivals = rules::check(&file, &plan, &past, *leave)?;
-        if self.books.standing(&plan.payout).unwrap().heard_unix_ms > Some(began) {
+        if self.books.standing(&plan.payout).unwrap().heard > Some(began) {
             return Err(Objection::Cancelled(plan.payout));
         }
         if let Some(book) = plan.entry(&past, &rivals, self.books.seen_by(&plan.payout).unwrap()) {
@@ -109,7 +110,7 @@ impl World {
                 let seen = self.books.seen_by(&book.payout).unwrap();
                 // The log may repeat an entry.
                 for _ in 0..2 {
-                    self.books.fold_payout(Record::Book(book.clone()), self.now).unwrap();
+                    self.books.fold_payout(Record::Book(book.clone())).unwrap();
                 }
                 if self.books.seen_by(&book.payout).unwrap() != seen {
                     self.last_booker = Some(run.command.clone());
@@ -137,7 +138,7 @@ impl World {
                     let got = self.got.get(&(month, person)).copied().unwrap_or(0);
                     assert!(got >= count(&run.command.lines, person), "exit 0, with rows unpaid");
                 }
-                self.books.fold_payout(Record::Reported(ids), self.now).unwrap();
+                self.books.fold_payout(Record::Reported(ids)).unwrap();
             }
         }
     }
@@ -247,7 +248,7 @@ proptest! {
             }
         }
         if let Some(command) = &world.last_booker {
-            let refusal = world.plan(command, world.now).err();
+            let refusal = world.plan(command, world.books.stops_heard().unwrap()).err();
             prop_assert!(refusal.is_none(), "the last booker cannot go on: {:?}", refusal);
         }
     }

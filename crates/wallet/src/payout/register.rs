@@ -4,10 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_store::{StoreError, StoreExt, Table};
 
 use super::rows::{Booking, Digest, Name};
-use crate::WalletError;
 use crate::books::{Books, IdState};
 use crate::order::{Life, Refusal, Stop};
 use crate::payment::{Line, Order};
+use crate::{StopsHeard, WalletError};
 
 /// One value: how many changes a booking must have seen.
 const VERSION: Table = Table(80);
@@ -81,7 +81,7 @@ pub(super) struct Standing {
     /// No booking has followed the last cancel.
     pub is_stopped: bool,
     /// When this copy folded that cancel. It is this copy's own, so no entry's count depends on it.
-    pub heard_unix_ms: Option<u64>,
+    pub heard: Option<StopsHeard>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -101,10 +101,10 @@ pub(super) enum Knowledge {
 }
 
 impl Books {
-    pub fn fold_payout(&mut self, record: Record, unix_ms: u64) -> Result<(), StoreError> {
+    pub fn fold_payout(&mut self, record: Record) -> Result<(), StoreError> {
         match record {
             Record::Book(book) => self.fold_book(book),
-            Record::Cancel(cancel) => self.fold_cancel(&cancel, unix_ms),
+            Record::Cancel(cancel) => self.fold_cancel(&cancel),
             Record::Reported(ids) => {
                 ids.iter().try_for_each(|id| self.raise_knowledge(id, Knowledge::Reported))
             }
@@ -128,7 +128,7 @@ impl Books {
         self.change_standing(&book.payout, |it| it.is_stopped = false)
     }
 
-    fn fold_cancel(&mut self, cancel: &Cancel, unix_ms: u64) -> Result<(), StoreError> {
+    fn fold_cancel(&mut self, cancel: &Cancel) -> Result<(), StoreError> {
         if self.has_counted(&cancel.nonce)? {
             return Ok(());
         }
@@ -136,8 +136,9 @@ impl Books {
         if cancel.closes_id {
             self.log_stop(&cancel.name, Life::FIRST, Stop::Close)?;
         }
+        let heard = self.hear_stop()?;
         self.change_standing(&Name::Given(cancel.name.clone()), |it| {
-            (it.cancels, it.is_stopped, it.heard_unix_ms) = (it.cancels + 1, true, Some(unix_ms));
+            (it.cancels, it.is_stopped, it.heard) = (it.cancels + 1, true, Some(heard));
         })
     }
 

@@ -13,7 +13,7 @@ use thistle_wallet::payout::{
     Digest, Failure, Leave, Objection, Payout, PayoutError, ROWS_PER_BATCH, Results, Row, Status,
 };
 use thistle_wallet::{
-    Cancelled, Clock, Config, Kind, OrderState, Payment, SendError, Wallet, address_of,
+    Cancelled, Clock, Config, Kind, OrderState, Payment, SendError, StopsHeard, Wallet, address_of,
 };
 use thistle_world::Links;
 
@@ -28,6 +28,10 @@ pub type Outcome = Result<(Results, Option<Failure>), PayoutError>;
 
 fn now_ms(town: &Town) -> u64 {
     town.world.now().as_millis() as u64
+}
+
+pub fn heard(copy: &Holder) -> StopsHeard {
+    copy.wallet.stops_heard().unwrap()
 }
 
 /// A command's process, whose clock goes on from the one before.
@@ -59,7 +63,13 @@ fn wages(shop: &Holder) -> Vec<Row> {
     rows([(shop.wallet.address(), 30, "wages".to_owned())])
 }
 
-pub async fn run(wallet: Wallet, rows: Vec<Row>, id: String, leave: Leave, began: u64) -> Outcome {
+pub async fn run(
+    wallet: Wallet,
+    rows: Vec<Row>,
+    id: String,
+    leave: Leave,
+    began: StopsHeard,
+) -> Outcome {
     let mut payout = Payout::new(&wallet, &rows, Some(&id), leave, began)?;
     payout.vet().await?;
     wallet.sync().await?;
@@ -71,8 +81,7 @@ pub async fn run(wallet: Wallet, rows: Vec<Row>, id: String, leave: Leave, began
 
 fn pay(town: &mut Town, copy: &Holder, rows: &[Row], id: &str) -> Outcome {
     town.world.run_for(Duration::from_millis(2));
-    let run =
-        run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), Leave::default(), now_ms(town));
+    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), Leave::default(), heard(copy));
     town.world.block_on(copy.id, run)
 }
 
@@ -84,7 +93,8 @@ pub fn cancel(town: &mut Town, holder: &Holder, name: &'static str) -> Cancelled
 fn leave_wages_waiting(town: &mut Town, copy: &Holder, shop: &Holder) {
     let rows = wages(shop);
     let id = town.ask(copy, async move |wallet| {
-        let mut payout = Payout::new(&wallet, &rows, Some("wages"), Leave::default(), 0).unwrap();
+        let mut payout =
+            Payout::new(&wallet, &rows, Some("wages"), Leave::default(), StopsHeard(0)).unwrap();
         payout.book().await.unwrap().ids().next().unwrap().clone()
     });
     town.world.isolate(copy.id);
@@ -146,7 +156,7 @@ fn a_backup_that_holds_a_logged_cancel_does_not_stop_the_next_run() {
     let second = kill(&mut town, &second);
     town.sync(&second);
     town.sync(&first);
-    let (rows, began) = (wages(&shop), now_ms(&town) + 1);
+    let (rows, began) = (wages(&shop), heard(&first));
     let (wallet, backup) = (first.wallet.clone(), open(&mut town, backup));
     let client = town.world.client(first.id);
     let slow = town.world.spawn(first.id, async move {
@@ -174,19 +184,36 @@ fn a_run_that_had_not_heard_of_a_cancel_pays_nothing_and_the_next_one_pays() {
 
 #[test]
 fn a_run_heeds_a_cancel_although_its_clock_has_been_set_back_since_it_began() {
-    let (mut town, [first, second, shop]) = scene(1, 7);
-    assert_eq!(cancel(&mut town, &second, "wages"), Cancelled::Unpaid { batches: 0 });
-    let began = now_ms(&town) + 3_600_000;
+    let (mut town, [first, _, shop]) = scene(1, 7);
+    let began = heard(&first);
+    town.crash(&first);
+    let clock = Clock::Wall(|| 0);
+    let canceller = town.open_with(1, first.disk, Config { clock, ..Config::default() });
+    assert_eq!(cancel(&mut town, &canceller, "wages"), Cancelled::Unpaid { batches: 0 });
+    let first = kill(&mut town, &canceller);
     let run = run(first.wallet.clone(), wages(&shop), "wages".into(), Leave::default(), began);
     let outcome = town.world.block_on(first.id, run);
     assert!(matches!(outcome, Err(PayoutError::Refused(Objection::Cancelled(_)))), "{outcome:?}");
     assert_shop_has(&mut town, &[&first], &shop, 0);
 }
 
+#[test]
+fn a_store_that_is_behind_the_count_that_a_run_began_with_goes_on_from_there() {
+    let (mut town, [first, _, shop]) = scene(1, 7);
+    let (began, shown) = (StopsHeard(9), Rc::new(RefCell::new(StopsHeard(9))));
+    let seen = shown.clone();
+    first.wallet.observe_stops(began, move |heard| _ = seen.replace(heard)).unwrap();
+    cancel(&mut town, &first, "wages");
+    for (began, pays) in [(began, false), (shown.take(), true)] {
+        let run = run(first.wallet.clone(), wages(&shop), "wages".into(), Leave::default(), began);
+        assert_eq!(town.world.block_on(first.id, run).is_ok(), pays);
+    }
+}
+
 /// Books "wages" with no reading of the log, as a run does that has been paused since its last.
 fn book_wages(town: &mut Town, copy: &Holder, shop: &Holder) -> Result<(), PayoutError> {
     town.world.run_for(Duration::from_millis(2));
-    let (rows, began) = (wages(shop), now_ms(town));
+    let (rows, began) = (wages(shop), heard(copy));
     town.ask(copy, async move |wallet| {
         Payout::new(&wallet, &rows, Some("wages"), Leave::default(), began)?.book().await.map(drop)
     })
@@ -370,6 +397,7 @@ impl Storm {
         let (suffix, now, told) =
             (["", "", "-fix"][self.draw(3)], now_ms(&self.town), self.told.clone());
         let name = format!("m{month}{suffix}");
+        let began = heard(&self.copies[copy]);
         match self.draw(6) {
             0 => drop(self.town.world.spawn(id, async move { wallet.sync().await })),
             1 => drop(self.town.world.spawn(id, async move {
@@ -390,7 +418,8 @@ impl Storm {
                 let leave = if self.draw(2) == 0 { TAKE_OVER } else { Leave::default() };
                 self.runs.push((name.clone(), now));
                 drop(self.town.world.spawn(id, async move {
-                    let Ok((results, _)) = run(wallet, rows.clone(), name, leave, now).await else {
+                    let Ok((results, _)) = run(wallet, rows.clone(), name, leave, began).await
+                    else {
                         return;
                     };
                     let paid =

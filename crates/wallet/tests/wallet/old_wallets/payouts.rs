@@ -10,7 +10,7 @@ use thistle_wallet::{Cancelled, Payment, SendError};
 use super::earlier::{ALL, Bytes, Earlier, Intent, bytes, granted};
 use super::gaps::Scene;
 use super::{ALICE, scene, takings};
-use crate::payouts::{cancel, rows, run};
+use crate::payouts::{cancel, heard, rows, run};
 use crate::town::{Holder, Town, recipient};
 
 const NAME: &str = "run-17";
@@ -42,7 +42,7 @@ fn pay(
     id: &str,
     leave: Leave,
 ) -> Result<Vec<Status>, Objection> {
-    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), leave, u64::MAX);
+    let run = run(copy.wallet.clone(), rows.to_vec(), id.to_owned(), leave, heard(copy));
     match town.world.block_on(copy.id, run) {
         Ok((results, _)) => Ok(results.rows.iter().map(|row| row.status).collect()),
         Err(PayoutError::Refused(objection)) => Err(objection),
