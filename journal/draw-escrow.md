@@ -54,5 +54,5 @@ but a joiner with faster hardware could then look first. Sharing the secrets in 
 
 **No second draw was found.** An escrow's shares are dealt under a subject that no draw can have, it releases no share of a draw, and what it opens is written like any other spend.
 
-**A way to lose a ticket is left, which the proof does not cover.** A resumed draw is sent while it has 5 holders, with none to spare. If one more goes just then, honest members refuse it as stale, and a liar has its signature.
-That takes one liar, whose own departure would do. It is [a known issue](bugs/ticket-lost-to-liars.md), as is the case of the 2 slow members above.
+**A way to lose a ticket was left, which the proof does not cover.** A resumed draw was sent while it had 5 holders, with none to spare. If one more went just then, honest members refused it as stale, and a liar had its signature.
+That took one liar, whose own departure would do. It is [fixed](bugs/ticket-lost-to-liars.md).

@@ -29,7 +29,7 @@ A record of a coin or an id is written only after a peek that missed the intent.
 | Move every coin to a new key at the upgrade | It costs a spend for each coin, and does nothing for ids. |
 | Drop what 0.2.0 left unsigned, as the design had it | That release stored no order, so the payment would vanish, although its user was told that a sync finishes it. Its folder now offers the very intent to the log, once. |
 | Check a received coin after crediting it | A busy shop would always have a coin in doubt, and so never be `complete`. The peek goes beside the settle, and its record ahead of the payment's. |
-| Take every stalled place for a gap | A shop that 0.4.0 kept `complete` beside a dead cell would be incomplete for good. Closed places are honoured, unless a flag is stalled or names that very place, which is how [a writer closed one that had a page](bugs/writer-closes-a-hidden-page.md). A later raise of the flag can still hide that. Such places are read if they reopen. |
+| Trust the places that 0.4.0 closed | It was built, so that a shop that 0.4.0 kept `complete` beside a dead cell would stay so. But it [could hide a page](bugs/wrongly-closed-page-is-no-gap.md). |
 | Have a watch-only copy fold the old pages in memory | It would read them all at each start. It stores what is certain, and keeps its own count of places. |
 | Note in the old store which page told it what | It is too late for that. A store that fills a gap logs all that it has and the log lacks. |
 

@@ -45,7 +45,7 @@ Except in the rows on killed joins, a served wallet paid throughout. At the end 
 |---|---|
 | A join that is killed after it has taken a seat, and before it makes its directory, may take another idle seat when it is repeated. The first stays `unstarted`, so a later join buys a ticket, unless it is given `--seat`. Both runs bought one, and a run with no kills did not. | `take_any` takes the first seat that it finds idle, and does not prefer one that was given to this very directory and address. It now does. |
 | A seat whose node a stalled cell needs can show as `idle`, and `join` takes it (4 runs). Its successor waits, and nothing froze: the real disk displaced it in 3 runs, and in the fourth the cells reopened and the old node exited. | `stalled` looks only at the cells of the seat's position and its tenancy, and a node serves many others. The manual now says so. |
-| A retirement that was cut off before anybody heard of it takes effect when that node returns, if its successor is down just then. The successor loses the seat (2 runs, and not in one with no `retire`). | The order is kept on the old disk, which has the same key. It is [open](bugs/unheard-retirement-takes-a-reused-seat.md). |
+| A retirement that was cut off before anybody heard of it takes effect when that node returns, if its successor is down just then. The successor loses the seat (2 runs, and not in one with no `retire`). | The order is kept on the old disk, which has the same key. It is [fixed](bugs/unheard-retirement-takes-a-reused-seat.md). |
 
 ## Not tried
 

@@ -22,7 +22,7 @@ A free coin kills the batch that waits elsewhere. A spent one brings its rows, o
 and those of payouts with no booking in `payouts.rs` and `old_wallets/payouts.rs` of `crates/wallet/tests/wallet`.
 
 **Cost.** Each cancel reads the unbooked rows, and in an old wallet that has not synced in this run it also lists the inboxes. An old payout that stays paid in part keeps the doubt alive, and so does a finished one of 500, 1,000, ... rows,
-which looks the same. A cancel then fails unless this copy has ordered the id as a payment, although the id is stopped. That exception [is wrong](cancel-takes-old-payout-for-a-payment.md) if the id is also that payout's name.
+which looks the same. A cancel then fails, although the id is stopped. An exception for this copy's own orders [was wrong](cancel-takes-old-payout-for-a-payment.md).
 
 **Not chosen.** Ending the doubt once the payout's first missing batch is cancelled. A repeat of a cancel that had said "too late" would then say "not paid".
 

@@ -1,4 +1,4 @@
-# Two liars could make a joiner lose its ticket (open for some resumed joins)
+# Two liars could make a joiner lose its ticket (open for draws of earlier releases)
 
 **Found by** the draw's designer, by [argument](../draw.md#what-is-left). [Bad shares](ticket-lost-to-bad-shares.md), their other way, is fixed. The liars gain nothing, and the loss is one price.
 
@@ -16,13 +16,34 @@
 **Fix.** Each of those attempts tried to make a leaked signature harmless. [An escrow](../draw-escrow.md) keeps it from leaking: liars get it only when the honest members do, and those then save and open the draw.
 Its tests are in `crates/join/tests/join/escrows.rs`, and the simulator's `late-escrow`.
 
-**What is left.** A draw that an earlier release has already sent. Its signature may be out, and nothing takes that back. `liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement` and
-`nor_by_offering_it_as_a_record_to_copy`, in `crates/join/tests/join/churn.rs`, show it by silencing the trustees, and are marked as expected to fail. The last attempt above would help most such draws, at the
-cost of a new rule about second picks, for joins that can no longer begin. It is not proved that no fix exists.
+## Resumed draws
 
-So is a draw that is resumed after some of its holders have gone, which an independent reviewer (a model) found. It is sent as long as it is fresh. With 2 holders gone, one more departure between its approval
-and its write makes it stale, and one liar then has the signature: `nor_does_one_that_is_the_third_to_go_since_it_was_dealt`, in `escrows.rs`, is expected to fail. With 1 gone, the two liars could step out themselves.
+An independent reviewer (a model) found that a draw was resumed for as long as it was fresh. With 2 holders gone, one more departure between its approval and its write made it stale, and one liar
+then had the signature. With 1 gone, the two liars could step out themselves.
 
-The likely fix is to replace a draw as soon as any holder has gone. That is safe only if it has never been sent without an escrow, so it needs a new kind of order. Those joins would wait 57 s more.
+**Fix.** A draw that is not brand new is sent only if it stays fresh with any 2 members gone: it has all 7 holders, and 5 dealers. Otherwise the joiner waits out its escrows and replaces it.
+That is safe only if it was never sent without an escrow, so such orders have a variant of their own. A brand new draw is exempt, or liars that cut it to 3 dealings could stop every join.
 
-Two liars can also still cheat 2 slow members, if a third goes within the same minute. That is 5 faults in one group, and [publicly verifiable shares](../draw-escrow.md#what-no-design-can-save) would end it.
+**Tests.** `nor_does_one_that_is_the_third_to_go_since_it_was_dealt` and `a_resumed_draw_is_replaced_if_any_holder_has_gone_and_only_then`, in `escrows.rs`.
+
+**Cost.** Those joins wait 57 s more.
+
+Two liars can still cheat 2 slow members, if a third goes within the same minute. That is 5 faults in one group, which is [beyond what it bears](../../docs/tickets.md#limits).
+
+## What is left
+
+A draw that an earlier release has already sent. Its signature may be out, and nothing takes that back. `liars_that_kept_a_stale_draw_of_an_earlier_release_cannot_block_its_replacement` and
+`nor_by_offering_it_as_a_record_to_copy`, in `crates/join/tests/join/churn.rs`, show it by silencing the trustees, and are expected to fail.
+
+**No fix exists if the liars strike before the upgrade.** They wait until they are 2 of the last 3 holders, and offer the draw as a record. Release 0.4.0 saves it, the honest holder reveals its share, and the liars
+say no more. One share opens nothing, so only another draw can give this joiner a seat. But every honest member has seen just what it would see if the liars were the joiner's own, which then has 3 shares and knows
+its position. Any rule that gives the first joiner another draw gives the second a second pick.
+
+**That proof does not cover liars that strike after the upgrade,** as those in the two tests do, and no proof was found. These were tried on paper:
+
+| Attempt | Outcome |
+|---|---|
+| The joiner burns its draw key, and gets a second once 5 members show the burn and no mark | Unsafe. A newcomer need not get the mark of a burnt key, so after one departure 2 liars can have a saved draw denied. |
+| The same, if those very members had read as empty before the burn | Safe, but a joiner that dies after the burn and outstays them loses its ticket, with no liar at all. |
+| A second draw key that follows from the first. Each key's draw is opened only if, once it is saved, the other key reads as absent | It seems safe, needs no new record, and would pass both tests. But while 3 or 4 holders are left, members take the old draw as a copy, and the two then block each other. Not built. |
+| The same, and members take a stale draw only once its holders have shared it anew | It may close the rest. It adds a protocol to the rule against a second pick, for joins that can no longer begin. Not built. |
