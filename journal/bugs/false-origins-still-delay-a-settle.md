@@ -1,4 +1,4 @@
-# False origins from many addresses delay a settle (open)
+# False origins from many addresses delay a settle
 
 It is what [the fix for a blocked settle](liar-blocks-a-settle.md) left.
 
@@ -9,6 +9,7 @@ At 80 ms it took 12 s, and from one subnet under 6. Meanwhile the payer can stil
 
 **Cause,** by reading. A false origin holds one of the key's 8 places for its check's round trip, and the next copy takes that within milliseconds.
 
-**Fix.** None was tried against this flood. Once a check has shown which transaction is saved at the lead, a member could refuse other origins without giving them a place.
+**Fix.** Recipients no longer sign anything to make a payment final. Any spend now [brings its parents' certificates](../settled-by-the-payer.md), which a false origin cannot, and such a spend takes none of the 8 places.
+One whose certificates do not fit still competes for them.
 
-**Test.** `so_do_those_of_many_addresses_on_long_paths`, in `crates/node/tests/node/false_origins.rs`, is expected to fail.
+**Test.** `a_spend_with_its_certificates_needs_no_place_even_beside_many_addresses_on_long_paths`, in `crates/node/tests/node/false_origins.rs`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thistle_money::{Address, Checked, Lock, Spend, TxId};
 use thistle_overlay::{Group, GroupId};
 use thistle_protocol::{Held, Record, Refusal, Reply, SpendState, Subnet, Time, position_of};
-use thistle_rules::{Grant, Pledge, Vouched};
+use thistle_rules::{Grant, Passed, Pledge, Vouched};
 
 use super::attempt::{Attempt, LIFETIME, MAX_WAITERS, POSTPONED_PAUSE, Step, Writer};
 use super::kept::{Kept, Row};
@@ -87,7 +87,11 @@ impl Flight {
             attempt.tx() == checked.signed.tx && attempt.checked.parents == checked.parents
         };
         let index = self.attempts.iter().position(is_same).unwrap_or(self.attempts.len());
-        if index == MAX_ATTEMPTS {
+        // False origins can take every place that waits for a check, but they bring no certificates.
+        let has_room = |room| {
+            index < room || Passed::new(&spend, &checked, &certified).is_some() && index < 2 * room
+        };
+        if index == self.attempts.len() && !has_room(MAX_ATTEMPTS) {
             return asker
                 .iter()
                 .for_each(|asker| shared.refuse(asker, GroupId::NONE, Refusal::Busy));

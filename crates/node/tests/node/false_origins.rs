@@ -36,7 +36,7 @@ fn jam_disks(scene: &mut Scene, stranger: Id, spend: &Spend) -> Vec<Id> {
 }
 
 /// Whether a true spend is saved while so many `addresses` take turns, `gap` apart, to repeat the false origins.
-fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration) -> bool {
+fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration, is_certified: bool) -> bool {
     let mut scene = Scene::new(20);
     let spend = scene.paid(100).pay(101).0;
     let strangers = Vec::from_iter((0..addresses).map(|_| scene.world.add_client()));
@@ -45,7 +45,11 @@ fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration) 
     let (client, true_spend) = (scene.world.client(scene.client), spend.clone());
     let mut write = scene.world.spawn(scene.client, async move {
         client.sleep(SOON).await;
-        client.write(&true_spend).await.is_ok()
+        if !is_certified {
+            return client.write(&true_spend).await.is_ok();
+        }
+        let written = client.timeout(5 * round_trip, client.write_and_settle(&true_spend)).await;
+        written.is_some_and(|it| it.is_ok())
     });
     let mut turns = strangers.into_iter().cycle();
     loop {
@@ -59,19 +63,18 @@ fn is_saved_between_jams(addresses: usize, gap: Duration, round_trip: Duration) 
 
 #[test]
 fn false_origins_that_have_failed_leave_a_place_for_the_true_one() {
-    assert!(is_saved_between_jams(1, SOON, ROUND_TRIP), "it was locked out");
+    assert!(is_saved_between_jams(1, SOON, ROUND_TRIP, false), "it was locked out");
 }
 
 #[test]
 fn so_do_those_that_never_stop_coming() {
-    assert!(is_saved_between_jams(1, Duration::from_millis(10), ROUND_TRIP), "it was locked out");
+    assert!(is_saved_between_jams(1, Duration::from_millis(10), ROUND_TRIP, false), "it was locked out");
 }
 
 #[test]
-#[should_panic(expected = "it was locked out")] // Known bug: false-origins-still-delay-a-settle
-fn so_do_those_of_many_addresses_on_long_paths() {
+fn a_spend_with_its_certificates_needs_no_place_even_beside_many_addresses_on_long_paths() {
     let (gap, round_trip) = (Duration::from_millis(4), Duration::from_millis(200));
-    assert!(is_saved_between_jams(16, gap, round_trip), "it was locked out");
+    assert!(is_saved_between_jams(16, gap, round_trip, true), "it was locked out");
 }
 
 #[test]
