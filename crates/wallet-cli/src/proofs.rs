@@ -109,12 +109,12 @@ pub fn check(args: &CheckArgs, format: Format) -> Result<()> {
     };
     let state = match is_final {
         true => "The payment is final.",
-        false => "It is NOT final: until the recipient's wallet syncs, the payer can destroy it.",
+        false => "It is NOT final: the payer has not finished it, and can still destroy it.",
     };
     format.print(
         &json!({ "address": address, "amount": amount, "key": key, "memo": proof.memo, "final": is_final }),
         format_args!("{amount} tokens were paid to {address}\nPayment key: {key}\n{memo}\n{state}"),
     )?;
-    ensure!(is_final, "the payment is not final; check again once the recipient has synced");
+    ensure!(is_final, "the payment is not final; check again once the payer or the recipient has synced");
     Ok(())
 }

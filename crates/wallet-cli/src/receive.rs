@@ -7,7 +7,7 @@ use serde_json::json;
 use thistle_embed::local::Directory;
 use thistle_money::{Amount, Note, NoteError};
 use thistle_program::output::Format;
-use thistle_wallet::{Payee, PaymentUri, Recipient, SyncReport, Waiting, WalletError};
+use thistle_wallet::{Payee, PaymentProof, PaymentUri, Recipient, SyncReport, Waiting, WalletError};
 
 use crate::passphrase::ask_passphrase;
 use crate::patience::Patience;
@@ -32,7 +32,7 @@ pub struct AddressArgs {
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
-    /// The note, which begins with `thistlenote:`
+    /// The note, which begins with `thistlenote:`, or the payer's proof
     note: String,
     #[command(flatten)]
     patience: Patience,
@@ -79,7 +79,7 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
         text.insert_str(0, &format!("Payments received: {received}\n"));
         if *waiting_notes > 0 {
             text += &format!(
-                "\n{waiting_notes} announced payments have not been paid, and may never be."
+                "\n{waiting_notes} announced payments are not final, and may never be."
             );
         }
         if *stalled_notes > 0 {
@@ -126,8 +126,14 @@ pub fn sync(session: &mut Session, patience: &Patience, format: Format) -> Resul
 }
 
 pub fn import(directory: Directory, args: &ImportArgs, format: Format) -> Result<()> {
-    let note: Note = args.note.trim().parse()?;
-    let mut session = Session::open_in(args.patience.bound(directory))?;
+    let (text, open) = (args.note.trim(), || Session::open_in(args.patience.bound(directory)));
+    let (note, mut session) = if text.starts_with("thistleproof") {
+        let (proof, mut session) = (text.parse::<PaymentProof>()?, open()?);
+        let client = session.client();
+        (session.block_on(proof.note(&client))??, session)
+    } else {
+        (text.parse::<Note>()?, open()?)
+    };
     match session.wallet.import(&note) {
         // Another copy may have given out its address.
         Err(WalletError::Note(NoteError::NotOurs)) => {

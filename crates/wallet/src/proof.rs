@@ -81,11 +81,7 @@ impl Wallet {
     /// The note of the payment that we made to `key`, to be handed over if its inbox cannot be reached.
     pub async fn note(&self, key: &OneTimeKey) -> Result<Option<Note>, WalletError> {
         let Some((proof, memo)) = self.proof_and_memo(key)? else { return Ok(None) };
-        let (delivery, assembled) =
-            proof.find(&self.client()).await.map_err(|_| WalletError::Unavailable)?;
-        Ok(assembled
-            .output(proof.output.index)
-            .and_then(|(_, origin)| delivery.note(origin, &memo).ok()))
+        proof.note_with(&self.client(), &memo).await.map(Some).map_err(|_| WalletError::Unavailable)
     }
 
     fn proof_and_memo(
@@ -247,6 +243,22 @@ impl PaymentProof {
         Ok(marked
             .ok_or(if self.transaction.is_some() { ProofError::Burnt } else { ProofError::Unpaid })?
             .spend)
+    }
+
+    /// The payment's note, for a recipient that has only the proof.
+    pub async fn note(&self, client: &Client) -> Result<Note, ProofError> {
+        self.note_with(client, self.memo.as_deref().unwrap_or("")).await
+    }
+
+    async fn note_with(&self, client: &Client, memo: &str) -> Result<Note, ProofError> {
+        let (delivery, assembled) = self.find(client).await?;
+        let (_, origin) = assembled.output(self.output.index).ok_or(ProofError::Unpaid)?;
+        delivery.note(origin, memo).map_err(|_| ProofError::False)
+    }
+
+    /// Whether the paid key is of an earlier release's kind, which its recipient collects.
+    pub(crate) fn needs_collection(&self) -> bool {
+        self.transaction.is_none()
     }
 
     /// What was paid.

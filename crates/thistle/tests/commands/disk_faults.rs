@@ -166,7 +166,7 @@ impl Trial {
                 .await
             {
                 Ok(Reply::Record(Some(record))) => {
-                    assert_eq!(record.held.compact(), spend.compact());
+                    assert_eq!(record.held.compact(), Some(spend.compact()));
                     record.is_marked()
                 }
                 Ok(Reply::Record(None)) if signed.contains(&spend.address()) => {

@@ -55,7 +55,7 @@ fn describe_node(folder: &Folder) -> Value {
     let node = Node::open(setup, Box::new(store), Time(0)).unwrap();
     let describe = |key: &Key| match node.item(key).unwrap().unwrap() {
         Item::Spend(record) => {
-            let signed = record.held.compact().check(network.id()).unwrap();
+            let signed = record.held.compact().unwrap().check(network.id()).unwrap();
             assert!(signed.verify(network.id(), &record.held.key()) && signed.tx == record.tx);
             format!("{} spend in {}, saved: {}", key.address, record.tx, record.is_marked())
         }

@@ -1,6 +1,7 @@
 //! What became of each row.
 
-use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -13,6 +14,7 @@ use super::past::Past;
 use super::plan::{Batch, Plan, total};
 use super::register::{Knowledge, Record};
 use super::rules;
+use crate::history::Direction;
 use crate::payment::Order;
 use crate::{Finality, OrderState, WalletError, finality, log};
 
@@ -27,9 +29,9 @@ pub enum Status {
     Paid,
     /// By an earlier run, or left waiting by one and paid since.
     AlreadyPaid,
-    /// Paid, and waiting for its recipient to sync.
+    /// Paid by an earlier release, and waiting for its recipient to sync.
     Uncollected,
-    /// Its recipient has taken the money.
+    /// The payment is final.
     Collected,
 }
 
@@ -132,8 +134,8 @@ impl<'a> Payout<'a> {
         let mut results = self.results(&plan, &past, is_in_doubt, |_| false)?;
         let client = wallet.client();
         let ask = async |key| (key, finality(&client, key).await);
-        let keys = results.rows.iter().filter_map(|row| row.key);
-        let mut asks = stream::iter(keys).map(ask).buffer_unordered(READS_IN_FLIGHT);
+        let old = self.keys_to_collect(&results)?;
+        let mut asks = stream::iter(old.iter().copied()).map(ask).buffer_unordered(READS_IN_FLIGHT);
         let (mut answers, mut since) = (HashMap::new(), (wallet.now(), patience()));
         while let Some(left) = since.1.checked_sub(wallet.since(since.0))
             && let Some(Some((key, answer))) = client.timeout(left, asks.next()).await
@@ -148,10 +150,28 @@ impl<'a> Payout<'a> {
             row.status = match row.key.and_then(|key| answers.get(&key)) {
                 Some(Finality::NotYet) => Status::Uncollected,
                 Some(_) => Status::Collected,
+                None if row.key.is_some_and(|key| !old.contains(&key)) => Status::Collected,
                 None => Status::Unknown,
             };
         }
         Ok(results)
+    }
+
+    /// The rows' keys that an earlier release has paid. Any other row is final as soon as it is paid.
+    fn keys_to_collect(&self, results: &Results) -> Result<BTreeSet<OneTimeKey>, WalletError> {
+        let (mut keys, mut is_old) = (BTreeSet::new(), HashMap::new());
+        for key in results.rows.iter().filter_map(|row| row.key) {
+            let sent = self.wallet.read(|books| {
+                books.sequence_of(Direction::Out, &key)?.map(|it| books.posting(it)).transpose()
+            })?;
+            // A proof takes several curve multiplications, and one speaks for its whole transaction.
+            let is_old = match is_old.entry(sent.map(|posting| posting.output.source)) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => *new.insert(self.wallet.prove(&key)?.is_none_or(|it| it.needs_collection())),
+            };
+            keys.extend(is_old.then_some(key));
+        }
+        Ok(keys)
     }
 
     /// Notes that the user has been shown these results. Until then a takeover assumes that a paid row may
