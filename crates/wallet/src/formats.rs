@@ -179,7 +179,7 @@ fn an_entry_from_a_later_release_is_never_passed_over() {
 fn a_stored_plan_of_any_version_builds_the_same_transaction_again() {
     let steerings = [
         Steering::Version1,
-        Steering::default(),
+        Steering::Bound(Vec::new()),
         Steering::Counters(Vec::new()),
         Steering::Counters(vec![3, 0, 15]),
         Steering::Bound(vec![3, 0, 15]),
@@ -198,7 +198,7 @@ fn the_store_keeps_its_layout() {
     let (disk, built) = (MemoryStore::new(), build(plan(&[40])));
     let mut books = Books::open(Box::new(disk.clone()), &keys(), false).unwrap();
     let order = |id: &str| Order { id: Some(id.into()), ..built.plan.orders[0].clone() };
-    books.record_received(Arrival::of(&coin(), "memo".into(), 14).posting(), &coin()).unwrap();
+    books.record_received(Arrival::of(&coin(), "memo".into(), 14).posting(), &coin(), true).unwrap();
     books.log_income(&coin().input.key);
     books.log_intent(&built);
     books.record_sent(&built, false).unwrap();
@@ -250,7 +250,7 @@ fn a_credited_payment_is_never_pending_although_an_old_store_says_so() {
     let (coin, output, payer) = (coin(), coin().input.output(), Some(build(plan(&[40])).id()));
     books.set_unsettled(&output, payer, true).unwrap();
     assert_eq!(books.totals.unsettled_units, 100);
-    books.record_received(Arrival::of(&coin, String::new(), 1).posting(), &coin).unwrap();
+    books.record_received(Arrival::of(&coin, String::new(), 1).posting(), &coin, true).unwrap();
     books.set_unsettled(&output, payer, true).unwrap();
     assert_eq!(books.totals.unsettled_units, 0);
 

@@ -144,9 +144,8 @@ fn stall_a_final_payment(which: usize) -> (Town, Holder) {
     let aim = |variant| {
         let (spend, note) = loose.promise(&town, &lost, variant);
         let received = view.open(&note, network.genesis()).unwrap();
-        let settle = view.settle(network.id(), &received.coin, received.version).unwrap();
-        let keys = [&loose.coin, &received.coin, &settle.coin].map(|it| it.input.key.address());
-        let others = Vec::from_iter((0..3).filter(|it| *it != which).map(|it| keys[it]));
+        let keys = [&loose.coin, &received.coin].map(|it| it.input.key.address());
+        let others = [keys[1 - which]];
         let lost = town.world.group(keys[which])[..3].to_vec();
         let is_spared =
             |it: &Address| !lost.iter().all(|node| town.world.group(*it).contains(node));

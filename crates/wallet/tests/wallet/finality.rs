@@ -50,7 +50,7 @@ where
             Message::Reply { body: Reply::Record(Some(record)), .. }
                 if record.held.key() == key && !record.is_marked() =>
             {
-                record.held = Held::Marked(record.held.compact(), None)
+                record.held = Held::Marked(record.held.compact().unwrap(), None)
             }
             _ => return Verdict::Pass,
         }

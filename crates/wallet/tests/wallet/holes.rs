@@ -183,7 +183,7 @@ fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens(
         (0..).map(|variant| loose.promise(&town, &shop, variant)).find_map(|(spend, note)| {
             let (view, network) = (shop.wallet.view_keys(), town.world.network());
             let received = view.open(&note, network.genesis()).unwrap();
-            let settled = view.settle(network.id(), &received.coin, received.version).unwrap().coin;
+            let settled = view.collection(network.id(), &received.coin, received.version).unwrap().unwrap().coin;
             let target = settled.input.key.address();
             let is_apart = !town
                 .world

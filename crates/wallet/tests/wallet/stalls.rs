@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use thistle_money::{Address, Effect, Transaction};
+use thistle_money::Address;
 use thistle_overlay::GroupId;
 use thistle_protocol::{Message, Refusal, Reply, Request};
 use thistle_wallet::{Payment, Waiting, WalletError};
@@ -12,6 +12,7 @@ use thistle_world::{Filter, Purse, Verdict};
 
 use crate::freshness::shower;
 use crate::town::{Town, named, plain, recipient, request, settled};
+use crate::troubling_notes::unheard_of;
 
 /// Nothing that clients ask about `address` arrives, nor about an inbox that begins like it.
 fn stall(town: &mut Town, address: Address) -> Filter {
@@ -80,17 +81,12 @@ fn payments_made_during_an_outage_are_final_soon_after_it() {
 }
 
 #[test]
-fn a_payers_write_does_not_queue_behind_settles_that_wait_for_their_parents() {
+fn a_payers_write_does_not_queue_behind_reads_that_wait_for_their_settles() {
     let mut town = Town::new(1, 7, &[(1, 900)]);
     let (alice, shop) = (town.create(1), town.create(2));
-    let (input, _) = town.world.genesis().output(0).unwrap();
-    let effect = Effect::Pay(vec![Purse::output(1, input.amount)]);
-    let network = town.world.network().id();
-    let unsigned = Transaction { inputs: vec![input], effect }.assemble(network).unwrap();
-    let unpaid = Purse::paid_by(network, &unsigned, 0, 1);
-    for _ in 0..200 {
-        let (client, settle) = (town.world.client(alice.id), unpaid.pay(2).0);
-        town.world.spawn(alice.id, async move { client.write_with(&settle, true).await });
+    for number in 0..200 {
+        let (client, address) = (town.world.client(alice.id), unheard_of(number).address());
+        town.world.spawn(alice.id, async move { client.await_settle(address).await });
     }
     let start = town.world.now();
     town.send(&alice, plain(&shop, 40)).unwrap();

@@ -169,7 +169,7 @@ impl Earlier {
         let inputs = Vec::from_iter(coins.iter().map(|coin| coin.input));
         let change = Amount(inputs.iter().map(|input| input.amount.0).sum::<u64>() - units);
         let payees = [Payee::Wallet { address: to, amount, memo: memo.into() }, Payee::Own(change)];
-        let steering = Steering::default();
+        let steering = Steering::Bound(Vec::new());
         let payment =
             self.keys.view().pay_steered(self.network, coins, &payees, &entropy, &steering);
         let lines = vec![(0_u8, to.keys_on(self.network).unwrap(), amount, memo)];
@@ -213,7 +213,7 @@ impl Earlier {
     pub fn settle(&self, town: &mut Town, intent: &Intent) -> Coin {
         let (view, genesis) = (self.keys.view(), town.world.network().genesis());
         let paid = view.receiver(0).open(&intent.note(), genesis).unwrap().coin;
-        let settle = view.settle(self.network, &paid, NoteVersion::Two).unwrap();
+        let settle = view.collection(self.network, &paid, NoteVersion::Two).unwrap().unwrap();
         let spend = self.keys.sign(&settle.assembled, &paid).unwrap();
         let client = town.world.client(self.id);
         town.world.block_on(self.id, async move { client.write(&spend).await }).unwrap();
