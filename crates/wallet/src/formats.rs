@@ -115,6 +115,31 @@ fn each_kind_of_income_keeps_its_encoding_and_its_coin() {
 }
 
 #[test]
+fn a_direct_income_keeps_its_encoding_and_gives_the_paid_key_with_its_origin() {
+    let (keys, arrival) = (keys(), arrival(7, 1023, 5));
+    let (_, origin) = build(plan(&[40])).assembled.output(1).unwrap();
+    let tight = TightArrival::new(&arrival, TWEAK, &keys.view).unwrap();
+    let entry = Record::Received(Income::Direct(tight, Box::new(origin.clone()))).encode();
+    let Ok(Record::Received(income)) = Record::decode(&entry) else { panic!("no income") };
+    let coin = income.coin(&income.arrival(&keys.view), &keys).unwrap();
+    assert_eq!(coin, Coin { input: arrival.output, origin, tweak: TWEAK, address_number: 7 });
+    assert_eq!(digest(&entry), "PIN1");
+}
+
+#[test]
+fn a_direct_intent_keeps_its_encoding_its_transaction_and_the_note_that_is_posted() {
+    let built = build(Plan { steering: Steering::Direct(vec![3, 0, 15]), ..plan(&[40]) });
+    let entry = Record::Intent(Intent::new(&built, [Life::new(9)])).encode();
+    let Ok(Record::Intent(intent)) = Record::decode(&entry) else { panic!("no intent") };
+    assert_eq!(build(intent.plan().unwrap()).id(), built.id());
+    assert_eq!(build(borsh::from_slice(&bytes(&built.plan)).unwrap()).id(), built.id());
+    let (_, _, note, sealer) = built.notes(NETWORK)[0];
+    let posted = sealer.salt(note, keys().spending().unwrap().note_salt(built.id()));
+    let pins = [entry, bytes(&built.plan), bytes(&posted)].map(|it| digest(&it));
+    assert_eq!(pins.join(" "), "PIN2");
+}
+
+#[test]
 fn an_arrival_that_its_short_form_would_alter_has_none() {
     let view = keys().view;
     assert!(TightArrival::new(&arrival(0, 0, 1), Hash([16; 32]), &view).is_none());
@@ -198,7 +223,9 @@ fn the_store_keeps_its_layout() {
     let (disk, built) = (MemoryStore::new(), build(plan(&[40])));
     let mut books = Books::open(Box::new(disk.clone()), &keys(), false).unwrap();
     let order = |id: &str| Order { id: Some(id.into()), ..built.plan.orders[0].clone() };
-    books.record_received(Arrival::of(&coin(), "memo".into(), 14).posting(), &coin(), true).unwrap();
+    books
+        .record_received(Arrival::of(&coin(), "memo".into(), 14).posting(), &coin(), true)
+        .unwrap();
     books.log_income(&coin().input.key);
     books.log_intent(&built);
     books.record_sent(&built, false).unwrap();

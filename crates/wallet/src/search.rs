@@ -111,7 +111,8 @@ impl<'a> Search<'a> {
     /// contested when last tried.
     pub async fn find_receipts(&self, interest: Interest<'_>) -> Result<usize, WalletError> {
         let (wallet, collector) = (self.wallet, Collector(self.wallet));
-        let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?.len());
+        let (open, parked) = (collector.open_claims()?, wallet.read(Books::parked_ids)?);
+        let parked = parked.iter().filter(|id| open.binary_search(id).is_ok()).count();
         let (listed, retried) =
             join(self.find_news(Some(&open), interest), collector.retry(open.clone())).await;
         listed.and(retried)?;

@@ -21,6 +21,8 @@ const MAX_POSTS_IN_FLIGHT: usize = 1024;
 const POST_PLACE_TIME: Duration = Duration::from_secs(2);
 /// An inbox's key takes a curve multiplication, which a larger order should not pay for twice.
 const MAX_INBOXES_LOOKED_UP: usize = 64;
+/// A transaction takes a hint for each inbox and input, and each pays a toll. If they are more, it sends none.
+const MAX_HINTS: usize = 64;
 
 pub(crate) struct Posts(Semaphore);
 
@@ -77,20 +79,23 @@ impl Wallet {
         }
     }
 
-    /// Tells online recipients where to wait for the settle, which saves them a round trip.
+    /// Tells online recipients where to wait for the settles, which saves them a round trip.
     pub(crate) fn send_hints(&self, built: &Rc<Built>) {
-        let lines = built.plan.orders.iter().map(|order| order.lines.len()).sum();
-        let locks = Vec::from_iter(built.assembled.locks());
-        let (&[lock], 1..=MAX_INBOXES_LOOKED_UP) = (&locks[..], lines) else { return };
-        if self.client().is_network_busy() {
+        let lines: usize = built.plan.orders.iter().map(|order| order.lines.len()).sum();
+        if !(1..=MAX_INBOXES_LOOKED_UP).contains(&lines) || self.client().is_network_busy() {
             return;
         }
         let built = Rc::clone(built);
         self.spawn(async move |wallet| {
-            let (client, notes) = (wallet.client(), built.notes(wallet.0.keys.network));
-            let hints =
-                notes.iter().map(|(_, inbox, _, it)| client.hint(*inbox, it.hint(lock.address())));
-            join_all(hints).await;
+            let (client, mut notes) = (&wallet.client(), built.notes(wallet.0.keys.network));
+            let mut inboxes = BTreeSet::new();
+            notes.retain(|(_, inbox, ..)| inboxes.insert(inbox.address()));
+            if notes.len() * built.plan.inputs.len() <= MAX_HINTS {
+                let hints = notes.iter().flat_map(|(_, inbox, _, sealer)| {
+                    built.assembled.locks().map(|it| client.hint(*inbox, sealer.hint(it.address())))
+                });
+                join_all(hints).await;
+            }
             Ok(())
         });
     }

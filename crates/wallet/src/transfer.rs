@@ -337,10 +337,18 @@ impl Wallet {
         vouches: Option<ShortCertificate>,
     ) -> Result<bool, WalletError> {
         self.persist(async |client| {
+            let settle = self.settle(&client, lock, vouches.clone());
             if transfer.is_saved() {
-                return Ok(true);
+                if transfer.author != Author::EarlierRelease {
+                    return Ok(true);
+                }
+                // Such a transaction counts by its spends alone, and its settles may be unwritten.
+                return match self.unless_stalled(|| lock.address(), settle).await {
+                    Some(Err(Unsettled::Unanswered)) => Err(WalletError::Unavailable),
+                    _ => Ok(true),
+                };
             }
-            match self.settle(&client, lock, vouches.clone()).await {
+            match settle.await {
                 Ok(_) => Ok(true),
                 Err(Unsettled::Burnt) if transfer.author == Author::EarlierRelease => {
                     Ok(has_moved_on(&client, &transfer.built.assembled).await?)

@@ -26,7 +26,10 @@ fn begin<'a>(
     let keys = &wallet.0.keys;
     let received = match opened {
         Ok(received) => received,
-        Err(NoteError::Version) => return Ok(Begun::Found(Finding::Unreadable)),
+        Err(NoteError::Version) => {
+            let age = wallet.read(|books| books.age_of(claim, wallet.unix_ms()))?;
+            return Ok(Begun::Found(Finding::Unreadable.at(age)));
+        }
         Err(_) => return Ok(Begun::Found(Finding::Dead)),
     };
     if wallet.read(|books| books.is_credited(&received.coin.input.key))? {

@@ -3,7 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use thistle_client::{Error, Reading, SHORT_LINGER};
 use thistle_money::{Collection, Lock, Parents, Received, TxId};
 use thistle_protocol::{Recent, Time};
@@ -102,9 +103,12 @@ impl Inquiry<'_> {
         if let Some(lock) = locks.pop_if(|_| wallet.now() < inquiries.wary_until.get()) {
             found = self.settle(lock, linger).await;
         }
-        if found > Settles::Burnt {
-            let rest = join_all(locks.into_iter().map(|lock| self.settle(lock, linger))).await;
-            found = rest.into_iter().fold(found, Settles::min);
+        let mut rest = FuturesUnordered::from_iter(locks.iter().map(|it| self.settle(*it, linger)));
+        // One denied input makes the note junk, so it waits for no contested or silent one.
+        while found > Settles::Burnt
+            && let Some(next) = rest.next().await
+        {
+            found = found.min(next);
         }
         if found <= Settles::Burnt {
             inquiries.wary_until.set(wallet.now() + WARY_FOR);

@@ -14,6 +14,8 @@ use crate::log::{Arrival, Chore, Income, Record};
 
 /// The ids of parked claims whose last answer was that a stalled cell hides whether they are final.
 const HIDDEN_CLAIMS: Table = Table(63);
+/// Id to claim, for the notes that only a later release can read, once they are no longer parked.
+const SHELVED: Table = Table(76);
 
 /// Set from an upgrade until every note in the inboxes has had an answer.
 const FIRST_LISTING: &[u8] = b"first-listing";
@@ -74,7 +76,7 @@ impl Books {
     /// Returns the claim, if it was parked.
     pub(super) fn drop_claim(&mut self, id: &Hash) -> Result<Option<Claim>, StoreError> {
         let claim = self.parked(id)?;
-        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS] {
+        for table in [PARKED, PARKED_SINCE, HIDDEN_CLAIMS, SHELVED] {
             self.store.delete(table, &id.0);
         }
         Ok(claim)
@@ -128,7 +130,9 @@ impl Books {
             self.park(&claim, since);
             return Ok(Some(apparent_age));
         }
-        if claim.archived {
+        if next == Next::Shelve {
+            self.store.save(SHELVED, &id.0, &claim);
+        } else if claim.archived {
             self.log_later(Record::Dropped(id));
         }
         // Most claims end at once. A deletion for each would pile up in the table that every look scans.

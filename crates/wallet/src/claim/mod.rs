@@ -202,11 +202,12 @@ impl Collector<'_> {
         retry.await
     }
 
-    /// The claims that are parked, or have an attempt under way.
+    /// The claims that are parked, or have an attempt under way, but for those known to be unreadable.
     pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
         let mut ids = BTreeSet::from_iter(self.0.read(|books| books.parked_ids())?);
         ids.extend(self.claims().active.borrow().keys());
-        Ok(ids.into_iter().collect())
+        let answered = self.claims().answered.borrow();
+        Ok(ids.into_iter().filter(|id| answered.get(id) != Some(&Finding::Unreadable)).collect())
     }
 
     /// What a sync would make of the `listed` notes and the parked ones.

@@ -21,6 +21,9 @@ use thistle_money::Note;
 /// Junk can be aimed at a cell that never reopens, so a note there counts as hidden money only for this long.
 const HIDDEN_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 
+/// A note of a later version is counted as waiting for this long, which tells its holder to upgrade.
+const SHELVED_AFTER: Duration = Duration::from_secs(30 * 24 * 3600);
+
 /// A note, and our efforts on it. The store holds this encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claim {
@@ -59,6 +62,8 @@ pub(crate) enum Finding {
     },
     /// A later release may find money in it.
     Unreadable,
+    /// The same, and it has waited so long that this release no longer counts it.
+    Shelved,
 }
 
 impl Finding {
@@ -68,6 +73,7 @@ impl Finding {
             Self::Stalled { is_paid, .. } if age >= HIDDEN_FOR => {
                 Self::Stalled { is_paid, may_be_final: false }
             }
+            Self::Unreadable if age >= SHELVED_AFTER => Self::Shelved,
             finding => finding,
         }
     }
@@ -87,6 +93,8 @@ pub(crate) enum Next {
     Wait,
     /// Its note moves from the inbox to the log, and it is tried again.
     Archive,
+    /// The log and the store keep it for a later release.
+    Shelve,
 }
 
 impl Claim {
@@ -104,6 +112,7 @@ impl Claim {
         match finding {
             Finding::Credited | Finding::Dead => return Next::End,
             Finding::Unknown => return Next::Wait,
+            Finding::Shelved if self.archived => return Next::Shelve,
             _ => {}
         }
         self.answers = self.answers.saturating_add(1);

@@ -6,12 +6,12 @@ use thistle_client::spare_inbox;
 use thistle_money::{Address, Amount, WalletAddress, WalletKeys};
 use thistle_protocol::{Message, Reply, Request};
 use thistle_wallet::{Balance, Payment};
-use thistle_world::Verdict;
+use thistle_world::{Id, Verdict};
 
 use crate::ending_notes::fresh_address;
 use crate::freshness::{drop_requests, shower};
-use crate::hostile::{loosen, post, write};
-use crate::junk::{open_on, visit};
+use crate::hostile::{Loose, loosen, post, write};
+use crate::junk::visit;
 use crate::restoring::{inbox, watch_only};
 use crate::town::{Holder, Town, plain, seed, settled};
 
@@ -52,28 +52,11 @@ pub fn records(town: &Town, name: u32) -> Vec<Address> {
 }
 
 #[test]
-fn a_look_asks_after_parked_and_dormant_notes() {
-    for days in [&[0][..], &[0, 1, 40]] {
-        let mut town = Town::new(1, 7, &[(1, 1000)]);
-        let (payer, mut shop) = (town.create(1), town.create(2));
-        let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
-        post(&mut town, &shop, vec![note]);
-        for day in days {
-            shop = visit(&mut town, &shop, *day);
-        }
-        let shop = open_on(&mut town, 40, shop.disk.snapshot());
-        assert_eq!(look(&mut town, &shop), settled(0));
-        assert!(write(&mut town, spend));
-        assert!(!look(&mut town, &shop).complete, "a paid note waits");
-    }
-}
-
-#[test]
 fn a_note_that_had_no_answer_in_an_earlier_run_is_asked_after() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.send(&payer, plain(&shop, 70)).unwrap();
-    drop_requests(&mut town, &shop, |it| matches!(it, Request::Write { .. }));
+    drop_requests(&mut town, &shop, |it| matches!(it, Request::Settle { .. }));
     assert_eq!(town.try_sync(&shop).unwrap().unknown_notes, 1);
     let shop = town.run_again(&shop);
     assert!(!look(&mut town, &shop).complete, "a paid note waits");
@@ -133,39 +116,58 @@ fn so_does_a_stalled_spare() {
     assert!(!has_all_receipts(&mut town, &command));
 }
 
-/// A copy settles a payment and is lost before it logs that. Then the cell of one of the payment's keys
-/// stalls: 0 is the parent, 1 the paid key, and 2 the settle's. Returns a copy that has not met the note.
-fn stall_a_final_payment(which: usize) -> (Town, Holder) {
+/// A copy credits a payment and is lost before it logs that. Then the cell of one of the payment's keys
+/// stalls: 0 is the payer's, 1 the paid key, and 2 the one that an old key is collected into. Returns a copy
+/// that has not met the note, and the nodes that are gone.
+fn stall_a_final_payment(which: usize, is_old: bool) -> (Town, Holder, Vec<Id>) {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let payer = town.create(1);
     let loose = loosen(&mut town, &payer, 100);
     let (lost, standby) = (town.create(2), town.restore(2));
     let (network, view) = (town.world.network().clone(), lost.wallet.view_keys());
+    let promise = if is_old { Loose::old_promise } else { Loose::promise_with_proof };
     let aim = |variant| {
-        let (spend, note) = loose.promise(&town, &lost, variant);
+        let (spend, note, _) = promise(&loose, &town, &lost, variant);
         let received = view.open(&note, network.genesis()).unwrap();
-        let keys = [&loose.coin, &received.coin].map(|it| it.input.key.address());
-        let others = [keys[1 - which]];
-        let lost = town.world.group(keys[which])[..3].to_vec();
+        let collection = view.collection(network.id(), &received.coin, received.version).unwrap();
+        let coins =
+            [&loose.coin, &received.coin].into_iter().chain(collection.iter().map(|it| &it.coin));
+        let mut others = Vec::from_iter(coins.map(|it| it.input.key.address()));
+        let hole = others.remove(which);
+        let lost = town.world.group(hole)[..3].to_vec();
         let is_spared =
             |it: &Address| !lost.iter().all(|node| town.world.group(*it).contains(node));
-        let is_apart = are_apart(&town, &[keys[which]], &others);
-        (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, keys[which]))
+        let is_apart = are_apart(&town, &[hole], &others);
+        (is_apart && records(&town, 2).iter().all(is_spared)).then_some((spend, note, hole))
     };
     let (spend, note, hole) = (0..1000).find_map(aim).unwrap();
     town.go_online(&lost);
-    post(&mut town, &lost, vec![note]);
     assert!(write(&mut town, spend));
+    post(&mut town, &lost, vec![note]);
     town.wait_for(&lost, 100);
     town.crash(&lost);
-    town.make_hole(hole);
-    (town, standby)
+    let (gone, _) = town.make_hole(hole);
+    (town, standby, gone)
 }
 
 #[test]
-fn a_payment_that_was_final_before_a_stall_is_credited() {
+fn a_payment_whose_settle_is_stalled_may_be_final_and_is_credited_however_late_that_reopens() {
+    let (mut town, standby, gone) = stall_a_final_payment(0, false);
+    let standby = visit(&mut town, &standby, 0);
+    let balance = look(&mut town, &standby);
+    assert!(balance.has_stalled_records && !balance.complete, "it may be final");
+    let standby = visit(&mut town, &standby, 400);
+    assert_eq!((look(&mut town, &standby), inbox(&mut town, &standby)), (settled(0), vec![]));
+    town.crash(&standby);
+    town.reopen(&gone);
+    let restored = town.restore(2);
+    town.drain(&restored, 100);
+}
+
+#[test]
+fn an_old_payment_that_was_collected_before_a_stall_is_credited() {
     for which in [0, 2] {
-        let (mut town, standby) = stall_a_final_payment(which);
+        let (mut town, standby, _) = stall_a_final_payment(which, true);
         assert!(!look(&mut town, &standby).complete);
         town.sync(&standby);
         assert_eq!(standby.received(), ["cheat"], "a final payment is missing");
@@ -174,23 +176,27 @@ fn a_payment_that_was_final_before_a_stall_is_credited() {
 
 #[test]
 fn a_run_that_asks_nobody_remembers_that_a_payment_may_be_final() {
-    let (mut town, standby) = stall_a_final_payment(1);
-    town.sync(&standby);
-    let command = town.run_again(&standby);
-    assert!(command.wallet.balance().has_stalled_records, "its history passes for whole");
+    for is_old in [false, true] {
+        let (mut town, standby, _) = stall_a_final_payment(1, is_old);
+        town.sync(&standby);
+        let command = town.run_again(&standby);
+        assert!(command.wallet.balance().has_stalled_records, "its history passes for whole");
+    }
 }
 
 #[test]
 fn a_payment_whose_own_key_is_stalled_may_be_final() {
-    let (mut town, standby) = stall_a_final_payment(1);
-    town.sync(&standby);
-    let command = town.run_again(&standby);
-    let balance = look(&mut town, &command);
-    assert!(balance.has_stalled_records && !balance.complete, "it may be final");
-    town.go_online(&command);
-    assert!(!has_all_receipts(&mut town, &command));
-    for (memo, is_known) in [("cheat", false), ("another", true)] {
-        assert_eq!(has_receipts_with(&mut town, &command, memo), is_known);
+    for is_old in [false, true] {
+        let (mut town, standby, _) = stall_a_final_payment(1, is_old);
+        town.sync(&standby);
+        let command = town.run_again(&standby);
+        let balance = look(&mut town, &command);
+        assert!(balance.has_stalled_records && !balance.complete, "it may be final");
+        town.go_online(&command);
+        assert!(!has_all_receipts(&mut town, &command));
+        for (memo, is_known) in [("cheat", false), ("another", true)] {
+            assert_eq!(has_receipts_with(&mut town, &command, memo), is_known);
+        }
     }
 }
 
@@ -227,10 +233,12 @@ fn an_old_note_that_a_member_pushes_brings_no_coin_unasked() {
 }
 
 #[test]
-fn a_watch_only_copy_counts_a_paid_note_as_pending_and_not_as_waiting() {
+fn a_watch_only_copy_counts_an_uncollected_old_key_as_pending_and_not_as_waiting() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, watcher) = (town.create(1), town.create(2), watch_only(&mut town, 2));
-    town.send(&payer, plain(&shop, 5)).unwrap();
+    let (spend, note, _) = loosen(&mut town, &payer, 5).old_promise(&town, &shop, 0);
+    assert!(write(&mut town, spend));
+    post(&mut town, &shop, vec![note]);
     assert_eq!(town.sync(&watcher).waiting_notes, 0, "it is paid");
     assert_eq!(look(&mut town, &watcher), Balance { pending: Amount(5), ..settled(0) });
     let no_page = drop_requests(&mut town, &shop, |it| matches!(it, Request::Accept { .. }));

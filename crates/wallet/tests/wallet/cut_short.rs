@@ -1,5 +1,5 @@
-//! The lab's last look at a shop, cut short at each moment. It also builds against release 0.2.0,
-//! where it fails, and its rows are the evidence in `journal/full-size.md`.
+//! The lab's last look at a shop, cut short at each moment. Its rows are the evidence in
+//! `journal/full-size.md`.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -72,7 +72,7 @@ fn a_shop_has_all_that_it_was_credited_wherever_its_last_sync_is_cut_short() {
         ("nothing is lost", look(|_| false, true)),
         ("its Accepts are lost", look(|it| matches!(it, Request::Accept { .. }), true)),
         ("its spends are lost", look(|it| matches!(it, Request::Write { .. }), true)),
-        ("its notes are parked", look(|it| matches!(it, Request::Write { .. }), false)),
+        ("its notes are parked", look(|it| matches!(it, Request::Settle { .. }), false)),
     ];
     for (name, ((short, written), moments)) in rows {
         println!("{name}: short at {moments} moments, by up to {short} with {written} spends sent");

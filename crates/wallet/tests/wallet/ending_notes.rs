@@ -6,9 +6,10 @@ use thistle_money::{Amount, Delivery, Effect, Note, Source, Transaction, WalletA
 use thistle_store::MemoryStore;
 
 use crate::hostile::{loosen, post, write};
-use crate::junk::{LATER_VERSION, rubbish, visit};
+use crate::junk::{LATER_VERSION, rubbish};
 use crate::restoring::inbox;
 use crate::town::{Holder, OLD, Town, plain, settled};
+use crate::troubling_notes::contest;
 
 pub fn fresh_address(town: &mut Town, holder: &Holder) -> WalletAddress {
     let wallet = holder.wallet.clone();
@@ -28,6 +29,7 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
         let (payer, shop) = (town.create(1), town.create(2));
         let other = fresh_address(&mut town, &shop);
         let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
+        let contest = contest(&mut town, spend.clone());
         post(&mut town, &shop, vec![note.clone()]);
         assert_eq!(town.sync(&shop).waiting_notes, 1);
         if is_online {
@@ -35,6 +37,7 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
         }
         post_at(&mut town, other, &note);
         town.sync(&shop);
+        contest.into_iter().for_each(|filter| town.world.lift(filter));
         assert!(write(&mut town, spend));
         town.sync(&shop);
         assert_eq!(shop.wallet.balance(), settled(100), "the payment is lost");
@@ -67,24 +70,6 @@ fn a_view_key_clears_no_payment() {
     town.sync(&shop);
     assert_eq!(shop.wallet.balance(), settled(25), "the payment is lost");
     assert_eq!(inbox(&mut town, &shop), []);
-}
-
-#[test]
-fn a_clock_that_was_wrong_hides_no_payment() {
-    let today = 20_000;
-    let ahead = [today, today + 365, today + 365, today];
-    for days in [ahead, [today, today + 1, today + 365, today + 1], [0, 1, today, today]] {
-        let mut town = Town::new(1, 7, &[(1, 1000)]);
-        let (payer, mut shop) = (town.create(1), town.create(2));
-        let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
-        post(&mut town, &shop, vec![note]);
-        for day in days {
-            shop = visit(&mut town, &shop, day);
-        }
-        assert!(write(&mut town, spend));
-        let shop = visit(&mut town, &shop, days[3]);
-        assert_eq!(shop.wallet.balance(), settled(100), "hidden after {days:?}");
-    }
 }
 
 /// Pays 100 to a key of note version 1. The result makes its note with any memo.

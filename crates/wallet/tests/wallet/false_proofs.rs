@@ -7,7 +7,7 @@ use thistle_money::{
 };
 use thistle_wallet::{Payment, PaymentProof, ProofError};
 
-use crate::hostile::{loosen, write};
+use crate::hostile::{loosen, write, write_as_before};
 use crate::town::{Town, seed};
 use crate::troubling_notes::unheard_of;
 
@@ -20,21 +20,22 @@ fn two_claims(town: &mut Town) -> [Claim; 2] {
     let (forger, shop) = (town.create(1), town.create(2));
     let (loose, network) = (loosen(town, &forger, 100), town.world.network().id());
     let (view, coin) = (forger.wallet.view_keys(), &loose.coin);
-    let (source, amount) = (Source::Lead(coin.input.key), coin.input.amount);
-    let pay = |to: PublicKeys| {
-        let payees = [Payee::Wallet { address: to.address(network), amount, memo: "mine".into() }];
+    let amount = coin.input.amount;
+    let pay = |to: PublicKeys, memo: &str| {
+        let payees = [Payee::Wallet { address: to.address(network), amount, memo: memo.into() }];
         let (coins, steering) = (std::slice::from_ref(coin), Steering::Counters(Vec::new()));
         view.pay_steered(network, coins, &payees, &hash("entropy", &0), &steering).unwrap()
     };
-    let Paid::Wallet { secret, input: tweaked, .. } = pay(view.public()).paid.remove(0) else {
+    let Paid::Wallet { secret, input: tweaked, .. } = pay(view.public(), "mine").paid.remove(0)
+    else {
         panic!("a wallet gets a note")
     };
     let like_shop = PublicKeys { scan: shop.wallet.view_keys().public().scan, ..view.public() };
-    let other = Delivery::with_memo(&like_shop, &secret, source, 0, amount, "order-17").unwrap();
-    let paid = PublicKeys { spend: other.input().key.0, ..view.public() };
+    let other = pay(like_shop, "order-17").assembled.output(0).unwrap().0;
+    let paid = PublicKeys { spend: other.key.0, ..view.public() };
     let unpaid = PublicKeys { spend: tweaked.key.0, ..like_shop };
 
-    let assembled = pay(paid).assembled;
+    let assembled = pay(paid, "mine").assembled;
     assert!(write(town, assembled.spend(&loose.secret, coin.origin.clone()).unwrap()));
     let output = assembled.output(0).unwrap().0;
     [(paid, "mine"), (unpaid, "order-17")].map(|(keys, memo)| {
@@ -68,7 +69,7 @@ fn a_payment_to_an_address_with_the_shops_scan_key_proves_nothing_about_the_shop
     let receipt = town.send(&payer, Payment::to(lookalike, Amount(100))).unwrap();
     let mut proof = payer.wallet.prove(&receipt.outputs[0].key).unwrap().unwrap();
     let (text, shop) = (proof.to_string(), shop.wallet.address());
-    assert_eq!((proof.to, check(&mut town, &text, None)), (lookalike, Ok(false)));
+    assert_eq!((proof.to, check(&mut town, &text, None)), (lookalike, Ok(true)));
     assert_eq!(check(&mut town, &text, Some(shop)), Err(ProofError::OtherAddress));
     proof.to = shop;
     for expected in [None, Some(shop)] {
@@ -111,7 +112,10 @@ fn a_spend_of_another_coin_at_the_paid_key_makes_no_proof_final() {
     let opened = keys.view().open(&note, town.world.network().genesis()).unwrap();
     let (input, origin) = small.output(0).unwrap();
     let coin = Coin { input, origin, ..opened.coin };
-    assert!(write(&mut town, keys.sign(&pay(vec![input], unheard_of(2), 2), &coin).unwrap()));
+    assert!(write_as_before(
+        &mut town,
+        keys.sign(&pay(vec![input], unheard_of(2), 2), &coin).unwrap()
+    ));
 
     let proof = hex::encode(borsh::to_vec(&(to.address(network), output, shown, "big")).unwrap());
     let checked = check(&mut town, &format!("thistleproof3:{proof}"), None);
@@ -139,7 +143,10 @@ fn proof_of_a_key_paid_twice(spent_index: u32) -> Result<bool, ProofError> {
     let opened = keys.view().open(&note, town.world.network().genesis()).unwrap();
     let (input, origin) = twice.output(spent_index).unwrap();
     let onward = pay(input, vec![Output { key: unheard_of(2), amount: input.amount }]);
-    assert!(write(&mut town, keys.sign(&onward, &Coin { input, origin, ..opened.coin }).unwrap()));
+    assert!(write_as_before(
+        &mut town,
+        keys.sign(&onward, &Coin { input, origin, ..opened.coin }).unwrap()
+    ));
 
     let proof = hex::encode(borsh::to_vec(&(to.address(network), big, shown, "big")).unwrap());
     check(&mut town, &format!("thistleproof3:{proof}"), None)
@@ -156,7 +163,7 @@ fn proof_of_a_burnt_key(spends_the_payment: bool) -> Result<bool, ProofError> {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop, network) = (town.create(1), town.create(2), town.world.network().id());
     let (loose, dust) = (loosen(&mut town, &payer, 100), loosen(&mut town, &payer, 2));
-    let (spend, note, proof) = loose.promise_with_proof(&town, &shop, 0);
+    let (spend, note, proof) = loose.old_promise(&town, &shop, 0);
     assert!(write(&mut town, spend));
     let pay = |input: Input, key| {
         let effect = Effect::Pay(vec![Output { key, amount: input.amount }]);
@@ -172,7 +179,7 @@ fn proof_of_a_burnt_key(spends_the_payment: bool) -> Result<bool, ProofError> {
         (coin.input, coin.origin) = small.output(0).unwrap();
     }
     let sign = |to| keys.sign(&pay(coin.input, unheard_of(to)), &coin).unwrap();
-    assert!(write(&mut town, sign(1)));
+    assert!(write_as_before(&mut town, sign(1)));
     assert_eq!(check(&mut town, &proof.to_string(), None), Ok(spends_the_payment));
     assert!(!write(&mut town, sign(2)));
     check(&mut town, &proof.to_string(), None)

@@ -1,72 +1,60 @@
 //! Claims, watch-only wallets and proofs agree on what is final.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use thistle_client::Task;
 use thistle_liar::{Plot, Tactic};
-use thistle_money::OneTimeKey;
-use thistle_protocol::{Held, Message, Reply, SpendState};
+use thistle_money::{Lock, Source};
+use thistle_protocol::{Message, Record, Reply, SpendState};
 use thistle_wallet::{PaymentProof, ProofError};
 use thistle_world::{Id, Verdict};
 
 use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
 use crate::restoring::{inbox, watch_only};
-use crate::town::{Town, settled};
+use crate::town::{Town, finish_with_replacements, settled};
 
 fn check(town: &mut Town, checker: Id, proof: &PaymentProof) -> Task<Result<bool, ProofError>> {
     let (client, proof) = (town.world.client(checker), proof.clone());
     town.world.spawn(checker, async move { proof.check(&client).await })
 }
 
-/// Runs the task while `liars` tell `victim` that they have marked the spend of `key`.
-fn with_false_marks<T>(
+/// The check of a proof, while `liars` say that they have marked the settle of `lock`.
+fn check_with_false_marks(
     town: &mut Town,
     liars: &[Id],
-    victim: Id,
-    key: OneTimeKey,
-    start: impl FnOnce(&mut Town) -> Task<T>,
-) -> T
-where
-    T: 'static,
-{
-    let forged = Rc::new(RefCell::new(Vec::new()));
-    let (queue, liars) = (Rc::clone(&forged), liars.to_vec());
-    let client = town.world.client(victim);
-    let Ok(thistle_client::Reading::Unsaved(spend)) =
-        town.world.block_on(victim, async move { client.read(key).await })
-    else {
-        panic!("the settle is present, and not valid")
-    };
-    let tx = spend.signed(town.world.network().id()).tx;
-    let filter = town.world.filter(move |envelope| {
+    lock: Lock,
+    proof: &PaymentProof,
+) -> Result<bool, ProofError> {
+    let (checker, liars, mut asked) = (town.world.add_client(), liars.to_vec(), Vec::new());
+    let lies = Rc::new(Cell::new(0));
+    let count = Rc::clone(&lies);
+    let start = |town: &mut Town| check(town, checker, proof);
+    let said = finish_with_replacements(town, start, move |envelope| {
         let mut message = envelope.message.clone();
         match &mut message {
-            _ if envelope.to != victim || !liars.contains(&envelope.from) => return Verdict::Pass,
-            Message::Reply { body: Reply::State(state @ SpendState::Pending), .. } => {
-                *state = SpendState::Marked(tx)
-            }
-            Message::Reply { body: Reply::Record(Some(record)), .. }
-                if record.held.key() == key && !record.is_marked() =>
+            Message::Request { id, body, .. }
+                if envelope.from == checker && body.address() == lock.address() =>
             {
-                record.held = Held::Marked(record.held.compact().unwrap(), None)
+                asked.push(*id)
             }
-            _ => return Verdict::Pass,
+            Message::Reply { id, body, .. }
+                if liars.contains(&envelope.from) && asked.contains(id) =>
+            {
+                match body {
+                    Reply::State(state) => *state = SpendState::Marked(lock.tx),
+                    Reply::Record(record) => *record = Some(Record::of_settle(lock).into()),
+                    _ => return None,
+                }
+                count.update(|it| it + 1);
+            }
+            _ => return None,
         }
-        queue.borrow_mut().push((envelope.from, message));
-        Verdict::Drop
+        Some(message)
     });
-    let mut task = start(town);
-    while !task.is_finished() {
-        town.world.step();
-        forged
-            .take()
-            .into_iter()
-            .for_each(|(from, message)| town.world.send(from, victim, message));
-    }
-    town.world.lift(filter);
-    task.try_take().unwrap()
+    assert!(lies.get() > 0);
+    said
 }
 
 #[test]
@@ -80,8 +68,8 @@ fn three_honest_marks_are_not_final_until_they_have_spread() {
     town.world.cut(&nodes[5..], &town.world.clients());
     let task = check(&mut town, checker, &proof);
     assert_eq!(town.world.finish(task), Err(ProofError::Unavailable));
-    _ = town.try_sync(&watcher);
-    assert_eq!(watcher.wallet.balance(), thistle_wallet::Balance { complete: false, ..settled(0) });
+    // Its payer has signed twice, so nothing waits for it.
+    assert_eq!((town.sync(&watcher).waiting_notes, watcher.wallet.balance()), (1, settled(0)));
     town.crash(&shop);
     town.world.heal();
     town.world.lift(hush);
@@ -102,39 +90,36 @@ fn one_honest_mark_and_two_liars_are_not_final() {
     town.world.run_for(Duration::from_secs(120));
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(3600));
-    let checker = town.world.add_client();
-    let said = with_false_marks(&mut town, &nodes[1..3], checker, proof.output.key, |town| {
-        check(town, checker, &proof)
-    });
+    let (Source::Lead(key), text) = (proof.output.source, proof.to_string()) else {
+        panic!("no lead")
+    };
+    let tx = borsh::from_slice(&hex::decode(&text[text.len() - 64..]).unwrap()).unwrap();
+    let said = check_with_false_marks(&mut town, &nodes[1..3], Lock { key, tx }, &proof);
     assert_eq!(said, Err(ProofError::Burnt));
     assert_eq!(town.restore(2).wallet.balance(), settled(0));
 }
 
+/// No honest payer's note reads as burnt, so the wallet keeps none. The cheat can still hand it over.
 #[test]
-fn a_settle_that_is_saved_long_after_its_parent_burnt_is_credited() {
+fn a_settle_that_is_saved_after_it_was_denied_under_a_burn_is_credited_by_import() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
     let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
-    post(&mut town, &shop, vec![note]);
-    town.sync(&shop);
-    // The parent's group must have let go of that settle's checks.
-    town.world.run_for(thistle_protocol::limits::HOLD);
     assert!(write(&mut town, spend));
+    post(&mut town, &shop, vec![note.clone()]);
     let hush = hush(&mut town, 3);
     _ = town.try_sync(&shop);
     assert!(!write(&mut town, conflict));
-    // One marker denies its mark, so the wallet rules the settle out, again and again.
+    // One marker denies its mark.
     let liar = town.world.nodes()[0];
     town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Deny));
-    for _ in 0..3 {
-        assert_eq!(town.sync(&shop).waiting_notes, 0);
-    }
+    assert_eq!(town.sync(&shop).waiting_notes, 0);
     assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
     town.world.corrupt(liar, Plot::new(1, Vec::new()).only(Tactic::Honest));
     town.world.lift(hush);
     town.world.run_for(Duration::from_secs(30));
-    assert_eq!(town.restore(2).wallet.balance(), settled(100));
+    shop.wallet.import(&note).unwrap();
     town.drain(&shop, 100);
 }
 

@@ -27,7 +27,11 @@ pub fn shower(town: &mut Town, payer: &Holder, to: &Holder, count: usize, units:
     }
 }
 
-pub fn drop_requests(town: &mut Town, from: &Holder, is_dropped: fn(&Request) -> bool) -> Filter {
+pub fn drop_requests(
+    town: &mut Town,
+    from: &Holder,
+    is_dropped: impl Fn(&Request) -> bool + 'static,
+) -> Filter {
     let id = from.id;
     town.world.filter(move |envelope| match request(envelope) {
         Some(request) if envelope.from == id && is_dropped(request) => Verdict::Drop,
@@ -167,11 +171,18 @@ fn interrupt_collection(collect: impl FnOnce(&mut Town, &Holder)) -> (Town, Hold
     let mut town = Town::new(1, 7, &[(1, 10_000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     shower(&mut town, &payer, &shop, 4000, 1);
+    // The notes of one transaction share one answer, so only the first transaction gets its own in time.
+    let mut first = None;
+    let slow = town.world.filter(move |it| match request(it) {
+        Some(Request::Settle { lock, .. }) if first.get_or_insert(*lock) != lock => Verdict::Drop,
+        _ => Verdict::Pass,
+    });
     collect(&mut town, &shop);
     assert!(town.world.run_until(PATIENCE, |_| shop.wallet.last_sequence() > 0));
     let (nodes, mut others) = (town.world.nodes(), town.world.clients());
     others.extend(&nodes[3..]);
     town.world.cut(&nodes[..3], &others);
+    town.world.lift(slow);
     town.world.run_for(Duration::from_secs(70));
     assert!(!shop.wallet.balance().complete && shop.wallet.last_sequence() < 3000);
     town.world.heal();
@@ -204,7 +215,7 @@ fn a_note_without_an_answer_is_unknown_and_not_unpaid() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.send(&payer, plain(&shop, 70)).unwrap();
-    let filter = drop_requests(&mut town, &shop, |it| matches!(it, Request::Write { .. }));
+    let filter = drop_requests(&mut town, &shop, |it| matches!(it, Request::Settle { .. }));
     let report = town.try_sync(&shop).unwrap();
     assert_eq!((report.unknown_notes, report.unfinished, report.waiting_notes), (1, 1, 0));
     assert!(!shop.wallet.balance().complete);
@@ -336,12 +347,17 @@ fn a_check_finds_what_another_copy_has_just_settled() {
         if is_push_lost {
             town.world.cut(&town.world.nodes(), &[served.id]);
         }
+        let contest =
+            (!is_push_lost).then(|| crate::troubling_notes::contest(&mut town, spend.clone()));
         crate::hostile::post(&mut town, &served, vec![note]);
-        // Otherwise the note is parked as unpaid, and its next turn is seconds away.
+        // Otherwise the note is parked as contested, and its next turn is seconds away.
         town.world.run_for(Duration::from_secs(if is_push_lost { 0 } else { 50 }));
+        let behind = drop_requests(&mut town, &served, |it| matches!(it, Request::Settle { .. }));
+        contest.into_iter().flatten().for_each(|filter| town.world.lift(filter));
         assert!(crate::hostile::write(&mut town, spend));
         town.go_online(&other);
         town.wait_for(&other, 100);
+        town.world.lift(behind);
         town.world.heal();
         assert_eq!(served.wallet.balance(), settled(0), "the test needs a copy that is behind");
         let wallet = served.wallet.clone();

@@ -92,7 +92,8 @@ fn a_coin_whose_parent_is_in_a_hole_takes_no_healthy_coin_with_it_and_thaws_when
         let mut town = Town::new(world_seed, 60, &[(1, 1000), (2, 900)]);
         let (payer, shop) = (town.create(1), town.create(2));
         let healthy = keys_of(&shop)[0];
-        let parent = town.send(&payer, plain(&shop, 100)).unwrap().outputs[0].key;
+        let parent = keys_of(&payer)[0];
+        town.send(&payer, plain(&shop, 100)).unwrap();
         town.sync(&shop);
         let lost = town.world.group(parent.address())[..3].to_vec();
         let falls_in =
@@ -132,13 +133,14 @@ fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
     let scene = |world_seed| {
         let mut town = Town::new(world_seed, 60, &[(1, 1000)]);
         let (payer, owner) = (town.create(1), town.create(2));
-        let paid = town.send(&payer, plain(&owner, 100)).unwrap().outputs[0].key;
+        let parent = keys_of(&payer)[0];
+        town.send(&payer, plain(&owner, 100)).unwrap();
         town.sync(&owner);
         let (coin, inbox) = (keys_of(&owner)[0], owner.wallet.address().inbox_key());
         let lost = town.world.group(coin.address())[..3].to_vec();
         let falls_in = |at: Address| lost.iter().all(|it| town.world.group(at).contains(it));
         let inboxes = [inbox, thistle_client::spare_inbox(&inbox).1].map(|it| Address::of(&it));
-        let is_apart = !inboxes.into_iter().chain([paid.address()]).any(falls_in);
+        let is_apart = !inboxes.into_iter().chain([parent.address()]).any(falls_in);
         is_apart.then_some((town, payer, owner, coin))
     };
     let (mut town, payer, owner, coin) = (1..40).find_map(scene).unwrap();
@@ -169,7 +171,7 @@ fn a_spent_coin_in_a_hole_is_never_counted_as_unspent() {
 }
 
 #[test]
-fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens() {
+fn an_old_payment_whose_collection_is_aimed_at_a_hole_is_not_credited_until_that_reopens() {
     let mut town = Town::new(1, 60, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     let loose = loosen(&mut town, &payer, 100);
@@ -179,18 +181,23 @@ fn a_payment_whose_settle_is_aimed_at_a_hole_is_not_credited_until_that_reopens(
         let lost = town.world.group(address)[..3].to_vec();
         used.into_iter().chain([parent]).all(|it| !town.world.group(it).contains(&lost[0]))
     };
-    let aimed =
-        (0..).map(|variant| loose.promise(&town, &shop, variant)).find_map(|(spend, note)| {
+    let aimed = (0..).map(|variant| loose.old_promise(&town, &shop, variant)).find_map(
+        |(spend, note, _)| {
             let (view, network) = (shop.wallet.view_keys(), town.world.network());
             let received = view.open(&note, network.genesis()).unwrap();
-            let settled = view.collection(network.id(), &received.coin, received.version).unwrap().unwrap().coin;
+            let settled = view
+                .collection(network.id(), &received.coin, received.version)
+                .unwrap()
+                .unwrap()
+                .coin;
             let target = settled.input.key.address();
             let is_apart = !town
                 .world
                 .group(received.coin.input.key.address())
                 .contains(&town.world.group(target)[0]);
             (far(&town, target) && is_apart).then_some((spend, note, target))
-        });
+        },
+    );
     let (spend, note, target) = aimed.unwrap();
     let (lost, _) = town.make_hole(target);
     town.go_online(&shop);

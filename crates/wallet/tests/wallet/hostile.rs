@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thistle_client::Inbox;
 use thistle_crypto::{Hash, SecretKey, hash};
-use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend};
-use thistle_protocol::{Message, Reply};
-use thistle_wallet::{Kind, Payee, Payment, PaymentProof, Recipient};
+use thistle_money::{Amount, Coin, NOTE_BYTES, Note, OneTimeKey, Paid, Spend, Steering};
+use thistle_protocol::{Message, Reply, Request};
+use thistle_wallet::{Kind, Payee, Payment, PaymentProof, ProofError, Recipient};
 use thistle_world::{Filter, Id, Verdict};
 
 use crate::restoring::inbox;
-use crate::town::{Holder, Town, plain, request, seed, settled};
+use crate::settling::die_before;
+use crate::town::{Holder, Town, finish_with_replacements, plain, request, seed, settled};
 
 /// A saved coin that no wallet guards.
 pub struct Loose {
@@ -45,20 +46,43 @@ impl Loose {
         to: &Holder,
         variant: u32,
     ) -> (Spend, Note, PaymentProof) {
+        self.promise_steered(town, to, variant, &Steering::default())
+    }
+
+    /// As release 0.4.0 made it.
+    pub fn old_promise(
+        &self,
+        town: &Town,
+        to: &Holder,
+        variant: u32,
+    ) -> (Spend, Note, PaymentProof) {
+        self.promise_steered(town, to, variant, &Steering::Bound(Vec::new()))
+    }
+
+    fn promise_steered(
+        &self,
+        town: &Town,
+        to: &Holder,
+        variant: u32,
+        steering: &Steering,
+    ) -> (Spend, Note, PaymentProof) {
         let (address, amount) = (to.wallet.address(), self.coin.input.amount);
         let payees = [thistle_money::Payee::Wallet { address, amount, memo: "cheat".into() }];
         let (network, coins) = (town.world.network().id(), std::slice::from_ref(&self.coin));
-        let payment =
-            to.wallet.view_keys().pay(network, coins, &payees, &hash("variant", &variant)).unwrap();
+        let (view, entropy) = (to.wallet.view_keys(), hash("variant", &variant));
+        let payment = view.pay_steered(network, coins, &payees, &entropy, steering).unwrap();
         let Paid::Wallet { note, input, secret, .. } = &payment.paid[0] else {
             panic!("a wallet gets a note")
         };
-        let shown = borsh::to_vec(&(address, input, secret, "cheat")).unwrap();
-        let proof = format!("thistleproof3:{}", hex::encode(shown)).parse().unwrap();
+        let shown = hex::encode(borsh::to_vec(&(address, input, secret, "cheat")).unwrap());
+        let proof = match steering {
+            Steering::Bound(_) => format!("thistleproof3:{shown}"),
+            _ => format!("thistleproof4:{shown}{}", hex::encode(payment.assembled.id().0.0)),
+        };
         (
             payment.assembled.spend(&self.secret, self.coin.origin.clone()).unwrap(),
             *note.clone(),
-            proof,
+            proof.parse().unwrap(),
         )
     }
 }
@@ -78,6 +102,36 @@ pub fn write(town: &mut Town, spend: Spend) -> bool {
     let id = town.world.add_client();
     let client = town.world.client(id);
     town.world.block_on(id, async move { client.write(&spend).await.is_ok() })
+}
+
+/// Writes the spend and its settle, as a payer does.
+pub fn pay(town: &mut Town, spend: Spend) -> bool {
+    let id = town.world.add_client();
+    let client = town.world.client(id);
+    town.world.block_on(id, async move { client.write_and_settle(&spend).await.is_ok() })
+}
+
+/// Writes a spend that the members mark as those of release 0.4.0 did: by its parents' spends, with no settle.
+pub fn write_as_before(town: &mut Town, spend: Spend) -> bool {
+    let (id, locks) = (town.world.add_client(), spend.origin.locks(town.world.network().id()));
+    let client = town.world.client(id);
+    let start =
+        |it: &mut Town| it.world.spawn(id, async move { client.write(&spend).await.is_ok() });
+    finish_with_replacements(town, start, move |envelope| {
+        let mut message = envelope.message.clone();
+        let Message::Request { body: Request::Check(address), .. } = &mut message else {
+            return None;
+        };
+        *address = locks.iter().find(|lock| lock.address() == *address)?.key.address();
+        Some(message)
+    })
+}
+
+/// What a stranger makes of the proof.
+pub fn verify(town: &mut Town, proof: &PaymentProof) -> Result<bool, ProofError> {
+    let (id, proof) = (town.world.add_client(), proof.clone());
+    let client = town.world.client(id);
+    town.world.block_on(id, async move { proof.check(&client).await })
 }
 
 #[test]
@@ -104,8 +158,8 @@ fn a_late_burn_takes_nothing_even_from_a_restored_wallet() {
     town.go_online(&shop);
     let loose = loosen(&mut town, &payer, 100);
     let (spend, note) = loose.promise(&town, &shop, 0);
-    post(&mut town, &shop, vec![note]);
     assert!(write(&mut town, spend));
+    post(&mut town, &shop, vec![note]);
     town.wait_for(&shop, 100);
     town.crash(&shop);
     for variant in 1..10 {
@@ -122,7 +176,9 @@ pub fn hush(town: &mut Town, markers: usize) -> Filter {
     town.world.filter(move |envelope| {
         let is_mark = matches!(
             envelope.message,
-            Message::Replication(_) | Message::Reply { body: Reply::State(_), .. }
+            Message::Replication(_)
+                | Message::Reply { body: Reply::State(_), .. }
+                | Message::Request { body: Request::Settle { vouches: Some(_), .. }, .. }
         );
         if is_mark && deaf.contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
     })
@@ -178,13 +234,11 @@ fn a_payer_who_comes_back_much_later_still_pays() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.create(2));
     town.go_online(&shop);
-    let loose = loosen(&mut town, &payer, 100);
-    let (spend, note) = loose.promise(&town, &shop, 0);
-    post(&mut town, &shop, vec![note]);
+    die_before(&mut town, &payer, plain(&shop, 100), |it| matches!(it, Request::Write { .. }));
     town.world.run_for(Duration::from_secs(200));
     assert_eq!((shop.wallet.balance(), inbox(&mut town, &shop)), (settled(0), vec![]));
     town.crash(&shop);
-    assert!(write(&mut town, spend));
+    town.restore(1);
     let restored = town.restore(2);
     town.drain(&restored, 100);
 }
@@ -211,8 +265,8 @@ fn rubbish_and_empty_promises_cost_little_and_delay_nobody() {
         Verdict::Pass
     });
     town.world.run_for(Duration::from_secs(60));
-    // Two passes of one read for each promise, and the watch.
-    assert!(requests.get() <= 7 * (2 * 40 + 6), "{}", requests.get());
+    // Only the watch is left.
+    assert!(requests.get() <= 7 * 6, "{}", requests.get());
     assert_eq!(inbox(&mut town, &shop), []);
 }
 

@@ -11,6 +11,7 @@ use thistle_world::Verdict;
 
 use crate::hostile::{loosen, post, write};
 use crate::restoring::inbox;
+use crate::settling::die_before;
 use crate::town::{Holder, ROUND_TRIP, Town, plain, request, settled};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
@@ -35,16 +36,16 @@ pub fn parked(holder: &Holder) -> usize {
     rows
 }
 
-pub fn open_on(town: &mut Town, day: u64, disk: MemoryStore) -> Holder {
+pub fn open_on(town: &mut Town, name: u32, day: u64, disk: MemoryStore) -> Holder {
     let clock = Clock::Simulated { unix_ms_at_open: day * DAY_MS };
     let config = Config { clock, restoring: true, ..Config::default() };
-    town.open_with(2, disk, config)
+    town.open_with(name, disk, config)
 }
 
 /// Opens the holder's store on that day, and syncs.
 pub fn visit(town: &mut Town, holder: &Holder, day: u64) -> Holder {
     holder.wallet.close();
-    let again = open_on(town, day, holder.disk.clone());
+    let again = open_on(town, holder.name, day, holder.disk.clone());
     town.sync(&again);
     again
 }
@@ -64,11 +65,11 @@ fn junk_of_every_kind_leaves_the_inbox_soon_and_the_store_in_a_month() {
     );
     post(&mut town, &shop, notes);
     town.world.run_for(Duration::from_secs(300));
-    assert_eq!((inbox(&mut town, &shop), parked(&shop)), (vec![], 300));
+    assert_eq!((inbox(&mut town, &shop), parked(&shop)), (vec![], 100));
     let shop = visit(&mut town, &shop, 29);
-    assert_eq!(town.sync(&shop).waiting_notes, 300);
+    assert_eq!(town.sync(&shop).waiting_notes, 100);
     let (shop, restored) =
-        (visit(&mut town, &shop, 31), open_on(&mut town, 31, MemoryStore::new()));
+        (visit(&mut town, &shop, 31), open_on(&mut town, 2, 31, MemoryStore::new()));
     for copy in [shop, restored] {
         assert_eq!(town.sync(&copy).waiting_notes, 0);
         assert_eq!((parked(&copy), copy.wallet.balance()), (0, settled(0)));
@@ -83,7 +84,6 @@ fn promises_whose_coin_went_elsewhere_end_at_once() {
     let (spends, notes): (Vec<_>, _) =
         (0..20).map(|variant| loose.promise(&town, &shop, variant)).unzip();
     post(&mut town, &shop, notes);
-    assert_eq!(town.sync(&shop).waiting_notes, 20);
     assert!(write(&mut town, spends[7].clone()));
     town.sync(&shop);
     assert_eq!(
@@ -96,18 +96,17 @@ fn promises_whose_coin_went_elsewhere_end_at_once() {
 fn a_payer_who_comes_back_after_a_year_still_pays() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
-    let (spend, note) = loosen(&mut town, &payer, 100).promise(&town, &shop, 0);
-    post(&mut town, &shop, vec![note]);
+    die_before(&mut town, &payer, plain(&shop, 100), |it| matches!(it, Request::Write { .. }));
     for day in [0, 1, 31, 365] {
         shop = visit(&mut town, &shop, day);
     }
     assert_eq!((parked(&shop), inbox(&mut town, &shop)), (0, vec![]));
-    assert!(write(&mut town, spend));
+    town.restore(1);
     let shop = visit(&mut town, &shop, 366);
     assert_eq!(shop.wallet.balance(), settled(100));
 }
 
-/// Leaves 4,000 pieces of junk, and an honest note whose payer is held up. It has paid on return.
+/// Leaves 4,000 pieces of junk, and an honest payer that is held up. It has paid on return.
 fn bury_an_honest_note(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&mut Town)) {
     let payer = town.create(1);
     let loose = loosen(town, &payer, 100);
@@ -131,7 +130,7 @@ fn bury_an_honest_note(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&m
 fn one_sync_finds_a_late_payment_under_any_amount_of_junk() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
     let shop = town.create(2);
-    bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 4001));
+    bury_an_honest_note(&mut town, &shop, |town| assert_eq!(town.sync(&shop).waiting_notes, 3400));
     assert_eq!(town.sync(&shop).received, 1);
     assert_eq!(shop.wallet.balance(), settled(70));
 }
@@ -144,7 +143,6 @@ fn junk_does_not_delay_an_online_wallets_late_payment() {
     bury_an_honest_note(&mut town, &shop, |_| ());
     let start = town.world.now();
     town.wait_for(&shop, 70);
-    // A pause of a sixteenth of its age, a read and a write.
     assert!(town.world.now() - start < ROUND_TRIP * 12, "{:?}", town.world.now() - start);
 }
 

@@ -23,7 +23,7 @@ fn a_proofs_holder_cannot_rewrite_the_memo() {
         let (mut town, shop, proof) = pay_and_prove(seed);
         // From here on only the proof's text and public reads are used.
         let bytes = hex::decode(proof.to_string().split_once(':').unwrap().1).unwrap();
-        let (to, output, secret, _): (WalletAddress, Input, Hash, String) =
+        let (to, output, secret, ..): (WalletAddress, Input, Hash, String, Hash) =
             borsh::from_slice(&bytes).unwrap();
         let Input { source: source @ Source::Lead(lead), index, amount, .. } = output else {
             panic!("a payment has a lead")

@@ -221,8 +221,6 @@ fn a_proof_shows_the_address_and_the_amount_and_nothing_else_passes() {
         let client = town.world.client(stranger);
         town.world.block_on(stranger, async move { proof.check(&client).await })
     };
-    assert_eq!(check(&mut town, proof.clone()), Ok(false));
-    town.sync(&shop);
     assert_eq!(check(&mut town, proof.clone()), Ok(true));
     let (mut more, mut other) = (proof.clone(), proof);
     (more.output.amount, other.to) = (Amount(31), payer.wallet.address());

@@ -104,10 +104,7 @@ fn a_watch_only_wallet_follows_the_balance_and_changes_nothing() {
     let watcher = watch_only(&mut town, 1);
     town.send(&bob, plain(&alice, 70)).unwrap();
     town.sync(&watcher);
-    assert_eq!(
-        watcher.wallet.balance(),
-        thistle_wallet::Balance { pending: Amount(70), ..settled(1000) }
-    );
+    assert_eq!(watcher.wallet.balance(), settled(1070));
     assert_eq!(inbox(&mut town, &alice).len(), 1);
     town.go_online(&alice);
     town.wait_for(&alice, 1070);

@@ -18,7 +18,7 @@ fn in_round_trips(time: Duration) -> f64 {
     (time.div_duration_f64(ROUND_TRIP) * 2.0).round() / 2.0
 }
 
-fn served_pair(nodes: usize) -> (Town, Holder, Holder) {
+pub fn served_pair(nodes: usize) -> (Town, Holder, Holder) {
     served_pair_of(1, nodes)
 }
 
@@ -31,8 +31,8 @@ fn served_pair_of(world_seed: u64, nodes: usize) -> (Town, Holder, Holder) {
     (town, payer, shop)
 }
 
-/// A genesis coin has no parent to check, so its spend is quicker than any other.
-fn leave_genesis(town: &mut Town, payer: &Holder) {
+/// A genesis coin has no parent, so its spend needs no certificate.
+pub fn leave_genesis(town: &mut Town, payer: &Holder) {
     let other = town.create(9);
     for id in ["first", "second"] {
         town.send(payer, named(id, &other, 1)).unwrap();
@@ -52,7 +52,7 @@ fn until_final(town: &mut Town, shop: &Holder, meanwhile: impl FnOnce(&mut Town)
     taken
 }
 
-fn pay(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> f64 {
+pub fn pay(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> f64 {
     until_final(town, shop, |town| drop(town.start(payer, named(id, shop, 10))))
 }
 
@@ -62,7 +62,7 @@ fn slowest(times: &[f64]) -> f64 {
 }
 
 /// Counts a machine's requests by kind, from now on.
-fn count_requests(town: &mut Town, from: Id) -> Rc<RefCell<BTreeMap<String, u32>>> {
+pub fn count_requests(town: &mut Town, from: Id) -> Rc<RefCell<BTreeMap<String, u32>>> {
     let counts = Rc::<RefCell<BTreeMap<String, u32>>>::default();
     let tally = Rc::clone(&counts);
     town.world.filter(move |envelope| {
@@ -98,13 +98,13 @@ fn next_command(town: &mut Town, last: &Holder, learns_zones: bool) -> Holder {
 }
 
 #[test]
-fn a_callers_id_takes_three_and_a_half_round_trips_to_a_new_shop_as_to_a_known_one() {
+fn a_callers_id_takes_three_round_trips_to_a_new_shop_as_to_a_known_one() {
     let (mut town, payer, shop) = served_pair(NODES);
     leave_genesis(&mut town, &payer);
     let lookups = |town: &Town| [&payer, &shop].map(|it| town.world.host(it.id).stats().lookups);
     let before = lookups(&town);
     let times = ["a", "b", "c", "d"].map(|id| pay(&mut town, &payer, &shop, id));
-    assert_eq!(times, [3.5; 4]);
+    assert_eq!(times, [3.0; 4]);
     assert_eq!(lookups(&town), before);
 }
 
@@ -120,20 +120,20 @@ fn so_do_a_prepared_id_and_a_minted_one() {
     leave_genesis(&mut town, &payer);
     for id in ["a", "b", "c"] {
         let minted = payer.wallet.new_id().unwrap();
-        assert_eq!(pay(&mut town, &payer, &shop, &minted), 3.5);
+        assert_eq!(pay(&mut town, &payer, &shop, &minted), 3.0);
         assert!(town.prepare_id(&payer, id));
-        assert_eq!(pay(&mut town, &payer, &shop, id), 3.5);
+        assert_eq!(pay(&mut town, &payer, &shop, id), 3.0);
     }
 }
 
 #[test]
 fn an_order_that_comes_during_its_ids_prepare_does_not_begin_another() {
     let (mut town, payer, shop) = served_pair(7);
-    for (id, taken) in [("a", 3.0), ("b", 3.5), ("c", 3.5), ("d", 3.5)] {
+    for id in ["a", "b", "c", "d"] {
         let wallet = payer.wallet.clone();
         town.world.spawn(payer.id, async move { wallet.prepare_id(id).await });
         town.world.run_for(ROUND_TRIP / 2);
-        assert_eq!(pay(&mut town, &payer, &shop, id), taken);
+        assert_eq!(pay(&mut town, &payer, &shop, id), 3.0);
     }
 }
 
@@ -181,25 +181,14 @@ fn pay_beside_each_silent_pair(world_seed: u64, rest: Duration) -> Vec<f64> {
 
 #[test]
 fn no_two_silent_members_make_a_payment_wait_for_a_timer() {
-    assert_eq!(pay_beside_each_silent_pair(1, Duration::from_secs(2)), [3.5; 21]);
+    assert_eq!(pay_beside_each_silent_pair(1, Duration::from_secs(2)), [3.0; 21]);
 }
 
 #[test]
-#[should_panic(expected = "it waits for a timer")] // Known bug: returning-member-waits-for-a-resend
 fn nor_do_two_that_fall_silent_as_two_others_return() {
-    let times = pay_beside_each_silent_pair(1, Duration::ZERO);
-    assert!(slowest(&times) <= 4.0, "it waits for a timer: {times:?}");
-}
-
-/// Those that return could not ask about the parents. This payment needs their marks, and so their next
-/// resend. A few wait for several, each after the one before.
-#[test]
-fn two_that_fall_silent_as_two_others_return_make_most_wait_for_one_resend() {
     let times =
         Vec::from_iter((1..=8).flat_map(|it| pay_beside_each_silent_pair(it, Duration::ZERO)));
-    let longest_resend = in_round_trips(Duration::from_millis(1200));
-    let slow = times.iter().filter(|it| **it > 3.5 + longest_resend).count();
-    assert!(slow * 8 <= times.len() && slowest(&times) <= 80.0, "{times:?}");
+    assert!(slowest(&times) <= 4.0, "it waits for a timer: {times:?}");
 }
 
 #[test]
@@ -223,7 +212,7 @@ fn nor_do_as_many_dead_and_lying_nodes_as_the_groups_can_bear() {
         let id = prepared_id(&mut town, &payer);
         pay(&mut town, &payer, &shop, &id)
     });
-    assert_eq!((times[0], &times[1..]), (3.0, &[3.5; 29][..]));
+    assert_eq!(times, [3.0; 30]);
 }
 
 #[test]
@@ -255,9 +244,9 @@ fn run_send(town: &mut Town, payer: &Holder, shop: &Holder, id: &str) -> (f64, f
 }
 
 #[test]
-fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_with_few() {
+fn a_command_pays_in_four_round_trips_with_all_routes_and_one_more_with_few() {
     // With few, each payment needs a lookup or not by where its random keys fall.
-    for (learns_zones, round_trips) in [(true, 4.5..=4.5), (false, 4.5..=5.5)] {
+    for (learns_zones, round_trips) in [(true, 4.0..=4.0), (false, 4.0..=5.5)] {
         let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
         let (mut payer, shop) = (town.create(1), town.create(2));
         town.go_online(&shop);
@@ -268,11 +257,11 @@ fn a_command_pays_in_four_and_a_half_round_trips_with_all_routes_and_one_more_wi
             let (taken, to_exit) = run_send(&mut town, &payer, &shop, id);
             if learns_zones {
                 assert_eq!(to_exit, 2.0);
-                // Its coin, and the parent that a genesis coin lacks.
-                let checks = if id == "a" { 7 } else { 14 };
+                // Its own, and the parent that a genesis coin lacks.
+                let settles = if id == "a" { 7 } else { 14 };
                 // Two heads, the word that it rests, and now and then a page.
                 let all = |accepts| {
-                    format!("Accept {accepts}, Check {checks}, Post 7, Prepare 21, Write 7")
+                    format!("Accept {accepts}, Check 7, Hint 3, Post 7, Prepare 21, Settle {settles}, Write 7")
                 };
                 let shown = shown(&requests);
                 assert!(shown == all(42) || shown == all(63), "{shown}");
@@ -299,11 +288,11 @@ fn a_command_looks_up_a_new_payees_inbox_beside_its_prepares() {
         town.crash(&command);
         taken
     });
-    assert_eq!(slowest(&times), 5.5, "{times:?}");
+    assert_eq!(slowest(&times), 5.0, "{times:?}");
 }
 
 #[test]
-fn a_sync_with_one_receipt_takes_six_round_trips() {
+fn a_sync_with_one_receipt_takes_five_round_trips() {
     let mut town = Town::new(1, NODES, &[(1, 1_000_000)]);
     let (payer, mut shop) = (town.create(1), town.create(2));
     for (coins, id) in (1..).zip(["a", "b", "c", "d", "e"]) {
@@ -311,10 +300,10 @@ fn a_sync_with_one_receipt_takes_six_round_trips() {
         shop = next_command(&mut town, &shop, true);
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
-        assert_eq!(in_round_trips(town.world.now() - start), 6.0);
+        assert_eq!(in_round_trips(town.world.now() - start), 5.0);
         assert_eq!(
             shown(&requests),
-            "Accept 28, Clear 7, List 14, Peek 21, Prepare 21, Take 1, Write 7"
+            "Accept 28, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
@@ -387,7 +376,6 @@ fn nor_one_that_has_been_silent() {
         town.go_online(&shop);
         town.world.run_for(Duration::from_secs(5));
         let taken = pay_units(&mut town, &second, &shop, 10);
-        // Unless it has paid, it still spends the genesis coin, which has no parent.
-        assert_eq!(taken, if has_paid { 4.5 } else { 4.0 }, "seed {seed}");
+        assert_eq!(taken, 4.0, "seed {seed}");
     }
 }

@@ -298,3 +298,27 @@ pub fn silence(town: &mut Town, copy: &Holder, addresses: Vec<Address>) -> Filte
 pub fn value(copy: &Holder, name: &str) -> Option<u8> {
     copy.wallet.attachment(name).unwrap().map(|it| it.value[0])
 }
+
+/// Finishes the task, while each message that `replace` gives arrives in place of the true one.
+pub fn finish_with_replacements<T: 'static>(
+    town: &mut Town,
+    start: impl FnOnce(&mut Town) -> Task<T>,
+    mut replace: impl FnMut(&Envelope) -> Option<Message> + 'static,
+) -> T {
+    let replaced = Rc::new(RefCell::new(Vec::new()));
+    let queue = Rc::clone(&replaced);
+    let filter = town.world.filter(move |envelope| match replace(envelope) {
+        Some(message) if message != envelope.message => {
+            queue.borrow_mut().push((envelope.from, envelope.to, message));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let mut task = start(town);
+    while !task.is_finished() {
+        town.world.step();
+        replaced.take().into_iter().for_each(|(from, to, it)| town.world.send(from, to, it));
+    }
+    town.world.lift(filter);
+    task.try_take().unwrap()
+}

@@ -5,17 +5,20 @@ use std::time::Duration;
 use thistle_client::Reading;
 use thistle_crypto::{SecretKey, hash};
 use thistle_money::{
-    Amount, Assembled, Delivery, Effect, Input, Note, OneTimeKey, Output, Source, Transaction,
+    Amount, Assembled, Delivery, Effect, Input, Note, OneTimeKey, Output, Source, Spend,
+    Transaction,
 };
 use thistle_protocol::Request;
 use thistle_wallet::Balance;
-use thistle_world::Verdict;
+use thistle_world::{Filter, Verdict};
 
 use crate::completeness::{are_apart, has_receipts_with, look, records};
-use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
+use crate::crowds::serve_and_look;
+use crate::freshness::drop_requests;
+use crate::hostile::{burn_under_a_settle, hush, loosen, pay, post, write};
 use crate::junk::{parked, visit};
 use crate::restoring::{watch_only, watch_only_on};
-use crate::town::{Holder, Town, named, request, settled};
+use crate::town::{Holder, OLD, Town, named, request, settled};
 
 pub fn unheard_of(number: u32) -> OneTimeKey {
     OneTimeKey(SecretKey::from_seed(&hash("unheard of", &number).0).public())
@@ -26,7 +29,10 @@ pub fn unheard_of(number: u32) -> OneTimeKey {
 pub fn promise_of(town: &Town, shop: &Holder, inputs: Vec<Input>) -> (Assembled, Note) {
     let (to, source) = (shop.wallet.view_keys().public(), Source::Lead(inputs[0].key));
     let delivery = Delivery::with_memo(&to, &hash("secret", &0), source, 0, Amount(100), "cheat");
-    let delivery = delivery.unwrap();
+    promise_by(town, &delivery.unwrap(), inputs)
+}
+
+fn promise_by(town: &Town, delivery: &Delivery, inputs: Vec<Input>) -> (Assembled, Note) {
     let rest = inputs[1..].iter().map(|it| Output { key: unheard_of(0), amount: it.amount });
     let effect = Effect::Pay([delivery.input().output()].into_iter().chain(rest).collect());
     let assembled = Transaction { inputs, effect }.assemble(town.world.network().id()).unwrap();
@@ -34,21 +40,53 @@ pub fn promise_of(town: &Town, shop: &Holder, inputs: Vec<Input>) -> (Assembled,
     (assembled, note)
 }
 
+/// A payment of 100 whose spend is saved, its note, and a note of the same key in a transaction that is not.
+fn two_origins(town: &mut Town, shop: &Holder, is_old: bool) -> [Note; 2] {
+    let payer = town.create(1);
+    let loose = loosen(town, &payer, 100);
+    let (lead, to) = (loose.coin.input, shop.wallet.view_keys().public());
+    let (secret, source) = (hash("secret", &0), Source::Lead(lead.key));
+    let old = Delivery::new(&to, &secret, source, 0, Amount(100)).unwrap();
+    let [(paying, note), (_, dead)] =
+        [vec![lead], vec![lead, Input { key: unheard_of(1), ..lead }]]
+            .map(|it| if is_old { promise_by(town, &old, it) } else { promise_of(town, shop, it) });
+    assert!(write(town, paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap()));
+    [note, dead]
+}
+
+#[test]
+fn of_two_origins_for_one_key_every_copy_keeps_the_one_that_paid() {
+    for order in [[0, 1], [1, 0]] {
+        for is_online in [false, true] {
+            let mut town = Town::new(1, 7, &[(1, 1000)]);
+            let shop = town.create(2);
+            let notes = two_origins(&mut town, &shop, false);
+            if is_online {
+                town.go_online(&shop);
+            }
+            for which in order {
+                post(&mut town, &shop, vec![notes[which].clone()]);
+                town.world.run_for(Duration::from_secs(1));
+            }
+            town.sync(&shop);
+            assert_eq!((shop.wallet.balance(), parked(&shop)), (settled(100), 0));
+            let spender = if order[0] == 0 { town.restore(2) } else { shop };
+            town.drain(&spender, 100);
+        }
+    }
+}
+
 #[test]
 fn a_dead_note_for_the_same_key_leaves_a_payment_pending() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, watcher) = (town.create(1), watch_only(&mut town, 2));
-    let loose = loosen(&mut town, &payer, 100);
-    let lead = loose.coin.input;
-    let (paying, note) = promise_of(&town, &watcher, vec![lead]);
-    assert!(write(&mut town, paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap()));
+    let watcher = watch_only(&mut town, 2);
+    let [note, dead] = two_origins(&mut town, &watcher, true);
     post(&mut town, &watcher, vec![note]);
     town.go_online(&watcher);
     town.world.run_for(Duration::from_secs(600));
     let pending = Balance { pending: Amount(100), ..settled(0) };
     assert_eq!(watcher.wallet.balance(), pending);
 
-    let (_, dead) = promise_of(&town, &watcher, vec![lead, Input { key: unheard_of(1), ..lead }]);
     post(&mut town, &watcher, vec![dead]);
     town.world.run_for(Duration::from_secs(1));
     assert_eq!(watcher.wallet.balance(), pending, "the pending payment is gone");
@@ -62,11 +100,11 @@ fn a_dead_note_for_the_same_key_leaves_a_payment_pending() {
 #[test]
 fn thousands_of_waiting_notes_leave_other_memos_known() {
     let mut town = Town::new(1, 7, &[(1, 1000)]);
-    let (payer, shop) = (town.create(1), town.create(2));
+    let (payer, shop) = (town.create(1), town.seed_only(OLD));
     let loose = loosen(&mut town, &payer, 100);
-    let notes = (0..3000).map(|variant| loose.promise(&town, &shop, variant).1).collect();
+    let notes = (0..3000).map(|variant| loose.old_promise(&town, &shop, variant).1).collect();
     post(&mut town, &shop, notes);
-    town.sync(&shop);
+    assert_eq!(town.sync(&shop).waiting_notes, 3000);
     town.go_online(&shop);
     town.world.run_for(Duration::from_secs(5));
     look(&mut town, &shop);
@@ -79,16 +117,24 @@ fn thousands_of_waiting_notes_leave_other_memos_known() {
 }
 
 /// Two members keep their seats, and answer no client's question about a spend.
-fn silence_two_members(town: &mut Town) {
+fn silence_two_members(town: &mut Town) -> Filter {
     let nodes = town.world.nodes();
     town.world.filter(move |it| match request(it) {
-        Some(Request::Read(_) | Request::Check { .. } | Request::Write { .. })
-            if nodes[5..].contains(&it.to) && !nodes.contains(&it.from) =>
-        {
-            Verdict::Drop
-        }
+        Some(
+            Request::Read(_)
+            | Request::Check { .. }
+            | Request::Write { .. }
+            | Request::Settle { .. },
+        ) if nodes[5..].contains(&it.to) && !nodes.contains(&it.from) => Verdict::Drop,
         _ => Verdict::Pass,
-    });
+    })
+}
+
+/// Leaves the spend with one mark and four denials, until the filters are lifted.
+pub fn contest(town: &mut Town, spend: Spend) -> [Filter; 2] {
+    let hush = hush(town, 1);
+    assert!(!write(town, spend));
+    [hush, silence_two_members(town)]
 }
 
 /// A shop with a note whose settle has one mark and four denials, for good.
@@ -103,20 +149,47 @@ fn with_a_lone_mark() -> (Town, Holder) {
 
 #[test]
 fn a_note_without_an_answer_leaves_other_memos_known() {
-    let (mut town, shop) = with_a_lone_mark();
+    let mut town = Town::new(1, 7, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    town.send(&payer, named("cheat", &shop, 100)).unwrap();
+    drop_requests(&mut town, &shop, |it| matches!(it, Request::Settle { .. }));
     town.go_online(&shop);
     town.world.run_for(Duration::from_secs(120));
     assert!(!has_receipts_with(&mut town, &shop, "cheat"));
     assert!(has_receipts_with(&mut town, &shop, "order"), "the invoice is unknown");
 }
 
-/// The replies are the same if the silent members have marked the settle, and two of the deniers lie.
+/// The replies are the same if the silent members have marked the settle, so the note is kept.
 #[test]
-#[should_panic(expected = "it is never complete")] // Known bug: lone-mark-keeps-a-wallet-incomplete
 fn a_lone_mark_on_a_settle_leaves_a_wallet_complete() {
     let (mut town, shop) = with_a_lone_mark();
-    town.try_sync(&shop).unwrap();
+    assert_eq!(town.try_sync(&shop).unwrap().waiting_notes, 1);
     assert_eq!(shop.wallet.balance(), settled(0), "it is never complete");
+    let restored = town.restore(2);
+    serve_and_look(&mut town, &restored);
+}
+
+/// The members abstain for good, since the one that is gone may have been a third marker.
+#[test]
+fn so_do_two_lone_marks_beside_a_member_that_is_lost_for_good() {
+    let mut town = Town::new(1, 8, &[(1, 1000)]);
+    let (payer, shop) = (town.create(1), town.create(2));
+    let loose = loosen(&mut town, &payer, 100);
+    let [(spend, note), (conflict, _)] = [0, 1].map(|variant| loose.promise(&town, &shop, variant));
+    let group = town.world.group(spend.address());
+    let (markers, lost) = (group[..2].to_vec(), group[2]);
+    town.world.filter(move |it| match request(it) {
+        Some(Request::Settle { vouches: Some(_), .. }) if !markers.contains(&it.to) => {
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    assert!(!pay(&mut town, spend) && !write(&mut town, conflict));
+    town.world.crash(lost);
+    town.world.run_for(Duration::from_secs(120));
+    post(&mut town, &shop, vec![note]);
+    assert_eq!((town.sync(&shop).waiting_notes, shop.wallet.balance()), (1, settled(0)));
+    serve_and_look(&mut town, &shop);
 }
 
 /// A shop that has a note for a spend with one mark and four denials, and with or without another input
@@ -128,10 +201,7 @@ fn with_an_undecided_parent(has_unsigned_input: bool) -> (Town, Holder) {
     let lead = loose.coin.input;
     let unsigned = has_unsigned_input.then_some(Input { key: unheard_of(1), ..lead });
     let (paying, note) = promise_of(&town, &shop, [lead].into_iter().chain(unsigned).collect());
-    hush(&mut town, 1);
-    let spend = paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap();
-    assert!(!write(&mut town, spend));
-    silence_two_members(&mut town);
+    contest(&mut town, paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap());
     let client = town.world.client(payer.id);
     let reading = town.world.block_on(payer.id, async move { client.read(lead.key).await });
     assert!(matches!(reading, Ok(Reading::Undecided(_))), "{reading:?}");
@@ -142,10 +212,10 @@ fn with_an_undecided_parent(has_unsigned_input: bool) -> (Town, Holder) {
 #[test]
 fn an_undecided_parent_beside_an_unsigned_one_leaves_a_wallet_complete() {
     let (mut town, shop) = with_an_undecided_parent(true);
-    // A claim's first attempt only writes its settle.
-    town.try_sync(&shop).unwrap();
+    let start = town.world.now();
     let waiting_notes = town.try_sync(&shop).unwrap().waiting_notes;
-    assert_eq!((waiting_notes, shop.wallet.balance()), (1, settled(0)), "it is never complete");
+    assert_eq!((waiting_notes, shop.wallet.balance()), (0, settled(0)), "it is never complete");
+    assert!(town.world.now() - start < Duration::from_secs(5), "junk waited for its other input");
 }
 
 #[test]

@@ -77,7 +77,7 @@ fn a_note_with_a_false_origin_keeps_no_watcher_behind() {
         assert!(write(&mut town, paying.spend(&loose.secret, loose.coin.origin.clone()).unwrap()));
         let units = if has_true_note { 100 } else { 0 };
         post(&mut town, &shop, Vec::from_iter(has_true_note.then_some(note)));
-        expect(&mut town, Balance { pending: Amount(units), ..settled(0) });
+        expect(&mut town, settled(units));
         town.sync(&shop);
         let forged = forge(&town, 2);
         post(&mut town, &shop, vec![forged]);

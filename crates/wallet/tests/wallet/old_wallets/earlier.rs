@@ -13,6 +13,7 @@ use thistle_protocol::Request;
 use thistle_store::{MemoryStore, Store, StoreExt, Table};
 use thistle_world::{Id, Verdict};
 
+use crate::hostile::write_as_before;
 use crate::town::{Town, request, seed};
 
 pub type Bytes = Vec<u8>;
@@ -199,8 +200,7 @@ impl Earlier {
 
     pub fn sign(&self, town: &mut Town, intent: &Intent, input: usize) {
         let spend = self.keys.sign(&intent.payment.assembled, &intent.coins[input]).unwrap();
-        let client = town.world.client(self.id);
-        town.world.block_on(self.id, async move { client.write(&spend).await }).unwrap();
+        assert!(write_as_before(town, spend));
     }
 
     /// All of a payment but its note and its page.
@@ -210,14 +210,13 @@ impl Earlier {
     }
 
     /// Makes a payment to this wallet final, and returns its coin.
-    pub fn settle(&self, town: &mut Town, intent: &Intent) -> Coin {
+    pub fn collect(&self, town: &mut Town, intent: &Intent) -> Coin {
         let (view, genesis) = (self.keys.view(), town.world.network().genesis());
         let paid = view.receiver(0).open(&intent.note(), genesis).unwrap().coin;
-        let settle = view.collection(self.network, &paid, NoteVersion::Two).unwrap().unwrap();
-        let spend = self.keys.sign(&settle.assembled, &paid).unwrap();
-        let client = town.world.client(self.id);
-        town.world.block_on(self.id, async move { client.write(&spend).await }).unwrap();
-        settle.coin
+        let collection = view.collection(self.network, &paid, NoteVersion::Two).unwrap().unwrap();
+        let spend = self.keys.sign(&collection.assembled, &paid).unwrap();
+        assert!(write_as_before(town, spend));
+        collection.coin
     }
 
     /// A store that has read `pages` pages, which granted it these coins and gave names these values.

@@ -135,7 +135,7 @@ fn a_note_that_was_left_behind_brings_no_coin_that_is_spent() {
         let own = alice.keys.view().address(town.world.network().id());
         let income = alice.intent(&coins[..1], "income", own, 50);
         alice.pay(&mut town, &income);
-        let coin = alice.settle(&mut town, &income);
+        let coin = alice.collect(&mut town, &income);
         alice.propose(
             &mut town,
             &alice.intent(&[coin], "rent", bob.wallet.address(), 30),

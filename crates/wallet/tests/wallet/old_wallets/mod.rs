@@ -4,10 +4,12 @@ mod earlier;
 mod gaps;
 mod intents;
 mod invoices;
+mod keys;
 mod nameless_batches;
 mod notes;
 mod pages;
 mod payouts;
+mod unpaid_notes;
 
 use thistle_money::{Amount, Coin};
 use thistle_wallet::{Kind, Payment};
