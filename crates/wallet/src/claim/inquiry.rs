@@ -1,42 +1,24 @@
 //! Asking the network about one note's payment.
 
-use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use thistle_client::{Error, Reading, SHORT_LINGER};
-use thistle_money::{Collection, Lock, Parents, Received, TxId};
-use thistle_protocol::{Recent, Time};
+use thistle_money::{Collection, Lock, Parents, Received};
 
 use super::state::{Claim, Finding};
 use crate::finality::{Finality, finality};
 use crate::settles::Unsettled;
 use crate::{Wallet, WalletError};
 
-/// A mark may take half of this to spread. A transaction that is undecided for longer is contested.
+/// A mark may take half of this to spread. A note that is undecided for longer is contested. Each has a wait
+/// of its own, or one that a view key posts early could use up that of the payer's.
 const CONTESTED_AFTER: Duration = Duration::from_secs(30);
 /// How long the note of a payer who has burnt a key waits for a majority.
 const BURNT_PATIENCE: Duration = Duration::from_secs(2);
 /// For this long after junk, a note gets one question before it gets one for each of its 16 inputs.
 const WARY_FOR: Duration = Duration::from_secs(60);
-const REMEMBERED_TRANSACTIONS: usize = 3584;
-
-/// What one run's inquiries have in common.
-pub(super) struct Inquiries {
-    /// When each transaction was first asked after, so that its notes share one wait.
-    first_asked: RefCell<Recent<TxId, Time>>,
-    wary_until: Cell<Time>,
-}
-
-impl Default for Inquiries {
-    fn default() -> Self {
-        Self {
-            first_asked: Recent::new(REMEMBERED_TRANSACTIONS).into(),
-            wary_until: Cell::default(),
-        }
-    }
-}
 
 /// How a transaction's settles stand. Of those of its inputs, the first in this order decides.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,16 +73,12 @@ impl Inquiry<'_> {
     }
 
     async fn settles(&self, parents: &Parents) -> Settles {
-        let (wallet, inquiries) = (self.wallet, &self.wallet.0.claims.inquiries);
+        let (wallet, wary_until) = (self.wallet, &self.wallet.0.claims.wary_until);
         let mut locks =
             Vec::from_iter(Lock::all(parents).filter(|it| wallet.certificate(*it).is_none()));
-        let first_asked = *inquiries.first_asked.borrow_mut().entry(parents.0, || wallet.now());
-        let linger = match self.claim.answers {
-            0 => CONTESTED_AFTER.saturating_sub(wallet.since(first_asked)).max(SHORT_LINGER),
-            _ => SHORT_LINGER,
-        };
+        let linger = if self.claim.answers == 0 { CONTESTED_AFTER } else { SHORT_LINGER };
         let mut found = Settles::Saved;
-        if let Some(lock) = locks.pop_if(|_| wallet.now() < inquiries.wary_until.get()) {
+        if let Some(lock) = locks.pop_if(|_| wallet.now() < wary_until.get()) {
             found = self.settle(lock, linger).await;
         }
         let mut rest = FuturesUnordered::from_iter(locks.iter().map(|it| self.settle(*it, linger)));
@@ -111,10 +89,7 @@ impl Inquiry<'_> {
             found = found.min(next);
         }
         if found <= Settles::Burnt {
-            inquiries.wary_until.set(wallet.now() + WARY_FOR);
-        }
-        if found != Settles::Contested {
-            inquiries.first_asked.borrow_mut().remove(&parents.0);
+            wary_until.set(wallet.now() + WARY_FOR);
         }
         found
     }

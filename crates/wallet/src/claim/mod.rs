@@ -24,7 +24,6 @@ use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::Time;
 
 pub use handover::treasury_delivery;
-use inquiry::Inquiries;
 use memos::Memos;
 use repost::Checks;
 pub(crate) use state::Claim;
@@ -69,7 +68,8 @@ pub(crate) enum Cue {
 pub(crate) struct Claims {
     attempts: Semaphore,
     retries: Semaphore,
-    inquiries: Inquiries,
+    /// Junk has come, and more is expected until then.
+    wary_until: Cell<Time>,
     /// Claims that some task is working on, and who waits for each.
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
@@ -94,7 +94,7 @@ impl Claims {
         Self {
             attempts: Semaphore::new(MAX_ATTEMPTS),
             retries: Semaphore::new(MAX_RETRIES),
-            inquiries: Inquiries::default(),
+            wary_until: Cell::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
             answered: RefCell::default(),

@@ -9,7 +9,7 @@ use crate::hostile::{loosen, post, write};
 use crate::junk::{LATER_VERSION, rubbish};
 use crate::restoring::inbox;
 use crate::town::{Holder, OLD, Town, plain, settled};
-use crate::troubling_notes::contest;
+use crate::troubling_notes::{contest, decide};
 
 pub fn fresh_address(town: &mut Town, holder: &Holder) -> WalletAddress {
     let wallet = holder.wallet.clone();
@@ -37,8 +37,7 @@ fn a_copy_of_a_note_in_another_inbox_ends_only_the_copy() {
         }
         post_at(&mut town, other, &note);
         town.sync(&shop);
-        contest.into_iter().for_each(|filter| town.world.lift(filter));
-        assert!(write(&mut town, spend));
+        decide(&mut town, contest, spend);
         town.sync(&shop);
         assert_eq!(shop.wallet.balance(), settled(100), "the payment is lost");
     }

@@ -9,9 +9,9 @@ use thistle_liar::{Plot, Tactic};
 use thistle_money::{Lock, Source};
 use thistle_protocol::{Message, Record, Reply, SpendState};
 use thistle_wallet::{PaymentProof, ProofError};
-use thistle_world::{Id, Verdict};
+use thistle_world::Id;
 
-use crate::hostile::{burn_under_a_settle, hush, loosen, post, write};
+use crate::hostile::{burn_under_a_settle, hush, loosen, post, verify, write};
 use crate::restoring::{inbox, watch_only};
 use crate::town::{Town, finish_with_replacements, settled};
 
@@ -95,7 +95,8 @@ fn one_honest_mark_and_two_liars_are_not_final() {
     };
     let tx = borsh::from_slice(&hex::decode(&text[text.len() - 64..]).unwrap()).unwrap();
     let said = check_with_false_marks(&mut town, &nodes[1..3], Lock { key, tx }, &proof);
-    assert_eq!(said, Err(ProofError::Burnt));
+    assert_eq!(said, Err(ProofError::Unavailable), "three honest marks look the same");
+    assert_eq!(verify(&mut town, &proof), Err(ProofError::Burnt));
     assert_eq!(town.restore(2).wallet.balance(), settled(0));
 }
 

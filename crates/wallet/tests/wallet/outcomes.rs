@@ -7,12 +7,12 @@ use thistle_world::Verdict;
 
 use crate::completeness::look;
 use crate::freshness::drop_requests;
-use crate::hostile::{loosen, pay, post, write};
+use crate::hostile::{loosen, pay, post};
 use crate::junk::{parked, visit};
 use crate::orders::SECOND;
 use crate::restoring::inbox;
 use crate::town::{Holder, Town, request, settled};
-use crate::troubling_notes::contest;
+use crate::troubling_notes::{contest, decide};
 
 /// A shop, and a promise of 100 to it that is neither written nor posted.
 fn scene() -> (Town, Holder, Spend, Note) {
@@ -54,13 +54,11 @@ fn a_contested_note_holds_up_a_balance_for_30_s_and_then_for_one_answer() {
     contest(&mut town, spend);
     town.go_online(&shop);
     let start = town.world.now();
-    post(&mut town, &shop, vec![note.clone()]);
+    post(&mut town, &shop, vec![note]);
     town.world.run_for(20 * SECOND);
-    let second = shop.wallet.view_keys().receiver(0).reseal(&note, [1; 8]).unwrap();
-    post(&mut town, &shop, vec![second]);
     assert!(!look(&mut town, &shop).complete, "a mark may still be spreading");
     town.world.run_for(start + 31 * SECOND - town.world.now());
-    assert_eq!(look(&mut town, &shop), settled(0), "its second note has begun another wait");
+    assert_eq!(look(&mut town, &shop), settled(0));
     drop_requests(&mut town, &shop, |it| matches!(it, Request::Settle { .. }));
     assert!(!look(&mut town, &shop).complete, "an old answer stands in");
 }
@@ -75,8 +73,7 @@ fn the_log_keeps_a_contested_note_until_it_is_paid() {
             shop = visit(&mut town, &shop, day);
         }
         assert_eq!((look(&mut town, &shop), inbox(&mut town, &shop)), (settled(0), vec![]));
-        contest.into_iter().for_each(|filter| town.world.lift(filter));
-        assert!(write(&mut town, spend));
+        decide(&mut town, contest, spend);
         assert!(!look(&mut town, &shop).complete, "a paid note waits");
         let shop = if is_restored { town.restore(2) } else { shop };
         town.drain(&shop, 100);

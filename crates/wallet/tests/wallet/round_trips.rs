@@ -355,7 +355,7 @@ fn nor_a_served_wallet_nor_a_second_copy_that_has_synced() {
     assert_eq!([140, 100].map(|units| pay_units(&mut town, &served, &shop, units)), [4.0, 4.0]);
     let (mut town, served, shop) = served_second_copy();
     let requests = count_requests(&mut town, served.id);
-    assert_eq!(pay_units(&mut town, &served, &shop, 340), 4.5);
+    assert_eq!(pay_units(&mut town, &served, &shop, 340), 4.0);
     // The intent and its end, each with a word that the copy rests, and perhaps a page.
     assert!(requests.borrow()["Accept"] <= 4 * 14 + 21, "{requests:?}");
 }

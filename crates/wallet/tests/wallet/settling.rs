@@ -1,5 +1,6 @@
 //! The payer makes a payment final, whatever its recipient does, and wherever it dies itself.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use thistle_crypto::hash;
@@ -226,11 +227,11 @@ fn a_payment_to_over_64_recipients_merges_its_coins_first() {
         let mut town = Town::new(1, 7, &vec![(1, lines); coins]);
         let (payer, shop) = (town.create(1), town.create(2));
         let recipients = vec![recipient(shop.wallet.address(), coins as u64, ""); lines as usize];
-        let receipt = town.send(&payer, Payment { id: None, recipients }).unwrap();
-        assert_eq!(receipt.origins[0].locks(town.world.network().id()).len(), inputs);
+        town.send(&payer, Payment { id: None, recipients }).unwrap();
         let watcher = watch_only(&mut town, 2);
         let requests = count_requests(&mut town, watcher.id);
         assert_eq!(town.sync(&watcher).received, lines);
+        assert_eq!(BTreeSet::from_iter(watcher.wallet.payers().unwrap()).len(), inputs);
         assert_eq!(requests.borrow()["Settle"], 7 * inputs as u32, "its notes share one answer");
     }
 }

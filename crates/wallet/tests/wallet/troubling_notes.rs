@@ -137,6 +137,13 @@ pub fn contest(town: &mut Town, spend: Spend) -> [Filter; 2] {
     [hush, silence_two_members(town)]
 }
 
+/// Ends a [`contest`] by getting the spend saved.
+pub fn decide(town: &mut Town, [hush, silence]: [Filter; 2], spend: Spend) {
+    town.world.lift(hush);
+    assert!(write(town, spend));
+    town.world.lift(silence);
+}
+
 /// A shop with a note whose settle has one mark and four denials, for good.
 fn with_a_lone_mark() -> (Town, Holder) {
     let mut town = Town::new(1, 7, &[(1, 1000)]);

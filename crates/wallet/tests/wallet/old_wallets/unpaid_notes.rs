@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use thistle_money::{Note, Spend};
 
-use crate::completeness::{has_all_receipts, has_receipts_with, look};
+use crate::completeness::{are_apart, has_all_receipts, has_receipts_with, look, records};
 use crate::hostile::{loosen, post, write};
 use crate::junk::{open_on, parked, visit};
 use crate::restoring::inbox;
@@ -92,7 +92,7 @@ fn the_seed_finds_an_unpaid_note_that_is_paid_at_last() {
     let (mut town, shop, spend) = with_an_unpaid_note(20, 0);
     town.crash(&shop);
     assert!(write(&mut town, spend));
-    let restored = town.restore(2);
+    let restored = town.restore(OLD);
     town.drain(&restored, 100);
 }
 
@@ -101,7 +101,7 @@ fn a_parent_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     let mut town = Town::new(1, 100, &[(1, 1000)]);
     let (payer, shop) = (town.create(1), town.seed_only(OLD));
     let loose = loosen(&mut town, &payer, 100);
-    let note = loose.old_promise(&town, &shop, 0).1;
+    let (_, note, proof) = loose.old_promise(&town, &shop, 0);
     let mut shop = upgrade_with(&mut town, &shop, vec![note]);
     for day in [0, 1, 40] {
         shop = visit(&mut town, &shop, day);
@@ -113,7 +113,10 @@ fn a_parent_whose_cell_has_reopened_hides_nothing_in_a_later_stall() {
     town.reopen(&lost);
     assert_eq!(look(&mut town, &shop), settled(0));
 
-    let (_, holes) = town.make_hole(unheard_of(0).address());
+    let kept = [records(&town, OLD), vec![parent, proof.output.key.address()]].concat();
+    let elsewhere =
+        (0..).map(|it| unheard_of(it).address()).find(|it| are_apart(&town, &[*it], &kept));
+    let (_, holes) = town.make_hole(elsewhere.unwrap());
     assert!(!holes.contains(&parent));
     assert_eq!(look(&mut town, &shop), settled(0), "the parent is still taken for stalled");
 }
