@@ -24,7 +24,6 @@ use thistle_money::{NoteError, Received, Receiver};
 use thistle_protocol::Time;
 
 pub use handover::treasury_delivery;
-use inquiry::Inquiries;
 use memos::Memos;
 use repost::Checks;
 pub(crate) use state::Claim;
@@ -69,7 +68,8 @@ pub(crate) enum Cue {
 pub(crate) struct Claims {
     attempts: Semaphore,
     retries: Semaphore,
-    inquiries: Inquiries,
+    /// Junk has come, and more is expected until then.
+    wary_until: Cell<Time>,
     /// Claims that some task is working on, and who waits for each.
     active: RefCell<BTreeMap<Hash, Notify>>,
     /// Parked claims that may be final for all we know, and since when.
@@ -94,7 +94,7 @@ impl Claims {
         Self {
             attempts: Semaphore::new(MAX_ATTEMPTS),
             retries: Semaphore::new(MAX_RETRIES),
-            inquiries: Inquiries::default(),
+            wary_until: Cell::default(),
             active: RefCell::default(),
             unanswered: RefCell::default(),
             answered: RefCell::default(),
@@ -202,11 +202,12 @@ impl Collector<'_> {
         retry.await
     }
 
-    /// The claims that are parked, or have an attempt under way.
+    /// The claims that are parked, or have an attempt under way, but for those known to be unreadable.
     pub fn open_claims(self) -> Result<Vec<Hash>, WalletError> {
         let mut ids = BTreeSet::from_iter(self.0.read(|books| books.parked_ids())?);
         ids.extend(self.claims().active.borrow().keys());
-        Ok(ids.into_iter().collect())
+        let answered = self.claims().answered.borrow();
+        Ok(ids.into_iter().filter(|id| answered.get(id) != Some(&Finding::Unreadable)).collect())
     }
 
     /// What a sync would make of the `listed` notes and the parked ones.
