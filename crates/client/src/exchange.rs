@@ -14,7 +14,7 @@ use thistle_crypto::PublicKey;
 use thistle_money::Address;
 use thistle_overlay::{Group, GroupId, Position, Zone};
 use thistle_protocol::pace::{LONGEST_TIMEOUT, Retry, back_off, straggler_due};
-use thistle_protocol::{Peer, Refusal, Reply, Request, Time, position_of};
+use thistle_protocol::{Level, Levels, Peer, Refusal, Reply, Request, Time, position_of};
 
 use crate::bulk::Load;
 use crate::client::OpenCall;
@@ -69,6 +69,8 @@ struct Member {
     zone: Option<Box<Zone>>,
     /// The size of its last answer.
     bytes: usize,
+    /// The lowest level that it serves, if its last reply named one above this release's.
+    lowest: Option<Level>,
 }
 
 pub(crate) struct Exchange {
@@ -272,6 +274,7 @@ impl Exchange {
                     is_overtaken: false,
                     zone: None,
                     bytes: 0,
+                    lowest: None,
                 });
             }
         }
@@ -412,12 +415,27 @@ impl Exchange {
         self.load.take().into_iter().for_each(Load::arrive);
     }
 
+    /// Tells the host if too many members have dropped its level. Liars alone cannot make it seem so.
+    fn weigh_level(&mut self, index: usize, reply: &Reply) {
+        self.members[index].lowest = None;
+        if let Reply::Refused(Refusal::Unsupported(served)) = reply
+            && served.lowest > Levels::SPOKEN.highest
+        {
+            self.members[index].lowest = Some(served.lowest);
+            let mut named = Vec::from_iter(self.members.iter().filter_map(|member| member.lowest));
+            named.sort_unstable();
+            let agreed = named.into_iter().nth_back(self.client.quorum().faults());
+            self.client.shared.outdated.update(|known| known.or(agreed));
+        }
+    }
+
     fn take(&mut self, Delivery { call, group, reply }: Delivery) -> Option<Answer> {
         let index = self.members.iter().position(|member| member.call.id == call)?;
         self.weigh_holes();
         let is_busy = reply == Reply::Refused(Refusal::Busy);
         self.members[index].is_busy = Some(is_busy);
         self.weigh_load();
+        self.weigh_level(index, &reply);
         let member = &mut self.members[index];
         match reply {
             Reply::Refused(_) => member.named = GroupId::NONE,

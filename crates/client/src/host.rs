@@ -6,7 +6,7 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time, holes};
+use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
 use crate::bulk::Bulk;
@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     pub queues: RefCell<Queues>,
     pub bulk: Bulk,
     pub watches: Cell<u32>,
+    pub outdated: Cell<Option<Level>>,
     pub observers: RefCell<Vec<Observer>>,
 }
 
@@ -72,6 +73,7 @@ impl Host {
             queues: RefCell::default(),
             bulk: Bulk::default(),
             watches: Cell::new(0),
+            outdated: Cell::new(None),
             observers: RefCell::default(),
         };
         Self { client: Client::new(Rc::new(shared)) }
@@ -100,6 +102,12 @@ impl Host {
     /// Calls `wake` when another thread wakes a task, so that the driver can stop waiting.
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.client.shared.executor.set_waker(Box::new(wake));
+    }
+
+    /// The lowest level that some group serves, if a request has found since the last call that it has
+    /// dropped this release's. To the request itself, such a group is just one that does not answer.
+    pub fn take_outdated(&self) -> Option<Level> {
+        self.client.shared.outdated.take()
     }
 
     /// What has been sent so far.

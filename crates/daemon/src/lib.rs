@@ -10,6 +10,7 @@ mod directory;
 mod doorbell;
 mod error;
 mod files;
+mod flag_day;
 mod founding;
 mod keyring;
 mod listener;

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use thistle_node::{Phase, Reach};
+use thistle_protocol::Level;
 
 use crate::listener::{Listener, PATIENCE, read_request};
 use crate::status::Reporter;
@@ -116,11 +117,41 @@ fn render(status: &Status) -> String {
         ),
         ("sent_bytes_total", "Bytes of datagrams sent.", status.traffic.sent_bytes),
     ];
-    let lines = metrics.iter().map(|(name, help, value)| {
+    let upgrades = upgrades(node);
+    let lines = metrics.iter().chain(&upgrades).map(|(name, help, value)| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         format!(
             "# HELP thistle_{name} {help}\n# TYPE thistle_{name} {kind}\nthistle_{name} {value}\n"
         )
     });
-    lines.collect()
+    let release = format!(
+        "# HELP thistle_build_info The running release.\n# TYPE thistle_build_info gauge\n\
+         thistle_build_info{{version=\"{}\"}} 1\n",
+        status.release
+    );
+    lines.chain([release]).collect()
+}
+
+fn upgrades(node: &thistle_node::Status) -> Vec<(&'static str, &'static str, u64)> {
+    let Some(level) = node.level else { return Vec::new() };
+    let count = level.next.unwrap_or_default();
+    let (active, asked, ready) = match node.flag_day {
+        Some(muster) => (Level::NONE, muster.asked, muster.upgraded),
+        None => (level.active, count.asked(), count.ready),
+    };
+    vec![
+        (
+            "level",
+            "The level whose rules it follows; 0 while it waits for the fleet.",
+            active.0.into(),
+        ),
+        ("level_highest", "The highest level that its release speaks.", level.highest.0.into()),
+        (
+            "level_outdated",
+            "1 if the fleet has switched to a higher one.",
+            level.is_outdated.into(),
+        ),
+        ("next_level_asked", "Members in its last count for the next level.", asked as u64),
+        ("next_level_ready", "Those of them that speak it.", ready as u64),
+    ]
 }

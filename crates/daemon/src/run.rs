@@ -11,7 +11,7 @@ use thistle_node::{Node, Setup};
 use thistle_protocol::{Fatal, Machine, Network};
 use thistle_runtime::{Driver, RuntimeError, random_seed};
 use thistle_store::origin::Origin;
-use thistle_store::{DiskStore, StoreError};
+use thistle_store::{DiskStore, Store, StoreError};
 
 use crate::agreement::Agreement;
 use crate::listener::Remote;
@@ -19,7 +19,7 @@ use crate::named_seed::Introducer;
 use crate::seeds::Seeds;
 use crate::status::{Meter, Reporter};
 use crate::upkeep::Upkeep;
-use crate::{DaemonError, NodeDirectory, control, metrics};
+use crate::{DaemonError, NodeDirectory, control, flag_day, metrics};
 
 /// The longest that a signal can go unnoticed.
 const MOST_WAIT: Duration = Duration::from_secs(1);
@@ -43,7 +43,12 @@ pub trait Hooks {
     /// Changes the node's settings before it opens.
     fn configure(&mut self, _config: &mut thistle_node::Config) {}
 
-    /// Called at start, and again after a damaged store is set aside.
+    /// Gets between the node and its disk.
+    fn wrap_store(&mut self, store: DiskStore) -> Result<Box<dyn Store>, StoreError> {
+        Ok(Box::new(store))
+    }
+
+    /// Called at start, and whenever the node is opened again.
     fn wrap(&mut self, node: Node, driver: &mut Driver) -> Self::Machine;
 
     /// The node inside what [`wrap`](Hooks::wrap) made.
@@ -101,28 +106,34 @@ pub fn run(directory: &NodeDirectory, mut hooks: impl Hooks) -> Result<Exit, Dae
     let stop = stop_signal()?;
     // Handled, a limit on file size is an error that names itself and not a silent death.
     flag_for(&[SIGXFSZ])?;
+    let mut has_waited = false;
     while !directory.has_gone()? {
-        match serve(directory, &network, &mut hooks, &stop) {
+        match serve(directory, &network, &mut hooks, &stop, has_waited) {
+            Ok(None) => has_waited = true,
+            Ok(Some(exit)) => return Ok(exit),
             Err(DaemonError::Store(StoreError::Damaged(reason))) => {
                 let place = directory.set_store_aside()?;
                 let kept_in = place.display();
                 tracing::error!(reason, %kept_in, "the store is damaged; copying again from the neighbours");
             }
-            outcome => return outcome,
+            Err(error) => return Err(error),
         }
     }
     Ok(if directory.has_retired()? { Exit::Retired } else { Exit::Left })
 }
 
+/// Returns `None` if the node has waited for the flag day, and is to be opened again.
 fn serve<H: Hooks>(
     directory: &NodeDirectory,
     network: &Network,
     hooks: &mut H,
     stop: &AtomicBool,
-) -> Result<Exit, DaemonError> {
+    has_waited: bool,
+) -> Result<Option<Exit>, DaemonError> {
     let started = Instant::now();
     directory.bind(network)?;
     let store = DiskStore::open(directory.store_path())?;
+    let must_wait = !has_waited && thistle_node::is_of_earlier_release(&store)?;
     let (config, peer) = (directory.config(), directory.peer());
     let socket = config.socket(network.family())?;
     let mut driver = Driver::bind(socket, directory.secret().clone(), network.id())?;
@@ -141,7 +152,7 @@ fn serve<H: Hooks>(
     setup.config.membership.departed = Some(directory.departed()?);
     setup.config.machine_secret = machine_secret();
     hooks.configure(&mut setup.config);
-    let node = Node::open(setup, Box::new(store), driver.now())?;
+    let node = Node::open(setup, hooks.wrap_store(store)?, driver.now())?;
     if node.is_on_copy() {
         tracing::warn!(
             "the store is a copy, so it counts as an old one; if it was moved here, see \
@@ -159,8 +170,12 @@ fn serve<H: Hooks>(
     let pending_jobs = jobs;
     tracing::info!(key = %peer.key, address = %peer.address, network = %network.id(), "started");
 
-    let introducer = Introducer::start(directory, network)?;
     let mut seeds = Seeds::new(directory, network);
+    if must_wait {
+        flag_day::wait(H::node(&mut machine), &mut driver, seeds, &pending_jobs, stop)?;
+        return Ok(stop.load(Ordering::Relaxed).then_some(Exit::Stopped));
+    }
+    let introducer = Introducer::start(directory, network)?;
     let mut meter = Meter::new(&driver);
     let mut agreement = Agreement::default();
     let mut is_marked = false;
@@ -193,11 +208,11 @@ fn serve<H: Hooks>(
         if node.has_retired() && node.keeps_seat() {
             directory.mark_left()?;
             tracing::info!("left");
-            return Ok(Exit::Left);
+            return Ok(Some(Exit::Left));
         } else if node.has_retired() {
             directory.mark_retired()?;
             tracing::info!("retired");
-            return Ok(Exit::Retired);
+            return Ok(Some(Exit::Retired));
         }
         if hooks.after_turn(&mut machine, &mut driver).is_break() {
             break;
@@ -208,7 +223,7 @@ fn serve<H: Hooks>(
         directory.mark_store()?;
     }
     tracing::info!("stopped");
-    Ok(Exit::Stopped)
+    Ok(Some(Exit::Stopped))
 }
 
 fn stopped(fatal: Fatal) -> DaemonError {

@@ -9,10 +9,10 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::PublicKey;
 use thistle_overlay::{Cell, Peer, Position, Prefix, Quorum, Roster, Seat, Stage, View};
-use thistle_protocol::Time;
 use thistle_protocol::handover::{Ask, Message, Report};
 use thistle_protocol::limits::{MAX_CELLS, MAX_REPORT_VIEWS};
 use thistle_protocol::replication::Cursor;
+use thistle_protocol::{Level, Time};
 
 use crate::closure::{Debt, Judge, Voice};
 use crate::farewell::{Departed, Farewells};
@@ -82,11 +82,18 @@ pub(crate) struct Asking {
     /// When the rounds that a new fact has just ended began. Their successors go on counting.
     interrupted: Vec<(Prefix, Time)>,
     rng: ChaCha8Rng,
+    pub level: Level,
 }
 
 impl Asking {
     pub fn new(rng: ChaCha8Rng) -> Self {
-        Self { rounds: BTreeMap::new(), is_relaid: true, interrupted: Vec::new(), rng }
+        Self {
+            rounds: BTreeMap::new(),
+            is_relaid: true,
+            interrupted: Vec::new(),
+            rng,
+            level: Level::FIRST,
+        }
     }
 
     /// A new fact starts a round again.
@@ -265,7 +272,7 @@ impl Asking {
                 round.retry_at = round.retry_at.min(context.now + round.retry_after);
             }
             if !may_wait || round.retry_at <= context.now {
-                round.ask(context, me, &patches, actions);
+                round.ask(context, me, self.level, &patches, actions);
             }
             round.rests_until = context.now + rest(round.witnesses.view_count());
         }
@@ -416,7 +423,14 @@ impl Round {
     }
 
     /// Asks those not asked yet, or everyone again if it is time.
-    fn ask(&mut self, context: Context, me: Me, patches: &[Patch], actions: &mut VecDeque<Action>) {
+    fn ask(
+        &mut self,
+        context: Context,
+        me: Me,
+        level: Level,
+        patches: &[Patch],
+        actions: &mut VecDeque<Action>,
+    ) {
         if self.retry_at <= context.now {
             self.asked.clear();
             self.retry_after = LAST_RETRY.min(self.retry_after * 2);
@@ -440,6 +454,7 @@ impl Round {
             missing: seats.iter().filter(has_gone).map(|seat| seat.position).collect(),
             left: self.left,
             sealable: self.sealable.clone(),
+            level,
         };
         for seat in seats {
             let is_new = self.asked.insert(seat.position, seat.peer()).is_none();

@@ -25,9 +25,9 @@ use rand_chacha::ChaCha8Rng;
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
 use thistle_overlay::{Cell, Group, Peer, Position, Prefix, Quorum, Roster, Stage, View};
-use thistle_protocol::Time;
 use thistle_protocol::handover::Message;
 use thistle_protocol::replication::Cursor;
+use thistle_protocol::{Level, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::answering::Answering;
@@ -153,6 +153,19 @@ impl Handover {
         })
     }
 
+    /// Has a handover that was just opened hear and answer only nodes at `level`.
+    ///
+    /// Any majority that could still act at an earlier level then shares an honest node with its hearing.
+    pub fn at_level(mut self, level: Level) -> Self {
+        self.asking.level = level;
+        self
+    }
+
+    /// The level at which it hears and answers.
+    pub fn level(&self) -> Level {
+        self.asking.level
+    }
+
     /// Takes in the roster, after opening and after every change, before anything else is done.
     /// Each cell whose view changed is unsealed. Returns whether any zone, group or address that
     /// this node follows has changed.
@@ -183,6 +196,7 @@ impl Handover {
         let Some(seat) = context.roster.get(&from.key) else { return };
         let actions = &mut self.actions;
         match message {
+            Message::Ask(ask) if ask.level != self.asking.level => return,
             Message::Ask(ask) => {
                 let zone = ask.zone;
                 self.farewells.forward(from, &ask.missing, actions);

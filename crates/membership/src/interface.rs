@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Peer, Position, Seat, Stage};
-use thistle_protocol::{Network, reach};
+use thistle_protocol::{Levels, Network, reach};
 use thistle_ticket::Admission;
 
 use crate::{Commons, Departed};
@@ -34,6 +34,8 @@ pub struct Config {
     /// How many seats take an incarnation on one date. All nodes must agree on it. A simulator
     /// lowers it, to grow old with few changes.
     pub seats_per_date: usize,
+    /// The levels that the program speaks. The lab raises them, to try an upgrade.
+    pub levels: Levels,
     /// Only a simulator sets this.
     pub commons: Commons,
 }
@@ -47,6 +49,7 @@ impl Default for Config {
             departed: None,
             small_fleet: 256,
             seats_per_date: 4096,
+            levels: Levels::SPOKEN,
             commons: Commons::default(),
         }
     }

@@ -28,6 +28,7 @@ mod inquiry;
 mod interface;
 mod jury;
 mod knocks;
+mod levels;
 mod life;
 mod lookout;
 mod lost_machine;
@@ -59,16 +60,18 @@ mod whereabouts;
 pub use commons::Commons;
 pub use departed::Departed;
 pub use interface::{Action, Config, Listing, Reach, Setup, Standing, Wait, Whereabouts};
+pub use levels::{Count, LevelStatus, Muster, Vigil};
 pub use membership::{Membership, found};
 pub use provenance::{has_run, is_own_life, lacks_seat};
 
 /// What is inside the bytes that [`Membership`] sends and takes. A node has no need of it.
 pub mod wire {
     pub use crate::fact::{Certificate, Fact};
+    pub use crate::levels::Announcement;
     pub use crate::message::{Extent, Message, Need, Span, Sums};
     pub use crate::pages::page_digest;
     pub use crate::retention::Retention;
     pub use crate::spread::relays;
     pub use crate::stamps::Stamp;
-    pub use crate::tables::FACTS;
+    pub use crate::tables::{FACTS, LEVEL};
 }

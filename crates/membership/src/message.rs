@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_crypto::{Hash, PublicKey, Signature};
 use thistle_overlay::{Peer, Position, Prefix};
-use thistle_protocol::Acknowledgement;
+use thistle_protocol::{Acknowledgement, Level};
 use thistle_ticket::Admission;
 
 use crate::fact::{Certificate, Fact};
+use crate::levels::Announcement;
 use crate::stamps::Stamp;
 
 /// The first byte of every message.
@@ -67,7 +68,7 @@ pub enum Need {
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Message {
     /// Your [knock](thistle_protocol::reach::Reason::Check) arrived.
-    Pong { nonce: u64 },
+    Pong { nonce: u64, levels: Announcement },
     /// A juror's hint that a seat has stopped answering.
     Silent { position: Position },
 
@@ -140,6 +141,9 @@ pub enum Message {
 
     /// [`Self::Sighted`], in the mover's own words, for an address that is less public than its seat's.
     Withdrawn(Peer, Signature),
+
+    /// I have switched to this level, on the word of the group at this position.
+    Switched { level: Level, position: Position },
 }
 
 impl Message {

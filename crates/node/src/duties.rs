@@ -6,7 +6,7 @@ use std::time::Duration;
 use thistle_crypto::PublicKey;
 use thistle_handover::{Action, Context, Handover, Me};
 use thistle_membership::Standing;
-use thistle_overlay::{Cell, Group, Peer, Stage};
+use thistle_overlay::{Cell, Group, Peer, Prefix, Stage};
 use thistle_protocol::{Message, Notice, Time, handover, replication};
 use thistle_store::MemoryStore;
 
@@ -88,7 +88,9 @@ impl Duties {
     pub fn follow_membership(&mut self, shared: &mut Shared) -> Result {
         let standing = shared.membership.standing();
         let current = Some((standing, shared.roster().version()));
-        let before = std::mem::replace(&mut self.followed, current);
+        let level = shared.membership.level();
+        let has_switched = shared.handover.as_ref().is_some_and(|it| it.level() != level);
+        let before = std::mem::replace(&mut self.followed, current).filter(|_| !has_switched);
         if before == current {
             return Ok(());
         }
@@ -123,14 +125,21 @@ impl Duties {
         if shared.records.progress() == 0 {
             shared.records.note_progress();
         }
+        // A switch is like a restart: the node owes its view, and answers again once it has heard that.
+        if has_switched {
+            save_handover(shared);
+        }
         let mut handover = match shared.handover.take() {
-            Some(handover) => handover,
-            None => {
-                (self.replicator, self.sweeper) = (Replicator::open(shared)?, Sweeper::default());
+            Some(handover) if !has_switched => handover,
+            earlier => {
+                if earlier.is_none() {
+                    (self.replicator, self.sweeper) =
+                        (Replicator::open(shared)?, Sweeper::default());
+                }
                 let (seed, secret) = (shared.request_id(), shared.secret.clone());
                 let empty = MemoryStore::new();
                 let store = if is_provisional { &empty } else { shared.records.store() };
-                Handover::open(store, shared.network.id(), secret, me, seed)?
+                Handover::open(store, shared.network.id(), secret, me, seed)?.at_level(level)
             }
         };
         let is_near = handover.follow(shared.roster(), me);
@@ -485,6 +494,8 @@ impl Duties {
     }
 
     pub fn tick(&mut self, shared: &mut Shared) -> Result {
+        let is_sealed = |it: &Handover| it.is_sealed_throughout(Prefix::ROOT.cell());
+        shared.membership.set_sealed(shared.handover.as_ref().is_some_and(is_sealed));
         if shared.handover.is_none() {
             if shared.records.is_retiring() && shared.membership.is_retired() {
                 shared.membership.retire(shared.now);

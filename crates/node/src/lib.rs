@@ -43,11 +43,14 @@ pub use config::{Config, Setup};
 pub use holdings::STANDBY_SLACK;
 pub use node::{Node, found};
 pub use records::{
-    holds_foreign_spends, is_anothers, plant, plant_sorted, stored_item, stored_row,
+    ITEMS as RECORDS, holds_foreign_spends, is_anothers, is_of_earlier_release, plant,
+    plant_sorted, stored_item, stored_row,
 };
 pub use replication::{NEXT_IN_LINE_HASTE, planned_copy_time};
 pub use status::{Counters, Crowding, Phase, Stall, Status};
 pub use thistle_handover::{CellState, CellStatus};
-pub use thistle_membership::{Config as MembershipConfig, Reach, Wait, Whereabouts};
+pub use thistle_membership::{
+    Config as MembershipConfig, LevelStatus, Muster, Reach, Wait, Whereabouts,
+};
 
 type Result<T = ()> = std::result::Result<T, thistle_store::StoreError>;

@@ -8,12 +8,12 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use thistle_crypto::SecretKey;
 use thistle_handover::Handover;
-use thistle_membership::{Action, Membership, Whereabouts};
+use thistle_membership::{Action, Membership, Muster, Vigil, Whereabouts};
 use thistle_money::{Address, TxId};
 use thistle_overlay::{Group, GroupId, Peer, Position, Roster, Seat};
 use thistle_protocol::holes::Holes;
 use thistle_protocol::replication::{self, Answer, Entry, Item, Key, Kind, Version};
-use thistle_protocol::{Fatal, Machine, Message, Network, Refusal, Reply, Time};
+use thistle_protocol::{Fatal, Level, Levels, Machine, Message, Network, Refusal, Reply, Time};
 use thistle_store::{Store, StoreError};
 
 use crate::draws::{Escrows, Openings};
@@ -66,6 +66,8 @@ pub struct Node {
     aged_at: Time,
     /// Since when its records have needed it no more.
     released_at: Option<Time>,
+    /// The count of its vigil, if it has one.
+    muster: Option<Muster>,
     /// After the store fails, the node says nothing more.
     failure: Option<StoreError>,
 }
@@ -123,6 +125,7 @@ impl Node {
             tick_at: now,
             aged_at: now,
             released_at: None,
+            muster: None,
             failure: None,
         };
         node.duties.follow_membership(&mut node.shared)?;
@@ -132,6 +135,7 @@ impl Node {
     /// The node's state now.
     pub fn status(&self) -> Status {
         let status = self.own_status().with_listed_stalls(self.holes.known());
+        let status = status.with_flag_day(self.muster);
         if self.holes.is_ready() { status } else { status.with_no_cell_sealed() }
     }
 
@@ -152,7 +156,18 @@ impl Node {
 
     /// Whether an answer to a ping may still come in time.
     pub fn is_probing(&self) -> bool {
-        self.shared.membership.is_probing(self.shared.now)
+        self.muster.is_none() && self.shared.membership.is_probing(self.shared.now)
+    }
+
+    /// What is to be driven in its place, if its store [is of an earlier release](crate::is_of_earlier_release).
+    pub fn vigil(&mut self) -> Vigil {
+        self.shared.membership.vigil()
+    }
+
+    /// Gives the vigil the present seeds, and takes its count for [`Self::status`].
+    pub fn follow_vigil(&mut self, vigil: &mut Vigil) {
+        self.shared.membership.brief(vigil);
+        self.muster = Some(vigil.muster());
     }
 
     /// Where the node is, and whether it can be reached there.
@@ -163,6 +178,11 @@ impl Node {
     /// The cells, anywhere in the network, that it tells wallets are stalled.
     pub fn holes(&self) -> &Holes {
         self.holes.listed()
+    }
+
+    /// The level whose rules it follows.
+    pub fn level(&self) -> Level {
+        self.shared.membership.level()
     }
 
     /// Every seat that the node knows of.
@@ -298,6 +318,16 @@ impl Node {
             }
             Message::Reply { id, group, body } => {
                 spends.hear_reply(shared, from, id, group, body)?
+            }
+            Message::Unknown(unknown) => {
+                let served = Levels {
+                    highest: shared.membership.level(),
+                    ..shared.config.membership.levels
+                };
+                if let Some(id) = unknown.request_id() {
+                    let asker = Asker { peer: from, id, group: GroupId::NONE };
+                    shared.refuse(&asker, GroupId::NONE, Refusal::Unsupported(served));
+                }
             }
             Message::Holes(message) => self.holes.hear(shared, from, message),
             Message::Replication(replication::Message::Answer {

@@ -5,6 +5,7 @@ use thistle_crypto::{Hash, PublicKey, Signature, hash};
 use thistle_money::NetworkId;
 use thistle_overlay::{Cell, Position, Prefix, Stage, View};
 
+use crate::Level;
 use crate::replication::Cursor;
 
 /// One step of a handover.
@@ -44,6 +45,8 @@ pub struct Ask {
     pub left: Option<Stage>,
     /// Cells that the asker could seal if the claims that it has were binding.
     pub sealable: Vec<Cell>,
+    /// The asker's level. Only a node that has stored the same one reports.
+    pub level: Level,
 }
 
 /// What a node owes in one cell.

@@ -1,14 +1,14 @@
 //! What nodes and wallets say to each other, and the checks that both sides apply to it.
 //!
 //! `docs/protocol.md` explains the exchanges. The wire format is borsh, so the order of fields and
-//! variants here is the format: add variants at the end, and change nothing else without a new
-//! transport version.
+//! variants here is the format: a new [`Level`] may add variants at the end, and change nothing else.
 
 mod acknowledgement;
 mod founders;
 pub mod handover;
 pub mod holes;
 pub mod inbox;
+mod level;
 pub mod limits;
 mod machine;
 mod message;
@@ -23,9 +23,11 @@ mod seeds;
 pub mod slot;
 mod subnet;
 mod trimmed;
+mod unknown;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use founders::first_seeds;
+pub use level::{Level, Levels};
 pub use machine::{Fatal, Machine, Time};
 pub use message::{DecodeError, Message, Notice, Reply, Request};
 pub use network::{Family, Network, NetworkError, Rules};
@@ -35,6 +37,7 @@ pub use refusal::Refusal;
 pub use seeds::{HostName, HostNameError, NamedSeed};
 pub use subnet::Subnet;
 pub use thistle_overlay::Peer;
+pub use unknown::Unknown;
 
 /// Where an address lies in the overlay.
 pub fn position_of(address: &thistle_money::Address) -> thistle_overlay::Position {

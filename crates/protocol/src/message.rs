@@ -10,8 +10,8 @@ use crate::inbox::{Clearance, Countersignature, NoteId, Pass};
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
-    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, handover, holes, reach,
-    replication, trimmed,
+    Acknowledgement, Record, Refusal, Scanned, ShortId, SpendState, Unknown, handover, holes,
+    reach, replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -55,6 +55,8 @@ pub enum Message {
     Reach(reach::Message),
     /// Word of stalled cells.
     Holes(holes::Message),
+    /// What a driver could not decode. It travels as it is, with no tag, so it stays the last variant.
+    Unknown(Unknown),
 }
 
 /// It only bears on when nodes come and go. No rule of the handover rests on it.
@@ -311,7 +313,10 @@ impl Message {
 
     /// Appends the message's bytes to `buffer`.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
-        self.serialize(buffer).expect("encoding into memory cannot fail");
+        match self {
+            Self::Unknown(Unknown(bytes)) => buffer.extend(bytes),
+            _ => self.serialize(buffer).expect("encoding into memory cannot fail"),
+        }
     }
 
     /// The message's bytes.

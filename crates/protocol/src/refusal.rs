@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use thistle_money::SpendError;
 
+use crate::Levels;
+
 /// One member's reason. It may be a lie: see [`Refusal::is_lasting`] for what to believe.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
@@ -56,13 +58,23 @@ pub enum Refusal {
     /// A ticket's draw is malformed or underpaid, or too few of those who made it are members.
     #[error("the ticket's draw was not made by the present group, or is malformed: draw again")]
     UnfitDraw,
+    /// The request is of none of the levels that the node serves, which are these.
+    #[error("the node serves levels {} to {}, and the request is of another", .0.lowest, .0.highest)]
+    Unsupported(Levels),
 }
 
 impl Refusal {
     /// Whether the same request would be refused again, as things stand. Believe such a refusal
     /// only from a majority of one group: fewer may be liars and members that lag.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::ParentUnreachable | Self::Toll { .. } | Self::Busy | Self::NotSealed)
+        !matches!(
+            self,
+            Self::ParentUnreachable
+                | Self::Toll { .. }
+                | Self::Busy
+                | Self::NotSealed
+                | Self::Unsupported(_)
+        )
     }
 
     /// Whether the two give one reason. How much of an unsaved parent a member sees depends on who

@@ -228,6 +228,7 @@ impl Samples {
                 missing,
                 left: Some(left),
                 sealable: vec![zone.cell()],
+                level: thistle_protocol::Level::FIRST,
             }),
             handover::Message::Report(Box::new(Report {
                 id: 1,

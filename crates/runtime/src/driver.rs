@@ -7,7 +7,7 @@ use std::{
 
 use thistle_crypto::{PublicKey, SecretKey};
 use thistle_money::NetworkId;
-use thistle_protocol::{Machine, Message, Peer, Time, limits::MAX_MESSAGE_BYTES, reach};
+use thistle_protocol::{Machine, Message, Peer, Time, Unknown, limits::MAX_MESSAGE_BYTES, reach};
 use thistle_transport::{
     Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, VERSION, claimed_sender,
     limits::MESSAGE_BYTES,
@@ -121,6 +121,11 @@ impl Driver {
         self.versions.recent(now()).collect()
     }
 
+    /// See [`Endpoint::ignore_other_versions`].
+    pub fn ignore_other_versions(&mut self) {
+        self.endpoint.ignore_other_versions();
+    }
+
     /// See [`Endpoint::agree`].
     pub fn agree(&mut self, peer: PublicKey) -> bool {
         self.endpoint.agree(peer)
@@ -230,6 +235,10 @@ impl Driver {
                     self.statistics.messages_received += 1;
                     self.tap.iter_mut().for_each(|tap| tap(&message, Some(&from)));
                     machine.handle(now, from, message);
+                }
+                Err(_) if !is_aside => {
+                    self.statistics.messages_malformed += 1;
+                    machine.handle(now, from, Message::Unknown(Unknown(bytes.to_vec())));
                 }
                 _ => self.statistics.messages_malformed += 1,
             }

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr};
 
-use thistle_protocol::{Family, Fatal};
+use thistle_protocol::{Family, Fatal, Level, Levels};
 use thistle_transport::VERSION;
 
 /// A failure that ends a driver. Lost and bad datagrams are only counted.
@@ -36,6 +36,15 @@ pub enum RuntimeError {
         address: SocketAddr,
         /// What that speaks.
         version: u8,
+    },
+    /// A group that was needed no longer serves this release's level.
+    #[error(
+        "the network serves level {lowest} and later, and this program speaks level {}; upgrade this program, then repeat the same request",
+        Levels::SPOKEN.highest
+    )]
+    Outdated {
+        /// The lowest that it serves.
+        lowest: Level,
     },
     /// The socket stopped working.
     #[error("the socket failed: {0}")]

@@ -72,6 +72,7 @@ impl Driver {
             let is_woken = signal.is_woken.load(Ordering::Acquire);
             self.turn(host, if is_woken { Duration::ZERO } else { Duration::MAX })?;
             self.versions.check(now(), self.statistics().messages_received > 0)?;
+            host.take_outdated().map_or(Ok(()), |lowest| Err(RuntimeError::Outdated { lowest }))?;
         }
     }
 }

@@ -13,7 +13,7 @@ const MEMORY: Duration = Duration::from_secs(120);
 const MOST_PEERS: usize = 64;
 /// Strangers cost nothing to make, so the log names one of them this often at most.
 const STRANGER_LOG_GAP: Duration = Duration::from_secs(60);
-/// How long a client waits for any peer of its own version, when the others are not its seeds.
+/// How long a client waits for any peer of its own version.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -22,14 +22,13 @@ pub(crate) struct Versions {
     peers: BTreeMap<PublicKey, (Peer, u8, Time)>,
     first_heard: Option<Time>,
     next_stranger_log: Time,
-    /// A client's seeds, and how many peers must include an honest one.
-    witnesses: Option<(Vec<PublicKey>, usize)>,
+    /// For a client, how many peers must include an honest one.
+    witnesses: Option<usize>,
 }
 
 impl Versions {
     pub fn of_client(network: &Network) -> Self {
-        let seeds = network.seeds.iter().map(|seed| seed.key).collect();
-        Self { witnesses: Some((seeds, network.quorum().witnesses())), ..Self::default() }
+        Self { witnesses: Some(network.quorum().witnesses()), ..Self::default() }
     }
 
     pub fn hear(&mut self, now: Time, peer: Peer, is_trusted: bool, version: u8) {
@@ -59,14 +58,14 @@ impl Versions {
         recent.map(|&(peer, version, _)| (peer, version))
     }
 
-    /// Fails once a client can tell that waiting is of no use: more seeds speak another version
-    /// than can lie, or that many other peers do and nobody has ever answered in this one.
+    /// Fails once a client can tell that waiting is of no use: more peers speak another version than can
+    /// lie, and nobody has ever answered in this one. Otherwise each is just one faulty member.
     pub fn check(&mut self, now: Time, has_been_answered: bool) -> Result<(), RuntimeError> {
-        let Some((seeds, needed)) = &self.witnesses else { return Ok(()) };
+        let Some(needed) = self.witnesses else { return Ok(()) };
         let is_alone =
             !has_been_answered && self.first_heard.is_some_and(|at| now - at >= PATIENCE);
-        let witnesses = self.recent(now).filter(|(peer, _)| is_alone || seeds.contains(&peer.key));
-        let Some((peer, version)) = { witnesses }.nth(needed - 1) else { return Ok(()) };
+        let witness = self.recent(now).nth(needed - 1).filter(|_| is_alone);
+        let Some((peer, version)) = witness else { return Ok(()) };
         self.peers.clear();
         Err(RuntimeError::Version { address: peer.address, version })
     }

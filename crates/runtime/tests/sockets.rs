@@ -233,7 +233,7 @@ fn foreigner() -> Foreigner {
 
 #[test]
 fn a_client_names_an_older_or_newer_network_but_not_on_the_word_of_one_liar() {
-    for (heard, version, count) in [(1, 1, 2), (2, 2, 2), (5, 4, 2), (5, 6, 2), (5, 6, 1)] {
+    for (heard, version, count) in [(5, 3, 2), (5, 4, 2), (5, 6, 2), (5, 6, 1)] {
         let seeds = [(); 4].map(|()| foreigner());
         let network = network_of(seeds.iter().map(Foreigner::peer).collect());
         let (mut driver, mut host) = Driver::host(&network).unwrap();

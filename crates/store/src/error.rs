@@ -33,6 +33,19 @@ pub enum StoreError {
         /// The version that this release reads.
         supported: u32,
     },
+    /// A node's store is at a level that this release does not speak.
+    #[error(
+        "the store is at level {found}, but this release speaks levels {lowest} to {highest}; {}",
+        if found > highest { "upgrade Thistle" } else { "run the releases in between first" }
+    )]
+    Level {
+        /// The store's.
+        found: u16,
+        /// The release's lowest.
+        lowest: u16,
+        /// Its highest.
+        highest: u16,
+    },
 }
 
 impl From<io::Error> for StoreError {

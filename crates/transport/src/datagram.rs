@@ -14,8 +14,11 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, hash};
 
 use crate::{ReceiveError, limits::DATAGRAM_BYTES, truncated};
 
-/// The wire version. It covers everything that travels, and two versions share nothing but the box.
+/// The wire version. It is the last: later releases add frames and messages under it, by levels.
 pub const VERSION: u8 = 5;
+/// Every QUIC packet has this bit in its first byte. No version has, so the two can share a port.
+const QUIC_BIT: u8 = 0x40;
+const _: () = assert!(VERSION & QUIC_BIT == 0);
 /// No version has had longer datagrams.
 const LONGEST_BYTES: usize = 1_452;
 const TAG_BYTES: usize = 16;
@@ -51,7 +54,7 @@ impl Header {
     pub fn read(datagram: &[u8]) -> Result<Self, ReceiveError> {
         let (&version, rest) = datagram.split_first().ok_or(ReceiveError::Malformed)?;
         let longest = if version == VERSION { DATAGRAM_BYTES } else { LONGEST_BYTES };
-        if !(OVERHEAD_BYTES..=longest).contains(&datagram.len()) {
+        if version & QUIC_BIT != 0 || !(OVERHEAD_BYTES..=longest).contains(&datagram.len()) {
             return Err(ReceiveError::Malformed);
         }
         let fields = || {

@@ -14,7 +14,6 @@ use crate::{
     path::Path,
     reassembly::Reassembly,
     spread::Spread,
-    versions::{self, Foreign, SILENT_VERSIONS, Silence},
 };
 
 /// Whether peers can be expected to trust this endpoint's address.
@@ -60,6 +59,8 @@ pub enum Delivery<'a> {
 /// One identity's end of the transport. Times are microseconds on any monotonic clock.
 pub struct Endpoint {
     role: Role,
+    /// It tells peers of other versions its own.
+    names_version: bool,
     identity: Identity,
     links: Links,
     outbox: Outbox,
@@ -86,7 +87,7 @@ impl Control {
                     (control.challenge, control.urgent) = (Some(token), urgent);
                 }
                 Frame::Proof(token) => control.proof = Some(token),
-                Frame::Message(_) | Frame::Fragment(_) => {}
+                Frame::Message(_) | Frame::Fragment(_) | Frame::Unknown { .. } => {}
                 Frame::Aside(_) => return Err(ReceiveError::Malformed),
             }
         }
@@ -101,6 +102,7 @@ impl Endpoint {
     pub fn new(secret: SecretKey, network: Hash, role: Role, seed: [u8; 32]) -> Self {
         Self {
             role,
+            names_version: role == Role::Node,
             identity: Identity::new(secret, network, seed),
             links: Links::default(),
             outbox: Outbox::new(role),
@@ -113,6 +115,11 @@ impl Endpoint {
     /// The key that peers see as this endpoint's.
     pub fn key(&self) -> PublicKey {
         self.identity.secret.public()
+    }
+
+    /// Leaves peers of other versions unanswered, so that they take this endpoint to be down.
+    pub fn ignore_other_versions(&mut self) {
+        self.names_version = false;
     }
 
     /// Queues a message. All that is queued for one peer before the next [`Self::poll_transmit`]
@@ -162,13 +169,6 @@ impl Endpoint {
             if link.path.is_validated() {
                 let (address, warrant) = route(&link.path);
                 self.outbox.queue((slot, link), address, warrant, |out| out.extend(frames));
-            }
-        }
-        if self.role == Role::Client && link.path.is_unheard() && link.silence.is_due(now_micros) {
-            for version in SILENT_VERSIONS {
-                self.outbox.queue((slot, link), to.address, Warrant::Sealed, |out| {
-                    versions::greet(&mut self.identity, version, &to.key, out);
-                });
             }
         }
         Ok(())
@@ -239,7 +239,7 @@ impl Endpoint {
             return Ok(());
         }
         let control = Control::read(frames)?;
-        (link.asked, link.silence) = (asked, Silence::default());
+        link.asked = asked;
         self.locate(now_micros, slot, from, &control)?;
 
         let link = &mut self.links[slot];
@@ -261,7 +261,10 @@ impl Endpoint {
                         deliver(Delivery::Message(&message));
                     }
                 }
-                Frame::Challenge { .. } | Frame::Proof(_) | Frame::Aside(_) => {}
+                Frame::Challenge { .. }
+                | Frame::Proof(_)
+                | Frame::Aside(_)
+                | Frame::Unknown { .. } => {}
             }
         }
         Ok(())
@@ -298,7 +301,7 @@ impl Endpoint {
         self.from_strangers.expire(now_micros);
     }
 
-    /// Takes a datagram of another version. The answer is smaller than it.
+    /// Takes a datagram of another version. A node answers with an empty one, which names its own.
     fn meet_version(
         &mut self,
         now_micros: u64,
@@ -306,25 +309,23 @@ impl Endpoint {
         origin: Origin,
         datagram: &mut [u8],
     ) -> Result<(), ReceiveError> {
-        match Foreign::open(&self.identity, header, datagram)? {
-            Foreign::Greeting => return Ok(()),
-            Foreign::Talk if self.role == Role::Node => {
-                let slot = self.slot_for(header.sender, origin.address);
-                let slot = slot.map_err(|_| ReceiveError::NotAuthentic)?;
-                let link = &mut self.links[slot];
-                link.asked = origin.asked;
-                if self.outbox.queued_bytes() < OUTBOX_BYTES && link.may_probe(now_micros) {
-                    let nonce = link.next_nonce(&mut self.identity);
-                    let mut empty = Vec::new();
-                    Header { version: VERSION, sender: self.identity.secret.public(), nonce }
-                        .write(&mut empty);
-                    link.keys.seal(nonce, &mut empty, 0);
-                    self.outbox.queue((slot, link), origin.address, Warrant::Sealed, |out| {
-                        out.extend(empty)
-                    });
-                }
+        let keys = self.identity.pair_keys_in(header.version, &header.sender);
+        let frames = keys.ok_or(ReceiveError::NotAuthentic)?.open(header.nonce, datagram)?;
+        // An empty one is such an answer itself.
+        if self.names_version && !frames.is_empty() {
+            let slot = self.slot_for(header.sender, origin.address);
+            let slot = slot.map_err(|_| ReceiveError::NotAuthentic)?;
+            let link = &mut self.links[slot];
+            link.asked = origin.asked;
+            if self.outbox.queued_bytes() < OUTBOX_BYTES && link.may_probe(now_micros) {
+                let nonce = link.next_nonce(&mut self.identity);
+                let mut empty = Vec::new();
+                Header { version: VERSION, sender: self.identity.secret.public(), nonce }
+                    .write(&mut empty);
+                link.keys.seal(nonce, &mut empty, 0);
+                self.outbox
+                    .queue((slot, link), origin.address, Warrant::Sealed, |out| out.extend(empty));
             }
-            Foreign::Talk | Foreign::Empty => {}
         }
         Err(ReceiveError::Version(header.version))
     }

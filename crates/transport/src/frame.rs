@@ -40,6 +40,11 @@ pub(crate) enum Frame<'a> {
     Proof(Token),
     /// A message that says nothing about where its sender is. It has its datagram to itself.
     Aside(&'a [u8]),
+    /// One of a later release. It is skipped, and the rest of its datagram counts.
+    Unknown {
+        kind: u8,
+        body: &'a [u8],
+    },
 }
 
 /// A piece whose index and length are consistent with `message_bytes`.
@@ -61,6 +66,7 @@ impl<'a> Frame<'a> {
             Self::Challenge { token, urgent: true } => put(out, URGENT_CHALLENGE, &[token]),
             Self::Proof(token) => put(out, PROOF, &[token]),
             Self::Aside(bytes) => put(out, ASIDE, &[bytes]),
+            Self::Unknown { kind, body } => put(out, *kind, &[body]),
         }
     }
 
@@ -83,7 +89,7 @@ impl<'a> Frame<'a> {
             }),
             PROOF => body.try_into().ok().map(Self::Proof),
             ASIDE => Some(Self::Aside(body)),
-            _ => None,
+            _ => Some(Self::Unknown { kind, body }),
         }
     }
 }

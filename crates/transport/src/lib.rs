@@ -16,7 +16,6 @@ mod pool;
 mod reassembly;
 mod replay;
 mod spread;
-mod versions;
 
 pub use datagram::{VERSION, claimed_sender};
 pub use endpoint::{Delivery, Endpoint, Origin, Remote, Role};

@@ -15,7 +15,6 @@ use crate::{
     path::Path,
     replay::ReplayWindow,
     truncated,
-    versions::Silence,
 };
 
 /// A key is probed once in this time, with a burst for one that is sought at several addresses.
@@ -81,7 +80,6 @@ pub(crate) struct Link {
     pub path: Path,
     /// Which of this host's addresses the peer last sent to.
     pub asked: Option<IpAddr>,
-    pub silence: Silence,
     /// The peer's last challenge, until a datagram has carried it back.
     pub proof: Option<Token>,
     /// The serial number of the outbox batch that last took a message for this peer.
@@ -144,7 +142,6 @@ impl Links {
             window,
             path,
             asked: None,
-            silence: Silence::default(),
             proof: None,
             batch: None,
             nonce: None,

@@ -577,24 +577,40 @@ fn another_version_is_named_and_told_this_one_with_no_more_bytes() {
 }
 
 #[test]
-fn a_client_greets_only_a_silent_peer_in_the_old_versions() {
-    let (mut client, mut node) = (Host::client(1), Host::node(2));
-    let mut greetings = Vec::new();
-    for tenth in 0..100 {
-        client.now = tenth * SECOND / 10;
-        let datagrams = client.datagrams_for(&node, b"request");
-        greetings.extend(datagrams.into_iter().filter(|it| it[0] != 5).map(|it| (tenth, it)));
+fn a_node_that_ignores_other_versions_seems_to_be_down() {
+    let mut node = Host::node(2);
+    node.endpoint.ignore_other_versions();
+    assert_eq!(node.receive(address(1), &sealed_in(4, &[1; 9])), Err(ReceiveError::Version(4)));
+    assert!(node.output().is_empty());
+}
+
+#[test]
+fn a_frame_of_a_later_release_is_skipped_and_the_rest_counts() {
+    for kind in 7..=u8::MAX {
+        let (mut node, frames) =
+            (Host::member(2), [1, 1, 0, b'a', kind, 2, 0, 0, 1, 1, 1, 0, b'b']);
+        assert_eq!(node.receive(address(1), &sealed_in(5, &frames)), Ok(()));
+        assert_eq!(node.take(), [b"a", b"b"]);
     }
-    let sent: Vec<_> = greetings.iter().map(|(tenth, datagram)| (*tenth, datagram[0])).collect();
-    assert_eq!(sent, [(10, 1), (10, 2), (30, 1), (30, 2), (70, 1), (70, 2)]);
-    // A node that was only slow does not take the client for an old one.
-    assert_eq!(node.receive(client.address, &greetings[1].1), Ok(()));
-    client.send(&node, b"request");
-    client.flush_to(&mut node);
-    node.send(&client, b"reply");
-    node.flush_to(&mut client);
-    client.now += 60 * SECOND;
-    assert_eq!(client.datagrams_for(&node, b"request").len(), 1);
+}
+
+#[test]
+fn a_full_datagram_has_room_for_a_later_frame_of_eight_bytes() {
+    let [low, high] = (SINGLE_MESSAGE_BYTES as u16).to_le_bytes();
+    let message = pattern(SINGLE_MESSAGE_BYTES);
+    let frames = [&[7, 8, 0][..], &[9; 8], &[1, low, high], &message].concat();
+    let mut node = Host::member(2);
+    assert_eq!(node.receive(address(1), &sealed_in(5, &frames)), Ok(()));
+    assert_eq!(node.take(), [message]);
+}
+
+#[test]
+fn a_packet_of_quic_is_not_taken_for_another_version() {
+    for first_byte in [0x40, 0x7f, 0xc3] {
+        let (mut node, packet) = (Host::node(2), sealed_in(first_byte, &[1; 100]));
+        assert_eq!(node.receive(address(1), &packet), Err(ReceiveError::Malformed));
+        assert!(node.output().is_empty());
+    }
 }
 
 #[test]

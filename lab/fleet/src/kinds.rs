@@ -90,7 +90,9 @@ mod tests {
         let group = borsh::from_slice::<GroupId>(&[0; size_of::<GroupId>()]).unwrap();
         let request = |body| Message::request(0, group, body);
         let read = || request(Request::Read(Address(Hash(rand::random()))));
-        let pong = Message::Membership(wire::Message::Pong { nonce: 1 }.encode());
+        let pong = Message::Membership(
+            wire::Message::Pong { nonce: 1, levels: Default::default() }.encode(),
+        );
         let mut counts = Counts::default();
         [read(), pong, request(Request::Payout), read()].iter().for_each(|it| counts.add(it));
         let named = [("Request.Read", 2), ("Membership.Pong", 1), ("Request.Payout", 1)];

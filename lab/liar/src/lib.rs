@@ -112,6 +112,7 @@ impl Machine for Liar {
             (Message::Notice(_) | Message::Holes(_), _) => tactic == Tactic::Silent,
             (Message::Reach(message), _) => scene.reach(message),
             (Message::Membership(bytes), _) => scene.membership(bytes),
+            (Message::Unknown(_), _) => false,
         };
         if !is_answered {
             self.node.handle(now, from, message);

@@ -38,7 +38,10 @@ impl Kinds {
             Message::Handover(handover::Message::Ask(_))
             | Message::Replication(replication::Message::Query(..)) => Self::QUESTIONS,
             Message::Handover(_) => Self::REPORTS,
-            Message::Replication(_) | Message::Notice(_) | Message::Holes(_) => Self::RECORDS,
+            Message::Replication(_)
+            | Message::Notice(_)
+            | Message::Holes(_)
+            | Message::Unknown(_) => Self::RECORDS,
         };
         self.0 & kind != 0
     }

@@ -227,7 +227,16 @@ fn a_liar_that_asks_for_binding_reports_at_every_change_keeps_no_cell_shut() {
         let roster = &world.issued;
         let (zone, view) = (roster.zone_prefix(ADDRESS), roster.view(ADDRESS).digest());
         let (missing, sealable) = (Vec::new(), vec![Cell::ALL]);
-        let ask = Ask { id: 1, zone, view, handing_over: None, missing, left: None, sealable };
+        let ask = Ask {
+            id: 1,
+            zone,
+            view,
+            handing_over: None,
+            missing,
+            left: None,
+            sealable,
+            level: thistle_protocol::Level::FIRST,
+        };
         let asks = awake.iter().map(|node| (4, *node, Packet::Handover(Message::Ask(ask.clone()))));
         world.in_flight.extend(asks);
         world.run(6, |node| awake.contains(&node));

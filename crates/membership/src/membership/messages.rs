@@ -9,6 +9,7 @@ use crate::book::{rely_on, save_fact};
 use crate::fact::Fact;
 use crate::gossip::FEW_FACTS;
 use crate::inquiry::Leeway;
+use crate::levels::Announcement;
 use crate::message::Message;
 use crate::pages::Page;
 use crate::retention::Retention;
@@ -116,11 +117,9 @@ impl Membership {
     fn route(&mut self, from: Peer, message: Message) {
         let (context, votes) = (&mut self.context, &mut self.votes);
         match message {
-            Message::Pong { nonce } => {
-                self.watch.echoed(&from.key, nonce);
-                self.patrol.echoed(&from.key, nonce);
-                self.lookout.echoed(&from.key, nonce);
-                self.petitions.echoed(context, votes, from, nonce);
+            Message::Pong { nonce, levels } => self.take_pong(from, nonce, levels),
+            Message::Switched { level, position } => {
+                self.ascent.told(context, from.key, level, position)
             }
             Message::Silent { position } => {
                 self.watch.alerted(context, &from.key, position);
@@ -215,6 +214,16 @@ impl Membership {
             | Message::Listed { .. }
             | Message::Facts(_) => {}
         }
+    }
+
+    fn take_pong(&mut self, from: Peer, nonce: u64, levels: Announcement) {
+        self.watch.echoed(&from.key, nonce);
+        self.patrol.echoed(&from.key, nonce);
+        self.lookout.echoed(&from.key, nonce);
+        if self.ascent.admits(&self.context, levels) {
+            self.petitions.echoed(&mut self.context, &mut self.votes, from, nonce);
+        }
+        self.ascent.echoed(&mut self.context, from.key, levels);
     }
 
     fn take_news(&mut self, news: News) {

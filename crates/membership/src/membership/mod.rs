@@ -1,5 +1,6 @@
 //! The state machine that the node embeds. It only routes: each rule lives in a module of its own.
 
+mod levels;
 mod messages;
 mod reach;
 mod seeds;
@@ -28,6 +29,7 @@ use crate::fact::Fact;
 use crate::gossip::Gossip;
 use crate::inquiry::Inquiries;
 use crate::knocks::Askers;
+use crate::levels::Ascent;
 use crate::life::{Life, Record};
 use crate::lookout::{Hearsay, Lookout};
 use crate::message::{Extent, Need};
@@ -91,6 +93,7 @@ pub struct Membership {
     references: References,
     watch: Watch,
     patrol: Patrol,
+    ascent: Ascent,
     solitude: Solitude,
     lookout: Lookout,
     absences: Absences,
@@ -132,6 +135,7 @@ impl Membership {
     pub fn open(setup: Setup, store: &mut dyn Store, now: Time) -> Result<Self, StoreError> {
         let Setup { network, secret, address, admission, is_copy, config, seed } = setup;
         let record = Record::load(store)?;
+        let ascent = Ascent::load(store, config.levels, record.is_some_and(|it| it.has_run))?;
         let mut random =
             ChaCha8Rng::from_seed(secret.derive("thistle/membership-random", &(seed, now.0)).0);
         let book = config.commons.load(store, network.quorum())?;
@@ -182,6 +186,7 @@ impl Membership {
             references: References::default(),
             watch: Watch::default(),
             patrol: Patrol::new(&context),
+            ascent,
             solitude: Solitude::default(),
             lookout: Lookout::new(&context, config.quick_eviction, Trials::load(&context, store)?),
             absences: Absences::default(),
@@ -205,6 +210,7 @@ impl Membership {
         if is_empty {
             absences::tell(&mut membership.context);
         }
+        membership.ascent.start(&mut membership.context);
         membership.settle(store);
         membership.check().map(|()| membership)
     }
@@ -535,6 +541,7 @@ impl Membership {
         let is_crowded = self.spread.bulletins.is_crowded(self.context.now);
         self.watch.tick(&mut self.context, &mut self.votes, is_crowded);
         self.patrol.tick(&mut self.context);
+        self.tick_levels();
         self.solitude.tick(&mut self.context, &mut self.watch);
         self.lookout.outdate();
         self.absences.tick(&self.context);

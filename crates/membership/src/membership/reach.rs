@@ -54,7 +54,8 @@ impl Membership {
                     let knocker = Peer { address: reply_to, ..from };
                     // Without a roster it cannot step out, so it has itself evicted.
                     if self.bootstrap.is_none() {
-                        context.send(knocker, &message::Message::Pong { nonce });
+                        let levels = self.ascent.announcement();
+                        context.send(knocker, &message::Message::Pong { nonce, levels });
                     }
                     if is_absent {
                         context.send(knocker, &message::Message::Absent);

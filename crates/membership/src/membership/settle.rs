@@ -25,6 +25,7 @@ impl Membership {
             }
             self.stamper.save(store);
         }
+        self.ascent.save(store);
         self.votes.save(&self.context, store);
         if self.context.book.must_save() || self.keeper.must_save() || store.is_dirty() {
             self.save_roster(store);

@@ -278,7 +278,7 @@ fn a_pong_cancels_no_word_of_absence_that_it_was_sent_with() {
         fleet.node(0).is_missing(fleet.wire.now, &key)
     };
     assert!(is_missing_after(&mut fleet, Message::Absent));
-    assert!(is_missing_after(&mut fleet, Message::Pong { nonce: 0 }));
+    assert!(is_missing_after(&mut fleet, Message::Pong { nonce: 0, levels: Default::default() }));
     fleet.run_for(millis(500));
-    assert!(!is_missing_after(&mut fleet, Message::Pong { nonce: 0 }));
+    assert!(!is_missing_after(&mut fleet, Message::Pong { nonce: 0, levels: Default::default() }));
 }

@@ -364,7 +364,8 @@ impl Fleet {
     /// To a filter, every aside looks like a pong.
     fn deliver_aside(&mut self, from: Peer, to: Peer, message: reach::Message) {
         let Some(number) = self.number_at(to) else { return };
-        let (sender, pong) = (self.numbers[&from.key], Message::Pong { nonce: 0 });
+        let (sender, pong) =
+            (self.numbers[&from.key], Message::Pong { nonce: 0, levels: Default::default() });
         if self.filter.as_mut().is_some_and(|filter| filter(sender, number, pong).is_none())
             || self.nodes[number].is_walled && matches!(message, reach::Message::Knock { .. })
         {

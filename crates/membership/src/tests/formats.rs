@@ -19,7 +19,7 @@ pub fn samples(fact: Fact) -> Vec<Message> {
     let (prefix, need) = (Prefix::of(position, 3), Need::Mutual);
     let stamp = Stamp { progress: (Stage::FOUNDER, 4), run: 5, seal: Hash([6; 32]) };
     vec![
-        Message::Pong { nonce: 1 },
+        Message::Pong { nonce: 1, levels: Default::default() },
         Message::Silent { position },
         Message::Stamp(stamp),
         Message::Recall { run: 2 },
@@ -62,7 +62,7 @@ fn fact() -> Fact {
 #[test]
 fn messages_keep_their_encoding() {
     let encoded: Vec<_> = samples(fact()).iter().map(Message::encode).collect();
-    assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0]);
+    assert_eq!(encoded[0], [1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1, 0, 1, 0]);
     assert_eq!(
         Message::Failing { position: Position(2) }.encode(),
         [1, 25, 2, 0, 0, 0, 0, 0, 0, 0]
@@ -75,7 +75,7 @@ fn messages_keep_their_encoding() {
     );
     assert_eq!(
         hash("pin", &encoded).to_string(),
-        "90544ab66f22546f3c588e6899fca066885af9c41e89c0668507d038e72fcb36"
+        "c27f3b5baec16cc67d934b3b58eb2ca77a062664a972c2a2040acd7039ae4882"
     );
     let decoded: Option<Vec<_>> = encoded.iter().map(|bytes| Message::decode(bytes)).collect();
     assert_eq!(decoded, Some(samples(fact())));

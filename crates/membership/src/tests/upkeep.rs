@@ -101,7 +101,13 @@ fn cpu_of_one_node_for_an_hour_on_a_real_disk() {
         while let Some(action) = node.poll_action() {
             if let Action::SendAside(to, Knock { reason: Reason::Check { nonce, .. }, .. }) = action
             {
-                node.handle(now, to, &Message::Pong { nonce }.encode(), &mut disk).unwrap();
+                node.handle(
+                    now,
+                    to,
+                    &Message::Pong { nonce, levels: Default::default() }.encode(),
+                    &mut disk,
+                )
+                .unwrap();
             }
         }
         disk.sync().unwrap();

@@ -43,7 +43,8 @@ use crate::Result;
 const FORMAT: u32 = 5;
 
 pub(crate) const META: Table = Table(0);
-const ITEMS: Table = Table(1);
+/// The table that holds the records.
+pub const ITEMS: Table = Table(1);
 const LOG: Table = Table(2);
 /// The keys of notes that were cleared, so that no laggard brings them back.
 const CLEARED: Table = Table(3);
@@ -95,6 +96,12 @@ pub(crate) struct Records {
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// Whether release 0.4.0 or an earlier one can still open the store. A node on it must not get a turn
+/// before its [vigil](crate::Node::vigil) is over.
+pub fn is_of_earlier_release(store: &dyn Store) -> Result<bool> {
+    Ok(matches!(store.load::<u32>(META, b"format")?, Some(1..=4)))
 }
 
 /// Brings a store to this release's format, which earlier ones refuse. It precedes every other write.

@@ -18,6 +18,7 @@ mod kept;
 mod lasting_holes;
 mod late_children;
 mod leaving;
+mod levels;
 mod lone_marks;
 mod long_cells;
 mod long_storms;

@@ -4,6 +4,7 @@ mod crowding;
 mod depart;
 mod give_up;
 mod join;
+mod levels;
 mod members;
 mod moved;
 mod reach;

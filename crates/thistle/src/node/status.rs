@@ -55,7 +55,11 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
 }
 
 fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
-    let mut advice = super::reach::advice(status);
+    let mut advice = Vec::from_iter(super::levels::advice(&status.node));
+    if super::levels::is_held_up(&status.node) {
+        return advice;
+    }
+    advice.extend(super::reach::advice(status));
     let is_in_groups = status.node.cells.iter().any(|cell| cell.state != CellState::Releasing);
     match status.node.phase {
         Phase::Starting => advice
@@ -149,6 +153,7 @@ fn render(Report { status, advice, .. }: &Report) -> Result<String> {
     let mut text = format!(
         "\
 node     {}, release {}
+level    {}
 address  {}, {reach}
 network  {}, {members}
 phase    {:?}, up for {} s
@@ -159,6 +164,7 @@ spends   {} saved, {} burnt, {} requests refused
 disk     {} MiB used, {} MiB free",
         status.key,
         status.release,
+        super::levels::summary(node),
         status.address,
         status.network,
         node.phase,

@@ -166,6 +166,7 @@ fn kind(message: &Message, is_from_wallet: bool) -> &'static str {
         Message::Handover(_) | Message::Notice(_) => "hearings",
         Message::Holes(_) => "stalls",
         Message::Membership(bytes) => wire::Message::decode(bytes).map_or("junk", membership_kind),
+        Message::Unknown(_) => "junk",
     }
 }
 
@@ -181,7 +182,7 @@ fn membership_kind(message: wire::Message) -> &'static str {
             "comparisons"
         }
         Ask { .. } | Holds { .. } => "inquiries",
-        Pong { .. } | Silent { .. } => "pings",
+        Pong { .. } | Silent { .. } | Switched { .. } => "pings",
         Stamp(_) | Recall { .. } | Recalled { .. } => "stamps",
         _ => "juries",
     }

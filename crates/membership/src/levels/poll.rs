@@ -1,0 +1,90 @@
+//! Counts the members that speak the next level: all of a small fleet, and a sample of a large one.
+
+use rand::seq::IndexedRandom;
+use serde::{Deserialize, Serialize};
+use thistle_crypto::PublicKey;
+use thistle_overlay::Seat;
+
+use crate::census::Census;
+use crate::context::Context;
+
+/// If 90% are ready, one sample in 200 million has 95%.
+const SAMPLE: usize = 1024;
+const PINGS_PER_TICK: usize = 32;
+
+/// The outcome of one poll.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Count {
+    /// The members that speak the next level.
+    pub ready: usize,
+    /// Those that do not.
+    pub behind: usize,
+    /// Those that answered neither of two pings.
+    pub silent: usize,
+}
+
+/// How many of `asked` members the rest may leave behind: 5%. That would be nobody in a small fleet,
+/// which may thus leave an eighth, but 3 at most.
+fn tolerated(asked: usize) -> usize {
+    (asked / 20).max((asked / 8).min(3))
+}
+
+impl Count {
+    /// How many were asked.
+    pub fn asked(self) -> usize {
+        self.ready + self.behind + self.silent
+    }
+
+    /// Whether so many are ready that the rest lose their places.
+    pub fn is_nearly_whole(self) -> bool {
+        self.behind + self.silent <= tolerated(self.asked())
+    }
+
+    /// Whether none is behind, and at most 2% are silent.
+    pub(super) fn is_whole(self) -> bool {
+        self.behind == 0 && self.silent <= self.asked() / 50
+    }
+}
+
+#[derive(Default)]
+pub struct Poll {
+    size: usize,
+    unasked: Vec<Seat>,
+    /// Those that have yet to answer one ping, and two.
+    awaited: [Vec<Seat>; 2],
+    count: Count,
+    rest_ticks: usize,
+}
+
+impl Poll {
+    pub fn hear(&mut self, from: &PublicKey, is_ready: bool) {
+        for awaited in &mut self.awaited {
+            let answers = awaited.extract_if(.., |seat| seat.key == *from).count();
+            *(if is_ready { &mut self.count.ready } else { &mut self.count.behind }) += answers;
+        }
+    }
+
+    /// Pings the next few. Returns the count of a poll that has ended, and begins another.
+    pub fn tick(&mut self, context: &mut Context) -> Option<Count> {
+        self.count.silent += std::mem::take(&mut self.awaited[1]).len();
+        self.awaited.swap(0, 1);
+        let Self { size, count, .. } = *self;
+        let is_lost = count.behind + count.silent > tolerated(size);
+        let is_over = is_lost || count.asked() == size;
+        if is_over {
+            // Upgrades take days, for most of which a short look now and then is enough.
+            let rest_ticks = self.unasked.len() / PINGS_PER_TICK;
+            let drawn = context.book.roster().live().sample(&mut context.random, SAMPLE);
+            let unasked = Vec::from_iter(drawn.copied());
+            *self = Self { size: unasked.len(), unasked, rest_ticks, ..Self::default() };
+        }
+        if let Some(left) = self.rest_ticks.checked_sub(1) {
+            self.rest_ticks = left;
+        } else {
+            let left = self.unasked.len().saturating_sub(PINGS_PER_TICK);
+            self.awaited[0] = self.unasked.split_off(left);
+            Census::of(context, &self.awaited.concat());
+        }
+        (is_over && size > 0).then_some(count)
+    }
+}

@@ -1,0 +1,107 @@
+//! What a switch of level does to seals, and what wallets make of members at other levels.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use thistle_membership::wire;
+use thistle_overlay::GroupId;
+use thistle_protocol::{Level, Levels, Message, Refusal, Reply, Request, Unknown};
+use thistle_world::{Id, Plan, Purse, Verdict, World};
+
+use crate::{SOON, Scene};
+
+const NEXT: Level = Level(Levels::SPOKEN.highest.0 + 1);
+
+fn has_switched(world: &World, node: Id) -> bool {
+    world.node(node).unwrap().status().level.unwrap().active == NEXT
+}
+
+#[test]
+fn a_switched_node_answers_only_once_it_has_heard_a_majority_that_has_switched() {
+    let mut plan = Plan { nodes: 7, outputs: Purse::outputs(1), ..Plan::default() };
+    plan.config.membership.levels.highest = NEXT;
+    let mut scene = Scene::of(plan);
+    let nodes = scene.world.nodes();
+    let held_back = Rc::new(RefCell::new(nodes[4..].to_vec()));
+    let deaf = held_back.clone();
+    scene.world.filter(move |envelope| {
+        let Message::Membership(bytes) = &envelope.message else { return Verdict::Pass };
+        let is_due = matches!(wire::Message::decode(bytes), Some(wire::Message::Pong { levels, .. }) if levels.due == NEXT);
+        if is_due && deaf.borrow().contains(&envelope.to) { Verdict::Drop } else { Verdict::Pass }
+    });
+    let (spend, _) = scene.world.purse(0).pay(1);
+    scene.write(&spend).unwrap();
+    let is_serving = |world: &World, node: &Id| world.node(*node).unwrap().status().is_serving();
+
+    assert!(
+        scene
+            .world
+            .run_until(3 * SOON, |world| nodes[..4].iter().all(|it| has_switched(world, *it)))
+    );
+    let has_sealed =
+        scene.world.run_until(SOON, |world| nodes[..4].iter().any(|it| is_serving(world, it)));
+    assert!(!has_sealed, "it sealed on reports of the old level");
+    assert!(!has_switched(&scene.world, nodes[4]));
+
+    held_back.borrow_mut().remove(0);
+    assert!(scene.world.run_until(SOON, |world| nodes[..5].iter().all(|it| is_serving(world, it))));
+    let reply = scene.ask(nodes[0], Request::Read(spend.address()));
+    assert!(matches!(reply, Reply::Record(Some(record)) if record.is_marked()));
+}
+
+#[test]
+fn a_request_of_a_later_level_is_refused_with_the_levels_that_are_served() {
+    let mut scene = Scene::new(7);
+    let (client, replies) = (scene.client, Rc::new(RefCell::new(Vec::new())));
+    let seen = replies.clone();
+    scene.world.filter(move |envelope| {
+        seen.borrow_mut().extend((envelope.to == client).then(|| envelope.message.clone()));
+        Verdict::Pass
+    });
+    let mut bytes = Message::request(9, GroupId::NONE, Request::Payout).encode();
+    *bytes.last_mut().unwrap() = u8::MAX;
+    for bytes in [bytes, vec![u8::MAX; 40], Vec::new()] {
+        scene.world.send(client, scene.world.nodes()[0], Message::Unknown(Unknown(bytes)));
+    }
+    scene.world.run_for(SOON);
+    let body = Reply::Refused(Refusal::Unsupported(Levels::SPOKEN));
+    assert_eq!(*replies.borrow(), [Message::Reply { id: 9, group: GroupId::NONE, body }]);
+}
+
+/// Has `count` of 7 members refuse every write, naming `served`. Returns whether a write succeeds, and
+/// the level that the wallet is told to upgrade to.
+fn write_beside(count: usize, served: Levels) -> (bool, Option<Level>) {
+    let mut scene = Scene::new(7);
+    let (refusers, asked) =
+        (scene.world.nodes()[..count].to_vec(), Rc::new(RefCell::new(Vec::new())));
+    let (seen, wallet) = (asked.clone(), scene.client);
+    scene.world.filter(move |envelope| match envelope.message {
+        Message::Request { id, body: Request::Write { .. }, .. }
+            if envelope.from == wallet && refusers.contains(&envelope.to) =>
+        {
+            seen.borrow_mut().push((envelope.to, id));
+            Verdict::Drop
+        }
+        _ => Verdict::Pass,
+    });
+    let (client, (spend, _)) = (scene.world.client(wallet), scene.world.purse(0).pay(1));
+    let group = scene.world.roster().group(thistle_protocol::position_of(&spend.address())).id();
+    let write = scene.world.spawn(wallet, async move { client.write(&spend).await.map(drop) });
+    assert!(scene.world.run_until(SOON, |_| asked.borrow().len() >= count));
+    for (node, id) in asked.take() {
+        let body = Reply::Refused(Refusal::Unsupported(served));
+        scene.world.send(node, wallet, Message::Reply { id, group, body });
+    }
+    let outcome = scene.world.finish(write);
+    assert!(!outcome.as_ref().is_err_and(|error| error.is_final()), "{outcome:?} is no verdict");
+    (outcome.is_ok(), scene.world.host(wallet).take_outdated())
+}
+
+#[test]
+fn a_wallet_is_told_to_upgrade_only_if_a_group_has_dropped_its_level() {
+    let later = Levels { lowest: NEXT, highest: NEXT };
+    assert_eq!(write_beside(2, later), (true, None));
+    assert_eq!(write_beside(3, later), (false, Some(NEXT)));
+    assert_eq!(write_beside(7, later), (false, Some(NEXT)));
+    assert_eq!(write_beside(7, Levels::SPOKEN), (false, None));
+}
