@@ -65,7 +65,7 @@ fn a_fleet_rolls_to_the_next_level_and_no_payment_fails() {
     };
 
     (0..FOUR_FIFTHS).for_each(|number| install(&mut fleet, number, Next));
-    fleet.wait_until("all have counted four fifths", 0..NODES, |_, level| {
+    fleet.wait_until("they have counted each other", 0..FOUR_FIFTHS, |_, level| {
         level.next.is_some_and(|count| count.ready == FOUR_FIFTHS)
     });
     // Longer than an eviction or a switch would take.
