@@ -4,7 +4,7 @@
 //! wallet's request would, and not through a hole that the node's own traffic keeps open.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use thistle_overlay::Peer;
 use thistle_protocol::reach::{Message, Reason};
@@ -52,27 +52,5 @@ pub fn oblige(context: &mut Context, from: Peer, run: u64, address: SocketAddr) 
 /// Whether this node may send to `address` on the word of `from`. Nobody must reach into this
 /// machine or its local network from outside, by way of this node.
 pub fn may_name(from: Peer, address: SocketAddr) -> bool {
-    scope(address.ip()) >= scope(from.address.ip()).max(Scope::Machine)
-}
-
-/// From how far away an address can be reached.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Scope {
-    Nowhere,
-    Machine,
-    Site,
-    World,
-}
-
-fn scope(ip: IpAddr) -> Scope {
-    match ip.to_canonical() {
-        ip if ip.is_unspecified() || ip.is_multicast() => Scope::Nowhere,
-        ip if ip.is_loopback() => Scope::Machine,
-        IpAddr::V4(ip) if ip.is_broadcast() => Scope::Nowhere,
-        // Shared by the customers of one carrier, as in RFC 6598.
-        IpAddr::V4(ip) if matches!(ip.octets(), [100, 64..128, ..]) => Scope::Site,
-        IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() => Scope::Site,
-        IpAddr::V6(ip) if ip.is_unique_local() || ip.is_unicast_link_local() => Scope::Site,
-        _ => Scope::World,
-    }
+    thistle_protocol::may_name(from.address.ip(), address.ip())
 }

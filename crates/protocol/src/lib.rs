@@ -5,6 +5,7 @@
 
 mod acknowledgement;
 mod founders;
+mod gateway_url;
 pub mod handover;
 pub mod holes;
 pub mod inbox;
@@ -19,6 +20,7 @@ mod recent;
 mod record;
 mod refusal;
 pub mod replication;
+mod scope;
 mod seeds;
 pub mod slot;
 mod subnet;
@@ -28,14 +30,16 @@ mod unknown;
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use founders::first_seeds;
 pub use level::{Level, Levels};
+pub use gateway_url::{GatewayUrl, GatewayUrlError, MAX_GATEWAYS};
 pub use machine::{Fatal, Machine, Time};
 pub use message::{DecodeError, Message, Notice, Reply, Request};
 pub use network::{Family, Network, NetworkError, Rules};
 pub use recent::Recent;
 pub use record::{Held, Mark, Record, Scanned, ShortId, SpendState};
 pub use refusal::Refusal;
+pub use scope::may_name;
 pub use seeds::{HostName, HostNameError, NamedSeed};
-pub use subnet::Subnet;
+pub use subnet::{Sender, Subnet};
 pub use thistle_overlay::Peer;
 pub use unknown::Unknown;
 

@@ -11,6 +11,7 @@ use thistle_money::{Amount, Genesis, NetworkId};
 use thistle_overlay::{Group, Peer, Quorum, Seat};
 
 use crate::seeds::{self, Entry, NamedSeed, first_distinct};
+use crate::{GatewayUrl, MAX_GATEWAYS};
 
 const FILE_VERSION: u32 = 1;
 
@@ -55,6 +56,7 @@ pub struct Network {
     /// First contacts. They are trusted as one group is: at most `f` of them may lie.
     pub seeds: Vec<Peer>,
     named_seeds: Vec<NamedSeed>,
+    gateways: Vec<GatewayUrl>,
     /// Only a file without a fixed address needs to say it.
     stated_family: Option<Family>,
 }
@@ -109,6 +111,9 @@ pub enum NetworkError {
         /// `f+1`.
         needed: usize,
     },
+    /// It lists more gateways than a file may.
+    #[error("a network file lists at most {MAX_GATEWAYS} gateways, and this has {0}")]
+    TooManyGateways(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +122,8 @@ struct File {
     version: u32,
     id: NetworkId,
     family: Option<Family>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    gateways: Vec<GatewayUrl>,
     rules: Rules,
     genesis: Genesis,
     seeds: Vec<Entry>,
@@ -151,7 +158,22 @@ impl Network {
         if found < needed {
             return Err(NetworkError::TooFewSeeds { found, needed });
         }
-        Ok(Self { id: genesis.id(), genesis, rules, seeds, named_seeds, stated_family: None })
+        let (id, gateways) = (genesis.id(), Vec::new());
+        Ok(Self { id, genesis, rules, seeds, named_seeds, gateways, stated_family: None })
+    }
+
+    /// The same network, with the `listed` gateways in place of its own. Repeats are left out.
+    pub fn with_gateways(self, listed: &[GatewayUrl]) -> Result<Self, NetworkError> {
+        if listed.len() > MAX_GATEWAYS {
+            return Err(NetworkError::TooManyGateways(listed.len()));
+        }
+        let firsts = listed.iter().enumerate().filter(|(at, url)| !listed[..*at].contains(url));
+        Ok(Self { gateways: firsts.map(|(_, url)| url.clone()).collect(), ..self })
+    }
+
+    /// Where a wallet without UDP can have its datagrams forwarded. They are not trusted.
+    pub fn gateways(&self) -> &[GatewayUrl] {
+        &self.gateways
     }
 
     /// The seeds that are found by name. They are trusted as a group of their own.
@@ -230,14 +252,23 @@ impl Network {
         }
         let (fixed, named) = seeds::by_kind(file.seeds);
         let network = Self::with_names(file.genesis, file.rules, fixed, named)?;
-        Ok(Self { stated_family: file.family, ..network })
+        Self { stated_family: file.family, ..network }.with_gateways(&file.gateways)
     }
 
     /// Writes a network file.
     pub fn to_toml(&self) -> String {
-        let Self { id, genesis, rules, seeds, named_seeds, stated_family: family } = self.clone();
+        let Self { id, genesis, rules, seeds, named_seeds, gateways, stated_family: family } =
+            self.clone();
         let seeds = seeds::entries(seeds, named_seeds);
-        toml::to_string(&File { version: FILE_VERSION, id, family, rules, genesis, seeds })
-            .expect("a network is always valid TOML")
+        toml::to_string(&File {
+            version: FILE_VERSION,
+            id,
+            family,
+            gateways,
+            rules,
+            genesis,
+            seeds,
+        })
+        .expect("a network is always valid TOML")
     }
 }
