@@ -4,16 +4,19 @@
 //! that has had least goes first. And the members of a group must choose alike, since a request that
 //! only some of them serve is wasted work. So among equals the oldest goes first, by an age that its
 //! sender tells them all. A false age gains nothing beyond the sender's own share.
+//!
+//! The ports of one subnet divide its share in the same way, and those that have sent junk go last.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use thistle_crypto::PublicKey;
 use thistle_money::{MAX_INPUTS, Spend};
-use thistle_protocol::{Request, Subnet, Time};
+use thistle_protocol::{Request, Sender, Subnet, Time};
 
+use crate::company::{Company, MEMORY};
 use crate::outbox::Asker;
 
 /// The work of checking a signature and writing, in units of one read.
@@ -44,6 +47,10 @@ const HEAD_START: Duration = Duration::from_secs(60);
 
 /// When a request was first wanted, on this node's clock, and its number on arrival.
 type Rank = (i64, u64);
+/// A port's place within its subnet: whether it has sent junk, what it has had, and its first request.
+type PortClaim = (bool, u32, Rank, Sender);
+/// What a subnet has had, its next request, what this turn has taken from it, and its waiting ports.
+type Claim = (u32, Rank, u32, BTreeSet<PortClaim>);
 
 struct Waiting {
     asker: Asker,
@@ -54,8 +61,20 @@ struct Waiting {
 
 #[derive(Default)]
 struct Queue {
+    ports: BTreeMap<u16, PortQueue>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+struct PortQueue {
     requests: BTreeMap<Rank, Waiting>,
     bytes: usize,
+}
+
+#[derive(Default)]
+struct Costs {
+    all: u32,
+    writes: u32,
 }
 
 #[derive(Default)]
@@ -67,8 +86,12 @@ pub(crate) struct Backlog {
     names: HashSet<(PublicKey, u64)>,
     is_behind: bool,
     /// What each subnet has had in this period.
-    costs: HashMap<Subnet, u32>,
+    costs: HashMap<Subnet, Costs>,
+    port_costs: HashMap<Sender, u32>,
     blame: HashMap<Subnet, u32>,
+    /// It has at most an entry for each write that was served within [`MEMORY`].
+    junk_sent_at: HashMap<Sender, Time>,
+    company: Company,
     /// More than one subnet was served in the last period.
     was_shared: bool,
     period_ends: Time,
@@ -84,9 +107,13 @@ impl Backlog {
     /// a subnet may hold only as much as is left free, so a few cannot fill it.
     #[must_use]
     pub fn push(&mut self, now: Time, asker: Asker, waited: Duration, request: Request) -> bool {
-        let subnet = Subnet::of(&asker.peer);
+        let sender = Sender::of(&asker.peer);
+        let has_company = self.company.meet(now, sender);
         let bytes = size_of::<Waiting>() + borsh::object_length(&request).unwrap_or(0);
-        let held = self.queues.get(&subnet).map_or(0, |queue| queue.bytes);
+        let held = self.queues.get(&sender.subnet).map_or(0, |queue| {
+            let own = queue.ports.get(&sender.port).filter(|_| has_company);
+            queue.bytes + own.map_or(0, |own| own.bytes)
+        });
         if self.names.contains(&name(&asker)) {
             return true;
         } else if self.bytes + held + bytes > MAX_BYTES {
@@ -97,16 +124,19 @@ impl Backlog {
         let age = waited + if begins_work(&request) { Duration::ZERO } else { HEAD_START };
         self.arrivals += 1;
         let rank = (now.0 as i64 - age.as_micros() as i64, self.arrivals);
-        let queue = self.queues.entry(subnet).or_default();
-        queue.requests.insert(rank, Waiting { asker, request, arrived_at: now, bytes });
+        let queue = self.queues.entry(sender.subnet).or_default();
+        let own = queue.ports.entry(sender.port).or_default();
+        own.requests.insert(rank, Waiting { asker, request, arrived_at: now, bytes });
+        own.bytes += bytes;
         queue.bytes += bytes;
         self.bytes += bytes;
         true
     }
 
-    /// Notes that a write from `subnet` has failed the check of its `parents`.
-    pub fn blame(&mut self, subnet: Subnet, parents: u32) {
-        let blame = self.blame.entry(subnet).or_default();
+    /// Notes that a write from `sender` has failed the check of its `parents`.
+    pub fn blame(&mut self, now: Time, sender: Sender, parents: u32) {
+        self.junk_sent_at.insert(sender, now);
+        let blame = self.blame.entry(sender.subnet).or_default();
         *blame = blame.saturating_add(BLAME_PER_JUNK * parents);
     }
 
@@ -125,32 +155,42 @@ impl Backlog {
                 *blame > 0
             });
             self.blame.shrink_to_fit();
+            self.junk_sent_at.retain(|_, time| now - *time < MEMORY);
+            self.junk_sent_at.shrink_to_fit();
             (self.period_ends, self.was_shared) = (now + PERIOD, self.costs.len() > 1);
-            self.costs = HashMap::default();
+            (self.costs, self.port_costs) = Default::default();
         }
         let is_shared = self.was_shared || self.costs.len().max(self.queues.len()) > 1;
         let subnet_limit = if is_shared { SUBNET_TURN_COST } else { TURN_COST };
-        let mut next: BinaryHeap<_> =
-            self.queues.keys().filter_map(|subnet| self.claim(*subnet, 0)).collect();
+        let mut next: BinaryHeap<_> = (self.queues.iter())
+            .filter_map(|(subnet, queue)| {
+                let senders = queue.ports.keys().map(|&port| Sender { subnet: *subnet, port });
+                self.claim(0, senders.filter_map(|sender| self.port_claim(now, sender)).collect())
+            })
+            .collect();
         let (mut turn_cost, mut refused) = (0, Vec::new());
         while turn_cost < TURN_COST
-            && let Some(Reverse((_, rank, subnet, taken))) = next.pop()
-            && let Some(Waiting { asker, request, bytes, .. }) = self.remove(subnet, rank)
+            && let Some(Reverse((_, rank, taken, mut ports))) = next.pop()
+            && let Some((.., sender)) = ports.pop_first()
+            && let Some(waiting) = self.remove(sender, rank)
         {
-            let (had, mut cost) = (self.costs.entry(subnet).or_default(), 1);
-            let is_write = matches!(request, Request::Write { .. });
-            let blame = self.blame.get_mut(&subnet).filter(|_| is_write);
-            let is_blamed = blame.as_deref().is_some_and(|blame| *blame > TOLERATED_BLAME);
-            if is_write && (are_writes_crowded || is_blamed) && *had >= RATIONED_COST {
-                refused.push(asker);
+            let is_write = matches!(waiting.request, Request::Write { .. });
+            let mut cost = 1;
+            if is_write && self.has_had_ration(now, sender, are_writes_crowded) {
+                refused.push(waiting.asker);
             } else {
-                blame.into_iter().for_each(|blame| *blame = blame.saturating_sub(1));
-                cost = cost_of(&request) + (bytes / BYTES_PER_COST) as u32;
-                serve(asker, request);
+                cost = cost_of(&waiting.request) + (waiting.bytes / BYTES_PER_COST) as u32;
+                if is_write {
+                    self.costs.entry(sender.subnet).or_default().writes += cost;
+                    self.blame.entry(sender.subnet).and_modify(|it| *it = it.saturating_sub(1));
+                }
+                serve(waiting.asker, waiting.request);
             }
-            *had += cost;
+            self.costs.entry(sender.subnet).or_default().all += cost;
+            *self.port_costs.entry(sender).or_default() += cost;
             turn_cost += cost;
-            next.extend(self.claim(subnet, taken + cost).filter(|_| taken + cost < subnet_limit));
+            ports.extend(self.port_claim(now, sender));
+            next.extend(self.claim(taken + cost, ports).filter(|_| taken + cost < subnet_limit));
         }
         if self.sweep_at <= now {
             self.sweep_at = now + SWEEP_INTERVAL;
@@ -164,19 +204,54 @@ impl Backlog {
     }
 
     /// A subnet's place in this turn's order, when the turn has `taken` so much from it.
-    fn claim(&self, subnet: Subnet, taken: u32) -> Option<Reverse<(u32, Rank, Subnet, u32)>> {
-        let (rank, _) = self.queues.get(&subnet)?.requests.first_key_value()?;
-        let had = self.costs.get(&subnet).copied().unwrap_or(0);
-        Some(Reverse((had / EQUAL_COST, *rank, subnet, taken)))
+    fn claim(&self, taken: u32, ports: BTreeSet<PortClaim>) -> Option<Reverse<Claim>> {
+        let &(.., rank, sender) = ports.first()?;
+        let had = self.costs.get(&sender.subnet).map_or(0, |costs| costs.all);
+        Some(Reverse((had / EQUAL_COST, rank, taken, ports)))
     }
 
-    fn remove(&mut self, subnet: Subnet, rank: Rank) -> Option<Waiting> {
-        let queue = self.queues.get_mut(&subnet)?;
-        let waiting = queue.requests.remove(&rank)?;
+    fn port_claim(&self, now: Time, sender: Sender) -> Option<PortClaim> {
+        let queue = self.queues.get(&sender.subnet)?.ports.get(&sender.port)?;
+        let had = self.port_costs.get(&sender).copied().unwrap_or(0);
+        Some((
+            self.has_sent_junk(now, sender),
+            had / EQUAL_COST,
+            *queue.requests.keys().next()?,
+            sender,
+        ))
+    }
+
+    fn has_sent_junk(&self, now: Time, sender: Sender) -> bool {
+        self.junk_sent_at.get(&sender).is_some_and(|time| now - *time < MEMORY)
+    }
+
+    /// Whether the writes of the sender's subnet are rationed, and none is left for its port.
+    fn has_had_ration(&mut self, now: Time, sender: Sender, are_writes_crowded: bool) -> bool {
+        let is_blamed = self.blame.get(&sender.subnet).is_some_and(|it| *it > TOLERATED_BLAME);
+        if !are_writes_crowded && !is_blamed {
+            return false;
+        }
+        let own = self.port_costs.get(&sender).copied().unwrap_or(0);
+        if !self.company.meet(now, sender) {
+            return own >= RATIONED_COST;
+        }
+        let for_the_blameless = if self.has_sent_junk(now, sender) { RATIONED_COST / 2 } else { 0 };
+        let written = self.costs.get(&sender.subnet).map_or(0, |costs| costs.writes);
+        written + own.max(for_the_blameless) >= RATIONED_COST
+    }
+
+    fn remove(&mut self, sender: Sender, rank: Rank) -> Option<Waiting> {
+        let queue = self.queues.get_mut(&sender.subnet)?;
+        let own = queue.ports.get_mut(&sender.port)?;
+        let waiting = own.requests.remove(&rank)?;
+        own.bytes -= waiting.bytes;
         queue.bytes -= waiting.bytes;
         self.bytes -= waiting.bytes;
-        if queue.requests.is_empty() {
-            self.queues.remove(&subnet);
+        if own.requests.is_empty() {
+            queue.ports.remove(&sender.port);
+        }
+        if queue.ports.is_empty() {
+            self.queues.remove(&sender.subnet);
         }
         self.names.remove(&name(&waiting.asker));
         Some(waiting)
@@ -184,12 +259,12 @@ impl Backlog {
 
     fn sweep(&mut self, now: Time, refused: &mut Vec<Asker>) {
         let mut overdue = Vec::new();
-        for (subnet, queue) in &self.queues {
+        for queue in self.queues.values().flat_map(|queue| queue.ports.values()) {
             let old = queue.requests.iter().filter(|(_, it)| now - it.arrived_at >= LONGEST_WAIT);
-            overdue.extend(old.map(|(rank, _)| (*subnet, *rank)));
+            overdue.extend(old.map(|(rank, it)| (Sender::of(&it.asker.peer), *rank)));
         }
-        for (subnet, rank) in overdue {
-            refused.extend(self.remove(subnet, rank).map(|waiting| waiting.asker));
+        for (sender, rank) in overdue {
+            refused.extend(self.remove(sender, rank).map(|waiting| waiting.asker));
         }
     }
 }
@@ -312,6 +387,47 @@ mod tests {
         let (served, refused) = turn(&mut backlog, START, true);
         assert!(served.contains(&0));
         assert_eq!(refused, Vec::from_iter(33..=40));
+    }
+
+    fn at_gateway(port: u16, id: u64) -> Asker {
+        let mut asker = asker("10.0.0.1", id);
+        asker.peer.address.set_port(port);
+        asker
+    }
+
+    #[test]
+    fn a_port_that_floods_leaves_room_and_the_next_turn_to_the_others_of_its_subnet() {
+        let mut backlog = Backlog::default();
+        assert!(backlog.push(START, at_gateway(2, 0), Duration::ZERO, post()));
+        let taken =
+            (2..60_000).take_while(|id| backlog.push(START, at_gateway(1, *id), OLD, post()));
+        assert!((1000..50_000).contains(&taken.count()));
+        assert!(backlog.push(START, at_gateway(3, 1), Duration::ZERO, post()));
+        let (served, _) = turn(&mut backlog, START, false);
+        assert!(served[..6].contains(&0) && served[..6].contains(&1));
+    }
+
+    #[test]
+    fn ports_that_sent_junk_leave_half_the_ration_to_the_others_and_it_never_grows() {
+        for junk_ports in [1, 100] {
+            let (mut backlog, write) = (Backlog::default(), write());
+            turn(&mut backlog, START, false);
+            let mut served = |askers: Vec<Asker>, is_junk: bool| {
+                for asker in askers {
+                    if is_junk {
+                        backlog.blame(START, Sender::of(&asker.peer), 1);
+                    }
+                    assert!(backlog.push(START, asker, OLD, write.clone()));
+                }
+                turn(&mut backlog, START, false).0.len()
+            };
+            let honest =
+                |ids: std::ops::Range<u16>| ids.map(|id| at_gateway(id, id.into())).collect();
+            let junk = (0..500).map(|id| at_gateway(id % junk_ports, id.into())).collect();
+            assert_eq!(served(honest(1000..1001), false), 1);
+            assert_eq!(served(junk, true), 15);
+            assert_eq!(served(honest(2000..2100), false), 16);
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@
 //! | `siblings` | Stands aside where its machine would crowd a group |
 
 mod backlog;
+mod company;
 mod config;
 mod courtesy;
 mod draws;

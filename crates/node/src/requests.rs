@@ -118,7 +118,7 @@ impl Requests {
         spends
             .take_junk_senders()
             .into_iter()
-            .for_each(|(subnet, parents)| self.backlog.blame(subnet, parents));
+            .for_each(|(sender, parents)| self.backlog.blame(shared.now, sender, parents));
         while let Some((_, bytes, mut arrival)) =
             self.held.pop_front_if(|held| held.0 <= shared.now)
         {

@@ -10,7 +10,7 @@ use thistle_membership::Membership;
 use thistle_money::{Address, WalletAddress};
 use thistle_overlay::{Cell, Group, GroupId, Peer, Roster};
 use thistle_protocol::replication::Word;
-use thistle_protocol::{Message, Network, Refusal, Reply, Request, Subnet, Time, position_of};
+use thistle_protocol::{Message, Network, Refusal, Reply, Request, Sender, Time, position_of};
 
 use crate::draws::Escrows;
 use crate::outbox::{Asker, Outbox};
@@ -124,7 +124,7 @@ impl Shared {
         if self.is_node(&asker.peer) {
             return reply;
         }
-        self.reply_shares.charge(self.now, Subnet::of(&asker.peer), reply)
+        self.reply_shares.charge(self.now, Sender::of(&asker.peer), reply)
     }
 
     pub fn refuse(&mut self, asker: &Asker, group: GroupId, refusal: Refusal) {

@@ -1,8 +1,8 @@
 //! Datagrams between the socket and the machine, and what is dropped when there are too many.
 //!
 //! The kernel's queue would drop the newest, whoever sent them. So each turn empties it into this
-//! one, which serves trusted peers first, shares the rest fairly between source addresses, and
-//! drops the oldest. Nothing here has been decrypted yet, so dropping costs almost nothing.
+//! one, which serves trusted peers first, shares the rest fairly between subnets and their ports,
+//! and drops the oldest. Nothing here has been decrypted yet, so dropping costs almost nothing.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,6 +13,8 @@ use std::{
 
 use thistle_protocol::{Peer, Subnet, Time};
 use thistle_transport::limits::DATAGRAM_BYTES;
+
+use crate::lane::Lane;
 
 /// The lab's stand-in for a real network. It is asked about each incoming datagram, and returns
 /// how long to delay it, or `None` to drop it.
@@ -52,7 +54,7 @@ pub(crate) struct Intake {
     /// The link delays nothing by less.
     pub least_delay: Duration,
     trusted: VecDeque<Arrival>,
-    lanes: [VecDeque<Arrival>; LANES],
+    lanes: [Lane<Arrival>; LANES],
     /// A bit for each lane that is not empty.
     busy_lanes: u64,
     next_lane: u32,
@@ -72,7 +74,7 @@ impl Intake {
             delays: 0,
             least_delay: Duration::ZERO,
             trusted: VecDeque::new(),
-            lanes: std::array::from_fn(|_| VecDeque::new()),
+            lanes: std::array::from_fn(|_| Lane::new()),
             busy_lanes: 0,
             next_lane: 0,
             rounds: 0,
@@ -136,12 +138,12 @@ impl Intake {
             (self.trusted.len() > TRUSTED_WAITING).then(|| self.trusted.pop_front())
         } else {
             let lane = self.hasher.hash_one(Subnet::of(&arrival.from)) as usize % LANES;
-            self.lanes[lane].push_back(arrival);
+            self.lanes[lane].push(self.hasher.hash_one(arrival.from.address.port()), arrival);
             self.busy_lanes |= 1 << lane;
             self.strangers += 1;
             (self.strangers > STRANGERS_WAITING).then(|| {
                 let longest = (0..LANES).max_by_key(|&lane| self.lanes[lane].len())?;
-                self.pop_lane(longest)
+                self.pop_lane(longest, Lane::pop_excess)
             })
         };
         if let Some(oldest) = excess.flatten() {
@@ -157,7 +159,7 @@ impl Intake {
         while self.busy_lanes != 0 && self.rounds < LANE_PER_TURN {
             let skipped = self.busy_lanes.rotate_right(self.next_lane).trailing_zeros();
             let lane = (self.next_lane + skipped) % u64::BITS;
-            let arrival = self.pop_lane(lane as usize)?;
+            let arrival = self.pop_lane(lane as usize, Lane::pop_in_turn)?;
             if self.lanes[lane as usize].len() < LANE_PER_TURN || now - arrival.time <= STALE {
                 self.rounds += usize::from(self.busy_lanes >> lane <= 1);
                 self.next_lane = (lane + 1) % u64::BITS;
@@ -168,10 +170,14 @@ impl Intake {
         None
     }
 
-    fn pop_lane(&mut self, lane: usize) -> Option<Arrival> {
-        let arrival = self.lanes[lane].pop_front()?;
+    fn pop_lane(
+        &mut self,
+        lane: usize,
+        pop: fn(&mut Lane<Arrival>) -> Option<Arrival>,
+    ) -> Option<Arrival> {
+        let arrival = pop(&mut self.lanes[lane])?;
         self.strangers -= 1;
-        if self.lanes[lane].is_empty() {
+        if self.lanes[lane].len() == 0 {
             self.busy_lanes &= !(1 << lane);
         }
         Some(arrival)
@@ -240,6 +246,20 @@ mod tests {
         );
         assert!(served[..2].iter().any(|arrival| arrival.from == bystander));
         assert_eq!(served.last().unwrap().time, Time(9_999));
+    }
+
+    #[test]
+    fn a_flood_from_one_port_neither_delays_nor_displaces_another_port_of_its_address() {
+        let mut intake = Intake::new();
+        let at = |port: u16| Peer { address: ([127, 0, 0, 1], port).into(), ..peer(1) };
+        let queue = |port: u16| intake.hasher.hash_one(port) % 64;
+        let bystander = at((2..u16::MAX).find(|&port| queue(port) != queue(1)).unwrap());
+        for _ in 0..2 {
+            (0..10_000).for_each(|_| intake.push(at(1), false, None, Time(0), b"flood"));
+            intake.push(bystander, false, None, Time(0), b"wallet");
+        }
+        let served = strangers(&mut intake, Time(0));
+        assert_eq!(served[..4].iter().filter(|arrival| arrival.from == bystander).count(), 2);
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod driver;
 mod error;
 mod host;
 mod intake;
+mod lane;
 pub mod names;
 mod pacing;
 mod singles;

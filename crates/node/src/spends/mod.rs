@@ -18,7 +18,7 @@ use thistle_money::{Address, BurnProof, Checked, Spend, TxId};
 use thistle_overlay::{GroupId, Peer};
 use thistle_protocol::replication::SpendVersion;
 use thistle_protocol::{
-    Held, Mark, Recent, Record, Refusal, Reply, ShortId, SpendState, Subnet, Time, position_of,
+    Held, Mark, Recent, Record, Refusal, Reply, Sender, ShortId, SpendState, Time, position_of,
 };
 use thistle_rules::Grant;
 use thistle_store::StoreError;
@@ -50,8 +50,8 @@ pub(crate) struct Spends {
     saved_tickets: Recent<Address, TxId>,
     held_checks: HeldChecks,
     /// Who last sent each write, with how many parents, and the same for those that have just failed.
-    senders: Recent<Address, (Subnet, u32)>,
-    junk_senders: Vec<(Subnet, u32)>,
+    senders: Recent<Address, (Sender, u32)>,
+    junk_senders: Vec<(Sender, u32)>,
     herald: Herald,
     pub parents: ParentChecks,
 }
@@ -96,7 +96,7 @@ impl Spends {
 
     /// The sender of each write that its parents have failed since this was last asked, and
     /// how many they were.
-    pub fn take_junk_senders(&mut self) -> Vec<(Subnet, u32)> {
+    pub fn take_junk_senders(&mut self) -> Vec<(Sender, u32)> {
         std::mem::take(&mut self.junk_senders)
     }
 
@@ -119,7 +119,7 @@ impl Spends {
             shared.refuse(&asker, GroupId::NONE, Refusal::Busy);
             return Ok(());
         }
-        self.senders.insert(address, (Subnet::of(&asker.peer), parent_count(&spend)));
+        self.senders.insert(address, (Sender::of(&asker.peer), parent_count(&spend)));
         let mut flight = self.take_flight(&address);
         flight.join(shared, Some(asker), spend, checked, wait);
         self.fly(shared, address, flight)
