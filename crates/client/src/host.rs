@@ -13,6 +13,7 @@ use crate::bulk::Bulk;
 use crate::executor::Executor;
 use crate::links::Links;
 use crate::mailbox::Delivery;
+use crate::path::Path;
 use crate::queues::Queues;
 use crate::signatures::Signatures;
 use crate::toll::Prices;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub prices: RefCell<Prices>,
     pub queues: RefCell<Queues>,
     pub bulk: Bulk,
+    pub path: RefCell<Path>,
     pub watches: Cell<u32>,
     pub outdated: Cell<Option<Level>>,
     pub observers: RefCell<Vec<Observer>>,
@@ -72,6 +74,7 @@ impl Host {
             prices: RefCell::default(),
             queues: RefCell::default(),
             bulk: Bulk::default(),
+            path: RefCell::default(),
             watches: Cell::new(0),
             outdated: Cell::new(None),
             observers: RefCell::default(),

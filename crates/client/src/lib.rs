@@ -25,6 +25,7 @@ mod links;
 mod listing;
 mod lookup;
 mod mailbox;
+mod path;
 mod queues;
 mod read;
 mod register;

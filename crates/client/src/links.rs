@@ -40,6 +40,8 @@ struct Call {
     sends: u32,
     /// When the first send left that has had no reply.
     first_sent_at: Time,
+    /// When the first send left that has had no reply, or only `Busy`.
+    unserved_since: Option<Time>,
     is_answered: bool,
     wanted_since: Time,
 }
@@ -95,6 +97,7 @@ impl Links {
             due: None,
             sends: 0,
             first_sent_at: now,
+            unserved_since: None,
             is_answered: false,
             wanted_since: wanted_since.unwrap_or(now),
         };
@@ -154,6 +157,30 @@ impl Links {
         }
     }
 
+    /// Sends every open call again, with its back-off forgotten. Answered ones go too, so that pushes
+    /// follow this host to its new address.
+    pub fn send_all_again(&mut self, now: Time) {
+        self.by_node.clear();
+        let open = self.calls.iter().filter(|(_, call)| call.mailbox.is_some());
+        for id in BTreeSet::from_iter(open.map(|(id, _)| *id)) {
+            self.call(id).sends = 0;
+            self.send(now, id);
+        }
+    }
+
+    /// The earliest time since which `count` members of one group have each left an open call unserved.
+    pub fn unserved_since(&self, count: usize) -> Option<Time> {
+        let open = self.calls.values().filter(|call| call.mailbox.is_some());
+        let mut waits = Vec::from_iter(open.filter_map(|call| Some((call.unserved_since?, call))));
+        waits.sort_unstable_by_key(|(since, _)| *since);
+        let mut groups = HashMap::<GroupId, BTreeSet<PublicKey>>::new();
+        waits.into_iter().find_map(|(since, call)| {
+            let members = groups.entry(call.group).or_default();
+            members.insert(call.peer.key);
+            (members.len() >= count).then_some(since)
+        })
+    }
+
     pub fn receive(&mut self, now: Time, from: &PublicKey, delivery: Delivery) {
         let id = delivery.call;
         // A second answer shows that the first send was not lost, but slow.
@@ -175,6 +202,9 @@ impl Links {
         let took = sent_at.filter(|_| call.sends == 1 || is_guess).map(|sent_at| now - sent_at);
         let waited = now - call.first_sent_at;
         let is_first = !std::mem::replace(&mut call.is_answered, true);
+        if lane == Lane::Rationed || delivery.reply != Reply::Refused(Refusal::Busy) {
+            call.unserved_since = None;
+        }
         let mailbox = call.mailbox.clone();
         self.strain.earn_resend();
         match (&delivery.reply, sent_at) {
@@ -270,6 +300,7 @@ impl Links {
         if call.flight.is_none() {
             call.first_sent_at = now;
         }
+        call.unserved_since.get_or_insert(now);
         (call.flight, call.sends) = (Some((now, waited_ms)), call.sends.saturating_add(1));
         self.transmit(id, waited_ms, is_repeat);
         self.wait(now, id);

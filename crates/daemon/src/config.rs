@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use thistle_money::{NetworkId, WalletAddress};
 use thistle_protocol::Family;
 
-use crate::DaemonError;
 use crate::files::Version;
+use crate::{DaemonError, GatewaySettings};
 
 /// A node's settings. They are read at start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,12 +23,21 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     /// Where the operator wants to be paid. The node tells anyone who asks.
     pub payout_address: Option<WalletAddress>,
+    /// A gateway for wallets without UDP. There is none by default.
+    pub gateway: Option<GatewaySettings>,
 }
 
 impl Config {
     /// The defaults, for a node that is reached at `listen`.
     pub fn new(listen: SocketAddr) -> Self {
-        Self { version: Version, listen, advertise: None, metrics: None, payout_address: None }
+        Self {
+            version: Version,
+            listen,
+            advertise: None,
+            metrics: None,
+            payout_address: None,
+            gateway: None,
+        }
     }
 
     /// Where others reach the node.

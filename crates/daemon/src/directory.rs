@@ -166,6 +166,12 @@ impl NodeDirectory {
         &self.config
     }
 
+    /// Has the node offer this gateway from its next start.
+    pub fn set_gateway(&mut self, settings: crate::GatewaySettings) -> Result<(), DaemonError> {
+        self.config.gateway = Some(settings);
+        files::write_toml(&self.path.join(CONFIG_FILE), &self.config, Readers::Anyone)
+    }
+
     /// The node as others know it.
     pub fn peer(&self) -> Peer {
         Peer { key: self.secret.public(), address: self.config.address() }

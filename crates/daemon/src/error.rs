@@ -129,6 +129,16 @@ pub enum DaemonError {
         /// The operating system's reason.
         cause: io::Error,
     },
+    /// The gateway cannot start.
+    #[error(
+        "cannot serve a gateway on {address}: {cause}; see to that, or change [gateway] in node.toml"
+    )]
+    Gateway {
+        /// The socket's address.
+        address: SocketAddr,
+        /// The operating system's reason.
+        cause: io::Error,
+    },
     /// Stores keep turning out damaged.
     #[error(
         "the store is damaged again; check the disk, then delete the store.damaged-* folders under {0} and start the node"

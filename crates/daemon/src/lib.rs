@@ -12,6 +12,7 @@ mod error;
 mod files;
 mod flag_day;
 mod founding;
+mod gateway;
 mod keyring;
 mod listener;
 mod metrics;
@@ -31,6 +32,7 @@ pub use founding::{FOUNDERS_FILE, Founders, Founding};
 pub use keyring::{KeptSeat, Keyring, Lease};
 pub use run::{Exit, Hooks, run, stop_signal};
 pub use status::{OtherVersion, Status, Traffic};
+pub use thistle_gateway::{Settings as GatewaySettings, Status as GatewayStatus};
 pub use thistle_store::origin::Origin;
 
 /// Ends this process when its standard input closes.

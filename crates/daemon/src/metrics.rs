@@ -118,7 +118,8 @@ fn render(status: &Status) -> String {
         ("sent_bytes_total", "Bytes of datagrams sent.", status.traffic.sent_bytes),
     ];
     let upgrades = upgrades(node);
-    let lines = metrics.iter().chain(&upgrades).map(|(name, help, value)| {
+    let gateway = status.gateway.iter().flat_map(thistle_gateway::Status::metrics);
+    let lines = metrics.iter().copied().chain(upgrades).chain(gateway).map(|(name, help, value)| {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         format!(
             "# HELP thistle_{name} {help}\n# TYPE thistle_{name} {kind}\nthistle_{name} {value}\n"

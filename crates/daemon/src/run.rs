@@ -14,6 +14,7 @@ use thistle_store::origin::Origin;
 use thistle_store::{DiskStore, Store, StoreError};
 
 use crate::agreement::Agreement;
+use crate::gateway::NodeGateway;
 use crate::listener::Remote;
 use crate::named_seed::Introducer;
 use crate::seeds::Seeds;
@@ -161,9 +162,11 @@ fn serve<H: Hooks>(
     }
     let mut machine = hooks.wrap(node, &mut driver);
 
+    let mut gateway = NodeGateway::start(config, network)?;
+    let gauge = gateway.as_ref().map(NodeGateway::gauge);
     let (remote, jobs) = Remote::new(driver.waker());
     let reporter =
-        Reporter { remote, directory: directory.clone(), network: network.id(), started };
+        Reporter { remote, directory: directory.clone(), network: network.id(), started, gauge };
     let _control = control::listen(directory.path(), reporter.clone())?;
     let _metrics = config.metrics.map(|address| metrics::listen(address, reporter)).transpose()?;
     // Moved, to be dropped before the listeners: none then waits for a job that will never run.
@@ -197,6 +200,7 @@ fn serve<H: Hooks>(
         })?;
         let node = H::node(&mut machine);
         meter.follow(&driver);
+        gateway.iter_mut().for_each(|it| it.follow(whereabouts.address.ip(), node.roster()));
         if let Ok(job) = pending_jobs.try_recv() {
             job(node, meter.read(&driver));
             // One job a turn, so that each sees only what is durable. More may be waiting.

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use thistle_crypto::PublicKey;
+use thistle_gateway::Gauge;
 use thistle_money::NetworkId;
 use thistle_protocol::Time;
 use thistle_runtime::Driver;
@@ -34,6 +35,8 @@ pub struct Status {
     pub node: thistle_node::Status,
     /// Its socket's counters.
     pub traffic: Traffic,
+    /// Its gateway, if it offers one.
+    pub gateway: Option<thistle_gateway::Status>,
     /// The space that its store takes.
     pub store_bytes: u64,
     /// The space left on that disk.
@@ -111,6 +114,7 @@ pub struct Reporter {
     pub directory: NodeDirectory,
     pub network: NetworkId,
     pub started: Instant,
+    pub gauge: Option<Gauge>,
 }
 
 impl Reporter {
@@ -127,6 +131,7 @@ impl Reporter {
             uptime_s: self.started.elapsed().as_secs(),
             node,
             traffic,
+            gateway: self.gauge.as_ref().map(Gauge::read),
             store_bytes: files::size_bytes(&store),
             free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
             damaged_stores: self.directory.damaged_stores(),

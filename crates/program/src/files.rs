@@ -164,9 +164,10 @@ pub fn read_network(path: &Path) -> Result<Network, FileError> {
 /// What to tell someone whose network file, at `path`, leads to nobody.
 pub fn nobody_answers(path: &Path) -> String {
     format!(
-        "Too few of the seeds in {0} answer. Check your connection, and that UDP gets out. If it does, \
-         they may all have left the network: get a current {NETWORK_FILE} from someone you trust, who \
-         can write one with `thistle network`, and put it at {0}. Nothing is lost meanwhile.",
+        "Too few of the seeds in {0} answer. Check your connection, and that UDP gets out or a \
+         gateway in that file works. If so, they may all have left the network: get a current \
+         {NETWORK_FILE} from someone you trust, who can write one with `thistle network`, and put \
+         it at {0}. Nothing is lost meanwhile.",
         path.display()
     )
 }

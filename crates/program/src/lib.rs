@@ -2,4 +2,5 @@
 
 pub mod files;
 pub mod home;
+pub mod open_files;
 pub mod output;

@@ -12,6 +12,7 @@ use thistle_transport::{
     Delivery, Endpoint, Origin, ReceiveError, Remote, Role, SendError, VERSION, claimed_sender,
     limits::MESSAGE_BYTES,
 };
+use thistle_tunnel::Pilot;
 
 use crate::{
     Link, RuntimeError, Statistics, Waker,
@@ -22,6 +23,7 @@ use crate::{
     random_seed,
     socket::Socket,
     versions::Versions,
+    wire::Wire,
 };
 
 const _: () = assert!(MAX_MESSAGE_BYTES <= MESSAGE_BYTES);
@@ -37,7 +39,9 @@ pub type Tap = Box<dyn FnMut(&Message, Option<&Peer>) + Send>;
 
 /// A socket, and the transport of one identity.
 pub struct Driver {
-    socket: Socket,
+    pub(crate) socket: Wire,
+    /// Only a client that may use gateways has one.
+    pub(crate) pilot: Option<Box<Pilot>>,
     endpoint: Endpoint,
     intake: Intake,
     pacing: Pacing,
@@ -76,8 +80,19 @@ impl Driver {
         network: NetworkId,
         role: Role,
     ) -> Result<Self, RuntimeError> {
+        let socket = Wire::bind(address).map_err(|cause| RuntimeError::Bind { address, cause })?;
+        Self::on(socket, secret, network, role)
+    }
+
+    pub(crate) fn on(
+        socket: Wire,
+        secret: SecretKey,
+        network: NetworkId,
+        role: Role,
+    ) -> Result<Self, RuntimeError> {
         Ok(Self {
-            socket: Socket::bind(address).map_err(|cause| RuntimeError::Bind { address, cause })?,
+            socket,
+            pilot: None,
             endpoint: Endpoint::new(secret, network.0, role, random_seed()?),
             intake: Intake::new(),
             pacing: Pacing::new(role),
@@ -292,7 +307,7 @@ impl Driver {
             reach::Message::Ask { .. } => Socket::send_unbound,
             _ => Socket::send,
         };
-        send(&mut self.socket, &transmit, &mut self.statistics);
+        self.socket.udp.iter_mut().for_each(|udp| send(udp, &transmit, &mut self.statistics));
         Ok(())
     }
 

@@ -15,13 +15,16 @@ use std::{
 use thistle_client::Host;
 use thistle_crypto::SecretKey;
 use thistle_protocol::{Family, Machine, Network};
+use thistle_transport::Role;
+use thistle_tunnel::{Pilot, Piloted};
 
-use crate::{Driver, RuntimeError, Waker, names, now, random_seed, versions::Versions};
+use crate::{Driver, RuntimeError, Waker, names, now, random_seed, versions::Versions, wire::Wire};
 
 impl Driver {
     /// A client of `network` with a random identity, on any free port.
     ///
-    /// It speaks the network's address family. If all seeds are on loopback, so is it.
+    /// It speaks the network's address family. If all seeds are on loopback, so is it. In
+    /// [`Self::block_on`] it falls back to the file's gateways when UDP does not get through.
     pub fn host(network: &Network) -> Result<(Self, Host), RuntimeError> {
         let family = network.family();
         let is_local = network.named_seeds().is_empty()
@@ -32,16 +35,34 @@ impl Driver {
             (Family::V6, true) => Ipv6Addr::LOCALHOST.into(),
             (Family::V6, false) => Ipv6Addr::UNSPECIFIED.into(),
         };
-        Self::host_at(SocketAddr::new(ip, 0), network).map_err(|error| match error {
-            RuntimeError::Bind { cause, .. } => RuntimeError::Family { family, cause },
-            other => other,
-        })
+        let wire = match Wire::bind(SocketAddr::new(ip, 0)) {
+            Err(_) if !network.gateways().is_empty() => Wire::without_udp(),
+            wire => wire.map_err(|cause| RuntimeError::Family { family, cause })?,
+        };
+        Self::piloted_host(wire, network)
     }
 
-    /// A client of `network` with a random identity, at `address`.
+    /// A client of `network` with a random identity, at `address`. It uses no gateway.
     pub fn host_at(address: SocketAddr, network: &Network) -> Result<(Self, Host), RuntimeError> {
-        let mut driver =
-            Self::client(address, SecretKey::from_seed(&random_seed()?), network.id())?;
+        let wire = Wire::bind(address).map_err(|cause| RuntimeError::Bind { address, cause })?;
+        Self::host_on(wire, network)
+    }
+
+    /// A client of `network` with a random identity, that uses only the file's gateways.
+    pub fn host_without_udp(network: &Network) -> Result<(Self, Host), RuntimeError> {
+        Self::piloted_host(Wire::without_udp(), network)
+    }
+
+    fn piloted_host(wire: Wire, network: &Network) -> Result<(Self, Host), RuntimeError> {
+        let has_udp = wire.udp.is_some();
+        let (mut driver, host) = Self::host_on(wire, network)?;
+        driver.pilot = Some(Box::new(Pilot::new(network, has_udp, host.client().random_u64())));
+        Ok((driver, host))
+    }
+
+    fn host_on(wire: Wire, network: &Network) -> Result<(Self, Host), RuntimeError> {
+        let secret = SecretKey::from_seed(&random_seed()?);
+        let mut driver = Self::on(wire, secret, network.id(), Role::Client)?;
         driver.versions = Versions::of_client(network);
         let host = Host::new(network, driver.key(), random_seed()?, now());
         let waker = driver.waker();
@@ -66,14 +87,34 @@ impl Driver {
             if signal.is_woken.swap(false, Ordering::AcqRel)
                 && let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker))
             {
-                self.transmit(host);
+                self.with_pilot(host, |driver, machine| driver.transmit(machine));
                 return Ok(output);
             }
             let is_woken = signal.is_woken.load(Ordering::Acquire);
-            self.turn(host, if is_woken { Duration::ZERO } else { Duration::MAX })?;
+            let max_wait = if is_woken { Duration::ZERO } else { Duration::MAX };
+            self.with_pilot(host, |driver, machine| driver.turn(machine, max_wait))?;
             self.versions.check(now(), self.statistics().messages_received > 0)?;
             host.take_outdated().map_or(Ok(()), |lowest| Err(RuntimeError::Outdated { lowest }))?;
         }
+    }
+
+    /// Does `work` on the host as its pilot sees it, and then what the pilot asks.
+    fn with_pilot<T>(
+        &mut self,
+        host: &mut Host,
+        work: impl FnOnce(&mut Self, &mut dyn Machine) -> T,
+    ) -> T {
+        let Some(mut pilot) = self.pilot.take() else { return work(self, host) };
+        // Ahead of the turn's own, so that a refusal is known before the turn waits.
+        self.transmit(&mut Piloted { host, pilot: &mut pilot });
+        if self.statistics().send_failures > 0 && self.statistics().datagrams_sent == 0 {
+            pilot.udp_refused(now());
+        }
+        let outcome = work(self, &mut Piloted { host, pilot: &mut pilot });
+        let waker = self.waker();
+        self.socket.tunnels.follow(&mut pilot, &waker);
+        self.pilot = Some(pilot);
+        outcome
     }
 }
 

@@ -1,18 +1,24 @@
 //! Drives a [`Machine`](thistle_protocol::Machine) on a real socket and clock, on one thread.
 
 mod crowding;
+mod dial;
 mod driver;
 mod error;
 mod host;
 mod intake;
 mod lane;
+pub mod metered;
 pub mod names;
 mod pacing;
 mod singles;
 mod socket;
 mod statistics;
+#[cfg(feature = "wss")]
+mod tls;
+mod tunnels;
 mod versions;
 mod waker;
+mod wire;
 
 use std::{sync::LazyLock, time::Instant};
 

@@ -7,17 +7,22 @@ use std::{
     collections::BTreeMap,
     io,
     net::{SocketAddr, ToSocketAddrs},
+    pin::pin,
     thread,
     time::Duration,
 };
 
 use futures_channel::oneshot;
-use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    Stream, StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
 use thistle_client::Client;
 use thistle_protocol::{Family, HostName, NamedSeed, Network, Peer, Reply, Request};
 
 /// How many addresses of one name are tried.
-const MOST_ADDRESSES: usize = 4;
+pub(crate) const MOST_ADDRESSES: usize = 4;
 /// The least time between two rounds of questions to the resolver. A name's addresses share all of it,
 /// so that a silent seed is being asked whenever it comes back.
 pub const INTERVAL: Duration = Duration::from_secs(5);
@@ -28,6 +33,12 @@ pub type Resolver = fn(&HostName) -> io::Result<Vec<SocketAddr>>;
 /// The operating system's resolver.
 pub fn system(name: &HostName) -> io::Result<Vec<SocketAddr>> {
     Ok((name.host.as_str(), name.port).to_socket_addrs()?.collect())
+}
+
+/// Those of a name's `addresses` that are tried in a network of `family`.
+pub fn usable(addresses: Vec<SocketAddr>, family: Family) -> impl Iterator<Item = SocketAddr> {
+    let usable = addresses.into_iter().filter(move |address| Family::of(*address) == family);
+    usable.take(MOST_ADDRESSES).map(|it| SocketAddr::new(it.ip().to_canonical(), it.port()))
 }
 
 /// Why a named seed introduced no node.
@@ -50,16 +61,20 @@ async fn introduce(
     family: Family,
     resolver: Resolver,
 ) -> Result<Peer, NameError> {
-    let ((sender, resolved), name) = (oneshot::channel(), seed.address.clone());
-    thread::Builder::new().name("resolver".into()).spawn(move || sender.send(resolver(&name)))?;
-    let addresses = resolved.await.map_err(io::Error::other)??;
-    let usable = addresses.into_iter().filter(|address| Family::of(*address) == family);
-    let usable = Vec::from_iter(usable.take(MOST_ADDRESSES));
+    // Where UDP is blocked the resolver may be too, so a gateway says where the names lead.
+    let mut addresses = client.seed_addresses(&seed.key);
+    if addresses.is_empty() {
+        let ((sender, resolved), name) = (oneshot::channel(), seed.address.clone());
+        thread::Builder::new()
+            .name("resolver".into())
+            .spawn(move || sender.send(resolver(&name)))?;
+        addresses = resolved.await.map_err(io::Error::other)??;
+    }
+    let usable = Vec::from_iter(usable(addresses, family));
     let client = client.with_patience(INTERVAL / usable.len().max(1) as u32);
     let mut error = NameError::Family(family);
     // One after the other, since the transport keeps one address for a key.
     for address in usable {
-        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
         let peer = Peer { key: seed.key, address };
         match client.call(peer, Request::Introduce).await {
             Ok(Reply::Introduced { other, .. }) => return Ok(other.unwrap_or(peer)),
@@ -111,7 +126,10 @@ pub async fn follow(client: Client, resolver: Resolver) {
                 client.set_named_group(&group);
             }
         };
-        resolve(&client, &file, resolver, take).await;
-        client.sleep_until(start + INTERVAL).await;
+        let round = || async {
+            resolve(&client, &file, resolver, take).await;
+            client.sleep_until(start + INTERVAL).await;
+        };
+        while let Either::Right(_) = select(pin!(round()), client.path_changed()).await {}
     }
 }

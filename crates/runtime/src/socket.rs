@@ -1,4 +1,4 @@
-//! The UDP socket: batched receives, segmented sends and precise waits.
+//! The UDP socket: batched receives and segmented sends.
 
 use std::{
     io::{self, IoSliceMut},
@@ -8,14 +8,13 @@ use std::{
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    io::Errno,
+    event::{PollFd, PollFlags},
     net::{AddressFamily, SocketType, sockopt},
 };
 use thistle_protocol::Time;
 use thistle_transport::{Transmit, limits::DATAGRAM_BYTES};
 
-use crate::{Statistics, Waker, now, singles::Singles};
+use crate::{Statistics, now, singles::Singles};
 
 /// Asked of the kernel for each direction, which caps it at `net.core.rmem_max` and `wmem_max`.
 /// It holds what arrives during an fsync, and takes no memory while it is empty.
@@ -76,24 +75,9 @@ impl Socket {
         })
     }
 
-    /// Waits for a wake, a signal, the timeout or, if `is_listening`, a datagram. Says whether to
-    /// try receiving.
-    pub fn wait(&self, timeout: Duration, waker: &Waker, is_listening: bool) -> io::Result<bool> {
-        if timeout.is_zero() {
-            return Ok(true);
-        }
-        let mut sources =
-            [PollFd::new(waker.chime(), PollFlags::IN), PollFd::new(&self.udp, PollFlags::IN)];
-        let watched = &mut sources[..1 + usize::from(is_listening)];
-        match poll(watched, Timespec::try_from(timeout).ok().as_ref()) {
-            Ok(_) | Err(Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let [is_woken, is_readable] = sources.map(|source| !source.revents().is_empty());
-        if is_woken {
-            waker.silence();
-        }
-        Ok(is_readable || !is_listening)
+    /// What to wait on for a datagram.
+    pub fn source(&self) -> PollFd<'_> {
+        PollFd::new(&self.udp, PollFlags::IN)
     }
 
     /// Passes each waiting datagram to `take`, with its source, the address that it was sent to if

@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use thistle_program::open_files::raise_limit;
 use thistle_program::output::notice;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -33,12 +33,8 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 /// How many connections the process has files for, once it has raised its limit as far as it needs and may.
 pub(crate) fn make_room() -> Result<usize> {
-    let (limit, wanted) = (getrlimit(Resource::Nofile), OTHER_FILES + MAX_CONNECTIONS);
-    let files = limit.maximum.map_or(wanted, |maximum| maximum.min(wanted));
-    if limit.current.is_some_and(|current| current < files) {
-        setrlimit(Resource::Nofile, Rlimit { current: Some(files), ..limit })
-            .context("cannot raise the limit on open files")?;
-    }
+    let wanted = OTHER_FILES + MAX_CONNECTIONS;
+    let files = raise_limit(wanted).context("cannot raise the limit on open files")?;
     let (places, advice) = (files.saturating_sub(OTHER_FILES), format!("`ulimit -n {wanted}`"));
     ensure!(places >= MIN_CONNECTIONS, "a server needs more than {files} open files; set {advice}");
     if places < MAX_CONNECTIONS {

@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use thistle_daemon::{Config, NodeDirectory, Origin, control};
-use thistle_overlay::Peer;
+use thistle_daemon::{Config, GatewaySettings, NodeDirectory, Origin, control};
+use thistle_overlay::{Peer, Quorum};
+use thistle_protocol::GatewayUrl;
 
 use crate::genesis::{self, Terms};
 use crate::ports::{self, Claim};
@@ -73,6 +74,19 @@ impl Cluster {
     fn of(folder: &Path, count: usize, claim: Claim) -> Self {
         let nodes = (0..count).map(|index| node_path(folder, index)).collect();
         Self { nodes, children: (0..count).map(|_| None).collect(), _ports: claim }
+    }
+
+    /// Has one more node offer a gateway than may fail, and returns where all gateways are.
+    pub fn offer_gateways(&self, quorum: Quorum) -> Result<Vec<GatewayUrl>> {
+        let mut nodes = Vec::from_iter(self.nodes.iter().flat_map(NodeDirectory::open));
+        let place = |node: &NodeDirectory| ports::for_gateway(node.config().listen);
+        for node in nodes.iter_mut().filter(|it| place(it).is_some()).take(quorum.witnesses()) {
+            if let Some(address) = place(node).filter(|_| node.config().gateway.is_none()) {
+                node.set_gateway(GatewaySettings::new(address))?;
+            }
+        }
+        let gateways = nodes.iter().filter_map(|node| node.config().gateway);
+        Ok(gateways.map(|gateway| GatewayUrl::plain(gateway.listen)).collect())
     }
 
     pub fn node_count(&self) -> usize {

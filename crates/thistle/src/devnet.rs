@@ -1,12 +1,13 @@
 //! `thistle devnet`: a network on this machine that runs until it is interrupted.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use thistle_program::files::NETWORK_FILE;
+use thistle_program::files::{NETWORK_FILE, Readers};
+use thistle_program::home;
 use thistle_program::output::{Format, notice};
 
 use crate::cluster::Cluster;
@@ -34,6 +35,9 @@ pub struct Args {
     /// How many nodes to start [default: 12]
     #[arg(long, value_parser = clap::value_parser!(u16).range(..=MOST_NODES))]
     nodes: Option<u16>,
+    /// Also serve wallets without UDP, through gateways that the network file lists from now on
+    #[arg(long)]
+    gateway: bool,
     #[command(flatten)]
     terms: Terms,
     #[command(flatten)]
@@ -55,6 +59,9 @@ pub fn run(args: &Args) -> Result<()> {
     );
     let _lock = lock(args)?;
     cluster.follow_move()?;
+    if args.gateway {
+        add_gateways(&cluster, &args.dir)?;
+    }
     cluster.start(&stop)?;
     if !stop.load(Ordering::Relaxed) {
         let process_ids = cluster.process_ids();
@@ -74,6 +81,21 @@ pub fn run(args: &Args) -> Result<()> {
             }
         }
         std::thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+/// Gateways that a user has listed stay listed.
+fn add_gateways(cluster: &Cluster, folder: &Path) -> Result<()> {
+    let offered = cluster.offer_gateways(home::network(folder)?.quorum())?;
+    let treasury = folder.join(TREASURY_FOLDER);
+    for (folder, readers) in [(folder, Readers::Anyone), (&treasury, Readers::Owner)] {
+        // The treasury may have been moved away.
+        if folder.join(NETWORK_FILE).try_exists()? {
+            let known = home::network(folder)?;
+            let listed = [known.gateways(), &offered].concat();
+            home::save_network(folder, &known.with_gateways(&listed)?, readers)?;
+        }
     }
     Ok(())
 }

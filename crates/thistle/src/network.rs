@@ -12,7 +12,7 @@ use thistle_embed::local::Directory;
 use thistle_program::files::{NETWORK_FILE, Readers, nobody_answers, read_network, replace};
 use thistle_program::home;
 use thistle_program::output::{Format, notice};
-use thistle_protocol::{NamedSeed, Network};
+use thistle_protocol::{GatewayUrl, NamedSeed, Network};
 use thistle_runtime::{Driver, names};
 
 #[derive(clap::Args)]
@@ -21,6 +21,7 @@ Examples:
   thistle network --from node --out network.toml
   thistle network --from alice --out for-bob.toml
   thistle network --from network.toml --names names.toml --out network.toml
+  thistle network --from node --gateway wss://gateway.example.org --out network.toml
 
 It asks the network, and needs no passphrase. Whoever uses the file trusts its seeds, so hand it
 over in a way that nobody can alter.")]
@@ -31,6 +32,9 @@ pub struct Args {
     /// What `thistle node seed` printed for each named seed, in one file [default: keep the names]
     #[arg(long, value_name = "FILE")]
     names: Option<PathBuf>,
+    /// A gateway to list, for wallets without UDP; repeat it for each [default: keep the gateways]
+    #[arg(long = "gateway", value_name = "URL")]
+    gateways: Vec<GatewayUrl>,
     /// Where to write it. Only a file of the same network is replaced
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -55,8 +59,13 @@ pub fn run(args: &Args) -> Result<()> {
         Some(names) => {
             read_names(names, &known).with_context(|| format!("cannot use {}", names.display()))?
         }
-        None => kept_names(&known, folder.is_some(), &args.out),
+        None => kept(Network::named_seeds, &known, folder.is_some(), &args.out),
     };
+    let gateways = match &args.gateways[..] {
+        [] => kept(Network::gateways, &known, folder.is_some(), &args.out),
+        given => given.to_vec(),
+    };
+    let known = known.with_gateways(&gateways)?;
 
     let (mut driver, mut host) = Driver::host(&known)?;
     let client = host.client();
@@ -70,13 +79,15 @@ pub fn run(args: &Args) -> Result<()> {
                 None => anyhow!("no whole group answered, so nothing was written; try again later"),
             }
         })?;
-    let fresh = Network::with_names(*known.genesis(), *known.rules(), fresh.seeds, named)?;
+    let fresh = Network::with_names(*known.genesis(), *known.rules(), fresh.seeds, named)?
+        .with_gateways(&gateways)?;
     let silent = driver.block_on(&mut host, silent_names(&client, &fresh))?;
     check_destination(&args.out, &known)?;
     replace(&args.out, fresh.to_toml().as_bytes(), Readers::Anyone)?;
     args.format.print(
         &json!({"network_id": fresh.id(), "network": args.out, "seeds": fresh.seeds,
-            "named_seeds": fresh.named_seeds(), "silent_named_seeds": silent}),
+            "named_seeds": fresh.named_seeds(), "silent_named_seeds": silent,
+            "gateways": fresh.gateways()}),
         format_args!(
             "Wrote {} for network {}, with {} members and {} named seeds.",
             args.out.display(),
@@ -87,14 +98,18 @@ pub fn run(args: &Args) -> Result<()> {
     )
 }
 
-/// A published file's names outrank those of a node's or wallet's folder, which nobody keeps up.
-fn kept_names(source: &Network, is_from_folder: bool, out: &Path) -> Vec<NamedSeed> {
+/// A published file's lists outrank those of a node's or wallet's folder, which nobody keeps up.
+fn kept<T: Clone>(
+    list: fn(&Network) -> &[T],
+    source: &Network,
+    is_from_folder: bool,
+    out: &Path,
+) -> Vec<T> {
     // A folder of this network may be given a new file because its own is unreadable.
     let replaced = read_network(out).ok().filter(|replaced| replaced.id() == source.id());
-    let replaced = replaced.as_ref().map_or(&[][..], Network::named_seeds);
-    let takes_replaced =
-        !replaced.is_empty() && (is_from_folder || source.named_seeds().is_empty());
-    if takes_replaced { replaced } else { source.named_seeds() }.to_vec()
+    let replaced = replaced.as_ref().map_or(&[][..], list);
+    let takes_replaced = !replaced.is_empty() && (is_from_folder || list(source).is_empty());
+    if takes_replaced { replaced } else { list(source) }.to_vec()
 }
 
 fn read_names(path: &Path, network: &Network) -> Result<Vec<NamedSeed>> {

@@ -50,6 +50,11 @@ fn claim_from(block: u16, count: usize) -> Result<(Vec<SocketAddr>, Claim)> {
     Ok((free, Claim { _blocks: blocks }))
 }
 
+/// Where the node at `address` may listen for WebSockets: its TCP twin, unless claims use that.
+pub fn for_gateway(address: SocketAddr) -> Option<SocketAddr> {
+    (address.port() % BLOCK_PORTS >= 2).then_some(address)
+}
+
 /// Claims what it can of a stopped network's ports. A node whose own is taken says so when it starts.
 pub fn claim_again(ports: impl Iterator<Item = u16>) -> Claim {
     let firsts = BTreeSet::from_iter(ports.map(|port| port - port % BLOCK_PORTS));

@@ -3,6 +3,7 @@
 
 mod backfill;
 mod coin;
+pub mod gateway;
 mod generator;
 pub mod real;
 pub mod repair;

@@ -38,6 +38,8 @@ enum Command {
     Repair(thistle_bench::repair::Args),
     /// Pay one shop's invoices at a fixed rate, with every step through the wallet's HTTP API.
     Shop(thistle_bench::shop::Args),
+    /// Time payments through a gateway and by UDP, and hold thousands of wallets on that gateway.
+    Gateway(thistle_bench::gateway::Args),
     /// Pass many seats through a small fleet, and compare the last with the first.
     Turnover(thistle_bench::turnover::Args),
     /// Check a recorded history against the promises.
@@ -99,6 +101,7 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Saturate(args) => print(thistle_bench::saturate::run(&args)?),
         Command::Repair(args) => print(thistle_bench::repair::run(&args)?),
         Command::Shop(args) => print(thistle_bench::shop::run(&args)?),
+        Command::Gateway(args) => print(thistle_bench::gateway::run(&args)?),
         Command::Turnover(args) => print(thistle_bench::turnover::run(&args)?),
         Command::Check { history } => print(
             thistle_history::check_lines(open(&history)?)

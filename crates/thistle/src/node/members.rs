@@ -64,7 +64,8 @@ pub fn run(directory: &Path, args: &Args, format: Format) -> Result<()> {
     let known = listing.live.iter().chain(listing.away.iter().filter(would_crowd));
     let mut seats = BTreeMap::from_iter(known.map(|seat| (seat.key, *seat)));
     let roster = Roster::new(quorum, listing.live.iter().copied());
-    let (mut driver, mut host) = Driver::host(&network)?;
+    // No gateway forwards to a node that stands aside, which would then go unpaid.
+    let (mut driver, mut host) = Driver::host(&network.with_gateways(&[])?)?;
     let client = host.client().with_patience(PATIENCE);
     let (mut members, silent_zones) = driver.block_on(&mut host, async move {
         let (aside, silent_zones) = client.seats_aside(&roster).await;

@@ -2,6 +2,7 @@
 
 mod crowding;
 mod depart;
+mod gateway;
 mod give_up;
 mod join;
 mod levels;

@@ -1,11 +1,11 @@
 //! The commands that give a node its key and its seat.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use thistle_daemon::{Config, FOUNDERS_FILE, Founders, NodeDirectory};
+use thistle_daemon::{Config, FOUNDERS_FILE, Founders, GatewaySettings, NodeDirectory};
 use thistle_money::WalletAddress;
 use thistle_program::files::read_network;
 use thistle_program::output::Format;
@@ -25,6 +25,12 @@ pub struct Settings {
     /// The wallet address at which you want to be paid; anyone can ask the node for it
     #[arg(long, value_name = "ADDRESS")]
     payout_address: Option<WalletAddress>,
+    /// Offer wallets without UDP a gateway: plain WebSockets at this TCP address, such as 127.0.0.1:7480
+    #[arg(long, value_name = "IP:PORT")]
+    gateway: Option<SocketAddr>,
+    /// The TLS proxy in front of the gateway, whose X-Forwarded-For is believed
+    #[arg(long, value_name = "IP", requires = "gateway")]
+    gateway_proxy: Option<IpAddr>,
 }
 
 impl Settings {
@@ -33,6 +39,9 @@ impl Settings {
         config.advertise = self.advertise;
         config.metrics = self.metrics;
         config.payout_address = self.payout_address;
+        let gateway =
+            |at| GatewaySettings { proxy: self.gateway_proxy, ..GatewaySettings::new(at) };
+        config.gateway = self.gateway.map(gateway);
         config
     }
 }

@@ -121,6 +121,7 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             Vec::from_iter(silent).join(", ")
         ));
     }
+    advice.extend(status.gateway.as_ref().and_then(super::gateway::advice));
     if status.free_bytes < LOW_DISK_BYTES {
         advice.push("Free some disk space: the node stops when it cannot write.".into());
     }
@@ -178,6 +179,9 @@ disk     {} MiB used, {} MiB free",
         status.store_bytes.div_ceil(MIB),
         status.free_bytes / MIB,
     );
+    if let Some(gateway) = &status.gateway {
+        write!(text, "\ngateway  {}", super::gateway::summary(gateway))?;
+    }
     let nothing = ["Nothing to do.".to_owned()];
     for line in if advice.is_empty() { &nothing[..] } else { advice } {
         write!(text, "\nnext     {line}")?;

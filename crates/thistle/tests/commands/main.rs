@@ -16,6 +16,7 @@ mod foreign_stores;
 #[path = "../../../runtime/tests/foreigner/mod.rs"]
 mod foreigner;
 #[cfg(target_os = "linux")]
+mod gateways;
 mod hardships;
 mod holder;
 #[cfg(target_os = "linux")]

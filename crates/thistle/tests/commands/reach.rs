@@ -11,7 +11,7 @@ use crate::operator::{NETWORK, configure, found, http, start, start_all};
 use crate::support::{Folder, Process, TOKEN, free_address, wait_until};
 
 /// Runs the calling test again in a network namespace of its own, and says whether this is that run.
-fn is_in_own_network() -> bool {
+pub fn is_in_own_network() -> bool {
     const INSIDE: &str = "THISTLE_TEST_IN_NAMESPACE";
     if std::env::var_os(INSIDE).is_some() {
         // Trains are split before a rule sees them, as they are on a wire.
@@ -26,7 +26,7 @@ fn is_in_own_network() -> bool {
     false
 }
 
-fn shell(line: &str) {
+pub fn shell(line: &str) {
     assert!(Command::new("sh").args(["-ec", line]).status().unwrap().success(), "{line}");
 }
 
@@ -39,7 +39,7 @@ fn firewall(open: &str) {
     ));
 }
 
-fn found_at(folder: &Folder, settings: impl Iterator<Item = String>) {
+pub fn found_at(folder: &Folder, settings: impl Iterator<Item = String>) {
     let init = |(index, settings)| folder.run(&format!("node init --dir n{index} {settings}"));
     let founders: Vec<_> = settings.enumerate().map(init).collect();
     folder.write("all.toml", &founders.concat());
@@ -50,7 +50,7 @@ fn found_at(folder: &Folder, settings: impl Iterator<Item = String>) {
 }
 
 /// A payout to many, whose spends, intents and listings all take several datagrams.
-fn pay_many(folder: &Folder, name: &str) {
+pub fn pay_many(folder: &Folder, name: &str) {
     let address = folder.create_wallet(name, NETWORK);
     let rows: String = (1..=40).map(|amount| format!("{address},{amount}\n")).collect();
     folder.write("many.csv", &format!("address,amount\n{rows}"));
@@ -58,7 +58,7 @@ fn pay_many(folder: &Folder, name: &str) {
     assert_eq!(folder.synced_balance(name), 820 * TOKEN);
 }
 
-fn metrics(node: &Process) -> String {
+pub fn metrics(node: &Process) -> String {
     let mut events = node.log().lines().map(|line| line.parse().unwrap()).collect::<Vec<Value>>();
     events.retain(|event| event["message"] == "serving metrics");
     http(events[0]["address"].as_str().unwrap(), b"GET /metrics HTTP/1.1\r\n\r\n")

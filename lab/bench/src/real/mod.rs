@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use thistle_fleet::{Fleet, Kinds, Percentiles};
 use thistle_money::Amount;
 
-use self::bank::Bank;
+pub(crate) use self::bank::Bank;
 pub use self::bank::genesis_output;
 use self::programs::Folder;
 use self::till::{Bill, Till};

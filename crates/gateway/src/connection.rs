@@ -1,0 +1,230 @@
+//! One wallet: its WebSocket, and the UDP port that stands for it.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
+
+use mio::net::{TcpStream, UdpSocket};
+use mio::{Interest, Registry, Token};
+use socket2::SockRef;
+use thistle_protocol::Subnet;
+use thistle_runtime::metered::{Metered, would_block};
+use thistle_tunnel::{DATAGRAM_BYTES, Frame, FrameError, MAX_DATAGRAM_FRAME_BYTES, Welcome};
+use tungstenite::protocol::frame::coding::CloseCode;
+use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
+use tungstenite::{Message, WebSocket};
+
+use crate::Status;
+use crate::bucket::Bucket;
+use crate::destinations::Destinations;
+use crate::door::Visitor;
+use crate::limits::{
+    CONNECTION_QUEUE_BYTES, LONGEST_SILENCE, LONGEST_WAIT, MESSAGE_COST_BYTES, TURN_BYTES,
+};
+
+/// Asked of the kernel for what a wallet has sent and the gateway has not read. A flood waits at its sender.
+const UNREAD_BYTES: usize = 64 * 1024;
+/// Replies are taken from the kernel faster than they are passed on, so that each is counted.
+const REPLIES_PER_TURN: usize = 64;
+
+/// Names a connection. No name is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Id(pub usize);
+
+impl Id {
+    /// Stands for the gateway itself.
+    pub const OWN: Self = Self(0);
+
+    pub fn of(token: Token) -> Self {
+        Self(token.0 / 2)
+    }
+
+    pub const fn tcp(self) -> Token {
+        Token(2 * self.0)
+    }
+
+    pub const fn udp(self) -> Token {
+        Token(2 * self.0 + 1)
+    }
+}
+
+/// What is left after a turn.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rest {
+    Nothing,
+    More,
+    Closed,
+}
+
+pub(crate) struct Connection {
+    pub subnet: Subnet,
+    pub bytes: Bucket,
+    /// When it last had something for a member.
+    used_at: Instant,
+    /// What the waiting replies count for.
+    pub queued_bytes: usize,
+    replies: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
+    socket: WebSocket<Metered<TcpStream>>,
+    udp: UdpSocket,
+}
+
+/// A port for one wallet. Replies name no recipient, and members trust the node's own port.
+pub(crate) fn open_port(ip: IpAddr, id: Id, registry: &Registry) -> io::Result<UdpSocket> {
+    let mut udp = UdpSocket::bind(SocketAddr::new(ip, 0))?;
+    // A system that refuses this only loses more of a burst.
+    let _ = SockRef::from(&udp).set_recv_buffer_size(CONNECTION_QUEUE_BYTES);
+    registry.register(&mut udp, id.udp(), Interest::READABLE).map(|()| udp)
+}
+
+impl Connection {
+    /// Answers the request, and sends the `welcome`.
+    pub fn open(
+        now: Instant,
+        (mut stream, udp): (TcpStream, UdpSocket),
+        Visitor { subnet, response }: Visitor,
+        welcome: Welcome,
+        bytes: Bucket,
+    ) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_recv_buffer_size(UNREAD_BYTES)?;
+        // Replies then wait here, where the old ones can be dropped.
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(&stream).set_tcp_notsent_lowat(2 * TURN_BYTES as u32);
+        stream.write_all(&response)?;
+        let config = WebSocketConfig::default()
+            .read_buffer_size(2 * MAX_DATAGRAM_FRAME_BYTES)
+            .write_buffer_size(2 * TURN_BYTES)
+            .max_write_buffer_size(4 * TURN_BYTES)
+            .max_frame_size(Some(MAX_DATAGRAM_FRAME_BYTES))
+            .max_message_size(Some(MAX_DATAGRAM_FRAME_BYTES));
+        let stream = Metered { stream, allowance_bytes: 0 };
+        let mut socket = WebSocket::from_raw_socket(stream, Role::Server, Some(config));
+        match socket.send(Message::binary(Frame::Welcome(welcome).encode())) {
+            Err(error) if !would_block(&error) => return Err(io::Error::other(error)),
+            _ => {}
+        }
+        Ok(Self {
+            subnet,
+            bytes,
+            used_at: now,
+            queued_bytes: 0,
+            replies: VecDeque::new(),
+            socket,
+            udp,
+        })
+    }
+
+    /// Passes one turn's datagrams to members. Returns what that counts for, whatever they were.
+    pub fn forward(
+        &mut self,
+        now: Instant,
+        allowed: &Destinations,
+        status: &mut Status,
+    ) -> (usize, Rest) {
+        self.socket.get_mut().allowance_bytes = TURN_BYTES;
+        let mut cost = 0;
+        let rest = loop {
+            match self.socket.read() {
+                Ok(Message::Binary(bytes)) => match Frame::decode(&bytes) {
+                    Ok(Frame::Datagram(to, _)) if !allowed.contains(to) => {
+                        status.forbidden_datagrams += 1
+                    }
+                    Ok(Frame::Datagram(to, datagram)) => {
+                        self.used_at = now;
+                        match self.udp.send_to(datagram, to) {
+                            Ok(sent) => status.forwarded_bytes += sent as u64,
+                            Err(_) => status.dropped_datagrams += 1,
+                        }
+                    }
+                    _ => break self.close(),
+                },
+                Ok(Message::Ping(_) | Message::Pong(_)) => {}
+                Err(error) if would_block(&error) => {
+                    break if self.socket.get_ref().allowance_bytes == 0 {
+                        Rest::More
+                    } else {
+                        Rest::Nothing
+                    };
+                }
+                _ => break self.close(),
+            }
+            cost += MESSAGE_COST_BYTES;
+            if cost >= TURN_BYTES {
+                break Rest::More;
+            }
+        };
+        (cost + TURN_BYTES - self.socket.get_ref().allowance_bytes, rest)
+    }
+
+    /// Says what was wrong, or answers the wallet's own close, and waits for nothing.
+    fn close(&mut self) -> Rest {
+        let reason = FrameError.to_string().into();
+        let _ = self.socket.close(Some(CloseFrame { code: CloseCode::Policy, reason }));
+        Rest::Closed
+    }
+
+    /// Queues members' replies, in at most `room_bytes` more. Returns what they count for, queued or not.
+    pub fn collect(
+        &mut self,
+        now: Instant,
+        allowed: &Destinations,
+        room_bytes: usize,
+        status: &mut Status,
+    ) -> (usize, Rest) {
+        let (mut buffer, mut cost) = ([0; DATAGRAM_BYTES + 1], 0);
+        let most_bytes = CONNECTION_QUEUE_BYTES.min(self.queued_bytes + room_bytes);
+        for _ in 0..REPLIES_PER_TURN {
+            let Ok((length, from)) = self.udp.recv_from(&mut buffer) else {
+                return (cost, Rest::Nothing);
+            };
+            let from = SocketAddr::new(from.ip(), from.port());
+            if !allowed.contains(from) {
+                status.forbidden_datagrams += 1;
+                continue;
+            }
+            cost += length + MESSAGE_COST_BYTES;
+            let queued_bytes = self.queued_bytes + length + MESSAGE_COST_BYTES;
+            if (1..=DATAGRAM_BYTES).contains(&length) && queued_bytes <= most_bytes {
+                self.queued_bytes = queued_bytes;
+                self.replies.push_back((now, from, buffer[..length].to_vec()));
+            } else {
+                status.dropped_datagrams += 1;
+            }
+        }
+        (cost, Rest::More)
+    }
+
+    /// Passes one turn's replies to the wallet, if it has taken the last turn's.
+    pub fn deliver(&mut self, now: Instant, status: &mut Status) -> (usize, Rest) {
+        self.expire(now, status);
+        let (mut outcome, before) = (self.socket.flush(), self.queued_bytes);
+        while outcome.is_ok()
+            && before - self.queued_bytes < TURN_BYTES
+            && let Some((_, from, datagram)) = self.replies.pop_front()
+        {
+            self.queued_bytes -= datagram.len() + MESSAGE_COST_BYTES;
+            status.returned_bytes += datagram.len() as u64;
+            outcome = self.socket.write(Message::binary(Frame::Datagram(from, &datagram).encode()));
+        }
+        let rest = match outcome.and_then(|()| self.socket.flush()) {
+            Ok(()) if !self.replies.is_empty() => Rest::More,
+            Err(error) if !would_block(&error) => Rest::Closed,
+            _ => Rest::Nothing,
+        };
+        (before - self.queued_bytes, rest)
+    }
+
+    pub fn sweep(&mut self, now: Instant, status: &mut Status) -> Rest {
+        self.expire(now, status);
+        self.replies.shrink_to_fit();
+        if now - self.used_at < LONGEST_SILENCE { Rest::Nothing } else { Rest::Closed }
+    }
+
+    fn expire(&mut self, now: Instant, status: &mut Status) {
+        while let Some((.., datagram)) = self.replies.pop_front_if(|it| now - it.0 > LONGEST_WAIT) {
+            self.queued_bytes -= datagram.len() + MESSAGE_COST_BYTES;
+            status.dropped_datagrams += 1;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Opening a WebSocket to a gateway, on a thread of its own, since the resolver may block.
+
+use std::{
+    error::Error,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpStream, ToSocketAddrs},
+    sync::{Arc, OnceLock, Weak, mpsc},
+    thread,
+};
+
+use thistle_protocol::GatewayUrl;
+use thistle_tunnel::{DIAL_PATIENCE, Frame, MAX_FRAME_BYTES, Welcome};
+use tungstenite::{HandshakeError, WebSocket, protocol::WebSocketConfig};
+
+use crate::{Waker, metered::Metered, names::MOST_ADDRESSES};
+
+/// What may wait for a slow gateway. More is dropped, as by any full link.
+const UNSENT_BYTES: usize = 1 << 20;
+/// The most that a gateway may send up to the end of its welcome.
+const HANDSHAKE_BYTES: usize = 64 * 1024;
+const BUFFER_BYTES: usize = 16 * 1024;
+
+pub(crate) type DialError = Box<dyn Error + Send + Sync>;
+
+pub(crate) trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+/// An open WebSocket that does not block.
+pub(crate) struct Tunnel {
+    pub socket: WebSocket<Metered<Box<dyn Stream>>>,
+    /// The connection beneath it, to wait on.
+    pub tcp: TcpStream,
+}
+
+/// Dropping this ends the attempt.
+pub(crate) struct Dial {
+    outcome: mpsc::Receiver<Result<(Tunnel, Welcome), DialError>>,
+    tcp: Arc<OnceLock<TcpStream>>,
+}
+
+impl Dial {
+    pub fn start(url: GatewayUrl, waker: Waker) -> Self {
+        let ((sender, outcome), tcp) = (mpsc::channel(), Arc::default());
+        let (slot, failure, bell) = (Arc::downgrade(&tcp), sender.clone(), waker.clone());
+        let work = move || {
+            let log = |error: &_| tracing::info!(%url, %error, "a gateway is of no use");
+            drop(sender.send(open(&url, &slot).inspect_err(log)));
+            bell.wake();
+        };
+        if let Err(error) = thread::Builder::new().name("dial".into()).spawn(work) {
+            drop(failure.send(Err(error.into())));
+            waker.wake();
+        }
+        Self { outcome, tcp }
+    }
+
+    pub fn outcome(&mut self) -> Option<Result<(Tunnel, Welcome), DialError>> {
+        self.outcome.try_recv().ok().inspect(|_| self.tcp = Arc::default())
+    }
+}
+
+impl Drop for Dial {
+    fn drop(&mut self) {
+        // Otherwise a gateway could keep the thread for ever, with a byte now and then.
+        let _ = self.tcp.get().map(|tcp| tcp.shutdown(Shutdown::Both));
+    }
+}
+
+fn open(
+    url: &GatewayUrl,
+    slot: &Weak<OnceLock<TcpStream>>,
+) -> Result<(Tunnel, Welcome), DialError> {
+    let tcp = connect(url)?;
+    tcp.set_nodelay(true)?;
+    tcp.set_read_timeout(Some(DIAL_PATIENCE))?;
+    tcp.set_write_timeout(Some(DIAL_PATIENCE))?;
+    drop(slot.upgrade().ok_or("it is no longer needed")?.set(tcp.try_clone()?));
+    let stream: Box<dyn Stream> = match url.is_secure() {
+        false => Box::new(tcp.try_clone()?),
+        #[cfg(feature = "wss")]
+        true => Box::new(crate::tls::Tls::connect(url.host(), tcp.try_clone()?)?),
+        #[cfg(not(feature = "wss"))]
+        true => return Err("this program was built without the feature `wss`".into()),
+    };
+    let stream = Metered { stream, allowance_bytes: HANDSHAKE_BYTES };
+    let config = WebSocketConfig::default()
+        .read_buffer_size(BUFFER_BYTES)
+        .write_buffer_size(BUFFER_BYTES)
+        .max_write_buffer_size(UNSENT_BYTES)
+        .max_frame_size(Some(MAX_FRAME_BYTES))
+        .max_message_size(Some(MAX_FRAME_BYTES));
+    let mut socket =
+        match tungstenite::client::client_with_config(url.to_string(), stream, Some(config)) {
+            Ok((socket, _)) => socket,
+            Err(HandshakeError::Failure(error)) => return Err(error.into()),
+            Err(HandshakeError::Interrupted(_)) => return Err("it does not answer".into()),
+        };
+    let Ok(Frame::Welcome(welcome)) = Frame::decode(&socket.read()?.into_data()) else {
+        return Err("its first message is no welcome".into());
+    };
+    tcp.set_nonblocking(true)?;
+    Ok((Tunnel { socket, tcp }, welcome))
+}
+
+fn connect(url: &GatewayUrl) -> io::Result<TcpStream> {
+    let addresses =
+        Vec::from_iter((url.host(), url.port()).to_socket_addrs()?.take(MOST_ADDRESSES));
+    let mut outcome = Err(io::ErrorKind::NotFound.into());
+    for address in &addresses {
+        let patience = DIAL_PATIENCE / 2 / addresses.len() as u32;
+        outcome = outcome.or_else(|_| TcpStream::connect_timeout(address, patience));
+    }
+    outcome
+}

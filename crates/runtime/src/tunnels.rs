@@ -1,0 +1,117 @@
+//! The WebSockets that a [`Pilot`] asks for.
+
+use std::net::SocketAddr;
+
+use rustix::event::{PollFd, PollFlags};
+use thistle_transport::Transmit;
+use thistle_tunnel::{Action, Frame, Line, Pilot};
+use tungstenite::{Error, Message};
+
+use crate::{
+    Statistics, Waker,
+    dial::{Dial, Tunnel},
+    metered::would_block,
+    now,
+};
+
+/// The most that one turn reads, so that a gateway cannot keep the machine from running.
+const BYTES_PER_TURN: usize = 256 * 1024;
+
+#[derive(Default)]
+pub(crate) struct Tunnels {
+    dials: Vec<(Line, Dial)>,
+    open: Option<(Line, Tunnel)>,
+    /// The open one has failed, and the pilot has not been told.
+    ended: Option<Line>,
+    /// Bytes may wait above the kernel, where no poll sees them.
+    pub has_unread: bool,
+    has_unsent: bool,
+}
+
+impl Tunnels {
+    /// Tells the pilot what has happened, and does what it asks.
+    pub fn follow(&mut self, pilot: &mut Pilot, waker: &Waker) {
+        self.ended.take().into_iter().for_each(|line| pilot.closed(now(), line));
+        for (line, dial) in &mut self.dials {
+            match dial.outcome() {
+                Some(Ok((tunnel, welcome))) => {
+                    pilot.opened(now(), *line, welcome);
+                    if let Some(url) = pilot.gateway().filter(|_| pilot.line() == Some(*line)) {
+                        tracing::info!(%url, "using a gateway");
+                        (self.open, self.has_unread) = (Some((*line, tunnel)), true);
+                    }
+                }
+                Some(Err(_)) => pilot.closed(now(), *line),
+                None => {}
+            }
+        }
+        while let Some(action) = pilot.poll_action() {
+            match action {
+                Action::Dial(line, url) => self.dials.push((line, Dial::start(url, waker.clone()))),
+                Action::HangUp(line) => {
+                    self.dials.retain(|(other, _)| *other != line);
+                    self.open.take_if(|(other, _)| *other == line);
+                }
+            }
+        }
+    }
+
+    pub fn source(&self) -> Option<PollFd<'_>> {
+        let room = if self.has_unsent { PollFlags::OUT } else { PollFlags::empty() };
+        self.open.as_ref().map(|(_, tunnel)| PollFd::new(&tunnel.tcp, PollFlags::IN | room))
+    }
+
+    pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, &[u8])) {
+        self.has_unread = false;
+        let Some((_, Tunnel { socket, .. })) = &mut self.open else { return };
+        socket.get_mut().allowance_bytes = BYTES_PER_TURN;
+        let error = loop {
+            match socket.read() {
+                // Other frames are left to later releases.
+                Ok(Message::Binary(bytes)) => {
+                    if let Ok(Frame::Datagram(source, datagram)) = Frame::decode(&bytes) {
+                        take(source, datagram);
+                    }
+                }
+                Ok(Message::Close(_)) => break Error::ConnectionClosed,
+                Ok(_) => {}
+                Err(error) => break error,
+            }
+        };
+        self.has_unread = socket.get_ref().allowance_bytes == 0;
+        self.end_unless_blocked(&error);
+    }
+
+    /// Returns false if no gateway is in use. Otherwise the datagrams go by the next [`Self::flush`].
+    pub fn send(&mut self, transmit: &Transmit, statistics: &mut Statistics) -> bool {
+        let Some((_, Tunnel { socket, .. })) = &mut self.open else { return false };
+        for datagram in transmit.datagrams() {
+            let frame = Frame::Datagram(transmit.address, datagram).encode();
+            if socket.write(Message::binary(frame)).is_err_and(|error| !would_block(&error)) {
+                statistics.send_failures += 1;
+            } else {
+                statistics.datagrams_sent += 1;
+                statistics.bytes_sent += datagram.len() as u64;
+            }
+        }
+        self.has_unsent = true;
+        true
+    }
+
+    pub fn flush(&mut self) {
+        if std::mem::take(&mut self.has_unsent)
+            && let Some(Err(error)) = self.open.as_mut().map(|(_, tunnel)| tunnel.socket.flush())
+        {
+            self.has_unsent = true;
+            self.end_unless_blocked(&error);
+        }
+    }
+
+    fn end_unless_blocked(&mut self, error: &Error) {
+        if !would_block(error) {
+            tracing::info!(%error, "the connection to the gateway has ended");
+            // The turn must not go on to wait before the pilot has heard.
+            (self.ended, self.has_unread) = (self.open.take().map(|(line, _)| line), true);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Where a driver's datagrams come and go: its UDP socket, or a gateway.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+};
+use thistle_protocol::Time;
+use thistle_transport::Transmit;
+
+use crate::{Statistics, Waker, now, socket::Socket, tunnels::Tunnels};
+
+pub(crate) struct Wire {
+    pub address: SocketAddr,
+    /// A client that has gateways does without, if the system gives it none.
+    pub udp: Option<Socket>,
+    pub tunnels: Tunnels,
+}
+
+impl Wire {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let udp = Socket::bind(address)?;
+        Ok(Self { address: udp.address, udp: Some(udp), tunnels: Tunnels::default() })
+    }
+
+    pub fn without_udp() -> Self {
+        Self { address: ([0; 4], 0).into(), udp: None, tunnels: Tunnels::default() }
+    }
+
+    /// Waits for a wake, a signal, the timeout or, if `is_listening`, a datagram. Says whether to
+    /// try receiving.
+    pub fn wait(&self, timeout: Duration, waker: &Waker, is_listening: bool) -> io::Result<bool> {
+        if timeout.is_zero() || self.tunnels.has_unread {
+            return Ok(true);
+        }
+        let mut sources = [(); 3].map(|()| PollFd::new(waker.chime(), PollFlags::IN));
+        let mut count = 1;
+        let sockets = [self.udp.as_ref().map(Socket::source), self.tunnels.source()];
+        for socket in sockets.into_iter().flatten().filter(|_| is_listening) {
+            sources[count] = socket;
+            count += 1;
+        }
+        match poll(&mut sources[..count], Timespec::try_from(timeout).ok().as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [is_woken, are_ready @ ..] = sources.map(|source| !source.revents().is_empty());
+        if is_woken {
+            waker.silence();
+        }
+        Ok(are_ready.contains(&true) || !is_listening)
+    }
+
+    /// See [`Socket::receive`].
+    pub fn receive(
+        &mut self,
+        mut take: impl FnMut(SocketAddr, Option<IpAddr>, Time, &[u8]),
+    ) -> io::Result<()> {
+        self.tunnels.receive(|source, datagram| take(source, None, now(), datagram));
+        self.udp.as_mut().map_or(Ok(()), |udp| udp.receive(take))
+    }
+
+    pub fn set_home(&mut self, ip: IpAddr) {
+        self.udp.iter_mut().for_each(|udp| udp.set_home(ip));
+    }
+
+    pub fn send(&mut self, transmit: &Transmit, statistics: &mut Statistics) {
+        if !self.tunnels.send(transmit, statistics) {
+            self.udp.iter_mut().for_each(|udp| udp.send(transmit, statistics));
+        }
+    }
+
+    pub fn flush(&mut self, statistics: &mut Statistics) {
+        self.tunnels.flush();
+        self.udp.iter_mut().for_each(|udp| udp.flush(statistics));
+    }
+}

@@ -1,0 +1,215 @@
+//! The frames, and a real host's choice of way, on a virtual clock.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use thistle_client::Host;
+use thistle_crypto::{Hash, PublicKey};
+use thistle_money::{Amount, Genesis, NetworkId};
+use thistle_overlay::{GroupId, Quorum};
+use thistle_protocol::{
+    GatewayUrl, Machine, Message, Network, Peer, Refusal, Reply, Request, Rules, Time, reach,
+};
+use thistle_tunnel::{Action, DATAGRAM_BYTES, Frame, Line, Pilot, Piloted, Welcome};
+
+const STEP: Duration = Duration::from_millis(10);
+
+fn peer(number: u8) -> Peer {
+    Peer { key: PublicKey([number; 32]), address: ([192, 0, 2, number], 7400).into() }
+}
+
+#[test]
+fn frames_have_a_fixed_form_and_others_are_refused() {
+    let frame = Frame::Datagram(peer(1).address, b"x");
+    assert_eq!(frame.encode(), [0, 192, 0, 2, 1, 0xe8, 0x1c, b'x']);
+    let v6 = "[2001:db8::1]:1".parse().unwrap();
+    let seeds =
+        vec![Peer { address: v6, ..peer(1) }; 4 * (3 * usize::from(Quorum::MAX_FAULTS) + 1)];
+    let welcome = Frame::Welcome(Welcome { network: NetworkId(Hash([1; 32])), seeds });
+    for frame in [frame, Frame::Datagram(v6, &[0; DATAGRAM_BYTES]), welcome] {
+        assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
+    }
+    let [empty, long] =
+        [0, DATAGRAM_BYTES + 1].map(|size| Frame::Datagram(v6, &vec![0; size]).encode());
+    for bytes in [vec![], vec![0; 3], vec![3; 50], vec![2; 50], empty, long] {
+        assert!(Frame::decode(&bytes).is_err());
+    }
+}
+
+/// What UDP or a gateway does.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    /// It reaches so many of the 7 nodes.
+    Reaches(u8),
+    Busy,
+    Refuses,
+    Hangs,
+    Foreign,
+}
+
+const WORKS: Way = Way::Reaches(7);
+const DROPS: Way = Way::Reaches(0);
+
+struct Rig {
+    host: Host,
+    pilot: Pilot,
+    now: Time,
+    udp: Way,
+    /// What the gateways do, in the order in which they are first dialled.
+    gateways: Vec<Way>,
+    urls: Vec<GatewayUrl>,
+    lines: BTreeMap<Line, usize>,
+    dials: usize,
+}
+
+impl Rig {
+    fn new(udp: Option<Way>, gateways: &[Way], random: u64) -> Self {
+        let rules = Rules::new(Quorum::default(), Amount(1), &[]);
+        let genesis = Genesis { charter: rules.charter(), root: Hash([0; 32]), supply: Amount(1) };
+        let urls =
+            Vec::from_iter((0..gateways.len()).map(|n| format!("ws://g{n}").parse().unwrap()));
+        let network = Network::new(genesis, rules, (0..7).map(peer).collect()).unwrap();
+        let network = network.with_gateways(&urls).unwrap();
+        Self {
+            host: Host::new(&network, peer(99).key, [0; 32], Time(0)),
+            pilot: Pilot::new(&network, udp.is_some(), random),
+            now: Time(0),
+            udp: udp.unwrap_or(DROPS),
+            gateways: gateways.to_vec(),
+            urls: Vec::new(),
+            lines: BTreeMap::new(),
+            dials: 0,
+        }
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + STEP;
+        let way = self.pilot.line().map_or(self.udp, |line| self.gateways[self.lines[&line]]);
+        let mut machine = Piloted { host: &mut self.host, pilot: &mut self.pilot };
+        // Only when it asks, so that a missing deadline shows.
+        if machine.next_deadline().is_some_and(|due| due <= self.now) {
+            machine.advance(self.now);
+        }
+        while let Some((to, message)) = machine.poll_transmit() {
+            let reaches = |way| matches!(way, Way::Reaches(count) if to.key.0[0] < count);
+            let reply = |id, body| Message::Reply { id, group: GroupId::NONE, body };
+            let answer = match message {
+                Message::Reach(reach::Message::Ask { run, address }) if reaches(self.udp) => {
+                    Message::Reach(reach::Message::Seen { run, address })
+                }
+                Message::Request { id, .. } if reaches(way) => reply(id, Reply::Done),
+                Message::Request { id, .. } if way == Way::Busy => {
+                    reply(id, Reply::Refused(Refusal::Busy))
+                }
+                _ => continue,
+            };
+            machine.handle(self.now, to, answer);
+        }
+        while let Some(action) = self.pilot.poll_action() {
+            match action {
+                Action::Dial(line, url) => self.dial(line, url),
+                Action::HangUp(line) => assert!(self.lines.remove(&line).is_some()),
+            }
+        }
+    }
+
+    fn dial(&mut self, line: Line, url: GatewayUrl) {
+        let place = self.urls.iter().position(|known| *known == url).unwrap_or(self.urls.len());
+        self.urls.extend((place == self.urls.len()).then_some(url));
+        self.lines.insert(line, place);
+        self.dials += 1;
+        let network = match self.gateways[place] {
+            Way::Hangs => return,
+            Way::Refuses => return self.pilot.closed(self.now, line),
+            Way::Foreign => NetworkId(Hash([0; 32])),
+            _ => self.host.client().network().id(),
+        };
+        self.pilot.opened(self.now, line, Welcome { network, seeds: Vec::new() });
+    }
+
+    /// How many milliseconds pass until 5 nodes have answered, if they do within two minutes.
+    fn ask(&mut self) -> Option<u128> {
+        let (client, start) =
+            (self.host.client().with_patience(Duration::from_secs(600)), self.now);
+        let answers = std::rc::Rc::new(std::cell::Cell::new(0));
+        let calls = Vec::from_iter((0..7).map(|number| {
+            let (caller, answers) = (client.clone(), answers.clone());
+            client.spawn(async move {
+                let reply = caller.call(peer(number), Request::Payout).await;
+                answers.update(|count| count + u8::from(reply == Ok(Reply::Done)));
+            })
+        }));
+        while answers.get() < 5 && self.now - start < Duration::from_secs(120) {
+            self.step();
+        }
+        calls.iter().for_each(|call| call.abort());
+        (answers.get() >= 5).then(|| (self.now - start).as_millis())
+    }
+
+    fn wait(&mut self, seconds: u32) {
+        (0..100 * seconds).for_each(|_| self.step());
+    }
+}
+
+#[test]
+fn no_gateway_hears_of_a_wallet_that_is_offline_or_whose_udp_works_even_in_a_stall() {
+    let mut rig = Rig::new(Some(WORKS), &[WORKS], 0);
+    rig.wait(10);
+    assert!(rig.ask().is_some());
+    rig.udp = Way::Reaches(4);
+    assert_eq!((rig.ask(), rig.dials), (None, 0));
+}
+
+#[test]
+fn a_wallet_leaves_udp_whenever_that_is_blocked_and_returns_to_it() {
+    let mut rig = Rig::new(Some(DROPS), &[WORKS], 0);
+    assert!((300..400).contains(&rig.ask().unwrap()));
+    rig.udp = WORKS;
+    rig.wait(6);
+    assert!(rig.lines.is_empty() && rig.ask().unwrap() < 50);
+    rig.udp = DROPS;
+    assert!((4000..4500).contains(&rig.ask().unwrap()));
+}
+
+#[test]
+fn gateways_that_refuse_hang_censor_or_serve_another_network_are_passed_over() {
+    let mut rig =
+        Rig::new(None, &[Way::Refuses, Way::Hangs, Way::Foreign, Way::Reaches(4), WORKS], 0);
+    assert!((3500..4000).contains(&rig.ask().unwrap()));
+    assert_eq!((rig.dials, rig.lines.len()), (5, 1));
+}
+
+#[test]
+fn two_silent_members_are_no_reason_to_change_and_persistent_busy_is() {
+    let mut rig = Rig::new(None, &[Way::Reaches(5), WORKS], 0);
+    for _ in 0..10 {
+        assert!(rig.ask().is_some());
+        rig.wait(1);
+    }
+    assert_eq!(rig.dials, 1);
+    rig.gateways[0] = Way::Busy;
+    rig.host.client().look_up(thistle_money::Address(Hash([0; 32])));
+    rig.wait(4);
+    assert_eq!(Vec::from_iter(rig.lines.into_values()), [1]);
+}
+
+#[test]
+fn an_outage_causes_few_dials_and_a_sole_gateway_is_found_again() {
+    for (way, most_dials) in [(Way::Refuses, 20), (Way::Hangs, 12), (DROPS, 10)] {
+        let mut rig = Rig::new(None, &[way], 0);
+        assert!(rig.ask().is_none() && (3..=most_dials).contains(&rig.dials), "{}", rig.dials);
+        rig.gateways[0] = WORKS;
+        assert!(rig.ask().unwrap() < 20_000);
+    }
+}
+
+#[test]
+fn wallets_spread_over_the_gateways() {
+    let mut counts = BTreeMap::<String, u32>::new();
+    for random in 0..90 {
+        let mut rig = Rig::new(None, &[WORKS; 3], random);
+        assert!(rig.ask().unwrap() < 100);
+        *counts.entry(rig.urls[0].to_string()).or_default() += 1;
+    }
+    assert!(counts.len() == 3 && counts.values().all(|count| *count > 15), "{counts:?}");
+}
