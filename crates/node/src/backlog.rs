@@ -74,7 +74,8 @@ struct PortQueue {
 #[derive(Default)]
 struct Costs {
     all: u32,
-    writes: u32,
+    /// Of writes under the ration. The burst of junk that brings it on must not use it up for all.
+    rationed: u32,
 }
 
 #[derive(Default)]
@@ -176,12 +177,16 @@ impl Backlog {
         {
             let is_write = matches!(waiting.request, Request::Write { .. });
             let mut cost = 1;
-            if is_write && self.has_had_ration(now, sender, are_writes_crowded) {
+            let is_blamed = self.blame.get(&sender.subnet).is_some_and(|it| *it > TOLERATED_BLAME);
+            let is_rationed = is_write && (are_writes_crowded || is_blamed);
+            if is_rationed && self.has_had_ration(now, sender) {
                 refused.push(waiting.asker);
             } else {
                 cost = cost_of(&waiting.request) + (waiting.bytes / BYTES_PER_COST) as u32;
+                if is_rationed {
+                    self.costs.entry(sender.subnet).or_default().rationed += cost;
+                }
                 if is_write {
-                    self.costs.entry(sender.subnet).or_default().writes += cost;
                     self.blame.entry(sender.subnet).and_modify(|it| *it = it.saturating_sub(1));
                 }
                 serve(waiting.asker, waiting.request);
@@ -225,18 +230,14 @@ impl Backlog {
         self.junk_sent_at.get(&sender).is_some_and(|time| now - *time < MEMORY)
     }
 
-    /// Whether the writes of the sender's subnet are rationed, and none is left for its port.
-    fn has_had_ration(&mut self, now: Time, sender: Sender, are_writes_crowded: bool) -> bool {
-        let is_blamed = self.blame.get(&sender.subnet).is_some_and(|it| *it > TOLERATED_BLAME);
-        if !are_writes_crowded && !is_blamed {
-            return false;
-        }
+    /// Whether nothing of its subnet's ration is left for the sender's port.
+    fn has_had_ration(&mut self, now: Time, sender: Sender) -> bool {
         let own = self.port_costs.get(&sender).copied().unwrap_or(0);
         if !self.company.meet(now, sender) {
             return own >= RATIONED_COST;
         }
         let for_the_blameless = if self.has_sent_junk(now, sender) { RATIONED_COST / 2 } else { 0 };
-        let written = self.costs.get(&sender.subnet).map_or(0, |costs| costs.writes);
+        let written = self.costs.get(&sender.subnet).map_or(0, |costs| costs.rationed);
         written + own.max(for_the_blameless) >= RATIONED_COST
     }
 

@@ -1,7 +1,7 @@
 //! Which subnets have several users, as a gateway or a carrier's NAT has.
 //!
 //! There a port may take only as much of the subnet's share as it leaves for the others. The share
-//! itself never grows, so posing as many gains nothing.
+//! itself never grows, however many it poses as.
 
 use std::time::Duration;
 
