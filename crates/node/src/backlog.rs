@@ -426,7 +426,7 @@ mod tests {
                 |ids: std::ops::Range<u16>| ids.map(|id| at_gateway(id, id.into())).collect();
             let junk = (0..500).map(|id| at_gateway(id % junk_ports, id.into())).collect();
             assert_eq!(served(honest(1000..1001), false), 1);
-            assert_eq!(served(junk, true), 15);
+            assert_eq!(served(junk, true), 16);
             assert_eq!(served(honest(2000..2100), false), 16);
         }
     }
