@@ -62,6 +62,8 @@ pub(crate) struct Connection {
     pub bytes: Bucket,
     /// When it last had something for a member.
     used_at: Instant,
+    /// Since when it has been in line for a turn to forward.
+    pub in_line_since: Option<Instant>,
     /// What the waiting replies count for.
     pub queued_bytes: usize,
     replies: VecDeque<(Instant, SocketAddr, Vec<u8>)>,
@@ -108,6 +110,7 @@ impl Connection {
             subnet,
             bytes,
             used_at: now,
+            in_line_since: None,
             queued_bytes: 0,
             replies: VecDeque::new(),
             socket,
@@ -116,13 +119,18 @@ impl Connection {
     }
 
     /// Passes one turn's datagrams to members. Returns what that counts for, whatever they were.
+    ///
+    /// A turn that comes late drops all that has waited. Most of that is repeats, and an overloaded
+    /// gateway would otherwise forward nothing else.
     pub fn forward(
         &mut self,
         now: Instant,
         allowed: &Destinations,
         status: &mut Status,
     ) -> (usize, Rest) {
-        self.socket.get_mut().allowance_bytes = TURN_BYTES;
+        let is_late = self.is_late(now);
+        let turn_bytes = if is_late { 2 * UNREAD_BYTES } else { TURN_BYTES };
+        (self.socket.get_mut().allowance_bytes, self.in_line_since) = (turn_bytes, None);
         let mut cost = 0;
         let rest = loop {
             match self.socket.read() {
@@ -132,9 +140,9 @@ impl Connection {
                     }
                     Ok(Frame::Datagram(to, datagram)) => {
                         self.used_at = now;
-                        match self.udp.send_to(datagram, to) {
-                            Ok(sent) => status.forwarded_bytes += sent as u64,
-                            Err(_) => status.dropped_datagrams += 1,
+                        match (!is_late).then(|| self.udp.send_to(datagram, to)) {
+                            Some(Ok(sent)) => status.forwarded_bytes += sent as u64,
+                            _ => status.dropped_datagrams += 1,
                         }
                     }
                     _ => break self.close(),
@@ -150,11 +158,15 @@ impl Connection {
                 _ => break self.close(),
             }
             cost += MESSAGE_COST_BYTES;
-            if cost >= TURN_BYTES {
+            if cost >= turn_bytes {
                 break Rest::More;
             }
         };
-        (cost + TURN_BYTES - self.socket.get_ref().allowance_bytes, rest)
+        (cost + turn_bytes - self.socket.get_ref().allowance_bytes, rest)
+    }
+
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.in_line_since.is_some_and(|since| now - since > LONGEST_WAIT)
     }
 
     /// Says what was wrong, or answers the wallet's own close, and waits for nothing.

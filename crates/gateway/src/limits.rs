@@ -22,7 +22,7 @@ pub const LONGEST_DEBT: Duration = Duration::from_secs(60);
 /// What a connection moves in one turn: about one request to a group.
 pub const TURN_BYTES: usize = 8 * 1024;
 
-/// A reply that has waited this long is dropped, since its wallet is about to ask again.
+/// A datagram that has waited this long is dropped, since its wallet is about to ask again.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// The replies that wait for one wallet: a group's largest.
 pub const CONNECTION_QUEUE_BYTES: usize = 1 << 20;

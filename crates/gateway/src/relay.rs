@@ -25,6 +25,8 @@ use crate::turns::Turns;
 
 /// Of each kind, between two looks at the sockets.
 const TURNS_PER_ROUND: usize = 32;
+/// A dropped reply wastes all the work before it, so this much of replies may go ahead of a turn of requests.
+const REPLIES_LEAD_BYTES: usize = 64 * 1024;
 /// How long whoever has spent its allowance sits out.
 const PAUSE: Duration = Duration::from_millis(2);
 
@@ -60,8 +62,10 @@ pub(crate) struct Relay {
     to_forward: Turns,
     to_collect: Turns,
     to_deliver: Turns,
+    /// Since requests last had a turn.
+    delivered_bytes: usize,
     /// Connections that have more to forward than they may.
-    resting: BTreeSet<(Subnet, Id)>,
+    resting: BTreeSet<Id>,
     pause_ends: Option<Instant>,
 }
 
@@ -80,6 +84,7 @@ impl Relay {
             to_forward: Turns::default(),
             to_collect: Turns::default(),
             to_deliver: Turns::default(),
+            delivered_bytes: 0,
             resting: BTreeSet::new(),
             pause_ends: None,
         }
@@ -113,7 +118,7 @@ impl Relay {
             self.status.accepted_connections += 1;
             self.status.connections += 1;
             // Its close may have come with its request, and is then not announced again.
-            self.to_forward.push(subnet, id);
+            self.line_up(now, id);
         }
     }
 
@@ -159,17 +164,24 @@ impl Relay {
         }
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn note(&mut self, now: Instant, event: &Event) {
         let id = Id::of(event.token());
         let Some(&Connection { subnet, .. }) = self.connections.get(&id) else { return };
         if event.token() == id.udp() {
             return self.to_collect.push(subnet, id);
         }
         if event.is_readable() || event.is_error() {
-            self.to_forward.push(subnet, id);
+            self.line_up(now, id);
         }
         if event.is_writable() {
             self.to_deliver.push(subnet, id);
+        }
+    }
+
+    fn line_up(&mut self, now: Instant, id: Id) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.in_line_since.get_or_insert(now);
+            self.to_forward.push(connection.subnet, id);
         }
     }
 
@@ -177,14 +189,18 @@ impl Relay {
     pub fn advance(&mut self, now: Instant) {
         if self.pause_ends.take_if(|end| *end <= now).is_some() {
             self.to_forward.wake();
-            for (subnet, id) in std::mem::take(&mut self.resting) {
-                self.to_forward.push(subnet, id);
+            for id in std::mem::take(&mut self.resting) {
+                self.line_up(now, id);
             }
         }
         for _ in 0..TURNS_PER_ROUND {
             self.collect(now);
-            if !self.bytes.is_spent(now) {
-                self.deliver(now);
+            if self.bytes.is_spent(now) {
+                continue;
+            }
+            self.deliver(now);
+            if self.to_deliver.next_subnet().is_none() || self.delivered_bytes >= REPLIES_LEAD_BYTES
+            {
                 self.forward(now);
             }
         }
@@ -212,16 +228,26 @@ impl Relay {
             return self.pause(now);
         }
         let Some(id) = self.to_forward.pop() else { return };
-        if self.connections.get(&id).is_some_and(|connection| connection.bytes.is_spent(now)) {
-            self.resting.insert((subnet, id));
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_late = connection.is_late(now);
+        if connection.bytes.is_spent(now) {
+            self.resting.insert(id);
             return self.pause(now);
         }
         let (cost, more) = self.turn(now, id, |connection, allowed, _, status| {
             connection.forward(now, allowed, status)
         });
-        self.bytes.charge(now, cost);
-        self.charge(now, subnet, id, cost);
-        more.into_iter().for_each(|subnet| self.to_forward.push(subnet, id));
+        if is_late {
+            // If others paid for what was dropped, their turns would be late too.
+            self.connections.entry(id).and_modify(|it| it.bytes.charge(now, cost));
+        } else {
+            self.bytes.charge(now, cost);
+            self.charge(now, subnet, id, cost);
+            self.delivered_bytes = 0;
+        }
+        if more.is_some() {
+            self.line_up(now, id);
+        }
     }
 
     /// A small request can draw a large reply. So replies count when they come, against the wallet's
@@ -243,6 +269,7 @@ impl Relay {
         let (cost, more) =
             self.turn(now, id, |connection, _, _, status| connection.deliver(now, status));
         self.bytes.charge(now, cost);
+        self.delivered_bytes = self.delivered_bytes.saturating_add(cost);
         more.into_iter().for_each(|subnet| self.to_deliver.push(subnet, id));
     }
 

@@ -72,7 +72,7 @@ impl Server {
                     self.relay.admit(now, id, stream, visitor, self.poll.registry());
                 }
                 Some((stream, Err(refusal))) => self.relay.refuse(stream, refusal),
-                None => self.relay.note(event),
+                None => self.relay.note(now, event),
             }
         }
     }

@@ -285,3 +285,15 @@ fn replies_that_a_wallet_does_not_read_are_dropped_and_count_against_its_request
     rig.round_trip(&mut honest);
     rig.round_trip(&mut honest);
 }
+
+#[test]
+fn an_overloaded_gateway_drops_old_requests_instead_of_falling_behind() {
+    let rig = Rig::new(|settings| settings.max_mbit_per_s = 1.try_into().unwrap());
+    let mut wallets = Vec::from_iter((1..=100).map(|host| rig.wallet(host, None).unwrap()));
+    // Half a minute's worth.
+    for wallet in &mut wallets {
+        (0..40).for_each(|_| wallet.send(rig.address, &[0; 1000]));
+    }
+    rig.wait_until(|status| status.forwarded_bytes / 1000 + status.dropped_datagrams == 4000);
+    assert!(rig.status().dropped_datagrams > 2000, "{:?}", rig.status());
+}
