@@ -3,6 +3,7 @@
 mod crowd;
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -48,6 +49,9 @@ pub struct Args {
     /// Milliseconds of the round trip from a timed wallet to the gateway.
     #[arg(long, default_value_t = 0)]
     hop_ms: u16,
+    /// The gateway's `max_mbit_per_s`, if not its default.
+    #[arg(long)]
+    mbit_per_s: Option<NonZeroU16>,
 }
 
 /// What `gateway` prints.
@@ -61,6 +65,10 @@ pub struct Report {
     pub crowded: Ways,
     /// Wallets that saw their payment, on the connection that they began with.
     pub wallets_paid: usize,
+    /// From the first of those payments until all were seen, or until two minutes after the last was made.
+    pub payday_s: f64,
+    /// What the gateway forwarded meanwhile.
+    pub payday_bytes: u64,
     /// What the gateway forwarded during `crowded`, both ways together.
     pub crowded_mbit_per_s: f64,
     /// The gateway's status at the end.
@@ -97,7 +105,8 @@ pub fn run(args: &Args) -> Result<Report> {
             let usual = GatewaySettings::new(SocketAddr::new(node.peer().address.ip(), 0));
             // The timed wallets need a place too.
             let max_connections = (args.wallets + 1).try_into()?;
-            Ok(node.set_gateway(GatewaySettings { max_connections, ..usual })?)
+            let max_mbit_per_s = args.mbit_per_s.unwrap_or(usual.max_mbit_per_s);
+            Ok(node.set_gateway(GatewaySettings { max_connections, max_mbit_per_s, ..usual })?)
         })?;
     fleet.stop_on_signal()?;
     let node = offered.context("no node offers a gateway")?;
@@ -112,6 +121,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let crowded = time_ways(args, &fleet, &network, PAYERS / 2)?;
     let bits_per_s = 8.0 * (bytes()? - bytes_before) as f64 / start.elapsed().as_secs_f64();
     let mut bank = Bank::open(&fleet, PAYERS)?;
+    let (start, bytes_before) = (Instant::now(), bytes()?);
     crowd.addresses.chunks(RECIPIENTS_PER_PAYMENT).try_for_each(|some| bank.pay(some, PRICE))?;
     let unpaid = || usize::from(args.wallets) - crowd.paid();
     // Those that are left count as violations.
@@ -121,6 +131,8 @@ pub fn run(args: &Args) -> Result<Report> {
         alone,
         crowded,
         wallets_paid: crowd.paid(),
+        payday_s: rounded(start.elapsed().as_secs_f64()),
+        payday_bytes: bytes()? - bytes_before,
         crowded_mbit_per_s: rounded(bits_per_s / 1e6),
         gateway: status()?,
         node_rss_mib_max: [rss_mib, fleet.usage()?.rss_mib_max],
