@@ -165,7 +165,8 @@ fn time_ways(args: &Args, fleet: &Fleet, network: &Network, first_payer: u32) ->
         // The lab delays what arrives, so the whole hop is added on the way back.
         let hop = Duration::from_millis(if way == 0 { 0 } else { args.hop_ms.into() });
         let delay = fleet.conditions().delay + hop;
-        driver.set_link(Box::new(move |_| Some(delay)), delay);
+        // TCP gives no time of arrival, so a driver that put off reading would add that to the delay.
+        driver.set_link(Box::new(move |_| Some(delay)), Duration::ZERO);
         let payments = time_payments(fleet, host.client(), first_payer + way, args.payments);
         driver.block_on(&mut host, payments)?.map(Percentiles::of)
     };
