@@ -6,13 +6,14 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use rand_chacha::{ChaCha8Rng, ChaCha20Rng};
 use thistle_crypto::PublicKey;
-use thistle_protocol::{Fatal, Machine, Message, Network, Peer, Reply, Time, holes};
+use thistle_protocol::{Fatal, Level, Machine, Message, Network, Peer, Reply, Time, holes};
 
 use crate::accuse::Evidence;
 use crate::bulk::Bulk;
 use crate::executor::Executor;
 use crate::links::Links;
 use crate::mailbox::Delivery;
+use crate::path::Path;
 use crate::queues::Queues;
 use crate::signatures::Signatures;
 use crate::toll::Prices;
@@ -32,7 +33,9 @@ pub(crate) struct Shared {
     pub prices: RefCell<Prices>,
     pub queues: RefCell<Queues>,
     pub bulk: Bulk,
+    pub path: RefCell<Path>,
     pub watches: Cell<u32>,
+    pub outdated: Cell<Option<Level>>,
     pub observers: RefCell<Vec<Observer>>,
 }
 
@@ -71,7 +74,9 @@ impl Host {
             prices: RefCell::default(),
             queues: RefCell::default(),
             bulk: Bulk::default(),
+            path: RefCell::default(),
             watches: Cell::new(0),
+            outdated: Cell::new(None),
             observers: RefCell::default(),
         };
         Self { client: Client::new(Rc::new(shared)) }
@@ -100,6 +105,12 @@ impl Host {
     /// Calls `wake` when another thread wakes a task, so that the driver can stop waiting.
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
         self.client.shared.executor.set_waker(Box::new(wake));
+    }
+
+    /// The lowest level that some group serves, if a request has found since the last call that it has
+    /// dropped this release's. To the request itself, such a group is just one that does not answer.
+    pub fn take_outdated(&self) -> Option<Level> {
+        self.client.shared.outdated.take()
     }
 
     /// What has been sent so far.

@@ -13,7 +13,7 @@ use crate::limits::MAX_MESSAGE_BYTES;
 use crate::slot::{Promise, Proposal, Slot};
 use crate::{
     Acknowledgement, Record, Refusal, Scanned, ShortCertificate, ShortId, SpendState, Stance,
-    handover, holes, reach, replication, trimmed,
+    Unknown, handover, holes, reach, replication, trimmed,
 };
 
 /// Everything that travels. Any message may be lost, repeated or late, and repeating a request is
@@ -57,6 +57,8 @@ pub enum Message {
     Reach(reach::Message),
     /// Word of stalled cells.
     Holes(holes::Message),
+    /// What a driver could not decode. It travels as it is, with no tag, so it stays the last variant.
+    Unknown(Unknown),
 }
 
 /// It only bears on when nodes come and go. No rule of the handover rests on it.
@@ -347,7 +349,10 @@ impl Message {
 
     /// Appends the message's bytes to `buffer`.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
-        self.serialize(buffer).expect("encoding into memory cannot fail");
+        match self {
+            Self::Unknown(Unknown(bytes)) => buffer.extend(bytes),
+            _ => self.serialize(buffer).expect("encoding into memory cannot fail"),
+        }
     }
 
     /// The message's bytes.

@@ -1,9 +1,9 @@
 //! All nodes share one link, which carries less than their retries could send.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::time::Duration;
 
 use thistle_money::Spend;
-use thistle_protocol::{Message, Reply, Request, position_of};
+use thistle_protocol::{Message, Reply, Request};
 use thistle_world::{Id, Links, Plan, Purse, Verdict, World};
 
 use crate::{Scene, record};

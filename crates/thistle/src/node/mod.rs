@@ -2,8 +2,10 @@
 
 mod crowding;
 mod depart;
+mod gateway;
 mod give_up;
 mod join;
+mod levels;
 mod members;
 mod moved;
 mod reach;

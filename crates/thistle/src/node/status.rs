@@ -55,7 +55,11 @@ pub fn run(directory: &Path, format: Format) -> Result<()> {
 }
 
 fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
-    let mut advice = super::reach::advice(status);
+    let mut advice = Vec::from_iter(super::levels::advice(&status.node));
+    if super::levels::is_held_up(&status.node) {
+        return advice;
+    }
+    advice.extend(super::reach::advice(status));
     let is_in_groups = status.node.cells.iter().any(|cell| cell.state != CellState::Releasing);
     match status.node.phase {
         Phase::Starting => advice
@@ -117,6 +121,7 @@ fn advice(status: &Status, quorum: Quorum) -> Vec<String> {
             Vec::from_iter(silent).join(", ")
         ));
     }
+    advice.extend(status.gateway.as_ref().and_then(super::gateway::advice));
     if status.free_bytes < LOW_DISK_BYTES {
         advice.push("Free some disk space: the node stops when it cannot write.".into());
     }
@@ -149,6 +154,7 @@ fn render(Report { status, advice, .. }: &Report) -> Result<String> {
     let mut text = format!(
         "\
 node     {}, release {}
+level    {}
 address  {}, {reach}
 network  {}, {members}
 phase    {:?}, up for {} s
@@ -159,6 +165,7 @@ spends   {} saved, {} burnt, {} requests refused
 disk     {} MiB used, {} MiB free",
         status.key,
         status.release,
+        super::levels::summary(node),
         status.address,
         status.network,
         node.phase,
@@ -172,6 +179,9 @@ disk     {} MiB used, {} MiB free",
         status.store_bytes.div_ceil(MIB),
         status.free_bytes / MIB,
     );
+    if let Some(gateway) = &status.gateway {
+        write!(text, "\ngateway  {}", super::gateway::summary(gateway))?;
+    }
     let nothing = ["Nothing to do.".to_owned()];
     for line in if advice.is_empty() { &nothing[..] } else { advice } {
         write!(text, "\nnext     {line}")?;

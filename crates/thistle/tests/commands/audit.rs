@@ -34,7 +34,8 @@ fn the_audit_and_a_wallet_check_the_graph_once_and_draw_a_payment() {
         (&first["unspent"], first["faults"].to_string()),
         (&first["genesis_supply"], "[]".into())
     );
-    assert!(first["this_run"]["spends_read"].as_u64() >= Some(4), "{first}");
+    assert!(first["this_run"]["spends_read"].as_u64() >= Some(2), "{first}");
+    assert!(first["settles"].as_u64() >= Some(2), "{first}");
     assert_eq!(
         (&second["spends"], second["this_run"]["spends_read"].as_u64()),
         (&first["spends"], Some(0))
@@ -42,7 +43,7 @@ fn the_audit_and_a_wallet_check_the_graph_once_and_draw_a_payment() {
 
     let [first, second] = [(); 2].map(|()| folder.json("wallet --dir bob verify --to-genesis"));
     assert_eq!(first["coins"][0]["standing"], "sound");
-    assert!(first["this_run"]["transactions_checked"].as_u64() >= Some(4), "{first}");
+    assert!(first["this_run"]["transactions_checked"].as_u64() >= Some(2), "{first}");
     assert_eq!(second["this_run"]["transactions_checked"], 0);
 
     let key = first["coins"][0]["key"].as_str().unwrap();

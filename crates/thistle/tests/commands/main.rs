@@ -9,12 +9,14 @@ mod devnet;
 mod disk_faults;
 mod embedded;
 mod failed_writes;
+mod flag_day;
 mod folders;
 mod foreign_stores;
 #[cfg(target_os = "linux")]
 #[path = "../../../runtime/tests/foreigner/mod.rs"]
 mod foreigner;
 #[cfg(target_os = "linux")]
+mod gateways;
 mod hardships;
 mod holder;
 #[cfg(target_os = "linux")]

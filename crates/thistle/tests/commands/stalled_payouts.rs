@@ -144,6 +144,13 @@ impl Stall {
         look(&Session::open(directory, || Ok(String::new().into())).unwrap().wallet)
     }
 
+    /// Whether the wallet's coins are outside the cell, and the spends that paid them too.
+    fn spares(&self, copy: &str) -> bool {
+        let (coins, payers) = self.look(copy, |it| (it.coins().unwrap(), it.payers().unwrap()));
+        let mut keys = coins.iter().map(|it| it.key).chain(payers.iter().map(|it| it.key));
+        keys.all(|key| !self.hides(&key.0))
+    }
+
     /// Somebody whose inbox is spared.
     fn payee(&self) -> WalletAddress {
         let address = |number: u32| address_of(&Seed(hash("payee", &number).0), self.network);
@@ -179,12 +186,7 @@ impl Stall {
                 assert!(self.restore(copy, &seed));
             }
             let prepared = prepare(&payer);
-            let coins =
-                ["alice", "office"].map(|it| self.look(it, |wallet| wallet.coins().unwrap()));
-            let history = folder.json("wallet --dir office history");
-            let paid: OneTimeKey = history[0]["key"].as_str().unwrap().parse().unwrap();
-            let mut keys = coins.iter().flatten().map(|coin| coin.key).chain([paid]);
-            keys.all(|key| !self.hides(&key.0)).then_some((payer, prepared))
+            ["alice", "office"].iter().all(|it| self.spares(it)).then_some((payer, prepared))then_some((payer, prepared))
         };
         self.seeds(hidden).find_map(attempt).unwrap()
     }
@@ -220,10 +222,7 @@ impl Stall {
             let address = address_of(&seed, self.network);
             self.folder.run(&format!("wallet --dir net/treasury send {address} 500"));
             assert!(self.restore("donor", &seed));
-            let coins = self.look("donor", |wallet| wallet.coins().unwrap());
-            let history = self.folder.json("wallet --dir donor history");
-            let paid: OneTimeKey = history[0]["key"].as_str().unwrap().parse().unwrap();
-            coins.iter().map(|coin| coin.key).chain([paid]).all(|key| !self.hides(&key.0))
+            self.spares("donor")!self.hides(&key.0))
         };
         (0..100).find(is_spared).unwrap();
         self.begin();
@@ -483,8 +482,7 @@ fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
         let address = address_of(&seed, stall.network);
         folder.run(&format!("wallet --dir net/treasury send {address} 500"));
         assert!(stall.restore("donor", &seed));
-        let coins = stall.look("donor", |wallet| wallet.coins().unwrap());
-        coins.iter().all(|coin| !stall.hides(&coin.key.0))
+        stall.spares("donor")!stall.hides(&coin.key.0))
     };
     assert!((0..100).any(is_spared));
     // Of so many payments, some would be settled into the cell.

@@ -184,7 +184,8 @@ fn a_treasurer_sees_the_payout_in_the_history_and_who_has_collected_from_any_cop
         let report = folder.json(&format!("{status} march"));
         let rows = report["results"].as_array().unwrap().iter();
         let rows: Vec<_> = rows.map(|it| [&it["columns"]["name"], &it["status"]]).collect();
-        assert_eq!(rows, [["Bob", "uncollected"], ["Carol", "collected"], ["Dave", "unpaid"]]);
+        // Bob has never been online, and his row is final all the same.
+        assert_eq!(rows, [["Bob", "collected"], ["Carol", "collected"], ["Dave", "unpaid"]]);
     }
     assert_eq!(folder.synced_balance("dave"), 0);
 }
