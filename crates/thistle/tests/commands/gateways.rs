@@ -203,7 +203,7 @@ fn flood_with_junk(network: &Network, busy: &Arc<AtomicU64>) {
         let effect = Effect::Pay(vec![Purse::output(2 * number + 1, Amount(1))]);
         let unwritten = Transaction { inputs: vec![input], effect }.assemble(id).unwrap();
         let spend = Box::new(Purse::paid_by(id, &unwritten, 0, 2 * number + 1).pay(1).0);
-        let write = Request::Write { spend, parents: Vec::new(), has_settle: false };
+        let write = Request::write(spend);
         let replies =
             future::join_all(network.seeds.iter().map(|node| client.call(*node, write.clone())));
         let is_busy = replies.await.contains(&Ok(Reply::Refused(Refusal::Busy)));

@@ -15,7 +15,7 @@ use thistle_crypto::{Hash, PublicKey, SecretKey, hash, sealed};
 use thistle_daemon::control;
 use thistle_embed::local::{Directory, Session, seed_words};
 use thistle_embed::{Cursor, Error, Handle, Pay};
-use thistle_money::{Address, Amount, NetworkId, OneTimeKey, WalletAddress, WalletKeys};
+use thistle_money::{Address, Amount, NetworkId, WalletAddress, WalletKeys};
 use thistle_program::files::read_network;
 use thistle_runtime::Driver;
 use thistle_wallet::payout::{Digest, ROWS_PER_BATCH};
@@ -186,7 +186,7 @@ impl Stall {
                 assert!(self.restore(copy, &seed));
             }
             let prepared = prepare(&payer);
-            ["alice", "office"].iter().all(|it| self.spares(it)).then_some((payer, prepared))then_some((payer, prepared))
+            ["alice", "office"].iter().all(|it| self.spares(it)).then_some((payer, prepared))
         };
         self.seeds(hidden).find_map(attempt).unwrap()
     }
@@ -222,7 +222,7 @@ impl Stall {
             let address = address_of(&seed, self.network);
             self.folder.run(&format!("wallet --dir net/treasury send {address} 500"));
             assert!(self.restore("donor", &seed));
-            self.spares("donor")!self.hides(&key.0))
+            self.spares("donor")
         };
         (0..100).find(is_spared).unwrap();
         self.begin();
