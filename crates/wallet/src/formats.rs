@@ -123,7 +123,7 @@ fn a_direct_income_keeps_its_encoding_and_gives_the_paid_key_with_its_origin() {
     let Ok(Record::Received(income)) = Record::decode(&entry) else { panic!("no income") };
     let coin = income.coin(&income.arrival(&keys.view), &keys).unwrap();
     assert_eq!(coin, Coin { input: arrival.output, origin, tweak: TWEAK, address_number: 7 });
-    assert_eq!(digest(&entry), "PIN1");
+    assert_eq!(digest(&entry), "176989b646e74f48");
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn a_direct_intent_keeps_its_encoding_its_transaction_and_the_note_that_is_poste
     let (_, _, note, sealer) = built.notes(NETWORK)[0];
     let posted = sealer.salt(note, keys().spending().unwrap().note_salt(built.id()));
     let pins = [entry, bytes(&built.plan), bytes(&posted)].map(|it| digest(&it));
-    assert_eq!(pins.join(" "), "PIN2");
+    assert_eq!(pins.join(" "), "bba195a3f415e451 b59b7072eaefd423 eded41436ba9e31c");
 }
 
 #[test]
