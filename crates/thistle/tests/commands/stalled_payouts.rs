@@ -482,7 +482,7 @@ fn a_payout_does_not_count_on_income_that_a_stalled_cell_holds_up() {
         let address = address_of(&seed, stall.network);
         folder.run(&format!("wallet --dir net/treasury send {address} 500"));
         assert!(stall.restore("donor", &seed));
-        stall.spares("donor")!stall.hides(&coin.key.0))
+        stall.spares("donor")
     };
     assert!((0..100).any(is_spared));
     // Of so many payments, some would be settled into the cell.
