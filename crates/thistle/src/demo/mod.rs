@@ -114,9 +114,9 @@ impl<'a> Demo<'a> {
         self.narrator.step("2. Pay")?;
         self.treasury.send(&self.alice, tokens(100), "first")?;
         self.narrator
-            .say("Alice is offline, so a sealed note waits in her inbox. Her wallet moves the")?;
+            .say("Alice is offline, so a sealed note waits in her inbox. The payer has settled")?;
         self.narrator.say(
-            "coin to a key of her own. From then on the payer cannot destroy it: it is final.",
+            "the payment, and nothing that it signs later can undo that: it is final.",
         )?;
         self.alice.expect(tokens(100))
     }
