@@ -2,4 +2,5 @@
 
 mod currency;
 mod script;
+mod settles;
 mod walks;

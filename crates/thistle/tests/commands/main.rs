@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 mod advice;
 mod audit;
+mod cold;
 mod demo;
 mod devnet;
 #[cfg(target_os = "linux")]

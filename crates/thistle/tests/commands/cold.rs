@@ -1,0 +1,40 @@
+//! Payments to a wallet whose seed is offline.
+
+use crate::holder::Scene;
+use crate::support::TOKEN;
+
+/// Pays Bob, and gives the proof.
+fn pay(Scene { folder, bob, .. }: &Scene) -> String {
+    let sent = folder.json(&format!("wallet --dir alice send {bob} 7 --memo sweep"));
+    let text = folder.run(&format!("wallet --dir alice prove {}", sent["key"].as_str().unwrap()));
+    text.split_whitespace().find(|it| it.starts_with("thistleproof")).unwrap().to_owned()
+}
+
+#[test]
+fn a_payment_is_final_before_its_recipients_seed_is_online_and_a_view_key_sees_that() {
+    let scene = Scene::new();
+    let (Scene { folder, bob, .. }, proof) = (&scene, pay(&scene));
+    folder.run(&format!("wallet check-proof {proof} --network net/network.toml --to {bob}"));
+    scene.rebuild("watch", "eye", "wallet --dir bob view-key");
+    let seen = folder.json("wallet --dir eye sync");
+    assert_eq!([&seen["spendable"], &seen["pending"]], [7 * TOKEN, 0]);
+    assert_eq!(folder.json("wallet --dir eye history")[0]["memo"], "sweep");
+
+    let alice = folder.run("wallet --dir alice address");
+    folder.run("wallet --dir bob sync");
+    folder.run(&format!("wallet --dir bob send {} all", alice.trim()));
+    assert_eq!([folder.synced_balance("alice"), folder.synced_balance("eye")], [100 * TOKEN, 0]);
+}
+
+#[test]
+fn a_proof_brings_its_recipient_the_payment_once_and_anyone_else_nothing() {
+    let scene = Scene::new();
+    let (folder, proof) = (&scene.folder, pay(&scene));
+    assert!(!folder.output(&format!("wallet --dir alice import {proof}")).status.success());
+    for _ in 0..2 {
+        folder.run(&format!("wallet --dir bob import {proof}"));
+        assert_eq!(folder.json("wallet --dir bob history").as_array().unwrap().len(), 1);
+    }
+    assert_eq!(folder.synced_balance("bob"), 7 * TOKEN);
+    assert_eq!(folder.synced_balance("alice"), 93 * TOKEN);
+}
