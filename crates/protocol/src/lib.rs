@@ -29,8 +29,8 @@ mod unknown;
 
 pub use acknowledgement::{Acknowledgement, Certificate, CertificateError, Statement};
 pub use founders::first_seeds;
-pub use level::{Level, Levels};
 pub use gateway_url::{GatewayUrl, GatewayUrlError, MAX_GATEWAYS};
+pub use level::{Level, Levels};
 pub use machine::{Fatal, Machine, Time};
 pub use message::{DecodeError, Message, Notice, Reply, Request};
 pub use network::{Family, Network, NetworkError, Rules};
