@@ -8,7 +8,7 @@ use thistle_overlay::Seat;
 use crate::census::Census;
 use crate::context::Context;
 
-/// If 90% are ready, one sample in 200 million has 95%.
+/// If 90% are ready, one sample in 300 million has 95%.
 const SAMPLE: usize = 1024;
 const PINGS_PER_TICK: usize = 32;
 
