@@ -5,7 +5,7 @@
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, future, stream};
 use rustix::process::Signal;
@@ -232,8 +232,10 @@ fn an_honest_wallet_pays_while_junk_through_its_only_gateway_keeps_the_nodes_rat
     wait_until("the nodes ration the gateway", || busy.load(Ordering::Relaxed) > 100);
     let (address, before) = (folder.create_wallet("alice", NETWORK), busy.load(Ordering::Relaxed));
     let payer = Handle::open(folder.path(TREASURY), "test").wait().unwrap();
+    let start = Instant::now();
     for amount in 1..=20 {
         pay(&payer, &address, amount);
+        assert!(start.elapsed() < HANG, "the flood starves it");
     }
     assert_eq!(folder.synced_balance("alice"), 210);
     assert!(busy.load(Ordering::Relaxed) > before);
