@@ -372,6 +372,7 @@ impl Node {
         self.holes.advance(&mut self.shared);
         self.shared.writes_in_flight = self.spends.in_flight();
         self.requests.begin_turn(&mut self.shared, self.spends.parents.under_way());
+        self.requests.roster_check.tick(&mut self.shared);
         // A step can feed an earlier one: a parent's group may include this very node.
         loop {
             while let Some((from, message)) = self.shared.outbox.poll_looped() {
@@ -457,7 +458,6 @@ impl Node {
             self.spends.age_caches();
             self.inboxes.forget_expired(now);
         }
-        self.requests.roster_check.tick(&mut self.shared);
         self.strays.offer(&mut self.shared)?;
         self.duties.tick(&mut self.shared)
     }

@@ -301,9 +301,12 @@ fn a_sync_with_one_receipt_takes_five_round_trips() {
         let (requests, start) = (count_requests(&mut town, shop.id), town.world.now());
         assert_eq!(town.sync(&shop).received, 1);
         assert_eq!(in_round_trips(town.world.now() - start), 5.0);
+        // A head and the word that it rests. These entries fill a page, which goes beside them.
+        let accepts = if id == "c" { 28 + 21 } else { 28 };
         assert_eq!(
             shown(&requests),
-            "Accept 28, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"
+            format!("Accept {accepts}, Clear 7, List 14, Peek 21, Prepare 21, Settle 7, Take 1"),
+            "for {id}"
         );
         assert_eq!(shop.wallet.balance(), settled((1..=coins).sum()));
     }
