@@ -2,6 +2,7 @@
 //!
 //! These encodings stay in the overlay for ever: add variants at the end, and change nothing.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -127,8 +128,16 @@ impl Built {
         self.plan.orders[position].receipt(&self.assembled, &indices)
     }
 
-    /// Each note with its sealer, after the positions of its order and its line, and the inbox that it goes to.
-    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note, &Sealer)> {
+    /// A sealer for each address that it pays, unless those are over `most`.
+    pub fn sealers(&self, network: NetworkId, most: usize) -> Option<Vec<(Inbox, &Sealer)>> {
+        let (mut notes, mut seen) = (self.unaddressed_notes(), BTreeSet::new());
+        notes.retain(|(_, to, ..)| seen.insert((to.scan, to.spend)));
+        let address =
+            |(_, to, _, it): (_, &PublicKeys, _, _)| (Inbox::of(&to.address(network)), it);
+        (notes.len() <= most).then(|| notes.into_iter().map(address).collect())
+    }
+
+    fn unaddressed_notes(&self) -> Vec<((usize, usize), &PublicKeys, &Note, &Sealer)> {
         let mut notes = Vec::new();
         for (position, (order, paid)) in self.orders().enumerate() {
             for (at, (line, paid)) in order.lines.iter().zip(paid).enumerate() {
@@ -139,6 +148,12 @@ impl Built {
                 }
             }
         }
+        notes
+    }
+
+    /// Each note with its sealer, after the positions of its order and its line, and the inbox that it goes to.
+    pub fn notes(&self, network: NetworkId) -> Vec<((usize, usize), Inbox, &Note, &Sealer)> {
+        let notes = self.unaddressed_notes();
         let address = |(position, to, note, sealer): (_, &PublicKeys, _, _)| {
             (position, Inbox::of(&to.address(network)), note, sealer)
         };

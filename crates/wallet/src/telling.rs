@@ -81,21 +81,16 @@ impl Wallet {
 
     /// Tells online recipients where to wait for the settles, which saves them a round trip.
     pub(crate) fn send_hints(&self, built: &Rc<Built>) {
-        let lines: usize = built.plan.orders.iter().map(|order| order.lines.len()).sum();
-        if !(1..=MAX_INBOXES_LOOKED_UP).contains(&lines) || self.client().is_network_busy() {
+        if self.client().is_network_busy() {
             return;
         }
-        let built = Rc::clone(built);
+        let (built, most) = (Rc::clone(built), MAX_HINTS / built.plan.inputs.len());
         self.spawn(async move |wallet| {
-            let (client, mut notes) = (&wallet.client(), built.notes(wallet.0.keys.network));
-            let mut inboxes = BTreeSet::new();
-            notes.retain(|(_, inbox, ..)| inboxes.insert(inbox.address()));
-            if notes.len() * built.plan.inputs.len() <= MAX_HINTS {
-                let hints = notes.iter().flat_map(|(_, inbox, _, sealer)| {
-                    built.assembled.locks().map(|it| client.hint(*inbox, sealer.hint(it.address())))
-                });
-                join_all(hints).await;
-            }
+            let (client, sealers) = (&wallet.client(), built.sealers(wallet.0.keys.network, most));
+            let hints = sealers.iter().flatten().flat_map(|(inbox, sealer)| {
+                built.assembled.locks().map(|it| client.hint(*inbox, sealer.hint(it.address())))
+            });
+            join_all(hints).await;
             Ok(())
         });
     }
