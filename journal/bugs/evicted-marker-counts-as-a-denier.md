@@ -14,7 +14,7 @@ A test there had required that two lone marks be ruled out beside a dead member.
 and unsaved once that member is back. Another requires that one lone mark is still ruled out.
 
 **Cost.** A spend with lone marks stays undecided after a change of view while its markers and the unheard members of their group are `f+1`: for good, if those are lost.
-A write that reaches the group ends that, unless a parent is burnt. A wallet whose settle is in that state [stays incomplete](lone-mark-keeps-a-wallet-incomplete.md).
+A write that reaches the group ends that, unless a parent is burnt. Since 0.5.0 a wallet with such a note [is complete](lone-mark-keeps-a-wallet-incomplete.md), as `so_do_two_lone_marks_beside_a_member_that_is_lost_for_good` shows.
 
 **Losses added up.** A member ruled only when someone read the key, and each time on all of the word's groups. So one lone mark became undecided for good once its group had lost two members, however far apart.
 Members now rule after each seal, and never again on a group that they have ruled out. `one_lone_mark_is_ruled_out_although_its_group_loses_one_member_after_another` and the mutant `late-ruling` show that.

@@ -1,4 +1,7 @@
-# A lone mark beside silent members keeps a wallet incomplete (a limit)
+# A lone mark beside silent members keeps a wallet incomplete
+
+Fixed in 0.5.0. The replies still cannot be told apart, but `complete` no longer depends on them: it counts what honest payers have reported, and a payer that burns its key is none.
+The note is contested, and the log keeps it. `a_lone_mark_on_a_settle_leaves_a_wallet_complete` is the test. The rest is the account of 0.4.0.
 
 **Found by** the simulator: seed 138, check `balance`, once [denials took a majority](final-proof-denied-beside-liars.md).
 
@@ -20,7 +23,5 @@ and a silent liar could second it. A member that has retired excuses nothing, an
 A lone mark on a *parent* [is fixed](undecided-junk-stops-a-shop.md), since the paid key then has a plain answer.
 
 **What it no longer holds up.** Invoices with other memos [are answered](waiting-notes-make-invoices-unknown.md), once the copy has been up to date since its restore.
-
-**Test.** `a_lone_mark_on_a_settle_leaves_a_wallet_complete`, in `crates/wallet/tests/wallet/troubling_notes.rs`, is expected to fail.
 
 Seed 9734686 looked the same, and had [another cause](missed-view-leaves-a-spend-undecided.md).

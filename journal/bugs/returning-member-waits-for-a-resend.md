@@ -1,4 +1,6 @@
-# A payment waited for a returning member's resend (open)
+# A payment waited for a returning member's resend
+
+Fixed in 0.5.0: a spend carries its parents' certificates, so a member that returns asks nobody. `nor_do_two_that_fall_silent_as_two_others_return` allows 4 round trips in each of 8 worlds. The rest is the account of 0.4.0.
 
 **Found by** an independent reviewer (a model) of loosened tests. It came with [the deletion of tips](child-saved-after-parent-read-burnt.md).
 
@@ -11,5 +13,3 @@ But a fleet whose links had been choked filled them again, and never recovered: 
 Resending only running reads left 17.5 round trips, since a long silence leaves most checks in the queue. Urging nothing while the link looks full left 13.5, since a short outage looks the same.
 A budget does not separate the two: 4 round trips take about 14 urged checks a second, and at 20 the choked fleet's links stayed full of checks, also with the messages about stalls bounded.
 Nor does urging nothing for 20 s after a read that too few answered. That gave 4 round trips, but the choked fleet did not recover. It was tried only before that bound.
-
-**Test.** `two_that_fall_silent_as_two_others_return…`, in `crates/wallet/tests/wallet/round_trips.rs`, plays it in 8 worlds, and allows seven payments in eight one resend. The others wait for several: at worst 57.5 round trips in 0.4.0, and 82.5 since. `nor_do_two_that_fall_silent…` allows none, and is expected to fail.
