@@ -21,7 +21,7 @@ fn spend(script: &Script, coin: &Coin, parts: u64) -> (Lock, Vec<Coin>) {
     let (spends, paid) = script.sign(std::slice::from_ref(coin), parts);
     let mut record = saved(&spends[0]);
     if let Some(parent) = coin.origin.locks(script.network).first() {
-        record.held = Held::AfterSettles(spends[0].compact(), ShortId::of(&parent.tx));
+        record.held = Held::AfterSettles(spends[0].compact(), ShortId::of(parent.tx));
     }
     script.records.borrow_mut().insert(spends[0].address(), record);
     (lock_of(&spends[0]), paid)
